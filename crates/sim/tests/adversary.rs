@@ -34,9 +34,16 @@ fn twins_of_half_the_fleet_split_its_order_and_the_story_shrinks_to_them() {
         seconds: 60,
         ..Plan::default()
     };
-    let violation = play(&plan).verdict.expect_err("half is too many");
-    assert!(matches!(violation, Violation::TwoOrders { .. }), "{violation}");
-    let Breach { plan, .. } = shrink(Breach { plan, violation });
+    // If one side of the split is slow to order, the first sign of it is a read that is not current.
+    let mut breaches = Vec::from_iter((0..6).map(|seed| {
+        let plan = Plan { seed, ..plan.clone() };
+        Breach { violation: play(&plan).verdict.expect_err("half is too many"), plan }
+    }));
+    breaches.retain(|it| !matches!(it.violation, Violation::OldRead { .. }));
+    for Breach { violation, .. } in &breaches {
+        assert!(matches!(violation, Violation::TwoOrders { .. }), "{violation}");
+    }
+    let Breach { plan, .. } = shrink(breaches.pop().expect("some run shows two orders"));
     assert_eq!(Vec::from_iter(plan.moves.into_iter().map(|it| it.deed)), [twins]);
     assert!(plan.seconds < 60);
 }

@@ -128,6 +128,9 @@ impl<R: Rng> Turn<'_, R> {
 
     fn list(&mut self, round: Round) -> Option<Message> {
         self.line.forgery.kinds.get(&Kind::List)?;
+        if self.is_on_time() && self.node.view().lists(round).any(|it| it.author == self.author) {
+            return None;
+        }
         let (parents, height) = (self.parents(round), self.node.view().at(round));
         let (members, digest, load) = (parents.members()?, parents.digest(), self.load());
         let list = self.keys.signed(List { height, author: self.author, members, digest, load })?;
@@ -160,7 +163,10 @@ impl<R: Rng> Turn<'_, R> {
     fn cargo(&mut self, round: Round, role: Role) -> Option<Message> {
         self.line.forgery.kinds.get(&Kind::Cargo)?;
         let (view, author) = (self.node.view(), self.author);
-        if role == Role::Candidacy && !view.candidates(round).contains(&author) {
+        let is_signed = view.all_cargo(round).any(|it| it.slot == Slot { role, author });
+        if self.is_on_time() && is_signed
+            || role == Role::Candidacy && !view.candidates(round).contains(&author)
+        {
             return None;
         }
         let reach = round.saturating_sub(CARGO_REACH)..round;
@@ -196,6 +202,11 @@ impl<R: Rng> Turn<'_, R> {
             markers: vec![Marker(rng.random())],
             closes_bidding: line.forgery.carries && rng.random_ratio(1, 8),
         }
+    }
+
+    /// Then it signs nothing in a place that its author's node has filled.
+    fn is_on_time(&self) -> bool {
+        self.line.forgery.rounds_back == 0
     }
 
     fn signed(&mut self, round: Round) -> &mut Events {
