@@ -34,16 +34,9 @@ fn twins_of_half_the_fleet_split_its_order_and_the_story_shrinks_to_them() {
         seconds: 60,
         ..Plan::default()
     };
-    // If one side of the split is slow to order, the first sign of it is a read that is not current.
-    let mut breaches = Vec::from_iter((0..6).map(|seed| {
-        let plan = Plan { seed, ..plan.clone() };
-        Breach { violation: play(&plan).verdict.expect_err("half is too many"), plan }
-    }));
-    breaches.retain(|it| !matches!(it.violation, Violation::OldRead { .. }));
-    for Breach { violation, .. } in &breaches {
-        assert!(matches!(violation, Violation::TwoOrders { .. }), "{violation}");
-    }
-    let Breach { plan, .. } = shrink(breaches.pop().expect("some run shows two orders"));
+    let violation = play(&plan).verdict.expect_err("half is too many");
+    assert!(matches!(violation, Violation::TwoOrders { .. }), "{violation}");
+    let Breach { plan, .. } = shrink(Breach { plan, violation });
     assert_eq!(Vec::from_iter(plan.moves.into_iter().map(|it| it.deed)), [twins]);
     assert!(plan.seconds < 60);
 }
@@ -77,9 +70,17 @@ fn a_replaced_key_frames_its_member_unless_the_stewards_called_it_stolen() {
     }
 }
 
+/// It carries nothing, since an altered proposal of its author's would be a fork of its own.
 fn line(kinds: &[Kind], taste: Taste, audience: &[usize]) -> Deed {
     let (kinds, audience) = (kinds.iter().copied().collect(), audience.iter().copied().collect());
-    Deed::Forge(Forgery { authors: vec![0], kinds, taste, rounds_back: 0, audience, carries: true })
+    Deed::Forge(Forgery {
+        authors: vec![0],
+        kinds,
+        taste,
+        rounds_back: 0,
+        audience,
+        carries: false,
+    })
 }
 
 /// What host 1 came to say of itself, of four of which host 0 is captured.

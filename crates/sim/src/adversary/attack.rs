@@ -74,10 +74,14 @@ pub fn play(plan: &Plan) -> Outcome {
         attacked_at: Duration::ZERO,
         changed_at: None,
     };
-    let verdict = catch_unwind(AssertUnwindSafe(|| attack.run())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<&str>().map(|&text| text.to_owned());
-        Err(Violation::Panicked(text.or(panic.downcast().ok().map(|it| *it)).unwrap_or_default()))
-    });
+    let verdict =
+        catch_unwind(AssertUnwindSafe(|| attack.run().map_err(|first| attack.worst_after(first))))
+            .unwrap_or_else(|panic| {
+                let text = panic.downcast_ref::<&str>().map(|&text| text.to_owned());
+                Err(Violation::Panicked(
+                    text.or(panic.downcast().ok().map(|it| *it)).unwrap_or_default(),
+                ))
+            });
     Outcome {
         verdict,
         changes: attack.fleet.audit().changes().to_vec(),
@@ -115,6 +119,18 @@ impl Attack<'_> {
         self.crews.work(&mut self.fleet, SECOND * 2)?;
         self.settle()?;
         examine(&mut self.fleet, PROMISED).map(|()| settled_in)
+    }
+
+    /// A split of the order mostly shows first as a read that is not current.
+    fn worst_after(&mut self, first: Violation) -> Violation {
+        let until = self.fleet.now() + LULL;
+        while matches!(first, Violation::OldRead { .. })
+            && self.fleet.audit().split.is_none()
+            && self.fleet.now() < until
+        {
+            let _first_again = self.crews.work(&mut self.fleet, SECOND);
+        }
+        self.fleet.audit().split.clone().unwrap_or(first)
     }
 
     fn look(&mut self, is_troubled: bool) {
