@@ -1,5 +1,5 @@
 //! Forks that come too late for their round: hidden under later events, cited by nobody, or for a
-//! round that is long gone. Each must be proven, and none may halt the fleet.
+//! round that is long gone. Each must be proven, whatever the kind of event, and none may halt the fleet.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,15 +7,51 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Standing, Timestamp, codec, trial};
+use tidewatch_fleet::{
+    Hash, Height, MemberId, MemberSet, Purpose, Round, Standing, Timestamp, codec, trial,
+};
 use tidewatch_ledger::Proof;
-use tidewatch_node::wire::{Bundle, Draft, Message};
-use tidewatch_node::{Capacity, Input, Payload};
-use tidewatch_order::{Body, Hint, parents_digest};
+use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Solo};
+use tidewatch_node::{Capacity, Effect, Events, Input, Lane, Payload};
+use tidewatch_order::{Beat, Cargo, Checked, Citation, List, Parents, Role, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
 
 type Outcome = Result<(), Violation>;
-type Event = (MemberId, Bundle);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Kind {
+    Beat,
+    List,
+    Cargo(Role),
+}
+
+fn of_every_kind(story: impl Fn(Kind) -> Outcome + Sync + Send) -> Outcome {
+    let kinds = [Kind::Beat, Kind::List, Kind::Cargo(Role::Bid), Kind::Cargo(Role::Candidacy)];
+    kinds.into_par_iter().try_for_each(story)
+}
+
+#[derive(Default)]
+struct Rounds(BTreeMap<Round, Events>);
+
+impl Rounds {
+    fn add(&mut self, Events { height, sums, beats, lists, cargo }: Events) {
+        let round = self.0.entry(height.round).or_insert_with(|| Events::at(height));
+        round.sums.extend(sums);
+        round.beats.extend(beats);
+        round.lists.extend(lists);
+        round.cargo.extend(cargo);
+    }
+
+    /// The first of each author.
+    fn bodies(&self, round: Round) -> BTreeMap<MemberId, Hash> {
+        let parts = self.0[&round].sums.iter().rev().flat_map(|sum| &sum.parts);
+        parts.flat_map(|(hash, signers)| signers.iter().map(|author| (author, *hash))).collect()
+    }
+}
+
+fn citation(events: &Events) -> Citation {
+    Checked::from_own_disk(events.lists[0].0.clone()).citation()
+}
 
 const MEMBERS: usize = 16;
 /// Its node signs as an honest one does, which is in nearly every round.
@@ -31,7 +67,9 @@ struct Story {
     fleet: Fleet,
     crews: Crews,
     /// What the forker's node has seen of each round.
-    seen: Arc<Mutex<BTreeMap<Round, BTreeMap<MemberId, Hash>>>>,
+    seen: Arc<Mutex<Rounds>>,
+    /// What it answers any want with, in place of that.
+    served: Arc<Mutex<Rounds>>,
 }
 
 impl Story {
@@ -41,22 +79,29 @@ impl Story {
 
     fn among(members: usize) -> Result<Story, Violation> {
         let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
-        fleet.close_slow_path();
         fleet.settle(PROMISED)?;
-        let mut story = Story { fleet, crews: Crews::new(200, 40, 1), seen: Arc::default() };
-        let (seen, hosts) = (story.seen.clone(), &mut story.fleet.hosts);
+        let mut story = Story {
+            fleet,
+            crews: Crews::new(200, 40, 1),
+            seen: Arc::default(),
+            served: Arc::default(),
+        };
+        let (seen, served, hosts) =
+            (story.seen.clone(), story.served.clone(), &mut story.fleet.hosts);
         hosts[..2].iter_mut().for_each(|liar| liar.is_captured = true);
         hosts[HIDER.index()].crash();
         hosts[FORKER.index()].meddler = Some(Box::new(move |node, now, input, out| {
+            if let Input::Received { peer, bytes } = &input
+                && let Ok(Message::Want(want)) = codec::decode(bytes)
+                && let Some(events) = served.lock().unwrap().0.get(&want.height.round)
+            {
+                let bytes = codec::encode(&Message::Events(events.clone()));
+                return out.push(Effect::Send { peer: *peer, lane: Lane::Control, bytes });
+            }
             let before = out.len();
             node.step(now, input, out);
-            for sum in events_logged(&out[before..]).into_iter().flat_map(|bundle| bundle.sums) {
-                let mut seen = seen.lock().unwrap();
-                for (hash, signers) in &sum.parts {
-                    let round = seen.entry(sum.height.round).or_default();
-                    signers.iter().for_each(|author| _ = round.entry(author).or_insert(*hash));
-                }
-            }
+            let logged = events_logged(&out[before..]).into_iter();
+            logged.filter(|it| it.height.epoch == 0).for_each(|it| seen.lock().unwrap().add(it));
         }));
         story.work(WHILE)?;
         Ok(story)
@@ -69,35 +114,108 @@ impl Story {
     /// The round above the last that has a quorum.
     fn frontier(&self) -> Round {
         let quorum = self.fleet.genesis.roster().quorum() as usize;
-        self.seen.lock().unwrap().iter().rfind(|(_, round)| round.len() >= quorum).unwrap().0 + 1
+        let seen = self.seen.lock().unwrap();
+        seen.0.keys().rfind(|&&round| seen.bodies(round).len() >= quorum).unwrap() + 1
     }
 
-    /// It cites `parent` and the rest of the round below. Each `branch` gives another event.
-    fn sign(&self, author: MemberId, round: Round, parent: Option<&Event>, branch: u64) -> Event {
-        let named = Vec::from_iter(parent.map(|(author, event)| (*author, event.drafts[0].hash)));
-        let mut parents = self.seen.lock().unwrap()[&(round - 1)].clone();
-        parents.extend(named.clone());
-        let (height, cites) = (Height { epoch: 0, round }, parents.keys().copied().collect());
-        let digest = parents_digest(&cites, parents.into_iter());
-        let body = Body { height, time: Timestamp(branch), cites, payload: Payload::new() };
-        let (hash, key) = (body.hash(digest), trial::member_key(author.index()));
-        let sum = self.fleet.crypto.sign_sum(&key, author, Purpose::Event, height, hash);
-        let hint = Hint { named, ..Hint::default() };
-        let draft = Draft { hash, body: body.with_payload(Vec::new()), hint };
-        (author, Bundle::single(sum.into_inner(), draft))
-    }
-
-    /// A second event of the forker's. If its node skipped that round, everyone is shown a first.
-    fn fork(&mut self, round: Round, parent: Option<&Event>) -> Event {
-        if !self.seen.lock().unwrap()[&round].contains_key(&FORKER) {
-            self.show(&self.sign(FORKER, round, None, 1), 2..self.fleet.hosts.len());
+    fn reach(&mut self, round: Round) -> Outcome {
+        let until = self.fleet.now() + WHILE;
+        while self.frontier() < round {
+            assert!(self.fleet.now() < until, "the fleet halts below round {round}");
+            self.fleet.step()?;
         }
-        self.sign(FORKER, round, parent, 0)
+        Ok(())
+    }
+
+    /// Each `branch` gives another event.
+    fn sign(&self, kind: Kind, author: MemberId, round: Round, branch: u64) -> Events {
+        let list = citation(&self.seen.lock().unwrap().0[&(round - 2)]);
+        let role = match kind {
+            Kind::Beat => return self.beat(author, round, list, branch),
+            Kind::List => return self.list(author, round, None, branch),
+            Kind::Cargo(role) => role,
+        };
+        let (height, slot, load) =
+            (Height { epoch: 0, round }, Slot { role, author }, Payload::default());
+        let cargo =
+            Cargo { height, slot, time: Timestamp(branch), list_round: round - 2, list, load };
+        let cargo = Checked::sign(cargo, &self.fleet.crypto, &trial::member_key(author.index()));
+        Events { cargo: vec![cargo.signed().clone()], ..Events::at(height) }
+    }
+
+    fn beat(&self, author: MemberId, round: Round, list: Citation, branch: u64) -> Events {
+        let (height, key) = (Height { epoch: 0, round }, trial::member_key(author.index()));
+        let beat = Beat { height, time: Timestamp(branch), list: Some(list), cargo: [].into() };
+        let sum = self.fleet.crypto.sign_sum(&key, author, Purpose::Event, height, beat.hash());
+        Events { sums: vec![sum.into_inner()], beats: vec![beat], ..Events::at(height) }
+    }
+
+    /// It names what an honest list does, and the hider's `beat`. There are two branches.
+    fn list(&self, author: MemberId, round: Round, beat: Option<&Events>, branch: u64) -> Events {
+        let seen = self.seen.lock().unwrap();
+        let (mut bodies, mut parents) = (seen.bodies(round), BTreeMap::<_, MemberSet>::new());
+        if let Some((honest, _)) = seen.0[&round].lists.first() {
+            bodies.retain(|&it, _| honest.event.members.contains(it));
+        }
+        bodies.extend(beat.map(|it| (HIDER, it.beats[0].hash())));
+        bodies.iter().for_each(|(&it, &hash)| _ = parents.entry(hash).or_default().insert(it));
+        let (height, parents) = (Height { epoch: 0, round }, Parents(Vec::from_iter(parents)));
+        // No honest list carries this, so both differ from what the forker's node has signed.
+        let markers = vec![Marker([branch as u8; 12])];
+        let (members, load) =
+            (bodies.into_keys().collect(), Payload { markers, ..Payload::default() });
+        let list = List { height, author, members, digest: parents.digest(), load };
+        let list = Checked::sign(list, &self.fleet.crypto, &trial::member_key(author.index()));
+        Events { lists: vec![(list.signed().clone(), Some(parents))], ..Events::at(height) }
+    }
+
+    /// A second event of the forker's. If its node signed none of that kind, everyone is shown a first.
+    fn fork(&mut self, kind: Kind, round: Round) -> Events {
+        let lane = match kind {
+            Kind::Beat => tidewatch_order::Lane::Beat,
+            Kind::List => tidewatch_order::Lane::of_list(round),
+            Kind::Cargo(role) => tidewatch_order::Lane::of_cargo(role),
+        };
+        if !self.seen.lock().unwrap().0[&round].signed_by(FORKER).any(|it| it.0 == lane) {
+            self.show(&self.sign(kind, FORKER, round, 1), 2..self.fleet.hosts.len());
+        }
+        self.sign(kind, FORKER, round, 0)
+    }
+
+    /// Each half is shown a beat of the hider's, and a list of the forker's that names it. Gives the first list.
+    fn hide_a_fork(&mut self, round: Round, halves: [Range<usize>; 2]) -> Citation {
+        let beats = [0, 1].map(|branch| self.sign(Kind::Beat, HIDER, round, branch));
+        let lists = [0, 1].map(|at| self.list(FORKER, round, Some(&beats[at]), 0));
+        let [first, second] = halves;
+        for events in [&beats, &lists] {
+            self.spread(&events[0], first.clone());
+            self.show(&events[1], second.clone());
+        }
+        citation(&lists[0])
+    }
+
+    /// The hider signs a beat on `list`. Gives its list of that round, if the round has a quorum.
+    fn build_on(&mut self, list: Citation, round: Round, hosts: Range<usize>) -> Option<Citation> {
+        let beat = self.beat(HIDER, round, list, 0);
+        self.spread(&beat, hosts.clone());
+        let list = (round < self.frontier()).then(|| self.list(HIDER, round, Some(&beat), 0))?;
+        self.spread(&list, hosts);
+        Some(citation(&list))
+    }
+
+    /// As `show`, and whoever asks the forker gets it too.
+    fn spread(&mut self, event: &Events, hosts: Range<usize>) {
+        self.served.lock().unwrap().add(event.clone());
+        self.show(event, hosts);
     }
 
     /// By the forker's link.
-    fn show(&mut self, (_, event): &Event, hosts: impl IntoIterator<Item = usize>) {
-        self.tell(&Message::Events(event.clone()), hosts);
+    fn show(&mut self, event: &Events, hosts: impl IntoIterator<Item = usize>) {
+        let beats = event.sums.iter().flat_map(|sum| Beats::spelt(sum, &event.beats));
+        let lists = event.lists.iter().map(|(list, _)| Solo::List(list.clone()));
+        let solos = lists.chain(event.cargo.iter().cloned().map(Solo::Cargo));
+        let parcels = solos.map(|it| Message::Parcel(Parcel::whole(it).into()));
+        self.tell(&beats.map(Message::Beats).chain(parcels).next().unwrap(), hosts);
     }
 
     fn tell(&mut self, message: &Message, hosts: impl IntoIterator<Item = usize>) {
@@ -122,29 +240,19 @@ impl Story {
     }
 }
 
-/// Each half holds one of the hider's late branches. The forker's second event cites one of them,
-/// and the hider's later events descend from that. So once the first half cites those, the second
-/// needs two events of slots that it has already filled with others.
+/// Each half holds one of the hider's late beats, under one of the forker's lists. The hider's later
+/// events descend from the first. So once the first half names those, the second needs two events for
+/// places that it has already filled with others.
 #[test]
 fn a_fork_hidden_under_another_is_fetched_by_those_who_hold_the_other_branches() -> Outcome {
     let mut story = Story::begin()?;
-    let [first, second] = HALVES;
     let round = story.frontier() - 3;
-    let branches = [0, 1].map(|branch| story.sign(HIDER, round, None, branch));
-    story.show(&branches[0], first.clone());
-    story.show(&branches[1], second);
-    let mut tip = story.fork(round + 1, Some(&branches[0]));
-    story.show(&tip, first.clone());
-    for round in round + 2..round + 6 {
-        for _ in 0..50 {
-            if story.frontier() < round {
-                story.fleet.step()?;
-            }
-        }
-        if story.frontier() >= round {
-            tip = story.sign(HIDER, round, Some(&tip), 0);
-            story.show(&tip, first.clone());
-        }
+    let mut list = story.hide_a_fork(round, HALVES);
+    for round in [round + 2, round + 4, round + 6] {
+        story.reach(round)?;
+        story.spread(&story.beat(HIDER, round, list, 0), HALVES[0].clone());
+        story.reach(round + 1)?;
+        list = story.build_on(list, round, HALVES[0].clone()).unwrap();
     }
     assert_eq!(story.expelled_in_the_end()?, [FORKER, HIDER]);
     Ok(())
@@ -152,25 +260,29 @@ fn a_fork_hidden_under_another_is_fetched_by_those_who_hold_the_other_branches()
 
 #[test]
 fn two_late_branches_that_nobody_cites_meet_though_each_was_shown_to_one_node() -> Outcome {
-    for (branches, expelled) in [([0, 0], vec![]), ([0, 1], vec![HIDER])] {
-        let mut story = Story::begin()?;
-        let round = story.frontier() - 6;
-        for (branch, half) in branches.into_iter().zip(HALVES) {
-            story.show(&story.sign(HIDER, round, None, branch), [half.start]);
+    of_every_kind(|kind| {
+        for (branches, expelled) in [([0, 0], vec![]), ([0, 1], vec![HIDER])] {
+            let mut story = Story::begin()?;
+            let round = story.frontier() - 6;
+            for (branch, half) in branches.into_iter().zip(HALVES) {
+                story.show(&story.sign(kind, HIDER, round, branch), [half.start]);
+            }
+            assert_eq!(story.expelled_in_the_end()?, expelled, "{kind:?}");
         }
-        assert_eq!(story.expelled_in_the_end()?, expelled);
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// The island hears the fleet for some seconds more, and is not heard. After the shortest absence it
 /// needs no jump.
 #[test]
 fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing() -> Outcome {
-    [(8, 60), (12, 0), (40, 0)].into_par_iter().try_for_each(|(mute_s, cut_s)| {
-        let expelled = after_a_fork_at_an_island(Story::begin()?, mute_s, cut_s)?;
-        assert_eq!(expelled, [HIDER], "unheard for {mute_s} s");
-        Ok(())
+    of_every_kind(|kind| {
+        [(8, 60), (12, 0), (40, 0)].into_par_iter().try_for_each(|(mute_s, cut_s)| {
+            let expelled = after_a_fork_at_an_island(Story::begin()?, kind, mute_s, cut_s)?;
+            assert_eq!(expelled, [HIDER], "{kind:?}, unheard for {mute_s} s");
+            Ok(())
+        })
     })
 }
 
@@ -185,7 +297,7 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
         story.fleet.hosts[ISLAND].set_capacity(narrow);
         story.fleet.start(ISLAND);
         story.work(WHILE * 2).unwrap();
-        let expelled = after_a_fork_at_an_island(story, mute_s, 60).unwrap();
+        let expelled = after_a_fork_at_an_island(story, Kind::Beat, mute_s, 60).unwrap();
         assert_eq!(expelled, [HIDER], "the forker keeps its vote");
     }
 }
@@ -193,6 +305,7 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
 /// Gives those that are expelled in the end.
 fn after_a_fork_at_an_island(
     mut story: Story,
+    kind: Kind,
     mute_s: u64,
     cut_s: u64,
 ) -> Result<Vec<MemberId>, Violation> {
@@ -200,7 +313,7 @@ fn after_a_fork_at_an_island(
     story.fleet.hosts[ISLAND].deaf_to.clear();
     let round = story.frontier() - 6;
     for (branch, host) in [(0, HALVES[0].start), (1, ISLAND)] {
-        story.show(&story.sign(HIDER, round, None, branch), [host]);
+        story.show(&story.sign(kind, HIDER, round, branch), [host]);
     }
     story.work(Duration::from_secs(mute_s))?;
     story.fleet.cut(&[ISLAND].into());
@@ -215,13 +328,15 @@ fn two_late_branches_meet_though_liars_bring_each_twice_and_cite_it() -> Outcome
     let mut story = Story::begin()?;
     let round = story.frontier() - 6;
     for (branch, half) in [0, 1].into_iter().zip(HALVES) {
-        let event = story.sign(HIDER, round, None, branch);
+        let event = story.sign(Kind::Beat, HIDER, round, branch);
         for _ in 0..2 {
             story.show(&event, [half.start]);
             story.work(Duration::from_millis(900))?;
         }
-        let child = story.sign(HIDER, round + 1, Some(&event), 0);
-        story.show(&child, (branch == 0).then_some(half.start));
+        let list = story.list(HIDER, round, Some(&event), 0);
+        for child in [&list, &story.beat(HIDER, round + 2, citation(&list), 0)] {
+            story.show(child, (branch == 0).then_some(half.start));
+        }
     }
     assert_eq!(story.expelled_in_the_end()?, [HIDER]);
     Ok(())
@@ -305,44 +420,50 @@ fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_riv
 
 #[test]
 fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
-    let mut story = Story::begin()?;
-    let round = story.frontier();
-    // Three checkpoints.
-    while story.frontier() < round + 36 {
-        story.work(Duration::from_secs(1))?;
-    }
-    let second = story.fork(round, None);
-    story.show(&second, [HALVES[0].start]);
-    assert_eq!(story.expelled_in_the_end()?, [FORKER]);
-    Ok(())
+    of_every_kind(|kind| {
+        let mut story = Story::begin()?;
+        let round = story.frontier();
+        // Three checkpoints.
+        while story.frontier() < round + 36 {
+            story.work(Duration::from_secs(1))?;
+        }
+        let second = story.fork(kind, round);
+        story.show(&second, [HALVES[0].start]);
+        assert_eq!(story.expelled_in_the_end()?, [FORKER], "{kind:?}");
+        Ok(())
+    })
 }
 
 #[test]
 fn two_branches_for_a_round_below_the_floor_meet_though_each_was_shown_to_one_node() -> Outcome {
-    let mut story = Story::begin()?;
-    let round = story.frontier();
-    // Past the rounds that are still served, and within those whose signatures are kept.
-    while story.frontier() < round + 100 {
-        story.work(Duration::from_secs(1))?;
-    }
-    for (branch, half) in [0, 1].into_iter().zip(HALVES) {
-        story.show(&story.sign(HIDER, round, None, branch), [half.start]);
-    }
-    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
-    Ok(())
+    of_every_kind(|kind| {
+        let mut story = Story::begin()?;
+        let round = story.frontier();
+        // Past the rounds that are still served, and within those whose signatures are kept.
+        while story.frontier() < round + 100 {
+            story.work(Duration::from_secs(1))?;
+        }
+        for (branch, half) in [0, 1].into_iter().zip(HALVES) {
+            story.show(&story.sign(kind, HIDER, round, branch), [half.start]);
+        }
+        assert_eq!(story.expelled_in_the_end()?, [HIDER], "{kind:?}");
+        Ok(())
+    })
 }
 
 /// In a fleet that is large enough for relays, one sets aside what comes too late for its sum.
 #[test]
 fn a_second_branch_that_comes_too_late_for_a_relay_convicts() -> Outcome {
-    let mut story = Story::among(64)?;
-    let grid = story.fleet.hosts[0].node().unwrap().mesh().grid();
-    let line = grid.members(grid.lines_of(FORKER).next().unwrap());
-    let relay = line.iter().find(|&it| it > HIDER).unwrap();
-    let second = story.fork(story.frontier() - 3, None);
-    story.show(&second, [relay.index()]);
-    assert_eq!(story.expelled_in_the_end()?, [FORKER]);
-    Ok(())
+    of_every_kind(|kind| {
+        let mut story = Story::among(64)?;
+        let grid = story.fleet.hosts[0].node().unwrap().mesh().grid();
+        let line = grid.members(grid.lines_of(FORKER).next().unwrap());
+        let relay = line.iter().find(|&it| it > HIDER).unwrap();
+        let second = story.fork(kind, story.frontier() - 3);
+        story.show(&second, [relay.index()]);
+        assert_eq!(story.expelled_in_the_end()?, [FORKER], "{kind:?}");
+        Ok(())
+    })
 }
 
 /// The same attack, sprung all at once and six rounds late, so that the branch which is needed may lie
@@ -356,18 +477,13 @@ fn a_hidden_fork_halts_no_fleet_wherever_the_next_checkpoint_falls() -> Outcome 
             story.work(Duration::from_millis(100))?;
         }
         let (round, first) = (story.frontier() - 3, 2..members / 2 + 1);
-        let branches = [0, 1].map(|branch| story.sign(HIDER, round, None, branch));
-        story.show(&branches[0], first.clone());
-        story.show(&branches[1], first.end..members);
+        let mut list = story.hide_a_fork(round, [first.clone(), first.end..members]);
         while story.frontier() < round + 6 {
             story.work(Duration::from_millis(100))?;
         }
-        let mut tip = story.fork(round + 1, Some(&branches[0]));
-        for round in round + 2..=story.frontier() {
-            story.show(&tip, first.clone());
-            tip = story.sign(HIDER, round, Some(&tip), 0);
+        for round in (round + 2..=story.frontier()).step_by(2) {
+            list = story.build_on(list, round, first.clone()).unwrap_or(list);
         }
-        story.show(&tip, first);
         assert_eq!(story.expelled_in_the_end()?, [FORKER, HIDER], "{members} at {phase}");
         Ok(())
     })
