@@ -25,3 +25,5 @@ The recall has the same room as before, and a node that returns repeats up to 30
 
 **Limits.** Both are bounded, so liars that sign over 64 newer orphans can crowd one out, and a node on a narrow link recalls none. That is [votes-11](votes-11-forks-that-go-unproven.md) again: neither branch was ever counted.
 `so_they_do_though_the_island_is_on_a_narrow_link` shows the narrow link, and is expected to fail. At 400 kbit/s none of its four forks was proven, and at 2 Mbit/s all were (simulated). No test shows the 64.
+
+**Since mended.** A node on a narrow link [now recalls](../design/forks-under-lists.md) up to 24 orphans whose offers are known to have gone unheard, and that test passes.

@@ -38,7 +38,7 @@ const STUCK_WANTING_ROUNDS: Round = 20;
 /// A stuck member that is further behind than this is not slow, but returning.
 const UNJUMPED_ROUNDS: Round = 8;
 /// With a third of the fleet faded, one of three is nearly always prompt.
-const LISTERS: usize = 3;
+pub const LISTERS: usize = 3;
 /// While a round has no list, twice as many are due after each of these: about one round.
 const MORE_LISTERS_AFTER: Duration = Duration::from_millis(900);
 /// A second covers for a first that has just gone dark.

@@ -11,7 +11,8 @@ use tidewatch_fleet::{
     Hash, Height, MemberId, MemberSet, Purpose, Round, Standing, Timestamp, codec, trial,
 };
 use tidewatch_ledger::Proof;
-use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Solo};
+use tidewatch_node::archive::Task;
+use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Rumour, Solo};
 use tidewatch_node::{Capacity, Effect, Events, Input, Lane, Payload};
 use tidewatch_order::{Beat, Cargo, Checked, Citation, List, Parents, Role, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
@@ -227,6 +228,16 @@ impl Story {
         }
     }
 
+    /// From now on the honest lose each such effect.
+    fn suppress(&mut self, is_lost: fn(&Effect) -> bool) {
+        for host in &mut self.fleet.hosts[2..] {
+            host.meddler = Some(Box::new(move |node, now, input, out| {
+                node.step(now, input, out);
+                out.retain(|it| !is_lost(it));
+            }));
+        }
+    }
+
     /// Switches the liars off, so that the honest must manage with what they hold.
     fn expelled_in_the_end(mut self) -> Result<Vec<MemberId>, Violation> {
         self.fleet.hosts[FORKER.index()].crash();
@@ -286,9 +297,8 @@ fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing
     })
 }
 
-/// Such a node recalls no orphans when it returns.
+/// Such a node recalls fewer orphans when it returns.
 #[test]
-#[should_panic(expected = "the forker keeps its vote")] // Open: a32
 fn so_they_do_though_the_island_is_on_a_narrow_link() {
     for mute_s in 8..12 {
         let mut story = Story::begin().unwrap();
@@ -487,4 +497,53 @@ fn a_hidden_fork_halts_no_fleet_wherever_the_next_checkpoint_falls() -> Outcome 
         assert_eq!(story.expelled_in_the_end()?, [FORKER, HIDER], "{members} at {phase}");
         Ok(())
     })
+}
+
+/// The cut outlasts the rounds that are kept in memory, and every other node starts again during it.
+/// The island's last rounds are kept for it apart, and the older ones are in the archive.
+#[test]
+fn two_branches_meet_though_one_was_shown_to_an_island_as_a_long_cut_began() -> Outcome {
+    of_every_kind(|kind| {
+        for (rounds_late, has_archive) in [(1, false), (12, true)] {
+            let mut story = Story::begin()?;
+            story.fleet.cut(&[ISLAND].into());
+            let round = story.frontier() - rounds_late;
+            story.show(&story.sign(kind, HIDER, round, 0), 2..ISLAND);
+            story.show(&story.sign(kind, HIDER, round, 1), [ISLAND]);
+            while story.frontier() < round + 300 {
+                story.work(Duration::from_secs(5))?;
+            }
+            for host in 2..ISLAND {
+                story.fleet.hosts[host].crash();
+                story.fleet.start(host);
+            }
+            story.work(WHILE)?;
+            if !has_archive {
+                story.suppress(|it| matches!(it, Effect::Archive(Task::CompareSigned(..))));
+            }
+            story.fleet.heal();
+            assert_eq!(story.expelled_in_the_end()?, [HIDER], "{kind:?}, {rounds_late} late");
+        }
+        Ok(())
+    })
+}
+
+/// Nobody passes either bid on, or offers its header. So only the beats that cite them can meet.
+#[test]
+fn two_bids_that_two_halves_cite_are_proven_with_no_rumour() -> Outcome {
+    let mut story = Story::begin()?;
+    story.suppress(|effect| {
+        let Effect::Send { bytes, .. } = effect else { return false };
+        match codec::decode(bytes) {
+            Ok(Message::Parcel(parcel)) => parcel.event.place().author() == HIDER,
+            Ok(Message::Events(events)) => events.signed_by(HIDER).count() > 0,
+            other => matches!(other, Ok(Message::Orphans(Rumour::Offer { .. }))),
+        }
+    });
+    let round = story.frontier();
+    for (branch, half) in [0, 1].into_iter().zip(HALVES) {
+        story.show(&story.sign(Kind::Cargo(Role::Bid), HIDER, round, branch), half);
+    }
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
+    Ok(())
 }

@@ -29,7 +29,7 @@ use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
 /// Sums and headers. A neighbour looks up each in its archive, and does only so much of that.
-const ORPHANS_RECALLED: usize = 64;
+const ORPHANS_RECALLED: usize = 96;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -169,7 +169,8 @@ impl LastRounds {
             room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some()
         };
         let lowest = view.at(view.frontier().saturating_sub(ROUNDS_RECALLED - 1));
-        let orphans = rounds.orphans_below(lowest, agreement, is_narrow).take(ORPHANS_RECALLED);
+        let orphans = rounds.orphans_below(lowest, agreement, is_narrow).into_iter();
+        let orphans = orphans.take(ORPHANS_RECALLED / if is_narrow { 4 } else { 1 });
         let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));
         let exhibits: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (told, until) = (MemberSet::new(), now + RECALL_FOR);

@@ -1,6 +1,7 @@
 use rand::SeedableRng;
-use tidewatch_fleet::{Crypto, Hash, Height, Now, StartId, Sum, Timestamp, trial};
+use tidewatch_fleet::{Claim, Crypto, Hash, Height, Now, StartId, Sum, Timestamp, trial};
 use tidewatch_ledger::{Decision, Request};
+use tidewatch_order::Checked;
 
 use super::*;
 use crate::Tuning;
@@ -45,6 +46,12 @@ impl Rig {
         crypto.sign_sum(&key, FORKER, Purpose::Event, height, Hash([content; 32])).into_inner()
     }
 
+    fn header(&self, signer: usize, (purpose, round): (Purpose, u64), content: u8) -> Exhibit {
+        let claim =
+            Claim { purpose, author: FORKER, place: (0, round), content: Hash([content; 32]) };
+        Checked::sign(claim, &self.agreement.crypto, &trial::member_key(signer)).header().into()
+    }
+
     fn proposal(&self, author: MemberId, decision: Decision) -> Proposal {
         let origin = Origin { author, start: StartId(0), sequence: 0 };
         let (key, request) = (trial::member_key(author.index()), Request::by("ada", decision));
@@ -71,6 +78,27 @@ fn two_strays_from_different_neighbours_convict_their_signer_but_a_forged_one_do
         rig.inquiry().gather(&mut Vec::new());
         assert_eq!(rig.accused(), accused);
         assert_eq!(rig.witness.strays.is_ignored(Duration::ZERO, MemberId(2)), accused.is_empty());
+    }
+}
+
+#[test]
+fn two_stray_headers_convict_only_if_both_hold_and_differ_for_one_place() {
+    for (signer, place, content, convicts) in [
+        (3, (Purpose::Bid, 500), 2, true),
+        (2, (Purpose::Bid, 500), 2, false),
+        (3, (Purpose::Bid, 500), 1, false),
+        (3, (Purpose::Bid, 501), 2, false),
+        (3, (Purpose::List, 500), 2, false),
+        (3, (Purpose::Candidacy, 500), 2, false),
+    ] {
+        let mut rig = Rig::new();
+        let (one, other) =
+            (rig.header(3, (Purpose::Bid, 500), 1), rig.header(signer, place, content));
+        rig.inquiry().receive_strays(MemberId(1), vec![one]);
+        rig.inquiry().receive_strays(MemberId(2), vec![other]);
+        rig.inquiry().gather(&mut Vec::new());
+        assert_eq!(rig.accused(), Vec::from_iter(convicts.then_some(FORKER)));
+        assert_eq!(rig.witness.strays.is_ignored(Duration::ZERO, MemberId(2)), signer != 3);
     }
 }
 

@@ -148,3 +148,44 @@ impl Headers {
         self.rounds = self.rounds.split_off(&height);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Hash, trial};
+
+    use super::*;
+
+    const ME: u16 = 99;
+
+    /// Each bid is an author, a signer and a content. Gives how many were taken, and who was proven to fork.
+    fn hear(headers: &mut Headers, from: u16, bids: &[(u16, u16, u8)]) -> (usize, Vec<u16>) {
+        let (crypto, roster) = (Crypto::simulated(Hash::ZERO), trial::genesis(&[1; 100]).roster());
+        for &(author, signer, content) in bids {
+            let (author, content) = (MemberId(author), Hash([content; 32]));
+            let claim = Claim { purpose: Purpose::Bid, author, place: (0, 0), content };
+            let signed = Checked::sign(claim, &crypto, &trial::member_key(signer.into()));
+            headers.hear(MemberId(from), signed.header());
+        }
+        let taken = headers.check((Duration::ZERO, MemberId(ME)), &crypto, &roster).len();
+        let proofs = headers.take_proofs(&roster).into_iter();
+        (taken, proofs.inspect(|it| it.verify(&crypto).unwrap()).map(|it| it.member().0).collect())
+    }
+
+    #[test]
+    fn a_forged_header_convicts_nobody_and_keeps_out_no_true_one() {
+        let headers = &mut Headers::default();
+        assert_eq!(hear(headers, 1, &[(5, 5, 0), (5, 1, 1), (6, 6, 0)]), (1, vec![]));
+        assert_eq!(hear(headers, 1, &[(5, 5, 1)]), (0, vec![]), "its sender is ignored");
+        assert_eq!(hear(headers, 2, &[(5, 5, 0), (5, 5, 1), (5, 5, 2)]), (1, vec![5]));
+    }
+
+    #[test]
+    fn a_full_round_still_takes_a_rival_a_disputed_header_and_this_members_own() {
+        let headers = &mut Headers::default();
+        let flood = Vec::from_iter((0..90).map(|author| (author, author, 0)));
+        assert_eq!(hear(headers, 1, &flood), (RUMOURED_MAX, vec![]));
+        headers.set_disputed(Height::default(), vec![Place::Bid(MemberId(95))]);
+        let more = [(94, 94, 0), (3, 3, 1), (95, 95, 0), (95, 95, 1), (ME, ME, 0)];
+        assert_eq!(hear(headers, 1, &more), (4, vec![3, 95]));
+    }
+}

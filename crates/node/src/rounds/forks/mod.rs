@@ -20,8 +20,7 @@ use tidewatch_fleet::{
     CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Round, Sum,
 };
 use tidewatch_mesh::{Class, Mesh};
-use tidewatch_order::Signatures;
-use tidewatch_order::lists::{self, View, totals};
+use tidewatch_order::{self as order, LISTERS, Signatures, View, totals};
 
 use self::disputes::Disputes;
 pub use self::exhibit::Exhibit;
@@ -231,11 +230,11 @@ impl Rounds {
         let (mut lanes, mut own) = (BTreeSet::new(), Vec::new());
         for height in self.forks.rumours.heights().rev() {
             let has_beat = self.signatures(height).is_some_and(|it| it.authors().contains(peer));
-            if has_beat && lanes.insert(Some(lists::Lane::Beat)) {
+            if has_beat && lanes.insert(Some(order::Lane::Beat)) {
                 own.extend(held.sums_of(height, &only).map(|sum| Exhibit::Sum(Sum::clone(sum))));
             }
             for (_, &header) in held.headers.at(height).filter(|it| it.0.author() == peer) {
-                if lanes.insert(lists::Lane::of_claim(header.claim.purpose, height.round)) {
+                if lanes.insert(order::Lane::of_claim(header.claim.purpose, height.round)) {
                     own.push(header.into());
                 }
             }
@@ -270,22 +269,26 @@ impl Rounds {
         all
     }
 
-    /// What the fleet may not have of the rounds below `height`, newest first. A narrow link has
-    /// room only for what is known to have gone unheard.
-    pub fn orphans_below<'a>(
-        &'a self,
+    /// What the fleet may not have of the rounds below `height`, newest first. But lists that were
+    /// due come last, since most rounds have two that nobody cites. A narrow link has room only for
+    /// what is known to have gone unheard.
+    pub fn orphans_below(
+        &self,
         height: Height,
-        agreement: &'a Agreement,
+        agreement: &Agreement,
         is_narrow: bool,
-    ) -> impl Iterator<Item = Exhibit> + 'a {
-        let untold = self.forks.rumours.untold(!is_narrow).filter(move |&it| it < height);
-        untold.flat_map(move |height| {
-            let mut exhibits = self.exhibits(height, &agreement.crypto);
-            if let Some(view) = agreement.view_of(height.epoch) {
-                exhibits.retain(|exhibit| !has_spread(exhibit, view));
+    ) -> Vec<Exhibit> {
+        let (mut odd, mut usual) = (Vec::new(), Vec::new());
+        for height in self.forks.rumours.untold(!is_narrow).filter(|&it| it < height) {
+            for exhibit in self.exhibits(height, &agreement.crypto) {
+                match agreement.view_of(height.epoch) {
+                    Some(view) if has_spread(&exhibit, self.me, view) => {}
+                    Some(view) if was_due(&exhibit, view) => usual.push(exhibit),
+                    _ => odd.push(exhibit),
+                }
             }
-            exhibits
-        })
+        }
+        [odd, usual].concat()
     }
 
     /// Those that have been checked since the last call, with those of one round and kind together.
@@ -296,20 +299,30 @@ impl Rounds {
     }
 }
 
-/// Whether so many have cited all that it lists that any quorum has an honest member who holds it.
-fn has_spread(exhibit: &Exhibit, view: &View<Payload>) -> bool {
+fn was_due(exhibit: &Exhibit, view: &View<Payload>) -> bool {
+    let (round, signers) = (exhibit.height().round, exhibit.signers());
+    let heard = view.listers(round).filter(|&it| view.authors(round).contains(it));
+    exhibit.purpose() == Purpose::List
+        && view.has_quorum(round)
+        && heard.take(LISTERS).any(|it| signers.contains(it))
+}
+
+/// Whether a quorum has cited all that it lists but for `me`, who has not forked.
+fn has_spread(exhibit: &Exhibit, me: MemberId, view: &View<Payload>) -> bool {
+    let mut others = exhibit.signers();
+    others.remove(me);
     let (round, mut holders) = (exhibit.height().round, MemberSet::new());
     for (_, beat, signers) in view.beats(round + 1).chain(view.beats(round + 2)) {
         let holds = match exhibit {
             Exhibit::Header(it) => Place::cited_by(beat).any(|(_, hash)| hash == it.claim.content),
-            Exhibit::Sum(sum) => beat
+            Exhibit::Sum(_) => beat
                 .list
                 .and_then(|list| view.list(round, list))
-                .is_some_and(|(list, _)| sum.signers().is_subset(&list.members)),
+                .is_some_and(|(list, _)| others.is_subset(&list.members)),
         };
         if holds {
             holders = holders.union(signers);
         }
     }
-    view.is_quorum(&holders)
+    others.is_empty() || view.is_quorum(&holders)
 }

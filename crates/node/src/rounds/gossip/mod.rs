@@ -66,7 +66,7 @@ use crate::wire::Message;
 use crate::{Events, Payload};
 
 /// Signatures are kept here for this many rounds in all, so that two late branches still meet.
-pub(super) const ROUNDS_KEPT: usize = 128;
+pub(super) const ROUNDS_KEPT: usize = 256;
 /// An election that is open this far below the frontier is in its third row.
 const DRAGGING_ROUNDS: Round = 6;
 
