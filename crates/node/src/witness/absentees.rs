@@ -195,7 +195,7 @@ impl LastRounds {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Hash, trial};
+    use tidewatch_fleet::{Crypto, Hash, Purpose, trial};
 
     use super::*;
     use crate::sync::rig::Memory;
