@@ -84,9 +84,11 @@ impl Agreement {
         self.view.roster()
     }
 
-    /// Round 0 if this epoch has had no head yet.
+    /// How far the order has come: round 0 of the ledger's epoch, if that has had no head yet. So nothing
+    /// of an epoch that this node has seen close is ever ahead of it, whatever that epoch's keys certify.
     pub fn head(&self) -> Height {
-        self.at(self.order.last_head())
+        let round = if self.order.is_closed() { 0 } else { self.order.last_head() };
+        Height { epoch: self.ledger.roster().epoch, round }
     }
 
     pub fn frontier(&self) -> Height {

@@ -67,7 +67,7 @@ impl Node {
         }
         // Those who answer have forgotten what is below their floors, which are below any head that matters.
         let mut resumed = self.clearance.clone();
-        resumed.forgo_below(self.agreement.head());
+        resumed.forgo_below(self.agreement.at(self.agreement.order.last_head()));
         let (from, _) = resumed.saved();
         if resumed.may_call_roll()
             && self.agreement.roster().epoch >= self.sync.trust.roster().epoch

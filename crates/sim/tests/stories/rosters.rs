@@ -111,9 +111,8 @@ fn an_empty_disk_finds_the_fleet_when_every_platform_that_it_knew_has_a_new_key(
     Ok(())
 }
 
-/// A member that has seen an epoch end signs no more in it. In about one of these runs in a
-/// hundred, what showed it the end is an event that the others lost, and that nothing they hold
-/// cites.
+/// In about one of these runs in a hundred, what showed it the end is an event that the others lost, and
+/// that nothing they hold cites.
 #[test]
 fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
     (0..400).into_par_iter().for_each(|seed| {
