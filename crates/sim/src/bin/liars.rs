@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
+use tidewatch_fleet::Round;
 use tidewatch_liars::Character;
-use tidewatch_node::State;
+use tidewatch_node::{Payload, State};
+use tidewatch_order::lists::{Count, Role, View};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -168,5 +170,30 @@ impl Watcher {
             middle.position,
             honest().flat_map(|host| host.node()).map(|it| it.pending().count()).max().unwrap_or(0),
         );
+        if let Some(view) = honest().find_map(|host| host.node()).map(|node| node.view()) {
+            let rounds = view.frontier().saturating_sub(10)..view.frontier().saturating_sub(6);
+            rounds.for_each(|round| println!("       {}", describe(view, round)));
+        }
     }
+}
+
+/// Its beats, how many each list names, and each election: who cited, the verdict and its row.
+fn describe(view: &View<Payload>, round: Round) -> String {
+    let named = Vec::from_iter(view.lists(round).map(|list| list.members.len()));
+    let elections = view.all_cargo(round).map(|cargo| {
+        let citing =
+            view.beats(round + 1).filter(|it| it.1.cargo.contains(&(cargo.slot, cargo.hash())));
+        let verdict = match view.verdicts(Count::first(round), cargo.slot).next() {
+            Some((row, vote)) => format!("{}{row}", if vote.is_some() { '+' } else { '-' }),
+            None => "?".into(),
+        };
+        let role = if cargo.slot.role == Role::Bid { 'b' } else { 'c' };
+        format!(" {role}{}{verdict}", citing.map(|it| it.2.len()).sum::<usize>())
+    });
+    let (beats, lists, first) =
+        (view.authors(round).len(), named.len(), &named[..named.len().min(6)]);
+    format!(
+        "round {round}: {beats} beats, {lists} lists of {first:?},{}",
+        String::from_iter(elections)
+    )
 }
