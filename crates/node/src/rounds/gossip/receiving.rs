@@ -227,12 +227,15 @@ impl Gossip {
             let is_surplus =
                 first.is_some_and(|it| it != hash) && view.forkers().contains(place.author());
             let is_crowded = solos.is_some_and(|it| it.variants_waiting(place) >= BRANCHES_MAX);
-            if self.forgers.refuses(now, peer, true) || !was_asked && (is_surplus || is_crowded) {
+            let way = if is_own && !was_asked { Way::Own } else { Way::Vouched };
+            if self.forgers.refuses(now, peer, way == Way::Own)
+                || !was_asked && (is_surplus || is_crowded)
+            {
                 return;
             }
             let signed = Signed { event: header.claim, signature: header.signature };
             let Some(checked) = signed.check(crypto, view.roster()) else {
-                return self.catch_forger(now, Source { peer, way: Way::Own });
+                return self.catch_forger(now, Source { peer, way });
             };
             view.take_header(&checked);
             news.headers.extend((first != Some(hash)).then_some(header));
