@@ -125,6 +125,7 @@ fn an_altered_event_of_its_own_is_signed_again_and_so_is_a_fork() {
             kind: kind.into(),
             is_inward: false,
             peers: [1].into(),
+            spares_others: true,
             one_in: 1,
             trick,
             is_extra: false,

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, MemberId, SecretKey, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{Crypto, Hash, MemberId, SecretKey, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Succession, Vouch};
 use tidewatch_node::sync::{self, Answer, BOOTSTRAP};
 use tidewatch_node::wire::{Marker, Message, Parcel, Place, Solo};
 use tidewatch_node::{Effect, Input, Payload, Record, State};
-use tidewatch_order::{BULK_BYTES_MAX, Beat, Cargo, Checked, List, View};
+use tidewatch_order::{BULK_BYTES_MAX, Beat, Cargo, Checked, Citation, List, View};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -263,5 +263,42 @@ fn a_third_branch_is_taken_only_when_a_voters_list_names_it() -> Outcome {
         let beats = fleet.hosts[0].node().unwrap().view().beats(height.round);
         assert_eq!(beats.filter(|(.., signers)| signers.contains(liar)).count(), expected);
     }
+    Ok(())
+}
+
+/// The victim has a known forker's signature on a beat whose list nobody holds. To the view that
+/// forker has no beat, and to the check of signatures it has one too many.
+#[test]
+fn a_forkers_unfit_beat_does_not_shut_out_the_one_that_a_list_names() -> Outcome {
+    let (mut fleet, [victim, neighbour, lister, liar]) =
+        (live_fleet(4)?, [0, 1, 2, 3].map(MemberId));
+    for host in [liar, lister] {
+        fleet.hosts[host.index()].crash();
+        fleet.run(WHILE)?;
+    }
+    let (node, crypto) = (fleet.hosts[0].node().unwrap(), &fleet.crypto);
+    let model = showing::beat_of(node, node.view().at(node.view().frontier() - 2), victim);
+    let unfit = [1, 2].map(|serial| {
+        let list = Some(Citation { author: liar, hash: Hash([serial; 32]) });
+        showing::beat_by(crypto, liar, Beat { list, ..model.clone() })
+    });
+    let mut named = showing::beat_by(crypto, liar, Beat { time: Timestamp(1), ..model });
+    let list = showing::list_by(crypto, lister, (node, &[victim, neighbour]), &mut named);
+    for events in unfit.into_iter().chain([named]) {
+        let now = fleet.hosts[0].clock(fleet.now());
+        showing::push(
+            fleet.hosts[0].node_mut().unwrap(),
+            (now, neighbour),
+            &events,
+            &mut Vec::new(),
+        );
+        fleet.hosts[0].meddler = Some(Box::new(move |node, now, input, out| {
+            node.step(now, input, out);
+            showing::answer(node, now, &events, out);
+        }));
+        fleet.run(WHILE)?;
+    }
+    let view = fleet.hosts[0].node().unwrap().view();
+    assert!(view.list(list.height.round, list.citation()).is_some());
     Ok(())
 }

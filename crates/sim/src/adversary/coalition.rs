@@ -189,6 +189,7 @@ impl Coalition {
             if (rule.kind == kind || kind.split('.').next() == Some(&rule.kind))
                 && rule.is_inward == real.is_inward
                 && rule.peers.contains(&real.peer.index())
+                && !(rule.spares_others && self.pushes_others(&real.bytes))
                 && self.rng.random_ratio(1, rule.one_in)
             {
                 let Rule { trick, is_extra, .. } = rule.clone();
@@ -201,6 +202,15 @@ impl Coalition {
             }
         }
         out.extend(letter);
+    }
+
+    fn pushes_others(&self, message: &[u8]) -> bool {
+        let is_other = |member| !self.keys.held.contains_key(&member);
+        match codec::decode(message) {
+            Ok(Message::Beats(beats)) => beats.signers().iter().any(is_other),
+            Ok(Message::Parcel(parcel)) => is_other(parcel.event.place().author()),
+            _ => false,
+        }
     }
 
     /// The copies meet the rules for what is said.

@@ -149,6 +149,7 @@ pub(super) fn aimed(
         is_extra: drawn.is_extra && next.is_none(),
         trick: next.map_or(drawn.trick, alteration),
         kind: drawn.kind,
+        spares_others: drawn.spares_others,
     });
     plan.moves.extend(rule.map(|rule| Move::throughout(Deed::Tamper(rule))));
     plan
@@ -198,6 +199,7 @@ fn always(kind: &str, peers: &Hosts, trick: &Trick) -> Rule {
         is_inward: *trick == Trick::Echo,
         peers: peers.clone(),
         one_in: 1,
+        spares_others: false,
         trick: trick.clone(),
         is_extra: false,
     }
@@ -309,6 +311,7 @@ fn rule(plan: &Plan, kind: &str, vocabulary: &Vocabulary, rng: &mut impl Rng) ->
             _ => rng.random_ratio(1, 6),
         },
         peers: if rng.random_ratio(2, 3) { (0..plan.founders).collect() } else { some(plan, rng) },
+        spares_others: WITH_EVENTS[..2].iter().any(|it| kind.starts_with(it)) && rng.random(),
         one_in: pick(&[1, 1, 1, 2, 8], rng),
         is_extra: trick != Trick::Withhold && rng.random_ratio(1, 4),
         trick,

@@ -141,6 +141,9 @@ pub struct Rule {
     /// It applies to what they hear, not to what they say.
     pub is_inward: bool,
     pub peers: Hosts,
+    /// It spares what they push of others' events, for which they would be caught as forgers.
+    #[serde(default)]
+    pub spares_others: bool,
     pub one_in: u32,
     pub trick: Trick,
     /// The true message passes as well.
@@ -242,6 +245,7 @@ impl fmt::Display for Rule {
             _ => write!(f, "one {kind} in {one_in}")?,
         }
         write!(f, " {} hosts {peers:?} ", if self.is_inward { "from" } else { "to" })?;
+        write!(f, "{}", if self.spares_others { "that is its own " } else { "" })?;
         match &self.trick {
             Trick::Withhold => write!(f, "is withheld")?,
             Trick::Hold { ms } => write!(f, "is held for {ms} ms")?,

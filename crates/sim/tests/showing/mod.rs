@@ -1,7 +1,7 @@
 //! Signs events by hand, and shows them to a node as a neighbour would.
 
 use tidewatch_fleet::{Crypto, Hash, Height, MemberId, MemberSet, Now, Purpose, codec, trial};
-use tidewatch_node::wire::{Beats, Message, Parcel, Solo};
+use tidewatch_node::wire::{Beats, Message, Parcel, Solo, Wanted};
 use tidewatch_node::{Effect, Events, Input, Node, Payload};
 use tidewatch_order::{Beat, Checked, List, Parents};
 
@@ -62,13 +62,15 @@ pub fn push(node: &mut Node, from: (Now, MemberId), events: &Events, out: &mut V
 /// Answers each want of their round that the node has put in `out`.
 pub fn answer(node: &mut Node, now: Now, events: &Events, out: &mut Vec<Effect>) {
     let asked = |effect: &Effect| match effect {
-        Effect::Send { peer, bytes, .. } => {
-            matches!(codec::decode(bytes), Ok(Message::Want(it)) if it.height == events.height)
-                .then_some(*peer)
-        }
+        Effect::Send { peer, bytes, .. } => match codec::decode(bytes) {
+            Ok(Message::Want(it)) if it.height == events.height => Some((*peer, it.wanted)),
+            _ => None,
+        },
         _ => None,
     };
-    for peer in Vec::from_iter(out.iter().filter_map(asked)) {
-        tell(node, (now, peer), &Message::Events(events.clone()), out);
+    for (peer, wanted) in Vec::from_iter(out.iter().filter_map(asked)) {
+        let mut answer = events.clone();
+        answer.lists.retain(|_| !matches!(wanted, Wanted::Beats(_)));
+        tell(node, (now, peer), &Message::Events(answer), out);
     }
 }

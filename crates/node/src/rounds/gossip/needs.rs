@@ -176,6 +176,7 @@ impl Survey<'_> {
     fn solos(&mut self, round: Round, Inbox { sums, solos }: &Inbox, is_stuck: bool) -> MemberSet {
         let (mut listed, mut absent, mut listers) =
             (MemberSet::new(), MemberSet::new(), MemberSet::new());
+        let convicted = sums.convicted(self.view.forkers());
         let mut absent_at = Duration::MAX;
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
@@ -196,7 +197,8 @@ impl Survey<'_> {
                 Some(Unfit::NeedsList(below, list)) => {
                     self.press((*below, Place::List(list.author), list.hash), &sponsors, &holders);
                 }
-                Some(Unfit::NeedsBeats(members)) => {
+                // A forker's second beat is checked only once a list is known to name it.
+                Some(Unfit::NeedsBeats(members)) if members.overlap(&convicted) == 0 => {
                     if is_pressing {
                         listed = listed.union(members);
                     }
@@ -205,7 +207,7 @@ impl Survey<'_> {
                         absent_at = absent_at.min(due_at);
                     }
                 }
-                Some(Unfit::NeedsSpelling) => {
+                Some(Unfit::NeedsBeats(_) | Unfit::NeedsSpelling) => {
                     let list = Citation { author: place.author(), hash };
                     self.need(
                         round,

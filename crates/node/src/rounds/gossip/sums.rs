@@ -170,10 +170,15 @@ impl Sums {
         culprits
     }
 
+    /// The forkers of whom this round already has a signature, whether or not the view has taken it.
+    pub fn convicted(&self, forkers: &MemberSet) -> MemberSet {
+        forkers.union(self.signatures.forkers()).intersection(self.signatures.authors())
+    }
+
     /// Takes out what is worth checking next: a cover of the new authors, or else sums that show forks.
     fn choose(&mut self, forkers: &MemberSet, named: &[&Parents]) -> Vec<Arrival> {
         let known = self.signatures.authors();
-        let convicted = forkers.union(self.signatures.forkers()).intersection(known);
+        let convicted = self.convicted(forkers);
         let is_named = |(hash, signers): &(Hash, MemberSet)| {
             let new = signers.difference(self.signatures.signers_of(hash));
             named.iter().any(|parents| new.overlap(named_under(parents, hash)) > 0)
