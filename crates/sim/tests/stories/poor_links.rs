@@ -270,9 +270,8 @@ fn a_vessel_finds_out_by_itself_that_its_link_has_faded_and_that_it_has_cleared(
     fleet.settle(seconds(100)).map(drop)
 }
 
-/// A round with hardly a vote to spare calls many back for a round or two. Nothing else may.
 #[test]
-fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
+fn a_faded_third_signs_on_and_stays_live_and_bodies_stay_few() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(60, Profile::GEO) };
     let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 120, 1));
     for (host, bits_s) in (0..60).step_by(3).zip((400_000..).step_by(25_000)) {
@@ -284,14 +283,11 @@ fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
     for _ in 0..40 {
         crews.work(&mut fleet, seconds(1))?;
         assert!((0..60).all(|host| status(&fleet, host).state == State::Live));
+        assert!(status(&fleet, 1).bodies < 10);
         signing.push(status(&fleet, 1).signing_weight);
     }
     assert!(signing.iter().all(|&weight| weight >= needed), "{signing:?}");
-    for span in signing.windows(5) {
-        let was_scant = span.iter().any(|&weight| weight <= needed + 1);
-        assert!(span[4] < 52 || was_scant, "{span:?} in {signing:?}");
-    }
-    assert!(signing.iter().sum::<u64>() < 48 * 40, "{signing:?}");
+    assert!(signing.iter().all(|&weight| weight > 52), "{signing:?}");
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
-use tidewatch_order::lists::{Checked, List, Parents, Role, Signed, View};
+use tidewatch_order::lists::{CARGO_REACH, Checked, List, Parents, Role, Signed, View};
 
 use super::receiving::SUMS_MAX;
 use super::sums::Sums;
@@ -12,7 +12,7 @@ use crate::{Events, MESSAGE_BYTES_MAX, Payload};
 
 /// An answer ends with the first event that takes it past this. The rest is asked for again.
 const ANSWER_BYTES: usize = MESSAGE_BYTES_MAX / 8;
-/// Of the lists of a round that no beat cites yet.
+/// Of the lists of a round that may yet be cited.
 const UNCITED_LISTS_MAX: usize = 3;
 
 /// One round, as this node holds it.
@@ -141,11 +141,11 @@ impl Answer<'_> {
         let (held @ Held { view, .. }, round) = (self.held, self.held.round);
         self.add_beats(&held.beats_of(view.voters()));
         let cited = view.beats(round + 2).filter_map(|(_, beat, _)| beat.list);
-        let above = (round + 1..round + 5).flat_map(|above| view.all_cargo(above));
+        let above = (round + 1..=round + CARGO_REACH).flat_map(|above| view.all_cargo(above));
         let mut lists = BTreeSet::from_iter(
             cited.chain(above.filter(|it| it.list_round == round).map(|it| it.list)),
         );
-        if !view.has_quorum(round + 2) {
+        if !view.has_quorum(round + CARGO_REACH) {
             lists.extend(held.best_lists().take(UNCITED_LISTS_MAX).map(Checked::citation));
         }
         lists

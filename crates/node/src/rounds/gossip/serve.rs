@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, codec};
+use tidewatch_fleet::{Height, MemberId, Round, codec};
 use tidewatch_mesh::Class;
 
 use super::answers::Held;
@@ -23,6 +23,9 @@ const WANTS_MAX: usize = 2 * WINDOW_ROUNDS as usize;
 const WANTS_BYTES_MAX: usize = 256 * 1024;
 /// An answer this short goes at once. A longer one waits its turn on the link.
 const URGENT_BYTES_MAX: usize = 16 * DATAGRAM_BYTES_MAX;
+
+/// Whoever asks about a round further down has been losing datagrams, and is answered on a stream.
+const LIVE_ROUNDS: Round = 3;
 
 #[derive(Default)]
 pub(super) struct Server {
@@ -122,11 +125,12 @@ impl Standing {
         if self.is_heavy && !has_room {
             return false;
         }
-        post.answer(
-            peer,
-            if self.is_heavy { Lane::Bulk } else { Lane::Express },
-            &Message::Events(answer),
-        );
+        let lane = match round + LIVE_ROUNDS >= view.frontier() {
+            _ if self.is_heavy => Lane::Bulk,
+            true => Lane::Express,
+            false => Lane::Control,
+        };
+        post.answer(peer, lane, &Message::Events(answer));
         let Wanted::Beats(authors) = &mut self.want.wanted else { return true };
         *authors = authors.difference(view.authors(round));
         (self.seen, self.is_half_answered) = (Some(count), true);
