@@ -26,11 +26,12 @@ impl Agreement {
         WholeRound { signers, bodies }
     }
 
-    /// Of the last two rounds. An epoch that has only just begun has none, and goes by the one before.
+    /// Of the last four rounds, since latecomers are checked late. An epoch that has only just begun has none, and goes by the one before.
     pub fn recent_signers(&self) -> Option<MemberSet> {
         let signers = self.views().filter_map(|view| {
             let whole = view.frontier().checked_sub(2)?;
-            Some(view.authors(whole).union(view.authors(whole + 1)))
+            let rounds = whole.saturating_sub(2)..view.frontier();
+            Some(rounds.fold(MemberSet::new(), |all, round| all.union(view.authors(round))))
         });
         signers.last()
     }

@@ -138,7 +138,11 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     lose(&mut fleet, 0, |it| {
         matches!(
             it,
-            Message::Beats(_) | Message::Parcel(_) | Message::Events(_) | Message::Round(_)
+            Message::Beats(_)
+                | Message::Parcel(_)
+                | Message::Events(_)
+                | Message::Round(_)
+                | Message::Exhibits(_)
         )
     });
     crews.work(&mut fleet, seconds(1))?;

@@ -175,12 +175,14 @@ impl Gossip {
         let open = order.open_round();
         let is_undecided =
             round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
+        // Its latecomers have come by then.
+        let is_over = round + 3 == view.frontier() && sums.checked_at < self.reached.1;
         let is_to_list = || {
             round + 2 >= view.frontier()
                 && view.lists(round).all(|list| list.author != self.me)
                 && self.is_among_listers((round, self.me), LISTERS, view)
         };
-        Some(if is_listed || is_undecided || is_to_list() { again_at } else { idly_at })
+        Some(if is_listed || is_undecided || is_over || is_to_list() { again_at } else { idly_at })
     }
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.

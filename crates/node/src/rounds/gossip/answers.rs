@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
-use tidewatch_order::lists::{CARGO_REACH, Checked, List, Parents, Role, Signed, View};
+use tidewatch_order::lists::{CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
 
 use super::receiving::SUMS_MAX;
 use super::sums::Sums;
@@ -157,7 +157,10 @@ impl Answer<'_> {
             let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));
             !view.is_quorum(&others.fold(MemberSet::new(), |all, (.., signers)| all.union(signers)))
         });
-        cargo.sort_by_key(|(slot, _)| slot.role == Role::Bid);
+        let head =
+            view.candidates(round).into_iter().map(|author| Slot { role: Role::Candidacy, author });
+        let head = head.into_iter().find(|slot| cargo.iter().any(|it| it.0 == *slot));
+        cargo.retain(|&(slot, _)| slot.role == Role::Bid || Some(slot) == head);
         cargo.into_iter().for_each(|(slot, hash)| self.add_event(Place::of(slot), |it| it == hash));
     }
 }

@@ -14,14 +14,16 @@ use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Receipt, Sources, Verdict};
 use tidewatch_order::lists::View;
 
-use super::receiving::WINDOW_ROUNDS;
+use super::needs::{Need, Why};
 use super::{Inbox, Surroundings};
 use crate::Payload;
 
 /// For one round. The first answer may be a liar's, or come from a node that jumped over it.
 const ASKS_MAX: u32 = 3;
-/// Until answers have shown better: a total, two lists and a few cargo events.
-const ROUND_BYTES_GUESS: usize = 2500;
+/// Until answers have shown better: a total, a list and a few cargo events.
+const ROUND_BYTES_GUESS: usize = 1200;
+/// Above the frontier: all that lies between a certificate's floor and the fleet.
+const WINDOW_ROUNDS: Round = 32;
 
 pub(super) struct CatchUp {
     fetcher: Fetcher<Lack>,
@@ -39,6 +41,7 @@ struct Lack {
 #[derive(Default)]
 struct Fetch {
     asks: u32,
+    is_answered: bool,
     /// Answers that have come, and are yet to be judged.
     receipts: Vec<Receipt<Lack>>,
 }
@@ -60,9 +63,8 @@ impl CatchUp {
         self.fetcher.unanswered().map(|request| (request.peer, request.want.bytes))
     }
 
-    /// The lowest round that is being fetched.
-    pub fn lowest(&self) -> Option<Height> {
-        self.fetcher.wants().next().map(|lack| lack.height)
+    pub fn is_fetching(&self, height: Height) -> bool {
+        self.fetcher.wants().any(|lack| lack.height == height)
     }
 
     /// Says whether the peer was asked for it.
@@ -71,7 +73,9 @@ impl CatchUp {
             return false;
         };
         self.fetcher.weigh(&receipt, bytes);
-        self.rounds.entry(height).or_default().receipts.push(receipt);
+        let fetch = self.rounds.entry(height).or_default();
+        fetch.is_answered = true;
+        fetch.receipts.push(receipt);
         // Long rounds come in runs, and a guess that is too short makes an answer late.
         self.round_bytes = bytes
             .min(4 * self.round_bytes)
@@ -84,7 +88,7 @@ impl CatchUp {
     pub fn ask(
         &mut self,
         now: Duration,
-        (view, inboxes): (&View<Payload>, &BTreeMap<Height, Inbox>),
+        (view, inboxes, needs): (&View<Payload>, &BTreeMap<Height, Inbox>, &[Need]),
         around: &Surroundings,
         peers: &mut Peers,
         rng: &mut impl Rng,
@@ -103,8 +107,14 @@ impl CatchUp {
             self.rounds.entry(lack.height).or_default().asks = ASKS_MAX;
         }
         let is_over = |&round: &Round| !around.suppliers(view.at(round + 2)).is_empty();
-        let lacking =
-            (view.floor()..view.frontier() + WINDOW_ROUNDS).filter(|&it| !is_here(&view.at(it)));
+        let has_hole = |height: Height| {
+            let is_unanswered = self.rounds.get(&height).is_none_or(|it| !it.is_answered);
+            around.is_behind
+                && is_unanswered
+                && needs.iter().any(|need| need.height == height && need.why != Why::Unfit)
+        };
+        let rounds = view.floor()..view.frontier() + WINDOW_ROUNDS;
+        let lacking = rounds.filter(|&it| !is_here(&view.at(it)) || has_hole(view.at(it)));
         let mut wanted = Vec::from_iter(lacking.take_while(is_over).map(|round| view.at(round)));
         // On the word of a few, a liar could have every node fetch rounds that are yet to be signed.
         wanted.retain(|height| around.is_behind || height.round <= view.frontier() + 1);

@@ -107,6 +107,8 @@ pub(super) struct Gossip {
     forgers: Forgers,
     /// The forkers, unless there may be no quorum without them. Their events are had only if cited.
     shunned: MemberSet,
+    /// The neighbours whose downlinks have no room for a copy that they may not need.
+    narrow: MemberSet,
 
     /// The frontier, and when it was reached.
     reached: (Height, Duration),
@@ -173,6 +175,7 @@ impl Gossip {
             server: Server::default(),
             forgers: Forgers::default(),
             shunned: MemberSet::new(),
+            narrow: MemberSet::new(),
             reached: Default::default(),
             took: Duration::ZERO,
             widened_at: Duration::ZERO,

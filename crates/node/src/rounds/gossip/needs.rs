@@ -36,6 +36,8 @@ pub(super) enum Why {
     NoList,
     /// Lists name these beats.
     Listed,
+    /// Their beats are here and not yet fit. A forker may have another that is.
+    Unfit,
     /// This list names a fork.
     Spelling(Hash),
     Branches(Hash),
@@ -92,7 +94,11 @@ impl Gossip {
                 } else {
                     quiet_at.unwrap_or(overdue_at)
                 };
-                survey.need(round, (Why::Short, others()), MemberSet::new(), due_at);
+                let (why, due_at) = match view.is_quorum(inbox.sums.signatures.authors()) {
+                    true => (Why::Unfit, due_at.max(reached_at) + timing.answer()),
+                    false => (Why::Short, due_at),
+                };
+                survey.need(round, (why, others()), MemberSet::new(), due_at);
             } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 {
                 let due_at = quiet_at.unwrap_or_default().max(reached_at + timing.quiet());
                 survey.need(round, (Why::Undecided, others()), MemberSet::new(), due_at);
@@ -225,7 +231,11 @@ impl Survey<'_> {
                 Some(_) => {}
             }
         }
-        self.need(round, (Why::Listed, Wanted::Beats(absent)), listers, absent_at);
+        let (why, due_at) = match absent.is_subset(sums.signatures.authors()) {
+            true => (Why::Unfit, absent_at.saturating_add(self.timing.answer())),
+            false => (Why::Listed, absent_at),
+        };
+        self.need(round, (why, Wanted::Beats(absent)), listers, due_at);
         listed
     }
 

@@ -10,6 +10,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::Grid;
 use tidewatch_order::lists::{BIDS_MAX, Citation, View};
 
+use super::sending::DIRECT_MEMBERS_MAX;
 use super::{Gossip, Surroundings};
 use crate::pool::Pool;
 use crate::rounds::message::{Parcel, Place, Solo};
@@ -101,10 +102,16 @@ impl Gossip {
             && codec::encoded_len(parcel) <= PUSHED_BYTES_MAX
             && self.forwarded.insert((height, place));
         if is_new {
-            let relays = self.relays_for(place.author(), grid);
+            // A small fleet has had it from its author, so one more copy is enough.
+            let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
+            let row = grid.lines_of(self.me).next().map(|row| grid.members(row));
+            let relays = self
+                .relays_for(place.author(), grid)
+                .filter(|(_, line)| !is_direct || row == Some(line));
             let mut peers =
                 relays.fold(MemberSet::new(), |all, (relay, _)| all.union(&relay.subscribers));
             peers.remove(place.author());
+            let peers = if is_direct { peers.difference(&self.narrow) } else { peers };
             self.outbox.push((peers, Message::Parcel(Box::new(parcel.clone()))));
         }
     }

@@ -3,18 +3,19 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Sum, Weight, codec};
+use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Round, Sum, Weight, codec};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Grid, Mesh};
 use tidewatch_order::lists::{Beat, View};
 
 use super::asking::Question;
-use super::needs::Why;
+use super::needs::{Need, Why};
 use super::parcels::{PUSHED_BYTES_MAX, abridge};
 use super::relay::{Haste, Summed};
 use super::sums::{Source, Way};
 use super::{Admitted, Gossip, Surroundings, held};
 use crate::agreement::Agreement;
+use crate::neighbours::leads;
 use crate::pool::Pool;
 use crate::wire::{Message, Note, Parcel, Post, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
@@ -28,6 +29,10 @@ const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
 /// carried waits for the last node to have it.
 const URGENT_BYTES_MAX: usize = 16 * 1024;
+/// A narrow link that is so far behind is pushed no rounds. To fetch one takes a fifth of the bytes.
+const FAR_BEHIND_ROUNDS: Round = 12;
+/// Above the frontier. What is lacking further up may well come with the rounds below it.
+const ASKED_AHEAD_ROUNDS: Round = 2;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 impl Gossip {
@@ -175,7 +180,17 @@ impl Gossip {
             return sent;
         }
         let listeners = around.listeners();
-        for (peers, message) in self.outbox.drain(..) {
+        let is_far_behind = |peer: &MemberId| {
+            around.neighbours.summary(*peer).is_some_and(|it| {
+                leads(self.reached.0, it.frontier, FAR_BEHIND_ROUNDS)
+                    && self.reached.0.round > FAR_BEHIND_ROUNDS
+            })
+        };
+        let fetching: MemberSet = self.narrow.iter().filter(is_far_behind).collect();
+        for (mut peers, message) in self.outbox.drain(..) {
+            if matches!(message, Message::Beats(_) | Message::Parcel(_)) {
+                peers = peers.difference(&fetching);
+            }
             if matches!(message, Message::Note(_) | Message::Presence(_))
                 && !post.has_room(Class::Decisions)
             {
@@ -220,14 +235,17 @@ impl Gossip {
         self.review_feeds(now, view, around, rng);
         self.seek_host(stalled_for.is_some(), around, rng, post);
         if !around.following {
-            for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
+            let needs = self.needs(agreement, around);
+            for (peer, height) in
+                self.catch_up.ask(now, (view, &self.rounds, &needs), around, peers, rng)
+            {
                 post.send(
                     peer,
                     Lane::Control,
                     &Message::Want(Want { height, wanted: Wanted::Round }),
                 );
             }
-            self.ask(stalled_for, agreement, around, rng, post);
+            self.ask((needs, stalled_for), agreement, around, rng, post);
         }
         self.server.serve(agreement, &self.rounds, around.timing.answer() * 2, post);
         sent
@@ -235,19 +253,20 @@ impl Gossip {
 
     fn ask(
         &mut self,
-        stalled_for: Option<Duration>,
+        (mut needs, stalled_for): (Vec<Need>, Option<Duration>),
         agreement: &Agreement,
         around: &Surroundings,
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
-        let mut needs = self.needs(agreement, around);
+        let near = agreement.at(agreement.frontier().round + ASKED_AHEAD_ROUNDS);
+        needs.retain(|need| need.height <= near);
         // Neighbours keep rounds that a jump would throw away, and those would hold it up.
         let will_jump = || around.is_jumping || around.suppliers(agreement.frontier()).is_empty();
         // But on their word alone, liars could hold off all asking by saying nothing.
         if around.is_behind && stalled_for < Some(around.timing.answer() * 8) {
-            let fetched_from = will_jump().then(Height::default).or(self.catch_up.lowest());
-            needs.retain(|need| fetched_from.is_none_or(|from| need.height < from));
+            let will_jump = will_jump();
+            needs.retain(|need| !will_jump && !self.catch_up.is_fetching(need.height));
         }
         if !post.has_room(Class::Decisions) {
             return;
@@ -295,6 +314,7 @@ impl Gossip {
         }
         self.review_at = now + REVIEW_EVERY;
         self.forgers.forgive(now);
+        self.narrow = around.narrow();
         if around.is_lean || around.following {
             return self.feeds.clear();
         }

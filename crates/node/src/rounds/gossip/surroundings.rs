@@ -57,6 +57,13 @@ impl Surroundings<'_> {
         self.mesh.capacity(peer).is_some_and(|capacity| capacity.least_bits_s() < RELAY_BITS_S)
     }
 
+    pub(super) fn narrow(&self) -> MemberSet {
+        let is_narrow = |peer: &MemberId| {
+            self.mesh.capacity(*peer).is_some_and(|it| it.down_bits_s < RELAY_BITS_S)
+        };
+        self.neighbours.members().iter().filter(is_narrow).collect()
+    }
+
     /// In each of this node's lines, the next partner that is listening.
     pub(super) fn heirs(&self, me: MemberId) -> MemberSet {
         let (grid, live) =
