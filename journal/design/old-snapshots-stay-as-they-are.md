@@ -35,8 +35,8 @@ The recordings found two faults in our first reader. It did not heed the old for
 And history lent a reading the unit of another disk, even one that a later key had given. That showed in only 30 of all the
 histories, and in none of the sample.
 
-Every key's history now has the same updates as before. In 19 the same gaps are listed more or less often, or elsewhere, and
-the test fails on those. Disks that were never joined may be listed in another order, and are then said to be `unordered`.
+Every key's history now has the same updates as before. In 19 the same gaps were listed more or less often, or elsewhere,
+until old-gaps (below) was mended. Disks that were never joined may be listed in another order, and are then said to be `unordered`.
 
 To record more, apply `old-snapshots-recorder.patch` to da2b0bd, and run its `replication` tests with `RECORD_TO=FOLDER`. A file for
 `DISKS_8` is zlib of the number of recordings, as a varint, and then the recordings.
@@ -67,9 +67,10 @@ that batch, until it is deleted. Some fingerprints do list their adds, but by an
 - A member replaced its value under each of two later keys, and the last was taken away. One node had lost the tombstone for the
   first, and showed it again. The other three did not. To give the old answer would be to bring back a replaced value.
 
-## Still open: old-gaps
+## old-gaps
 
 All 19 histories are of one fleet (`gaps-again`). Each author has the same updates in the same order, and the same gaps.
 We first asserted one order for all authors, and that is not so: two may be interleaved differently. A gap is told
 once for each turn in which the log is read, so da2b0bd repeated them too. In those that we looked at, one is now told once more.
-We guess that its author's disks fall into one more era, and have not checked. Its test is expected to fail.
+Its author had two branches that were never joined, each of which had numbered its own disks. We merged the two numberings, which mean nothing to each other,
+and so made one more era. Only one counts now, as in da2b0bd, and the 19 histories are the same line for line.

@@ -134,6 +134,7 @@ pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
     for Entry { dot, body, .. } in contribution.entries_of(ERAS) {
         if let Body::Value(measured) = body
             && let Value::Text(digits) = measured.value
+            && digits.bytes().any(|it| it > b'0')
         {
             let of_its_key =
                 contribution.vector.places().iter().filter(|it| it.key() == dot.place.key());

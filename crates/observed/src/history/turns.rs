@@ -87,7 +87,10 @@ fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, 
     let (named, held) =
         (facts::named(&branches), || branches.iter().flat_map(|it| it.vector.starts()));
     let lineage = Lineage::of(keys, held(), &named);
-    let old_eras = BTreeMap::from_iter(branches.iter().flat_map(|it| format8::eras(it)));
+    // Two branches number their eras apart, so only one counts for each signing key.
+    let numbered = branches.iter().map(|it| format8::eras(it));
+    let by_key = numbered.filter_map(|it| Some((KeyId::of_stream(*it.keys().next()?), it)));
+    let old_eras = BTreeMap::from_iter(BTreeMap::from_iter(by_key).into_values().flatten());
     let old_era = |it| (!named.contains_key(&it)).then(|| *old_eras.get(&it).unwrap_or(&u8::MAX));
     let mut starts = Vec::from_iter(held());
     starts.sort_by_key(|&it| {

@@ -44,7 +44,7 @@ impl Replica {
     /// A probe is never sent again. The next goes to another neighbour anyway.
     pub(super) fn probe(&mut self, now: Now, outbox: &mut Outbox) {
         let (unprobed, haste) =
-            self.readiness.unheard(&outbox.routes.neighbours.difference(&self.probed));
+            self.readiness.to_probe(&outbox.routes.neighbours.difference(&self.probed));
         let (answer, soonest) =
             (self.cadence.time_for(self.answer_bytes), self.cadence.round_trip / 2);
         let has_many = outbox.routes.neighbours.len() > FEW_NEIGHBOURS;

@@ -63,6 +63,8 @@ pub struct Readiness {
     witnesses: Vec<Witness>,
     /// Those whose claims were not met when it went on without them.
     given_up: Vec<Witness>,
+    /// The neighbours that had not answered then, if those that had may all be liars.
+    pub unheard: MemberSet,
     /// Whether enough of them had caught up themselves, and whether enough such have their claims met.
     are_sure: bool,
     are_content: bool,
@@ -84,6 +86,7 @@ impl Readiness {
             has_been_live: false,
             witnesses,
             given_up: Vec::new(),
+            unheard: MemberSet::new(),
             are_sure: false,
             are_content: false,
             moved_at,
@@ -120,7 +123,7 @@ impl Readiness {
     }
 
     /// Those of these neighbours that it would help to hear from, and how soon.
-    pub fn unheard(&self, neighbours: &MemberSet) -> (MemberSet, Haste) {
+    pub fn to_probe(&self, neighbours: &MemberSet) -> (MemberSet, Haste) {
         if self.has_caught_up() {
             return (MemberSet::new(), Haste::None);
         }
@@ -144,7 +147,7 @@ impl Readiness {
         claimed: &[Claimed],
         store: &Store,
     ) {
-        if self.has_caught_up() {
+        if self.has_caught_up() && !self.unheard.contains(peer) {
             for witness in self.given_up.iter_mut().filter(|it| it.peer == peer) {
                 witness.owed.retain(|author, _| claimed.iter().any(|it| it.0 == *author));
             }
@@ -152,6 +155,9 @@ impl Readiness {
         }
         let mut owed: BTreeMap<_, _> = claimed.iter().cloned().collect();
         owed.retain(|&author, marks| store.holding(author).lacking(marks).is_some());
+        if self.unheard.remove(peer) {
+            return self.given_up.push(Witness { peer, standing, heard_at: now, owed });
+        }
         match self.witnesses.iter_mut().find(|it| it.peer == peer) {
             Some(witness) if standing > witness.standing => {
                 *witness = Witness { peer, standing, heard_at: now, owed }
@@ -188,6 +194,7 @@ impl Readiness {
         is_lacking: impl Fn(MemberId, &[Mark]) -> bool,
     ) {
         if self.has_caught_up() {
+            self.unheard = self.unheard.intersection(neighbours);
             return self.given_up.retain_mut(|it| {
                 it.owed.retain(|&author, marks| is_lacking(author, marks));
                 !it.owed.is_empty()
@@ -247,6 +254,7 @@ impl Readiness {
         };
         self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
         if has_caught_up {
+            self.unheard = if self.are_content { MemberSet::new() } else { silent };
             (self.standing, self.given_up) =
                 (Standing::CaughtUp, std::mem::take(&mut self.witnesses));
         }

@@ -2,7 +2,8 @@
 //!
 //! Garbage usually goes with the next write to its key (see `update`). But a key that is written once
 //! and then deleted has no next write. So a node goes through its keys, a few in each turn, when it may
-//! forget traces that it has kept, and again and again once it has used much of its room.
+//! forget traces that it has kept, and again and again once it has used much of its room. It also does so
+//! before it refuses a write for want of room.
 
 use std::mem;
 use std::time::Duration;
@@ -11,20 +12,24 @@ use tidewatch_fleet::Now;
 
 use super::Replica;
 use crate::port;
+use crate::state::Flaw;
+use crate::state::dictionary::KEYS_MAX;
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
-use crate::update::BATCH_UPDATES_MAX;
+use crate::update::{BATCH_UPDATES_MAX, WriteError};
 
 /// It sweeps once it has used one part in so many of its room.
 const USED_ONE_IN: usize = 16;
-/// In one turn. A shared key is looked up in every snapshot.
-const LOOKUPS_MAX: usize = 100_000;
+/// For a write that waits: enough for all of a node's keys, unless many other members have the same.
+const STEPS_AT_ONCE_MAX: usize = KEYS_MAX / BATCH_UPDATES_MAX + 2;
 /// Between sweeps, or ten times what the last one took if that is longer.
 const REST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub struct Sweep {
     due_at: Duration,
+    /// Until then, no refused write has a sweep made for it.
+    in_vain_until: Duration,
     /// How many turns the sweep under way has had.
     turns: u32,
     /// The last key that the sweep under way has looked at.
@@ -48,14 +53,40 @@ impl Replica {
                 return;
             }
         }
-        let count = LOOKUPS_MAX / self.store.snapshots(None).count().max(1);
-        let keys = (&*self.sweep.after, count.clamp(1, BATCH_UPDATES_MAX));
-        match self.writer.sweep(now.wall, keys, &mut self.store) {
-            Some(last) => (self.sweep.after, self.sweep.turns) = (last, self.sweep.turns + 1),
+        self.sweep_step(now);
+    }
+
+    /// Tries a `write` again after a sweep, if it had no room. Other members may have deleted what takes that.
+    pub(super) fn with_room<T>(
+        &mut self,
+        now: Now,
+        write: impl Fn(&mut Replica) -> Result<T, WriteError>,
+    ) -> Result<T, WriteError> {
+        let lacks_room =
+            |it: &_| matches!(it, Err(WriteError::Full(Flaw::Full) | WriteError::OverShare));
+        let first = write(self);
+        if !lacks_room(&first) || now.uptime < self.sweep.in_vain_until {
+            return first;
+        }
+        (self.sweep.after, self.sweep.turns) = Default::default();
+        (0..STEPS_AT_ONCE_MAX).all(|_| self.sweep_step(now));
+        let second = write(self);
+        if lacks_room(&second) {
+            self.sweep.in_vain_until = now.uptime + REST;
+        }
+        second
+    }
+
+    /// False once it has come to the last key.
+    fn sweep_step(&mut self, now: Now) -> bool {
+        let Sweep { due_at, turns, after, .. } = &mut self.sweep;
+        match self.writer.sweep(now.wall, &mem::take(after), &mut self.store) {
+            Some(last) => (*after, *turns) = (last, *turns + 1),
             None => {
-                let rest = REST.max(port::turn(self.roster.members.len()) * self.sweep.turns * 10);
-                self.sweep = Sweep { due_at: now.uptime + rest, ..Sweep::default() };
+                let took = port::turn(self.roster.members.len()) * mem::take(turns);
+                *due_at = now.uptime + REST.max(took * 10);
             }
         }
+        *turns > 0
     }
 }

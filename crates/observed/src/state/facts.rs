@@ -51,9 +51,21 @@ pub enum Fact {
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Horizon {
+    /// With none, it stands for what starts of format 8 forgot, in any key.
     pub buckets: Buckets,
     /// The last batch of each stream, in order.
     pub held: Vec<Place>,
+}
+
+impl Horizon {
+    fn is_of_format_8(&self) -> bool {
+        self.buckets == Buckets::default()
+    }
+
+    /// Those in which it can raise a doubt.
+    pub fn reach(&self) -> Buckets {
+        if self.is_of_format_8() { Buckets::ALL } else { self.buckets }
+    }
 }
 
 /// Keys fall into 256 buckets, so that one which is deleted leaves nothing of its own.
@@ -249,15 +261,18 @@ impl Facts {
     /// Tells of a place whether its member may have taken away what that wrote to `key`, and forgotten.
     pub fn lateness(&self, key: &str) -> impl Fn(Place) -> bool {
         let bucket = if self.horizons.is_empty() { Buckets::default() } else { Buckets::of(key) };
-        let horizons = Vec::from_iter(self.horizons.iter().filter(|it| it.1.buckets.has(bucket)));
+        let horizons = Vec::from_iter(self.horizons.iter().filter(|it| it.1.reach().has(bucket)));
         move |place| horizons.iter().any(|(at, horizon)| self.is_late(place, (*at, horizon)))
     }
 
-    pub fn is_late(&self, place: Place, (at, Horizon { held, .. }): (Place, &Horizon)) -> bool {
+    pub fn is_late(&self, place: Place, (at, horizon): (Place, &Horizon)) -> bool {
+        let held = &horizon.held;
         let next = held.get(held.partition_point(|it| *it < place));
         at.start != place.start
             && next.is_none_or(|it| it.start != place.start)
             && !self.lineage.is_before(at, place)
+            && !(horizon.is_of_format_8()
+                && held.iter().all(|&it| self.lineage.is_before(it, place)))
     }
 }
 

@@ -319,6 +319,36 @@ fn a_repeat_in_branches_that_were_never_joined_counts_once_or_is_in_doubt() {
     check(&network);
 }
 
+/// Member 0 writes after the upgrade. Then its folder from before that is put back, and takes a write in a cut.
+#[test]
+fn a_backup_from_before_the_upgrade_puts_nothing_in_doubt_that_was_written_since() {
+    let mut network = rare("deleted-whole").start();
+    let backup = network.nodes[0].disk.clone();
+    write_on_each(&mut network, [backup.clone(), backup]);
+    (0..4).for_each(|node| assert_eq!(network.shown(node, "p001/since"), sure(counter(2))));
+}
+
+/// The old release may have been run on it after the other disk was lost, and have deleted the counter.
+#[test]
+fn an_old_disk_that_a_new_one_never_heard_of_puts_what_that_wrote_in_doubt() {
+    let mut network = rare("deleted-whole").start();
+    let old = network.nodes[0].disk.clone();
+    (1..4).for_each(|node| network.restart_with(node, Disk::default(), vec![]));
+    write_on_each(&mut network, [Disk::default(), old]);
+    assert_eq!(network.shown(1, "p001/since"), Shown::Doubted(Content::Counter(2), vec![]));
+}
+
+fn write_on_each(network: &mut Network, disks: [Disk; 2]) {
+    for disk in disks {
+        network.link(Vec::new());
+        network.restart_with(0, disk, vec![]);
+        network.write(0, &[add("p001/since", 1)]);
+        network.link(ring(4, &[1]));
+        network.run(20.0);
+        network.settle(all, 60);
+    }
+}
+
 /// What da2b0bd answered for `key` at each member, without what was said about it.
 fn old_values<'a>(fleet: &'a Fleet, key: &str) -> Vec<Option<&'a str>> {
     let answer = |it: &'a Member| it.answers.iter().find(|it| it.key == key).unwrap();
@@ -345,7 +375,6 @@ fn a_replaced_value_that_one_node_had_brought_back_is_gone_there_as_it_was_elsew
 }
 
 #[test]
-#[should_panic(expected = "gaps are listed otherwise")] // Open: old-gaps
 fn each_gap_is_listed_as_often_as_it_was() {
     let fleet = rare("gaps-again");
     let (network, mut different) = (fleet.start(), 0);

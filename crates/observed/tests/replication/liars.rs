@@ -343,7 +343,11 @@ fn assert_liars_vouch_for_no_empty_disk(members: usize, liars: usize) {
 }
 
 /// It is linked to the liars and to the next few, which are silent for so many seconds.
-fn assert_an_empty_disk_waits((members, liars): (usize, usize), linked: usize, silent_s: f64) {
+fn empty_disk_beside_liars(
+    (members, liars): (usize, usize),
+    linked: usize,
+    silent_s: f64,
+) -> Network {
     let mut network = Network::ring(members, &[]);
     let among = |side: std::ops::Range<usize>| {
         side.clone().flat_map(move |a| (side.start..a).map(move |b| (a, b)))
@@ -358,6 +362,11 @@ fn assert_an_empty_disk_waits((members, liars): (usize, usize), linked: usize, s
     network.link(sides.into_iter().chain((1..=linked).map(|peer| (0, peer))).collect());
     network.restart_on(0, Disk::default());
     network.run(silent_s);
+    network
+}
+
+fn assert_an_empty_disk_waits((members, liars): (usize, usize), linked: usize, silent_s: f64) {
+    let mut network = empty_disk_beside_liars((members, liars), linked, silent_s);
     assert!(!network.nodes[0].replica.progress().has_caught_up, "on the word of {liars}");
     network.nodes.iter_mut().for_each(|node| node.is_mute = false);
     network.run(15.0);
@@ -382,10 +391,25 @@ fn nor_does_a_long_silence_of_neighbours_that_weigh_more_than_liars_can() {
     assert_an_empty_disk_waits((10, 3), 9, 120.0);
 }
 
+/// To the node this is just like six honest neighbours and two silent liars, who must not shut its reads.
 #[test]
-#[should_panic(expected = "on the word of 6")] // Open: observed-27
-fn nor_that_of_a_few_honest_neighbours_beside_liars() {
-    assert_an_empty_disk_waits((22, 6), 8, 120.0);
+fn reads_that_open_while_a_few_honest_neighbours_are_silent_say_so_until_they_lack_nothing() {
+    let mut network = empty_disk_beside_liars((22, 6), 8, 0.0);
+    for tick in 0..135 * 25 {
+        let replica = &network.nodes[0].replica;
+        let is_sure = replica.progress().has_caught_up
+            && replica.unheard().is_empty()
+            && replica.incomplete().is_empty();
+        assert!(!is_sure || network.read(0, "fleet/r") == register(1), "on the word of 6");
+        if tick == 120 * 25 {
+            assert_eq!(Vec::from_iter(replica.unheard().iter()), [id(7), id(8)]);
+            network.nodes.iter_mut().for_each(|node| node.is_mute = false);
+        }
+        network.tick();
+    }
+    assert_eq!(network.read(0, "fleet/r"), register(1));
+    let replica = &network.nodes[0].replica;
+    assert!(replica.unheard().is_empty() && replica.incomplete().is_empty());
 }
 
 /// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it

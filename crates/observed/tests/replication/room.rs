@@ -90,3 +90,19 @@ fn a_full_node_removes_and_deletes_what_it_wrote_on_a_disk_that_it_lost() {
     assert_eq!(read(&network), [elements(&["A2"]), None]);
     assert_eq!(network.nodes[0].replica.view().roots().count(), 1);
 }
+
+#[test]
+fn the_room_of_keys_that_another_member_has_deleted_can_be_used_at_once() {
+    let mut network = Network::ring(2, &[1]);
+    let text = Action::Set(Value::Text("x".repeat(4000)));
+    for lot in 0..3 {
+        let keys = Vec::from_iter((0..QUOTA.bytes / 4100).map(|key| format!("fleet/{lot}/{key}")));
+        for (node, action) in [(0, &text), (1, &Action::Delete)] {
+            let update = |key: &String| Update { key: key.clone(), action: action.clone() };
+            for batch in keys.chunks(200) {
+                network.write(node, &Vec::from_iter(batch.iter().map(update)));
+            }
+            network.settle(all, 300);
+        }
+    }
+}

@@ -156,11 +156,13 @@ pub async fn read(
     aside(move || Json(page()).into_response()).await
 }
 
-/// Those that may have written `keys` that begin so, and of whom this node has given up on something.
+/// Those that this node has given up on, and that may have written or may hold `keys` that begin so.
 pub(super) fn incomplete(api: &Api, roster: &Roster, keys: &str) -> Vec<String> {
-    let mut members = names(roster, &api.node.telemetry().glance().incomplete);
+    let glance = api.node.telemetry().glance();
+    let mut members = names(roster, &glance.incomplete.difference(&glance.unheard));
     let owner = keys.split_once('/').map(|it| it.0);
     members.retain(|it| owner.is_none_or(|owner| owner == it || owner == "fleet"));
+    members.extend(names(roster, &glance.unheard));
     members
 }
 

@@ -152,7 +152,8 @@ pub enum Kind {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Readings {
     pub values: Vec<Reading>,
-    /// Members of whom a neighbour claimed updates and never gave them. Their keys may be missing or old.
+    /// Members of whom a neighbour claimed updates and never gave them, and neighbours that have yet to say what
+    /// they hold. Keys may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete: Vec<String>,
     pub next: Option<String>,

@@ -239,7 +239,7 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
 
 fn warn_of(incomplete: &[String]) {
     for author in incomplete.iter().map(|it| print::plain(it)) {
-        eprintln!("INCOMPLETE: a neighbour claimed updates by {author}, and they have not come.");
+        eprintln!("INCOMPLETE: this node gave up waiting for what {author} has written or holds.");
     }
 }
 

@@ -54,6 +54,8 @@ pub struct Glance {
     pub disk_failure: Option<String>,
     /// The authors of whom a neighbour claimed something that was given up on.
     pub incomplete: MemberSet,
+    /// The neighbours that were given up on before they had claimed anything.
+    pub unheard: MemberSet,
     /// Those under whose retired keys something has come in long after the retirement.
     pub late_arrivals: MemberSet,
     takes_keyed_writes: bool,
@@ -314,6 +316,7 @@ impl Worker {
             progress,
             ticket: Some(self.replica.ticket()),
             incomplete: self.replica.incomplete(),
+            unheard: self.replica.unheard(),
             late_arrivals: self.replica.late_arrivals(now.uptime),
             takes_keyed_writes: !self.replica.awaits_receipts(now.uptime),
             view: Some(self.replica.view()),

@@ -11,17 +11,21 @@ use super::Writer;
 use crate::replica::store::Store;
 use crate::state::batch::Op;
 use crate::state::cell;
+use crate::state::dictionary::SHARED;
 use crate::state::entry::Body;
 use crate::state::facts::{self, Buckets, Fact, HORIZONS, Horizon, STARTS};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
-use crate::update::{Author, Composer};
+use crate::update::{Author, BATCH_UPDATES_MAX, Composer};
 
 /// After a disk is lost or restored, for a vessel that was dark to bring back the last of it.
 const TRACES_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// With so many, a new horizon takes over the buckets of all that it can replace.
 const HORIZONS_FEW: usize = 8;
+
+/// In one step of a sweep. A shared key is looked up in every snapshot that may have it.
+const LOOKUPS_MAX: usize = 100_000;
 
 impl Writer {
     pub fn may_forget(&self, time: Timestamp, store: &Store) -> bool {
@@ -32,20 +36,21 @@ impl Writer {
             || used.bytes > QUOTA.bytes / 2
     }
 
-    /// Collects the garbage of the first `count` keys after `from` that may have any, and gives the last.
-    pub fn sweep(
-        &mut self,
-        time: Timestamp,
-        (from, count): (&str, usize),
-        store: &mut Store,
-    ) -> Option<String> {
+    /// Collects the garbage of the next keys after `from`, and gives the last of those.
+    pub fn sweep(&mut self, time: Timestamp, from: &str, store: &mut Store) -> Option<String> {
         let (tip, others) = (self.tip.clone(), self.others(store));
         let keys = tip.keys.keys_from(from).filter(|&key| key != from && !facts::is_hidden(key));
-        let keys = Vec::from_iter(keys.take(count));
+        let mut keys = Vec::from_iter(keys.take(BATCH_UPDATES_MAX));
+        let mut sharers = super::sharers(self.me, store, SHARED);
+        sharers.retain(|it| {
+            let next = it.contribution.keys.keys_from(from.max(SHARED)).next();
+            next.is_some_and(|it| it.starts_with(SHARED) && Some(&it) <= keys.last())
+        });
+        keys.truncate((LOOKUPS_MAX / sharers.len().max(1)).max(1));
         let (author, mut composer) = (self.author(&others, time, store), Composer::new(&tip, time));
         for &key in &keys {
             if !cell::is_plain(tip.packed_cell(key)) && !cell::is_void(tip.packed_cell(key)) {
-                composer.sweep(&author, key, &super::sharers(self.me, store, key));
+                composer.sweep(&author, key, if key.starts_with(SHARED) { &sharers } else { &[] });
             }
         }
         if !composer.is_empty() {
@@ -77,19 +82,20 @@ impl Writer {
 
     /// Adds what a batch must sign beside its writes. False if there is nothing.
     pub(super) fn sign_facts(&self, composer: &mut Composer, store: &Store) -> bool {
-        let (mut forgotten, mut has_facts) = (composer.forgotten, false);
+        // Format 8 forgot its traces with no word of that. A batch has room for one horizon.
+        let is_upgrade =
+            !self.tip.vector.places().is_empty() && self.tip.keys.slot(STARTS).is_none();
+        let forgets_more = is_upgrade && composer.forgotten != Buckets::default();
+        let forgotten = if forgets_more { Buckets::ALL } else { composer.forgotten };
+        let mut has_facts = false;
         if !self.heard.is_empty() || !self.has_begun() {
             let unnamed = self.unnamed();
             if !unnamed.is_empty() || !self.has_begun() {
                 composer.note(STARTS, Fact::After(unnamed));
                 has_facts = true;
             }
-            // Format 8 forgot its traces with no word of that.
-            if !self.tip.vector.places().is_empty() && self.tip.keys.slot(STARTS).is_none() {
-                forgotten = Buckets::ALL;
-            }
         }
-        if !self.forgotten.has(forgotten) {
+        if is_upgrade || !self.forgotten.has(forgotten) {
             self.sign_horizon(forgotten, composer, store);
             has_facts = true;
         }
@@ -103,7 +109,7 @@ impl Writer {
         for (entry, at) in earlier.iter().zip(0..) {
             if let Body::Fact(fact) = &entry.body
                 && let Fact::Horizon(old) = &**fact
-                && (buckets.has(old.buckets) || earlier.len() >= HORIZONS_FEW)
+                && (buckets.has(old.reach()) || earlier.len() >= HORIZONS_FEW)
                 && !self
                     .tip
                     .vector
@@ -111,7 +117,7 @@ impl Writer {
                     .iter()
                     .any(|&it| self.facts.is_late(it, (entry.place(), old)))
             {
-                buckets = buckets.with(old.buckets);
+                buckets = buckets.with(old.reach());
                 replaced.push(at);
             }
         }
