@@ -191,6 +191,9 @@ pub struct Status {
     pub order_hash: String,
     #[serde(default)]
     pub observed_digest: String,
+    /// How many authors it is fetching.
+    #[serde(default)]
+    pub observed_behind: usize,
     pub peers: u32,
     /// In its last whole round.
     #[serde(default)]
@@ -299,6 +302,21 @@ pub struct Closing {
     /// Nodes that were dark, positions from that time, and whether they showed and proved them.
     #[serde(default)]
     pub old_entries: Vec<(usize, u64, bool)>,
+}
+
+impl Closing {
+    /// The nodes that ended with each digest of observed state, the commonest first.
+    pub fn by_digest(&self) -> Vec<Vec<usize>> {
+        let mut holders = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (node, status) in &self.statuses {
+            if let Some(status) = status {
+                holders.entry(&status.observed_digest).or_default().push(*node);
+            }
+        }
+        let mut holders = Vec::from_iter(holders.into_values());
+        holders.sort_by_key(|it| std::cmp::Reverse(it.len()));
+        holders
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

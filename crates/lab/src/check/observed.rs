@@ -3,7 +3,7 @@
 //! An update is *sure* if it was saved, unless its author then lost its disk before the update
 //! is known to have spread. Those that are not sure, and those with no answer, may or may not show.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use serde_json::Value;
@@ -11,39 +11,67 @@ use serde_json::Value;
 use super::Verdict;
 use crate::Seconds;
 use crate::fault::Action;
-use crate::record::{Batch, Fate, Update};
+use crate::record::{Batch, Fate, Observed, Update};
 use crate::timeline::Timeline;
+
+/// Of those in which two states differ.
+const KEYS_SHOWN: usize = 3;
 
 pub fn one_state(timeline: &Timeline, verdict: &mut Verdict) {
     let record = timeline.record;
-    let mut holders: HashMap<_, Vec<_>> = HashMap::new();
-    for (node, status) in &record.closing.statuses {
-        holders
-            .entry(status.as_ref().map(|status| &status.observed_digest))
-            .or_default()
-            .push(*node);
-    }
-    let commonest = holders.iter().max_by_key(|(digest, nodes)| (digest.is_some(), nodes.len()));
-    for (digest, nodes) in &holders {
-        for &node in nodes {
-            verdict.expect(digest.is_some() && commonest.is_some_and(|(d, _)| d == digest), || {
-                format!(
-                    "{} ended with another digest, one of {}",
-                    record.names[node],
-                    holders.len()
-                )
+    let mut states = record.closing.observed.iter();
+    if let Some((first, theirs)) = states.next() {
+        for (node, ours) in states {
+            let [a, b] = [ours, theirs].map(|state| state.iter().map(|it| (&it.key, &it.value)));
+            verdict.expect(a.eq(b), || {
+                let (node, first) = (&record.names[*node], &record.names[*first]);
+                format!("{node} and {first} differ in {}", differences([ours, theirs]))
             });
         }
     }
-    for pair in record.closing.observed.windows(2) {
-        let [a, b] = [0, 1].map(|side| pair[side].1.iter().map(|value| (&value.key, &value.value)));
-        verdict.expect(a.eq(b), || {
+    let holders = record.closing.by_digest();
+    for (node, status) in &record.closing.statuses {
+        verdict.expect(holders.first().is_some_and(|it| it.contains(node)), || {
+            let name = &record.names[*node];
+            let Some(last) = status else { return format!("{name} gave no status at the end") };
+            let others = record.statuses.iter().filter(|it| {
+                it.node == *node && it.answer.observed_digest != last.observed_digest
+            });
+            let still = record.closing.at - others.map(|it| it.answered).fold(0.0, f64::max);
             format!(
-                "{} and {} hold different values",
-                record.names[pair[0].0], record.names[pair[1].0]
+                "{name} ended with another digest, one of {}. That had stood for {:.0} s, and it was fetching {} authors",
+                holders.len(),
+                still.max(0.0),
+                last.observed_behind
             )
         });
     }
+}
+
+/// Every batch sets its author's heartbeat. So a key that differs though its writers' heartbeats agree is no mere lag.
+fn differences(states: [&Vec<Observed>; 2]) -> String {
+    fn owner(key: &str) -> Option<&str> {
+        key.split('/').next()
+    }
+    let [a, b] = states.map(|it| BTreeMap::from_iter(it.iter().map(|it| (&*it.key, &it.value))));
+    let keys = a.keys().chain(b.keys()).copied().filter(|key| a.get(key) != b.get(key));
+    let keys = BTreeSet::from_iter(keys);
+    let apart =
+        BTreeSet::from_iter(keys.iter().filter(|it| it.ends_with("/beat")).map(|it| owner(it)));
+    let (lagging, diverged): (Vec<&str>, Vec<&str>) = keys.iter().partition(|key| {
+        apart.contains(&owner(key)) || owner(key) == Some("fleet") && !apart.is_empty()
+    });
+    let shown = diverged.iter().chain(&lagging).take(KEYS_SHOWN).map(|key| {
+        let [a, b] = [&a, &b].map(|it| it.get(key).map_or("absent".into(), ToString::to_string));
+        format!("{key} is {a} and {b}")
+    });
+    format!(
+        "{} keys whose writers' last batches both hold, and {} of {} authors of whom one lacks batches: {}",
+        diverged.len(),
+        lagging.len(),
+        apart.len(),
+        Vec::from_iter(shown).join(", ")
+    )
 }
 
 #[derive(Clone, Copy)]
@@ -182,4 +210,20 @@ fn set_holds(timeline: &Timeline, writes: &[Write], value: Option<&Value>) -> bo
         !(is_present && removal.sure && observed)
     };
     writes.iter().all(as_it_should_be) && present.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_differs_under_one_heartbeat_is_told_from_lag_and_shown_first() {
+        let state = |values: [i64; 4]| {
+            let keys = ["p1/x/a", "p1/x/beat", "p2/x/a", "p2/x/beat"].into_iter().zip(values);
+            Vec::from_iter(keys.map(|(key, it)| Observed { key: key.into(), value: it.into() }))
+        };
+        let said = differences([&state([1, 1, 1, 1]), &state([2, 2, 2, 1])]);
+        assert!(said.starts_with("1 keys whose") && said.contains("and 2 of 1 authors"), "{said}");
+        assert!(said.contains(": p2/x/a is 1 and 2, p1/x/a"), "{said}");
+    }
 }

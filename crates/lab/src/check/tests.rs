@@ -46,7 +46,17 @@ fn sample<T>(node: usize, at: Seconds, answer: T) -> Sample<T> {
 fn status(state: State, position: u64) -> Status {
     let order_hash = format!("hash{position}");
     let (observed_digest, behind) = ("digest".into(), Default::default());
-    Status { state, position, order_hash, observed_digest, peers: 3, bodies: 1, pending: 0, behind }
+    Status {
+        state,
+        position,
+        order_hash,
+        observed_digest,
+        observed_behind: 0,
+        peers: 3,
+        bodies: 1,
+        pending: 0,
+        behind,
+    }
 }
 
 fn batch(node: usize, at: Seconds, updates: &[(u32, Update)]) -> Batch {
@@ -234,6 +244,7 @@ fn differing_observed_state_is_caught() {
     let promise = "one observed state";
     breaks(promise, |r| r.closing.statuses[2].1.as_mut().unwrap().observed_digest = "other".into());
     breaks(promise, |r| r.closing.observed.push((2, Vec::new())));
+    breaks(promise, |r| r.closing.statuses[2].1 = None);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod rotation;
 mod saved;
 mod shared;
 mod starts;
+mod starved;
 mod units;
 mod volumes;
 mod writes;

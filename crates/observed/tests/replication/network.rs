@@ -85,6 +85,8 @@ pub struct Node {
     pub is_isolated: bool,
     /// No flush finishes.
     pub disk_is_stuck: bool,
+    /// Until this uptime its replica gets no processor, though its links carry on.
+    pub starved_until: Duration,
     pub clock_ahead: Duration,
     pub clock_behind: Duration,
     /// Real time spent in the replica, in all and in its longest tick. Only benchmarks look.
@@ -358,6 +360,9 @@ impl Network {
         }
         for index in 0..self.nodes.len() {
             let (node, mut out) = (&mut self.nodes[index], Vec::new());
+            if now.uptime < node.starved_until {
+                continue;
+            }
             let done =
                 if node.disk_is_stuck { Vec::new() } else { std::mem::take(&mut node.flushing) };
             for chore in done {
@@ -513,6 +518,7 @@ impl Network {
             is_swamped: false,
             is_isolated: false,
             disk_is_stuck: false,
+            starved_until: Duration::ZERO,
             clock_ahead: Duration::ZERO,
             clock_behind: Duration::ZERO,
             busy: Duration::ZERO,

@@ -18,6 +18,8 @@ use crate::record::{Closing, Observed, Outcome, State, Status};
 
 /// Digests vouch for the other nodes, and these few for the digests.
 const OBSERVED_STATES_READ: usize = 3;
+/// If there are several, the state behind each of so many is read too.
+const DIGESTS_EXPLAINED: usize = 5;
 const ORDERS_READ_AGAIN: usize = 16;
 const FINALITY_PROOFS_TRIED: usize = 3;
 
@@ -85,10 +87,17 @@ impl Clients {
             Some(members.into_iter().filter(|m| m.weight == 0).map(|m| m.name).collect())
         });
         closing.voteless = voteless.await;
-        let observed = self.ask_each(some(OBSERVED_STATES_READ), |clients, node| async move {
+        let mut read = BTreeSet::from_iter::<Vec<_>>(some(OBSERVED_STATES_READ));
+        if let holders @ [_, _, ..] = &closing.by_digest()[..] {
+            read.extend(holders.iter().take(DIGESTS_EXPLAINED).map(|it| it[0]));
+        }
+        let observed = self.ask_each(Vec::from_iter(read), |clients, node| async move {
             clients.observed_state(node).await
         });
         closing.observed = observed.await;
+        // The rest are compared with the first.
+        let commonest = closing.by_digest().into_iter().next().unwrap_or_default();
+        closing.observed.sort_by_key(|(node, _)| !commonest.contains(node));
         let orders = self.ask_each(some(ORDERS_READ_AGAIN), |clients, node| async move {
             let base = clients.notes().record.base();
             let until = Some(clients.notes().streamed[node]).filter(|&until| until > base)?;
