@@ -11,9 +11,9 @@ Each was first found by reading, and then shown by a test. The cases are in `tes
 | After `set-time`, every new motion was `motion_lapsed` for a year, if one had come and lapsed on the wrong time. | To forget a motion raised a floor under all later ones. | The last 64 that have lapsed are kept. More than that on a wrong time would do it again, until a draft says `--lapses-in`. | `setting_time.rs` |
 | A stray quote in a column of notes dropped the register's later rows in silence. | They became part of a cell that is ignored. | A cell with a further line that looks like a row is refused. | The reader's tests |
 
-**Open: blackout-1.** Three nodes of four lost power, and 40 s later the fourth took a release. They came back 170 s after that with their clocks unset, and granted it. The guide had promised otherwise.
+**blackout-1.** Three nodes of four lost power, and 40 s later the fourth took a release. They came back 170 s after that with their clocks unset, and granted it. The guide had promised otherwise.
 They go on from two minutes after the last agreed time, which expires only what was asked for before the outage. Any other span moves the window and does not close it.
-A cure would have such a start void all that frees, as a setting of the time does.
+Such a start now [voids all that frees](../design/voters-that-do-not-know-the-time.md), as a setting of the time does.
 
 **Left as it is.** With no register, a NOT isolated under a mistyped id retracts every live lockout: eight wrong digits did it. It errs towards safety, and covers the turbine that was meant, which a refusal would not. The API's page now says so.
 

@@ -15,4 +15,7 @@ No winner leaves anything now, and its own clock, which nobody could check, is n
 
 **Results.** In the ledger's tests, a clear is granted after 120 s and expires after 121 s, with its winner's time put back by 0 s to a day. The simulator's stories of stalls, slow rounds and clocks hold unchanged. No latency was measured.
 
-**Costs.** A winner whose list is over 5 s older than its load is counted twice. After a stall, what has expired is refused by the first winner, at an agreed time that may lie within the stall.
+**Wrong guess.** That a recount in which all vote alike is free. Under the rule of lists a deadline that is missed takes two more rounds to settle, since row 2 can't pass over.
+So that rule still wants the lead at 10 s, for the speed of an idle fleet's first lockout. No verdict rests on it now, and an expiry is still overshot by 5 s at most.
+
+**Costs.** After a stall, what has expired is refused by the first winner, at an agreed time that may lie within the stall.

@@ -172,7 +172,8 @@ pub enum Refusal {
     )]
     TooOld,
     #[error(
-        "it was asked for before the stewards set the fleet's time, so its age can't be told; ask again"
+        "it was asked for before the fleet's time was set, by the stewards or by a start on unset \
+         clocks, so its age can't be told; ask again"
     )]
     TimeWasSet,
 }

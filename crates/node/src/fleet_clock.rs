@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, UNKNOWN_TIME};
 
 use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
@@ -28,8 +28,9 @@ pub(crate) struct FleetClock {
     /// and one that no liars can have put before the making of its evidence.
     upper: Timestamp,
     pub steady: SteadyClock,
-    /// How often the stewards had set the time, when it last looked.
+    /// How often the time had been set, when it last looked.
     times_set: u32,
+    was_current: bool,
 }
 
 impl FleetClock {
@@ -37,8 +38,15 @@ impl FleetClock {
     pub fn step(&mut self, now: Now, ledger: &Ledger, is_current: bool) {
         // Nothing that was reckoned before holds, so the node goes by its wall clock as at a cold start.
         if self.times_set != ledger.times_set() {
+            // If that is unset, it counts on from the setting, so long as that is no old news.
+            let is_unset = now.wall.after(LAG_MAX) < ledger.agreed_time();
+            let goes_on = is_unset && self.was_current && is_current;
             *self = FleetClock { times_set: ledger.times_set(), ..FleetClock::default() };
+            if goes_on {
+                self.see_round((ledger.agreed_time(), ledger.agreed_time()));
+            }
         }
+        self.was_current = is_current;
         self.see(now.uptime, ledger.agreed_time(), is_current);
         let has_round = is_current && self.upper != Timestamp::default();
         let round = has_round.then_some((self.median, self.upper));
@@ -48,7 +56,8 @@ impl FleetClock {
 
     /// To be called with each new proof that the node is current.
     pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
-        (self.median, self.upper) = (median, upper);
+        let is_known = median < UNKNOWN_TIME;
+        (self.median, self.upper) = if is_known { (median, upper) } else { Default::default() };
     }
 
     fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {

@@ -7,6 +7,7 @@
 //!
 //! Until then it has only its wall clock to go by. That matters at a cold start alone: a node that
 //! joins a running fleet is current before it signs, and takes the fleet's time if its own is far off.
+//! A wall clock that is behind the node's own ledger tells nothing, and the node signs that it does not know.
 //!
 //! The fleet's time pulls only on a clock that is far from it. Otherwise a liar, who can put agreed
 //! time a few seconds ahead of every honest clock, could walk them all forward.
@@ -24,12 +25,9 @@ const NEAR: Duration = Duration::from_secs(1);
 /// The proof of a current node is no older than this.
 pub(crate) const LAG_MAX: Duration = Duration::from_secs(25);
 /// Agreed time can be this far ahead of an honest clock, by rounding and to meet a proposal's date.
-const LEAD_MAX: Duration = Duration::from_secs(6);
+const LEAD_MAX: Duration = tidewatch_ledger::LEAD_MAX.saturating_add(NEAR);
 /// Any less may be a clock that was put right, and was too near the fleet's time for that to show.
 const STEP_TOLD: Duration = Duration::from_secs(35);
-/// A node whose clock is behind its ledger can't tell how long it was down. It takes that to have
-/// been long enough for whatever frees a turbine to have expired.
-const UNKNOWN_DOWNTIME: Duration = Duration::from_secs(120);
 
 /// How a wall clock stands to the time that its node signs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,15 +53,14 @@ pub(crate) struct SteadyClock {
     /// The time since 1970 at `at`, once the node has been current.
     held: Option<Duration>,
     at: Duration,
-    /// Until then, the least that it will sign, if its wall clock is behind the fleet.
+    /// Until then, the least that the time can be, if its wall clock is behind even that.
     instead: Option<Timestamp>,
-    /// The agreed time that the node started with, and its uptime then.
-    started: Option<(Timestamp, Duration)>,
 }
 
 impl SteadyClock {
-    pub fn started(now: Duration, agreed: Timestamp) -> SteadyClock {
-        SteadyClock { started: Some((agreed, now)), ..SteadyClock::default() }
+    /// Its reading is then behind by however long the node was down.
+    pub fn is_unset(&self) -> bool {
+        self.held.is_none() && self.instead.is_some()
     }
 
     pub fn read(&self, now: Now) -> Timestamp {
@@ -93,10 +90,7 @@ impl SteadyClock {
         let is_far_behind = |time: Timestamp| time.after(LAG_MAX) < fleet.reached;
         let wall = Duration::from_millis(now.wall.0);
         let Some(counted) = self.held.map(|held| held + since).or(fleet.round.map(|_| wall)) else {
-            let outage =
-                |(agreed, at): (Timestamp, _)| agreed.after(UNKNOWN_DOWNTIME + now.uptime - at);
-            let least = self.started.map(outage).unwrap_or_default().max(fleet.reached);
-            self.instead = is_far_behind(now.wall).then_some(least);
+            self.instead = is_far_behind(now.wall).then_some(fleet.reached);
             return Duration::ZERO;
         };
         let (time, slew) = (Timestamp(0).after(counted), since / SLEW_PARTS);
@@ -104,8 +98,13 @@ impl SteadyClock {
             _ if fleet.distance(now.wall) < fleet.distance(time) && fleet.admits(now.wall) => {
                 Some(now.wall)
             }
-            _ if is_far_behind(time) => Some(fleet.reached),
+            None if is_far_behind(time) => Some(fleet.reached),
+            Some((median, _)) if is_far_behind(time) => Some(median.max(fleet.reached)),
             Some((median, _)) if !fleet.admits(time) => Some(median.max(fleet.reached)),
+            // With no clock of its own it keeps up with the voters', which no liar can put ahead.
+            Some((median, _)) if is_far_behind(now.wall) && median > time.after(NEAR * 2) => {
+                Some(median)
+            }
             _ => None,
         };
         let slewed = wall.clamp(counted.saturating_sub(slew), counted + slew);
@@ -202,9 +201,13 @@ mod tests {
     }
 
     #[test]
-    fn a_cold_start_on_an_unset_clock_goes_on_from_when_all_that_frees_has_expired() {
-        let mut clock = SteadyClock::started(Duration::ZERO, at(0));
-        assert_eq!(step(&mut clock, 10, -YEAR, false), 120);
-        assert_eq!(step(&mut clock, 20, 3 * 86_400, false), 3 * 86_400, "its clock has been set");
+    fn a_clock_that_starts_behind_the_ledger_is_unset_until_it_is_set_or_the_fleet_tells_the_time()
+    {
+        for (skew, is_current, lead) in [(3 * 86_400, false, 3 * 86_400), (-YEAR, true, -2)] {
+            let mut clock = SteadyClock::default();
+            step(&mut clock, 10, -YEAR, false);
+            assert!(clock.is_unset());
+            assert_eq!((step(&mut clock, 20, skew, is_current), clock.is_unset()), (lead, false));
+        }
     }
 }

@@ -48,7 +48,10 @@ impl Rules {
         require(entry.agreed_time >= self.time || may_fall, "agreed time never goes back")?;
         (self.position, self.time) = (entry.position, entry.agreed_time);
         let (proposal, request) = (&entry.proposal, entry.proposal.request());
-        let is_it = |(via, it): &(MemberId, Request)| *via == proposal.author() && it == request;
+        // The node's own receipt is added later, and is no part of what people sign.
+        let is_it = |(via, it): &(MemberId, Request)| {
+            *via == proposal.author() && Request { after: request.after, ..it.clone() } == *request
+        };
         let was_signed = self.signed.extract_if(.., |it| is_it(it)).count() > 0;
         let mut askers: Vec<_> =
             request.signatures().iter().map(|it| Who::Person(it.0.clone())).collect();

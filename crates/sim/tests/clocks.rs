@@ -165,8 +165,30 @@ fn a_cold_start_on_unset_clocks_frees_nothing_that_was_pending() -> Outcome {
     fleet.heal();
     restart(&mut fleet, &ALL);
     settle(&mut fleet)?;
-    assert_eq!(refusal(&fleet, release), Some(Refusal::Expired));
+    assert_eq!(refusal(&fleet, release), Some(Refusal::TimeWasSet));
     assert_deadlines_hold(&mut fleet)
+}
+
+#[test]
+fn nor_what_was_asked_for_at_any_time_in_the_outage_at_a_node_that_stayed_up() -> Outcome {
+    let outages = [0, 2, 10, 40, 110, 170, 400].map(|asked_s| [(asked_s, 2), (asked_s, 1)]);
+    outages.concat().into_par_iter().try_for_each(|(asked_s, survivors)| {
+        let (mut fleet, dark) = (running()?, &ALL[survivors..]);
+        for turbine in ["T1", "T2"] {
+            let lockout = lock_out(&mut fleet, turbine)?;
+            dark.iter().for_each(|&host| fleet.hosts[host].crash());
+            run(&mut fleet, asked_s)?;
+            let release = ask(&mut fleet, Decision::Release { lockout });
+            run(&mut fleet, 130)?;
+            set_clocks(&mut fleet, dark, -YEAR_S);
+            restart(&mut fleet, dark);
+            settle(&mut fleet)?;
+            assert!(refusal(&fleet, release).is_some(), "{turbine}, {asked_s} s, {survivors}");
+            run(&mut fleet, 30)?;
+            assert_deadlines_hold(&mut fleet)?;
+        }
+        Ok(())
+    })
 }
 
 /// Its time is a year ahead, but it does not stand still.

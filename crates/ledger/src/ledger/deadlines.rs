@@ -13,9 +13,12 @@ use std::time::Duration;
 use tidewatch_fleet::Timestamp;
 
 use super::LEAD_MAX;
-use crate::{Proposal, UnverifiedProposal};
+use crate::{Proposal, UNKNOWN_TIME, UnverifiedProposal};
 
 const INSTANT: Duration = Duration::from_millis(1);
+/// No expiry is counted sooner after a winner's time, or a liar's short ones would have every
+/// election counted twice. So one can be overshot by this much.
+const GRACE: Duration = Duration::from_secs(5);
 
 /// Those of a winner of this `time`, ascending.
 pub fn deadlines<'a>(
@@ -23,6 +26,10 @@ pub fn deadlines<'a>(
     proposals: impl IntoIterator<Item = &'a UnverifiedProposal>,
 ) -> Vec<Timestamp> {
     let mut all = Vec::from_iter(proposals.into_iter().flat_map(|it| it.deadlines(time)));
+    // Voters that do not know the time miss every deadline. This tells them from those that are late.
+    if !all.is_empty() {
+        all.push(UNKNOWN_TIME.before(INSTANT));
+    }
     all.sort_unstable();
     all.dedup();
     all
@@ -37,9 +44,8 @@ impl Proposal {
     pub(crate) fn deadlines(&self, time: Timestamp) -> impl Iterator<Item = Timestamp> + use<> {
         // From here, agreed time can rise to meet its date.
         let within_lead = self.made().before(LEAD_MAX);
-        // No sooner than that, or a liar's short expiries would have every election counted twice.
         let last = self.expires_at().filter(|&last| time <= last);
-        let expired = last.map(|last| last.max(time.after(LEAD_MAX)).after(INSTANT));
+        let expired = last.map(|last| last.max(time.after(GRACE)).after(INSTANT));
         let turning_points = [Some(within_lead), self.earliest(), expired].into_iter().flatten();
         // Voters sign whole seconds, so deadlines within one can share a count.
         turning_points

@@ -9,7 +9,7 @@ use crate::membership::Membership;
 use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore,
+    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore, UNKNOWN_TIME,
     UnverifiedProposal, Vouch,
 };
 
@@ -45,8 +45,13 @@ impl Ledger {
             use Decision::*;
             !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_) | Restore(_))
         });
-        let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
-        let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
+        let time = if time < UNKNOWN_TIME {
+            let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
+            dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max)
+        } else {
+            self.set_time(self.agreed_time);
+            self.agreed_time
+        };
         let (before, mut entries) = (self.begin_head(time), Vec::new());
         proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
         self.end_head(&before);

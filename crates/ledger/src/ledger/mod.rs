@@ -26,7 +26,7 @@ use crate::{
 
 /// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
-pub(crate) const LEAD_MAX: Duration = Duration::from_secs(5);
+pub const LEAD_MAX: Duration = Duration::from_secs(5);
 
 /// What must expire is refused if it is dated further ahead than this.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);

@@ -1,9 +1,12 @@
-//! The stewards' way back from a wrong agreed time.
+//! Breaks in the agreed time, across which no age can be told.
 //!
 //! Agreed time never falls by itself, since that would revive whatever had expired. But a fleet that
 //! starts on wrong clocks would then be a year ahead for good. So the stewards may set it, and
 //! nothing revives: what was judged is spent, and whatever else could free a turbine is void unless
 //! it names the setting's *receipt*, which nobody knew before. No date is trusted for that.
+//!
+//! A fleet that starts with its clocks unset can't tell how long it was down. Its voters say so, by
+//! signing [`UNKNOWN_TIME`]. That sets the time to where it stood, and so voids the same things.
 
 use std::time::Duration;
 
@@ -12,6 +15,9 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::Ledger;
 use crate::Decision;
+
+/// What a voter signs that does not know the time: the start of 2100, which misses every deadline.
+pub const UNKNOWN_TIME: Timestamp = Timestamp(4_102_444_800_000);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -50,7 +56,7 @@ impl Fall {
 }
 
 impl Ledger {
-    /// How often the stewards have set the time. Each ends an epoch.
+    /// How often the stewards have set the time, or a winner's was unknown.
     pub fn times_set(&self) -> u32 {
         self.work.settings.count
     }
@@ -60,13 +66,14 @@ impl Ledger {
         self.work.settings.receipt_for(decision)
     }
 
-    /// At the end of the head that has granted it. A later time is left to the next head to bring.
+    /// A later time is left to the next head to bring.
     pub(super) fn set_time(&mut self, to: Timestamp) {
         let to = to.min(self.agreed_time);
         let fall = Fall { to, by: self.agreed_time.since(to) };
         self.agreed_time = to;
         self.work.settings.count += 1;
-        self.work.settings.receipt = Some(Hash::of("time set", &self.order_hash()));
+        let place = (self.order_hash(), self.times_set());
+        self.work.settings.receipt = Some(Hash::of("time set", &place));
         self.work.redate(fall);
         self.membership.redate(fall);
     }

@@ -1,7 +1,9 @@
 //! The stewards set a wrong agreed time right, and nothing that had expired comes back.
 
 use tidewatch_fleet::{Hash, MemberId};
-use tidewatch_ledger::{Act, Decision, Refusal, Request};
+use tidewatch_ledger::{
+    Act, Decision, Refusal, Request, UNKNOWN_TIME, UnverifiedProposal, deadlines, judging_time,
+};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
 use crate::proving_dead::proving;
@@ -119,4 +121,24 @@ fn a_motion_that_came_and_lapsed_on_the_wrong_time_bars_no_new_one() {
     let fresh = weigh(&mut fleet);
     fleet.decide(0, fresh).unwrap();
     assert_eq!(fleet.decide(0, granted.unwrap()).unwrap_err().code(), "approval_used");
+}
+
+#[test]
+fn voters_that_do_not_know_the_time_void_what_frees_and_end_a_proving_and_move_no_date() {
+    for is_from_before in [true, false] {
+        let (mut fleet, id, _) = Fleet::at_work();
+        let lock = fleet.lock_on(id, "ada");
+        fleet.ask(0, &["sue", "cat"], proving(&fleet, "sue")).unwrap();
+        let off = fleet.signed(2, &["ada"], Decision::LockOff { lock });
+        let on = fleet.signed(2, &["bo"], Decision::LockOn { lockout: id, person: "bo".into() });
+        let load = [off, on].map(|it| UnverifiedProposal::from(&fleet.sign_request(2, it)));
+        let stood = fleet.ledger.agreed_time();
+        let time = if is_from_before { stood } else { UNKNOWN_TIME };
+        let time = judging_time(time, deadlines(time, &load).pop());
+        let entries = fleet.ledger.apply(&fleet.crypto, time, load);
+        let verdicts = Vec::from_iter(entries.into_iter().map(|it| (it.refusal, it.agreed_time)));
+        assert_eq!(verdicts, [(Some(Refusal::TimeWasSet), stood), (None, stood)]);
+        assert_eq!(fleet.live().proved_dead, None);
+        fleet.ask(2, &["ada"], Decision::LockOff { lock }).unwrap();
+    }
 }

@@ -18,7 +18,6 @@ use crate::log::Log;
 use crate::presence::Presence;
 use crate::proposals::Proposals;
 use crate::rounds::Rounds;
-use crate::steady_clock::SteadyClock;
 use crate::sync::{Syncer, Trust};
 use crate::voting::clearance::{Clearance, Fence};
 use crate::voting::roll_call::{RollCall, first_serial};
@@ -96,7 +95,6 @@ impl Node {
         }
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
-        node.clock.steady = SteadyClock::started(now.uptime, node.ledger().agreed_time());
         node.log.position = node.ledger().position();
         Ok((node, archive))
     }
