@@ -19,3 +19,6 @@ No winner leaves anything now, and its own clock, which nobody could check, is n
 So that rule still wants the lead at 10 s, for the speed of an idle fleet's first lockout. No verdict rests on it now, and an expiry is still overshot by 5 s at most.
 
 **Costs.** After a stall, what has expired is refused by the first winner, at an agreed time that may lie within the stall.
+
+**Dates.** A node dated what frees by the last agreed time, which lags six rounds under the rule of lists, and answered 503 while that was far behind the round that had proved it current.
+That round's median is as honest a time, so it now counts too, and the 503 is gone. A node that was restarted in a stall has its release granted in its first live second (simulated, four seeds).
