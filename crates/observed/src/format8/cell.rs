@@ -6,14 +6,14 @@ use tidewatch_fleet::{StartId, Timestamp};
 
 use super::batch::{Garbage, Op};
 use crate::state::Flaw;
+use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::limits::{self, TEXT_BYTES_MAX};
 use crate::state::pack::{Pack, Unpack};
-use crate::state::source::Quality;
+use crate::state::source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::value::{VALUE_TAGS, Value};
 use crate::state::vector::{Place, VersionVector};
 
-pub const CELL_BYTES_MAX: usize = 1 << 20;
 /// Of one element.
 const INSERTIONS_MAX: usize = 32;
 
@@ -28,11 +28,7 @@ const CORRECTED_COUNTER: u8 = VALUE_TAGS + 4;
 /// Added to the tag of a register's value.
 const HAS_SOURCE: u8 = 16;
 
-const QUALITIES: [Quality; 4] = [Quality::Good, Quality::Uncertain, Quality::Bad, Quality::Stale];
-const QUALITY_BITS: u8 = 0b111;
-const HAS_TIME: u8 = 1 << 3;
-const HAS_UNIT: u8 = 1 << 4;
-const HAS_LIMIT: u8 = 1 << 5;
+/// Among a source's flags.
 const IS_MARK: u8 = 1 << 6;
 
 #[derive(Debug, Clone)]
@@ -70,10 +66,7 @@ pub struct Total {
 
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Source {
-    pub time: Option<Timestamp>,
-    pub quality: Option<Quality>,
-    pub unit: Option<String>,
-    pub stale_after_s: Option<u32>,
+    pub said: source::Source,
     /// A mark was a copy of a value. This is the write that it copied, and the time of that.
     pub marks: Option<(Tag, Timestamp)>,
 }
@@ -87,27 +80,17 @@ pub fn word(tag: &Tag) -> Option<u32> {
 impl Source {
     /// That of an op in a batch of this `time`, with the unit and age limit that an `earlier` one left.
     pub fn after(self, time: Timestamp, earlier: Source) -> Source {
-        Source {
-            time: self.time.map(|it| Timestamp(it.0.wrapping_add(time.0))),
-            unit: self.unit.or(earlier.unit).filter(|unit| !unit.is_empty()),
-            stale_after_s: self.stale_after_s.or(earlier.stale_after_s),
-            ..self
-        }
+        let mut said = self.said.resolved_at(time);
+        said.unit = said.unit.or(earlier.said.unit).filter(|unit| !unit.is_empty());
+        said.stale_after_s = said.stale_after_s.or(earlier.said.stale_after_s);
+        Source { said, ..self }
     }
 
     fn pack(&self, written: Timestamp, to: &mut Vec<u8>) {
-        let flag = |is_there: bool, flag: u8| if is_there { flag } else { 0 };
-        to.push(
-            self.quality.map_or(0, |quality| quality as u8 + 1)
-                | flag(self.time.is_some(), HAS_TIME)
-                | flag(self.unit.is_some(), HAS_UNIT)
-                | flag(self.stale_after_s.is_some(), HAS_LIMIT)
-                | flag(self.marks.is_some(), IS_MARK),
-        );
-        self.time.inspect(|&time| to.time(time, written));
-        self.unit.as_ref().inspect(|unit| to.chunk(unit.as_bytes()));
-        self.stale_after_s.inspect(|&seconds| to.uint(seconds.into()));
+        let flags = to.len();
+        self.said.pack(written, to);
         if let Some((tag, time)) = self.marks {
+            to[flags] |= IS_MARK;
             tag.pack(to);
             to.time(time, written);
         }
@@ -115,16 +98,9 @@ impl Source {
 
     pub fn unpack(written: Timestamp, from: &mut Unpack) -> Result<Source, Flaw> {
         let flags = from.byte()?;
-        let quality = usize::from(flags & QUALITY_BITS).checked_sub(1);
-        let quality = quality.map(|at| QUALITIES.get(at).copied().ok_or(Flaw::Malformed));
+        let said = source::Source::unpack_after(flags, written, from)?;
         let marked = |from: &mut Unpack| Ok::<_, Flaw>((Tag::unpack(from)?, from.time(written)?));
-        Ok(Source {
-            quality: quality.transpose()?,
-            time: (flags & HAS_TIME != 0).then(|| from.time(written)).transpose()?,
-            unit: (flags & HAS_UNIT != 0).then(|| from.text()).transpose()?,
-            stale_after_s: (flags & HAS_LIMIT != 0).then(|| from.narrow()).transpose()?,
-            marks: (flags & IS_MARK != 0).then(|| marked(from)).transpose()?,
-        })
+        Ok(Source { said, marks: (flags & IS_MARK != 0).then(|| marked(from)).transpose()? })
     }
 }
 
@@ -288,7 +264,7 @@ impl<'a> Cell<'a> {
             }
             tag => Body::Register(Value::unpack(tag, from)?, Source::default()),
         };
-        if matches!(&body, Body::Register(value, source) if limits::reading(value, &source.to_source()).is_err())
+        if matches!(&body, Body::Register(value, source) if limits::reading(value, &source.said).is_err())
         {
             return Err(Flaw::Malformed);
         }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{StartId, Timestamp};
 
-use super::batch::{Garbage, Op, Step};
+use super::batch::{Garbage, Op};
 use super::cell::{self, AGE_LIMIT, Cell, UNIT, insertions};
 use crate::state::Flaw;
+use crate::state::batch::Step;
 use crate::state::contribution::Contribution;
 use crate::state::entry::{Body, Entry, Takes, Total};
 use crate::state::facts::Request;
@@ -42,7 +43,7 @@ pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry
             entries.push(Entry { dot, time, body: Body::Set(None) });
         }
         cell::Body::Register(value, old) => {
-            let (mut source, mut set_at, mut has_value) = (old.to_source(), time, true);
+            let (mut source, mut set_at, mut has_value) = (old.said, time, true);
             if let Some((marked, marked_at)) = old.marks {
                 let mark = source.quality.take().map(|it| Body::Mark(it, vec![marked]));
                 entries.extend(mark.map(|body| Entry { dot, time, body }));
@@ -85,14 +86,12 @@ pub fn actions(
 ) -> Vec<(Place, Timestamp, Action)> {
     let held = Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body);
     let mut described = match (kept, held) {
-        (Some(Source { unit, stale_after_s, .. }), _) => {
-            cell::Source { unit, stale_after_s, ..Default::default() }
-        }
+        (Some(said), _) => cell::Source { said, marks: None },
         (None, Ok(cell::Body::Register(_, source))) => source,
         _ => cell::Source::default(),
     };
     let (wanted, mut actions) = (end.keys.slot(key), Vec::new());
-    for (place, batch) in super::batches(run, base).flatten() {
+    for (place, time, (batch, _)) in super::batches(run, base).flatten() {
         for step in batch.steps {
             let Step::Apply(slot, op) = step else { continue };
             if Some(slot) != wanted {
@@ -103,8 +102,8 @@ pub fn actions(
             }
             let action = match op {
                 Op::Set(value, source) => {
-                    described = source.after(batch.time, described);
-                    Action::reading(value, described.to_source())
+                    described = source.after(time, described);
+                    Action::reading(value, described.said.clone())
                 }
                 Op::Add(amount) => Action::Add(amount),
                 Op::Insert(element) => Action::Insert(element.into()),
@@ -112,7 +111,7 @@ pub fn actions(
                 Op::Delete => Action::Delete,
                 Op::Override(_) | Op::Bury(_) | Op::Prune(_) => continue,
             };
-            actions.push((place, batch.time, action));
+            actions.push((place, time, action));
         }
     }
     actions
@@ -142,11 +141,4 @@ pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
         }
     }
     eras
-}
-
-impl cell::Source {
-    pub fn to_source(&self) -> Source {
-        let Self { time, quality, stale_after_s, .. } = *self;
-        Source { time, quality, unit: self.unit.clone(), stale_after_s }
-    }
 }

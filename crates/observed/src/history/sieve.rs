@@ -26,9 +26,11 @@ pub fn sift(mut records: Vec<Vec<u8>>, author: Option<MemberId>) -> Vec<Vec<u8>>
         let is_small = record::body(bytes).is_some_and(|(body, _)| body.len() <= BODY_BYTES_MAX);
         match is_small.then(|| record::decode(bytes)).flatten() {
             Some((Record::Opening(..) | Record::Discard(_), _)) => true,
-            Some((Record::Run(run, _), _)) => Some(run.author) == author && is_short(&run),
+            Some((Record::Run(run, _), _)) => {
+                Some(run.author) == author && is_short(&run, |it| Batch::unpack(it).is_ok())
+            }
             Some((Record::Run8(run, _), _)) => {
-                Some(run.author) == author && format8::is_short(&run, STEPS_MAX)
+                Some(run.author) == author && is_short(&run, |it| format8::unpack(it).is_ok())
             }
             Some((Record::Snapshot(manifest), mut pages)) => {
                 (snapshots, places) = (snapshots + 1, places + manifest.vector.places().len());
@@ -44,11 +46,13 @@ pub fn sift(mut records: Vec<Vec<u8>>, author: Option<MemberId>) -> Vec<Vec<u8>>
     records
 }
 
-fn is_short(run: &Run) -> bool {
+/// Goes by how many steps each batch says that it has, before room is made for any.
+fn is_short(run: &Run, unpacks: impl Fn(&mut Unpack) -> bool) -> bool {
     let (mut rest, mut steps) = (Unpack(&run.batches), 0u64);
-    while let Ok(count) = Batch::steps_ahead(rest) {
-        steps = steps.saturating_add(count);
-        if steps > STEPS_MAX || Batch::unpack(&mut rest).is_err() {
+    let head = |mut it: Unpack| it.int().and_then(|_| it.uint());
+    while let Ok(head) = head(rest) {
+        steps = steps.saturating_add(head >> 1);
+        if steps > STEPS_MAX || !unpacks(&mut rest) {
             return false;
         }
     }

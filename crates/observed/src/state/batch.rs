@@ -95,20 +95,20 @@ impl Op {
 }
 
 #[derive(Debug, Clone, PartialEq)]
-pub enum Step {
+pub enum Step<O = Op> {
     /// Gives the next free slot to a key.
     Define(Definition),
-    Apply(Slot, Op),
+    Apply(Slot, O),
     /// Ties the registers and sets that the rest of the batch writes to a session.
     Tie(u32),
 }
 
-const ADD: u8 = VALUE_TAGS;
-const INSERT: u8 = VALUE_TAGS + 1;
-const REMOVE: u8 = VALUE_TAGS + 2;
+pub(crate) const ADD: u8 = VALUE_TAGS;
+pub(crate) const INSERT: u8 = VALUE_TAGS + 1;
+pub(crate) const REMOVE: u8 = VALUE_TAGS + 2;
 const DEFINE: u8 = VALUE_TAGS + 3;
 /// A byte follows: one of those below, or the tag of a value that has a source.
-const EXTENDED: u8 = VALUE_TAGS + 4;
+pub(crate) const EXTENDED: u8 = VALUE_TAGS + 4;
 
 /// Added to that tag.
 const SAME_UNIT: u8 = 16;
@@ -125,22 +125,25 @@ const RECEIPT: u8 = 71;
 const RECEIPT_WITH_ADDS: u8 = 72;
 const TIE: u8 = 73;
 
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Batch {
+/// Those of format 8 are framed alike, and have other ops.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Batch<O = Op> {
     /// Milliseconds after the batch before. It wraps, since clocks go backwards too.
     pub elapsed: i64,
     /// From which the tags of its writes to shared keys are numbered. Zero if it has none.
     pub nonce: u32,
-    pub steps: Vec<Step>,
+    pub steps: Vec<Step<O>>,
+}
+
+impl Default for Batch {
+    fn default() -> Batch {
+        Batch { elapsed: 0, nonce: 0, steps: Vec::new() }
+    }
 }
 
 impl Batch {
     pub fn new(previous: Timestamp, time: Timestamp, steps: Vec<Step>) -> Batch {
         Batch { elapsed: time.0.wrapping_sub(previous.0) as i64, nonce: 0, steps }
-    }
-
-    pub fn time(&self, previous: Timestamp) -> Timestamp {
-        Timestamp(previous.0.wrapping_add_signed(self.elapsed))
     }
 
     pub fn pack(&self) -> Vec<u8> {
@@ -173,6 +176,19 @@ impl Batch {
 
     /// Also gives the bytes that the batch took.
     pub fn unpack<'a>(from: &mut Unpack<'a>) -> Result<(Batch, &'a [u8]), Flaw> {
+        Batch::unpack_with(from, unpack_op)
+    }
+}
+
+impl<O> Batch<O> {
+    pub fn time(&self, previous: Timestamp) -> Timestamp {
+        Timestamp(previous.0.wrapping_add_signed(self.elapsed))
+    }
+
+    pub(crate) fn unpack_with<'a>(
+        from: &mut Unpack<'a>,
+        unpack_op: impl Fn(u8, &mut Unpack<'a>) -> Result<O, Flaw>,
+    ) -> Result<(Batch<O>, &'a [u8]), Flaw> {
         let whole = from.0;
         let (elapsed, count) = (from.int()?, from.uint()?);
         let nonce = if count & 1 == 1 { from.narrow()? } else { 0 };
@@ -193,12 +209,6 @@ impl Batch {
             Ok(Step::Apply(slot, unpack_op(code, from)?))
         })?;
         Ok((Batch { elapsed, nonce, steps }, &whole[..whole.len() - from.0.len()]))
-    }
-
-    /// How many steps the next batch says that it has, without making room for any.
-    pub(crate) fn steps_ahead(mut from: Unpack) -> Result<u64, Flaw> {
-        from.int()?;
-        Ok(from.uint()? >> 1)
     }
 }
 

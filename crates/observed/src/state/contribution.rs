@@ -41,10 +41,10 @@ pub struct Contribution {
     pub(crate) cells: Vec<Page>,
 }
 
-struct Write {
-    slot: Slot,
-    op: Op,
-    occasion: Occasion,
+pub(crate) struct Write<O = Op> {
+    pub slot: Slot,
+    pub op: O,
+    pub occasion: Occasion,
 }
 
 impl Default for Contribution {
@@ -167,7 +167,7 @@ impl Contribution {
         next.vector.advance(Place { start, sequence });
         effort.spend(if new_keys.is_empty() { 0 } else { self.keys.bytes() / 4 })?;
         next.define(owner, &new_keys)?;
-        next.apply(writes, effort)?;
+        next.apply(writes, effort, Contribution::rewrite)?;
         next.within_bounds()
     }
 
@@ -250,7 +250,12 @@ impl Contribution {
     }
 
     /// Rewrites each page once, copying the cells that did not change as the bytes they are.
-    fn apply(&mut self, mut writes: Vec<Write>, effort: &mut Effort) -> Result<(), Flaw> {
+    pub(crate) fn apply<O>(
+        &mut self,
+        mut writes: Vec<Write<O>>,
+        effort: &mut Effort,
+        rewrite: impl Fn(&Self, &[u8], &[Write<O>], &mut Effort, &mut Vec<u8>) -> Result<(), Flaw>,
+    ) -> Result<(), Flaw> {
         writes.sort_by_key(|write| write.slot);
         let mut writes = writes.chunk_by(|a, b| a.slot == b.slot).peekable();
         let (mut page, mut packed) = (Vec::with_capacity(2048), Vec::with_capacity(64));
@@ -267,7 +272,7 @@ impl Contribution {
                 let old = next_cell(&mut rest).unwrap_or_default();
                 effort.spend(old.len() * (8 + self.vector.places().len() / 16))?;
                 packed.clear();
-                self.rewrite(old, writes, effort, &mut packed)?;
+                rewrite(self, old, writes, effort, &mut packed)?;
                 page.chunk(&packed);
             }
             page.extend_from_slice(rest.0);

@@ -110,6 +110,14 @@ impl Source {
 
     pub(crate) fn unpack(written: Timestamp, from: &mut Unpack) -> Result<Source, Flaw> {
         let flags = Some(from.byte()?).filter(|&it| it < 2 * HAS_LIMIT).ok_or(Flaw::Malformed)?;
+        Source::unpack_after(flags, written, from)
+    }
+
+    pub(crate) fn unpack_after(
+        flags: u8,
+        written: Timestamp,
+        from: &mut Unpack,
+    ) -> Result<Source, Flaw> {
         let quality = usize::from(flags & QUALITY_BITS).checked_sub(1);
         Ok(Source {
             quality: quality
