@@ -1,8 +1,9 @@
 //! The fleet's time, as far as this node can be sure of it with no wall clock.
 //!
-//! An agreed time has passed by when a node sees it, and uptime measures what has passed since. So
-//! their sum may be behind, by the time to finality and by any time for which the node was down,
-//! but it is not ahead. What is dated by it may expire too soon, and can't be granted too late.
+//! An agreed time has passed by when a node sees it, and so has the median clock of a round. Uptime
+//! measures what has passed since. So their sum may be behind, by a round or two and by any time for
+//! which the node was down, but it is not ahead. What is dated by it may expire too soon, and can't
+//! be granted too late.
 //!
 //! A current node can also tell what is ahead, but not by the agreed time: the first heads after a
 //! stall bear times from before it. It goes by the round that proved it current, a quorum of which
@@ -11,12 +12,14 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, UNKNOWN_TIME};
 
 use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;
+/// Voters round their clocks up to this.
+const GRAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct FleetClock {
@@ -28,8 +31,9 @@ pub(crate) struct FleetClock {
     /// and one that no liars can have put before the making of its evidence.
     upper: Timestamp,
     pub steady: SteadyClock,
-    /// How often the stewards had set the time, when it last looked.
+    /// How often the time had been set, when it last looked.
     times_set: u32,
+    was_current: bool,
 }
 
 impl FleetClock {
@@ -37,9 +41,19 @@ impl FleetClock {
     pub fn step(&mut self, now: Now, ledger: &Ledger, is_current: bool) {
         // Nothing that was reckoned before holds, so the node goes by its wall clock as at a cold start.
         if self.times_set != ledger.times_set() {
+            // If that is unset, it counts on from the setting, so long as that is no old news.
+            let is_unset = now.wall.after(LAG_MAX) < ledger.agreed_time();
+            let goes_on = is_unset && self.was_current && is_current;
             *self = FleetClock { times_set: ledger.times_set(), ..FleetClock::default() };
+            if goes_on {
+                self.see_round((ledger.agreed_time(), ledger.agreed_time()));
+            }
         }
+        self.was_current = is_current;
         self.see(now.uptime, ledger.agreed_time(), is_current);
+        if self.counted(now.uptime) < self.read(now.uptime) {
+            self.set = (self.read(now.uptime), now.uptime);
+        }
         let has_round = is_current && self.upper != Timestamp::default();
         let round = has_round.then_some((self.median, self.upper));
         // Agreed time runs slow while the fleet slews back, and the reading must not get ahead of it.
@@ -48,7 +62,8 @@ impl FleetClock {
 
     /// To be called with each new proof that the node is current.
     pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
-        (self.median, self.upper) = (median, upper);
+        let is_known = median < UNKNOWN_TIME;
+        (self.median, self.upper) = if is_known { (median, upper) } else { Default::default() };
     }
 
     fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {
@@ -64,21 +79,18 @@ impl FleetClock {
     }
 
     pub fn read(&self, now: Duration) -> Timestamp {
+        self.counted(now).max(self.median.before(GRAIN))
+    }
+
+    fn counted(&self, now: Duration) -> Timestamp {
         let (time, at) = self.set;
         let elapsed = now.saturating_sub(at);
         time.after(elapsed - elapsed / DRIFT_PARTS)
     }
 
-    /// Whether the reading is far behind the last proof's round. It is so only at a node that was
-    /// restarted in a stall, until it has seen a head from after that.
-    pub fn has_missed_a_stall(&self, now: Duration) -> bool {
-        self.median > self.read(now).after(LAG_MAX)
-    }
-
     /// The wall clock, unless that can be seen to be wrong.
     pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
-        let reading = self.read(now.uptime);
-        let least = if self.has_missed_a_stall(now.uptime) { self.median } else { reading };
+        let least = self.read(now.uptime);
         let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
         if is_fast { least } else { now.wall.max(least) }
     }

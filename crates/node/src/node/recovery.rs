@@ -19,7 +19,6 @@ use crate::log::Log;
 use crate::presence::Presence;
 use crate::proposals::Proposals;
 use crate::rounds::Rounds;
-use crate::steady_clock::SteadyClock;
 use crate::sync::{Syncer, Trust};
 use crate::voting::roll_call::{RollCall, first_serial};
 use crate::witness::Witness;
@@ -97,7 +96,6 @@ impl Node {
         }
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
-        node.clock.steady = SteadyClock::started(now.uptime, node.ledger().agreed_time());
         node.log.position = node.ledger().position();
         Ok((node, archive))
     }
