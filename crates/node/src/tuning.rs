@@ -37,7 +37,7 @@ impl Default for Tuning {
         Tuning {
             mesh: tidewatch_mesh::Tuning::default(),
             bids: true,
-            bid_margin: 0.35,
+            bid_margin: 0.05,
             candidacy_margin: 0.85,
         }
     }

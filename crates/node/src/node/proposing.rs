@@ -74,7 +74,9 @@ impl Node {
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {
-            let is_ordering = self.do_rounds_go_on(now);
+            let oldest = self.pool.fresh_by(self.me).map(|(_, since)| since).min();
+            let has_moved = oldest.is_some_and(|since| self.rounds.progress.since > since);
+            let is_ordering = has_moved && self.do_rounds_go_on(now);
             return Err(if is_ordering { ProposeError::Flooded } else { ProposeError::Overloaded });
         }
         Ok(self.sign_proposal(now, request, idempotency, out))

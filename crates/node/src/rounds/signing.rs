@@ -19,8 +19,8 @@ use crate::pool::Pool;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// The longest that it may take to send a load's whole proposals to every neighbour.
-const WHOLE_TIME: Duration = Duration::from_millis(500);
+/// The share of a round that it may take to send a load's whole proposals to every neighbour.
+const WHOLE_SHARE: f32 = 0.5;
 /// A certificate normally comes within one.
 const ATTEST_AGAIN_ROUNDS: Round = 2;
 /// A member's own beat proves it current only if a list names it. An idle fleet has time to name all.
@@ -29,6 +29,8 @@ const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
 const AMPLE_ONE_IN: Weight = 64;
 /// Or if no head has come in so many rounds.
 const HEADLESS_ROUNDS: Round = 8;
+/// An uplink that can't send each neighbour so much in a round is all but filled by signing.
+const ROUND_BYTES_MIN: f32 = 600.0;
 /// A disk that has stopped is not given more.
 const UNFLUSHED_MAX: usize = 16;
 /// Cargo with nothing in it, in its packet.
@@ -251,11 +253,14 @@ impl Rounds {
         checkpoints.attestation(crypto, (self.me, key)).map(CheckedSum::into_inner)
     }
 
-    /// A member on a lean link follows the rounds without signing. It signs as soon as the fleet is
+    /// A member on a lean link follows the rounds without signing, and so does one whose events would
+    /// leave its uplink no room to hand over its backlog. Each signs as soon as the fleet is
     /// short of votes, so this can slow a quorum and never withhold one.
     fn is_spared(&self, scene: &Scene) -> bool {
         let (view, roster) = (&scene.agreement.view, scene.agreement.roster());
-        if !scene.mesh.is_lean() {
+        let round_bytes = link_bytes_s(scene) * self.voter.cadence.round_time().as_secs_f32();
+        let has_backlog = || scene.pool.backlog().iter().any(|it| it.author == self.me);
+        if !(scene.mesh.is_lean() || round_bytes < ROUND_BYTES_MIN && has_backlog()) {
             return false;
         }
         // If a quorum seems to have signed already, it is this node that is slow and not the fleet.
@@ -323,7 +328,7 @@ impl Rounds {
     /// Slow rounds have more, in proportion. Otherwise liars that slow them would keep a backlog
     /// pending for minutes, on links that stand idle.
     fn whole_bytes_max(&self, scene: &Scene) -> usize {
-        let time = WHOLE_TIME.max(self.voter.cadence.round_time().mul_f32(0.4));
+        let time = self.voter.cadence.round_time().mul_f32(WHOLE_SHARE);
         if scene.budget.is_congested() {
             0
         } else {

@@ -40,8 +40,10 @@ impl Gossip {
         let mut busy = Vec::from_iter(busy.map(|(&height, _)| height));
         self.read_again(&busy, &agreement.view, grid);
         self.relay(now, agreement, &mut news);
-        let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
-        forgers.iter().for_each(|forger| self.forgers.catch(now, forger, true));
+        if self.is_lull(now, agreement) != Some(false) {
+            let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
+            forgers.iter().for_each(|forger| self.forgers.catch(now, forger, true));
+        }
         busy.extend(news.sums.iter().map(|sum| sum.height));
         busy.sort_unstable();
         busy.dedup();

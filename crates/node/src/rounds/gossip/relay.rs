@@ -28,7 +28,7 @@ const CHECKPOINTS_MAX: usize = 3;
 pub(super) struct Relay {
     pub subscribers: MemberSet,
     rounds: BTreeMap<Height, Gathering>,
-    /// Each member's latest. They leave with the next sum of beats, and so need no packet.
+    /// Each member's latest. They leave in a lull, or else with the next sum of beats.
     attestations: BTreeMap<MemberId, Sum>,
 }
 
@@ -114,7 +114,7 @@ impl Relay {
     pub fn sum(
         &mut self,
         (now, timing): (Duration, Timing),
-        haste: impl Fn(Height) -> Haste,
+        (haste, is_lull): (impl Fn(Height) -> Haste, Option<bool>),
         crypto: &Crypto,
         roster: &Roster,
     ) -> Summed {
@@ -137,7 +137,7 @@ impl Relay {
                 summed.beats.insert(0, (round.sent.insert(total).clone(), Vec::from_iter(bodies)));
             }
         }
-        if is_due {
+        if is_lull.unwrap_or(is_due) {
             self.sum_attestations(crypto, roster, &mut summed);
         }
         summed

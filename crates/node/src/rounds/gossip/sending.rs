@@ -18,7 +18,7 @@ use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
 use crate::wire::{Message, Note, Parcel, Post, Solo, Want, Wanted};
-use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
+use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
 pub(super) const DIRECT_MEMBERS_MAX: usize = 25;
@@ -125,6 +125,16 @@ impl Gossip {
         relays.fold(false, |is_in, (relay, line)| relay.gather(now, author, beat, line) | is_in)
     }
 
+    /// Whether this node has just signed, and others' beats are still on their way. To check
+    /// attestations at any other time would hold up a round. Nothing if they are not to wait for that.
+    pub(super) fn is_lull(&self, now: Duration, agreement: &Agreement) -> Option<bool> {
+        let since = now.saturating_sub(self.reached.1);
+        let may_wait = agreement.roster().members.len() > DIRECT_MEMBERS_MAX
+            && !agreement.order.is_closed()
+            && since < self.timing.answer() * 2;
+        may_wait.then(|| (TICK * 2..TICK * 6).contains(&since))
+    }
+
     /// The second hop.
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
         let (Agreement { crypto, view, .. }, is_stuck) = (agreement, self.is_stuck(agreement));
@@ -139,6 +149,7 @@ impl Gossip {
             true => Haste::Some,
             false => Haste::None,
         };
+        let is_lull = self.is_lull(now, agreement);
         // A newcomer's signature on the epoch before it would spoil this relay's sum.
         let may_attest = |id, at: Height| {
             at.epoch > roster.epoch
@@ -148,7 +159,7 @@ impl Gossip {
             let relay = &mut self.relays[line];
             relay.keep_attestations(may_attest);
             let Summed { beats, terms, attestations, forgers } =
-                relay.sum((now, self.timing), haste, crypto, roster);
+                relay.sum((now, self.timing), (haste, is_lull), crypto, roster);
             let subscribers = relay.subscribers.clone();
             news.relayed.extend(terms);
             for (sum, bodies) in beats {

@@ -4,6 +4,7 @@
 //! unless the period calls for a rest. Rests run from the quorum, which all see at about one time, so
 //! that nobody stays out of step. Cargo must be everywhere before the round after its own begins.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, Round};
@@ -12,6 +13,8 @@ use crate::TICK;
 
 /// So few that the cargo still has a list in reach.
 const AHEAD_MAX: Round = 2;
+/// Slow rounds often come in pairs.
+const REMEMBERED_ROUNDS: usize = 3;
 
 /// What sets the pace, as of one tick.
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,8 +35,8 @@ pub(crate) struct Cadence {
     reached_at: Duration,
     began_at: Option<Duration>,
     last_began_at: Option<Duration>,
-    /// From a round's beginning to its quorum.
-    takes: Option<Duration>,
+    /// From a round's beginning to its quorum, newest first.
+    took: VecDeque<Duration>,
 }
 
 impl Cadence {
@@ -43,7 +46,9 @@ impl Cadence {
             let is_next = frontier == Height { round: self.frontier.round + 1, ..self.frontier };
             self.last_began_at = self.began_at.take().filter(|_| is_next);
             if let Some(began_at) = self.last_began_at {
-                self.learn(now.saturating_sub(began_at));
+                // None is quicker than a hop, though it may seem so to a node that is catching up.
+                self.took.push_front(now.saturating_sub(began_at).max(pace.round_trip / 2));
+                self.took.truncate(REMEMBERED_ROUNDS);
             }
             (self.frontier, self.reached_at) = (frontier, now);
         }
@@ -52,18 +57,10 @@ impl Cadence {
         }
     }
 
-    /// It is quick to expect shorter rounds. To be early costs only the sender, but cargo that comes
-    /// just as members sign has a close election, which holds up everyone.
-    fn learn(&mut self, took: Duration) {
-        let usual = self.takes();
-        self.takes = Some(match took.clamp(self.pace.round_trip.min(usual), usual * 2) {
-            shorter if shorter < usual => usual - (usual - shorter).mul_f32(0.6),
-            longer => usual + (longer - usual).mul_f32(0.15),
-        });
-    }
-
+    /// The quickest of the last few. To be early costs only the sender, but cargo that comes just as
+    /// members sign has a close election, which holds up everyone.
     fn takes(&self) -> Duration {
-        self.takes.unwrap_or(self.crossing()).max(TICK)
+        self.took.iter().copied().min().unwrap_or(self.crossing()).max(TICK)
     }
 
     /// Two hops, and the wait for a tick after each.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Round, codec};
+use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::lists::{
     BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View,
@@ -26,8 +26,8 @@ const CANDIDACY_MARKERS_MAX: usize = 64;
 const LIST_MARKERS_MAX: usize = 20;
 /// With this much, a list or a bid still fits a datagram. A late list holds up its round.
 const QUICK_BYTES_MAX: usize = 800;
-/// After this long, candidates have had their chance, and lists carry a proposal too.
-const NEGLECTED: Duration = Duration::from_secs(10);
+/// When one proposal has been the oldest for so long, candidates have had their chance.
+const NEGLECTED_ROUNDS: Round = 10;
 /// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
 /// The ledger refuses a person's signature once 256 of their later ones have overtaken it.
 const AHEAD_MAX: usize = 192;
@@ -93,10 +93,18 @@ impl Loading<'_> {
         let mut room = bytes_max - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
-        let Forecast { sure, likely } = self.forecast(round);
+        let Forecast { sure, likely, bidden } = self.forecast(round);
         let mut queue = in_turns(waiting(self.pool, Some(self.me)), self.pool);
         queue.retain(|it| !sure.contains(&it.origin()));
+        // Whoever has missed a bid would hold up its beat to fetch what a mention of it means. But an
+        // author's other proposals must not overtake it.
+        let unbidden = queue.iter().filter(|it| !bidden.contains(&it.origin()));
+        let authors: MemberSet = unbidden.map(|it| it.author()).collect();
+        queue.retain(|it| authors.contains(it.author()));
         let is_whole = |it: &Proposal| self.is_stuck || !self.pool.has_spread(it.origin());
+        if self.whole_bytes_max == 0 && !self.is_stuck {
+            queue.retain(|it| !is_whole(it));
+        }
         let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
         // Otherwise each head would carry much the same as the last, while the others waited.
         if rest.len() < queue.len() || queue.len() > RUSH {
@@ -111,14 +119,13 @@ impl Loading<'_> {
     pub fn list(&self, round: Round) -> Payload {
         let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
         let mut load = Payload { markers, ..Payload::default() };
+        if !self.is_stuck && self.voter.oldest_pending_rounds() < NEGLECTED_ROUNDS {
+            return load;
+        }
         let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen =
             if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
-        let mut overdue = waiting(self.pool, Some(self.me));
-        overdue.retain(|&(_, since)| self.is_stuck || self.now >= since + NEGLECTED);
-        let mut queue = in_turns(overdue, self.pool);
-        let Forecast { sure, likely } = self.forecast(self.view.frontier() + 2);
-        queue.retain(|it| !sure.contains(&it.origin()) && !likely.contains(&it.origin()));
+        let queue = in_turns(waiting(self.pool, Some(self.me)), self.pool);
         chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
         load.proposals = chosen.into_iter().map(Into::into).collect();
         load

@@ -27,6 +27,8 @@ pub(super) struct Forecast {
     pub sure: BTreeSet<Origin>,
     /// Their cargo has yet to be cited.
     pub likely: BTreeSet<Origin>,
+    /// Those of the likely that are in bids. Few bids lose, and one that does is soon seen to.
+    pub bidden: BTreeSet<Origin>,
 }
 
 impl Underway {
@@ -53,8 +55,15 @@ impl Forecast {
         {
             let is_counted = view.has_quorum(round + 1);
             let may_win = |it: &Checked<Cargo<Payload>>| !is_counted || is_cited(view, it);
-            let known = if is_counted { &mut forecast.sure } else { &mut forecast.likely };
-            known.extend(winners(view, round, may_win).flat_map(|it| pending_in(it, pool)));
+            for cargo in winners(view, round, may_win) {
+                let known = if is_counted { &mut forecast.sure } else { &mut forecast.likely };
+                known.extend(pending_in(cargo, pool));
+                if !is_counted && cargo.slot.role == Role::Bid {
+                    // A liar could bid for others' proposals, and see to it that it lost.
+                    let own = pending_in(cargo, pool).filter(|it| it.author == cargo.slot.author);
+                    forecast.bidden.extend(own);
+                }
+            }
         }
         forecast
     }
