@@ -60,7 +60,7 @@ impl Node {
         if let Some(failure) = &self.log.failure {
             return Err(ProposeError::Disk(failure.clone()));
         }
-        self.ensure_fit_for(now, &request.decision)?;
+        self.ensure_fit_for(&request.decision)?;
         if let Some(idempotency) = &idempotency {
             self.ensure_key_is_new(idempotency, &request, out)?;
         }
@@ -74,7 +74,9 @@ impl Node {
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {
-            let is_ordering = self.do_rounds_go_on(now);
+            let oldest = self.pool.fresh_by(self.me).map(|(_, since)| since).min();
+            let has_moved = oldest.is_some_and(|since| self.rounds.progress.since > since);
+            let is_ordering = has_moved && self.do_rounds_go_on(now);
             return Err(if is_ordering { ProposeError::Flooded } else { ProposeError::Overloaded });
         }
         Ok(self.sign_proposal(now, request, idempotency, out))
@@ -86,7 +88,7 @@ impl Node {
         if matches!(request.decision, Decision::Retraction(_)) && !self.has_been_live() {
             return Ok(Vec::new());
         }
-        self.ensure_fit_for(now, &request.decision)?;
+        self.ensure_fit_for(&request.decision)?;
         let made = self.date_for(now, &request.decision);
         let after = self.ledger().receipt(self.me, &request.decision);
         let request = &Request { after, ..request.clone() };
@@ -106,13 +108,10 @@ impl Node {
 
     /// A node that has lost its past can't tell a repeat from a new request, nor date either, and what
     /// it left pending would protect nobody. A retraction does protect, and is right however often it comes.
-    fn ensure_fit_for(&self, now: Now, decision: &Decision) -> Result<(), ProposeError> {
+    fn ensure_fit_for(&self, decision: &Decision) -> Result<(), ProposeError> {
         match decision {
             Decision::Retraction(_) => Ok(()),
             _ if self.is_on_a_suspect_disk() => Err(ProposeError::LostDisk),
-            _ if decision.goes_stale() && self.clock.has_missed_a_stall(now.uptime) => {
-                Err(ProposeError::JustResumed)
-            }
             _ => Ok(()),
         }
     }

@@ -40,8 +40,10 @@ impl Gossip {
         let mut busy = Vec::from_iter(busy.map(|(&height, _)| height));
         self.read_again(&busy, &agreement.view, grid);
         self.relay(now, agreement, &mut news);
-        let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
-        forgers.iter().for_each(|forger| self.forgers.catch(now, forger, true));
+        if self.is_lull(now, agreement) != Some(false) {
+            let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
+            forgers.iter().for_each(|forger| self.forgers.catch(now, forger, true));
+        }
         busy.extend(news.sums.iter().map(|sum| sum.height));
         busy.sort_unstable();
         busy.dedup();
@@ -175,12 +177,14 @@ impl Gossip {
         let open = order.open_round();
         let is_undecided =
             round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
+        // Its latecomers have come by then.
+        let is_over = round + 3 == view.frontier() && sums.checked_at < self.reached.1;
         let is_to_list = || {
             round + 2 >= view.frontier()
                 && view.lists(round).all(|list| list.author != self.me)
                 && self.is_among_listers((round, self.me), LISTERS, view)
         };
-        Some(if is_listed || is_undecided || is_to_list() { again_at } else { idly_at })
+        Some(if is_listed || is_undecided || is_over || is_to_list() { again_at } else { idly_at })
     }
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.
