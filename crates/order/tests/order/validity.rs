@@ -86,7 +86,7 @@ fn another_epochs_events_and_those_of_members_with_no_vote_do_not_count() {
 }
 
 #[test]
-fn rank_decides_who_may_stand_and_who_may_carry_much() {
+fn every_list_is_light_and_only_the_first_candidates_may_load_up() {
     let mut view = View::<Name>::new(trial::genesis(&[1; 16]).roster().into(), 0);
     let beat = Beat { height: view.at(0), time: seconds(0), list: None, cargo: [].into() };
     (0..16).for_each(|it| _ = view.take_beats(&beat, &sum(MemberId(it), &beat)).unwrap());
