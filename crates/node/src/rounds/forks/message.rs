@@ -38,7 +38,7 @@ pub enum Rumour {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub height: Height,
-    /// Those of whom it has just one beat.
+    /// Those of whom it has a beat, but for known forkers.
     pub authors: MemberSet,
     /// Of which body each of them signed.
     pub bodies: Print,

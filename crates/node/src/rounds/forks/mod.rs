@@ -49,6 +49,8 @@ pub(super) struct Forks {
     disputes: Disputes,
     rumours: Rumours,
     pairs: Pairs,
+    /// The voters who are not known to fork. Nobody else's signatures are worth passing on.
+    suspects: MemberSet,
     /// The frontier, when disputes and rumours last had their turn.
     reached: Height,
 }
@@ -63,6 +65,7 @@ pub(crate) enum Unplaced {
 struct Held<'a> {
     gossip: &'a Gossip,
     headers: &'a Headers,
+    suspects: &'a MemberSet,
 }
 
 impl Held<'_> {
@@ -81,7 +84,9 @@ impl Held<'_> {
 impl Forks {
     /// To be called with all that gossip has checked or restored.
     pub fn keep(&mut self, admitted: &Admitted) {
-        admitted.sums.iter().for_each(|sum| self.rumours.stir(sum.height));
+        for sum in &admitted.sums {
+            self.rumours.note_beats(sum.height, &sum.signers().intersection(&self.suspects));
+        }
         let lists = admitted.lists.iter().map(|list| list.header());
         let cargo = admitted.cargo.iter().map(|cargo| cargo.header());
         for header in lists.chain(cargo).chain(admitted.headers.iter().copied()) {
@@ -192,7 +197,7 @@ impl Rounds {
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
-        let Forks { headers, disputes, rumours, pairs, reached } = &mut self.forks;
+        let Forks { headers, disputes, rumours, pairs, suspects, reached } = &mut self.forks;
         let (peers, epoch) =
             (around.mesh.neighbours().difference(view.forkers()), view.roster().epoch);
         let listeners = || around.listeners().intersection(&peers);
@@ -215,7 +220,8 @@ impl Rounds {
                 post.send(peer, Lane::Control, &Message::Orphans(want));
             }
         }
-        let held = &Held { gossip: &self.gossip, headers };
+        *suspects = view.voters().difference(view.forkers());
+        let held = &Held { gossip: &self.gossip, headers, suspects };
         if is_new_round {
             let settled = view.at(frontier.round.saturating_sub(SETTLED_ROUNDS));
             rumours.offer(settled, held, &listeners(), rng, post);
@@ -245,7 +251,7 @@ impl Rounds {
     }
 
     fn held(&self) -> Held<'_> {
-        Held { gossip: &self.gossip, headers: &self.forks.headers }
+        Held { gossip: &self.gossip, headers: &self.forks.headers, suspects: &self.forks.suspects }
     }
 }
 

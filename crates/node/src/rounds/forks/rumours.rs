@@ -7,13 +7,14 @@
 //! Most such *orphans* are honest latecomers that everyone has. An inventory therefore names no hash,
 //! and where it agrees with what its reader holds it costs no reply and no check.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::Serialize;
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{Claim, Hash, Height, MemberId, MemberSet, Sum};
 use tidewatch_mesh::Class;
 
 use super::message::{Inventory, Print, Rumour};
@@ -26,8 +27,11 @@ use crate::wire::{Message, Post};
 pub(crate) const FAN_OUT: usize = 6;
 /// So that several rounds share a packet.
 const OFFER_EVERY: Duration = Duration::from_secs(3);
-/// Long enough for the last answers to have come and been checked, all in one check.
+/// Long enough for the last answers to have come.
 const ASK_EVERY: Duration = Duration::from_secs(3);
+/// An offer that has waited so many turns is taken up whatever else has been asked, or liars with
+/// more to offer could keep it waiting for ever.
+const PATIENT_TURNS: u8 = 2;
 /// A link that brings nothing out is given up well within this, and what was sent on it is lost.
 const IN_DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Of one round, in an inventory or a want: every place of a third of 480.
@@ -36,6 +40,8 @@ pub(super) const PLACES_MAX: usize = 512;
 #[derive(Default)]
 pub(super) struct Rumours {
     rounds: BTreeMap<Height, Telling>,
+    /// Whose beats were in this node's last offer of each round.
+    offered: BTreeMap<Height, MemberSet>,
     offers: BTreeMap<(Height, MemberId), Offer>,
     wanted: BTreeMap<(Height, MemberId), (MemberSet, Vec<Place>)>,
     offer_at: Duration,
@@ -70,10 +76,26 @@ impl Held<'_> {
     fn inventory(&self, salt: u32, height: Height) -> Inventory {
         let signatures = self.signatures(height);
         let authors =
-            signatures.map(|it| it.authors().difference(it.forkers())).unwrap_or_default();
-        let headers = self.headers.at(height).take(PLACES_MAX);
+            signatures.map(|it| it.authors().intersection(self.suspects)).unwrap_or_default();
+        let headers = self
+            .headers
+            .at(height)
+            .filter(|it| self.suspects.contains(it.0.author()))
+            .take(PLACES_MAX);
         let headers = headers.map(|(place, it)| (place, print(salt, &it.claim.content))).collect();
         Inventory { height, bodies: self.bodies_of(salt, height, &authors), authors, headers }
+    }
+
+    /// Whose beats to ask for, or nothing once it is seen to agree. Bodies can be compared only when all
+    /// its authors are here. If one of those is a known forker, it is left to this node's own offers.
+    fn news_in(&self, Offer { salt, inventory, .. }: &Offer) -> Option<MemberSet> {
+        let Inventory { height, authors, bodies, .. } = inventory;
+        let suspects = authors.intersection(self.suspects);
+        if !self.signatures(*height).is_some_and(|it| suspects.is_subset(it.authors())) {
+            return Some(suspects.difference(&self.gossip.claimed(*height)));
+        }
+        (suspects == *authors && self.bodies_of(*salt, *height, authors) != *bodies)
+            .then_some(suspects)
     }
 
     fn bodies_of(&self, salt: u32, height: Height, authors: &MemberSet) -> Print {
@@ -87,6 +109,13 @@ impl Rumours {
     /// There is news of this round to pass on.
     pub fn stir(&mut self, height: Height) {
         self.rounds.insert(height, Telling::Due);
+    }
+
+    /// As `stir`, unless all these authors have been offered.
+    pub fn note_beats(&mut self, height: Height, authors: &MemberSet) {
+        if self.offered.get(&height).is_none_or(|offered| !authors.is_subset(offered)) {
+            self.stir(height);
+        }
     }
 
     /// The rounds of which anything is held.
@@ -158,7 +187,9 @@ impl Rumours {
         for (&height, telling) in self.rounds.range_mut(..settled) {
             match *telling {
                 Telling::Due => {
-                    rounds.push(held.inventory(salt, height));
+                    let inventory = held.inventory(salt, height);
+                    self.offered.insert(height, inventory.authors.clone());
+                    rounds.push(inventory);
                     let (peers, lost) = (peers.iter().copied().collect(), MemberSet::new());
                     *telling = Telling::InDoubt { since: now, peers, lost };
                 }
@@ -173,45 +204,44 @@ impl Rumours {
         }
     }
 
-    /// Bodies can be compared only once all of an inventory's authors are here. So it first asks for
-    /// those, each of one neighbour, then of whoever offered them, and in the end for the whole round.
+    /// A sum can't be split, so each answer is about as long as a whole round. In each turn it therefore
+    /// asks only the neighbour with most news of a round, which often covers what the others offer.
     pub fn ask(&mut self, held: &Held, rng: &mut impl Rng, post: &mut Post) {
         if post.now.uptime < self.ask_at {
             return;
         }
         self.ask_at = post.now.uptime + ASK_EVERY;
         let mut asked = BTreeMap::<Height, MemberSet>::new();
-        let mut offers = Vec::from_iter(std::mem::take(&mut self.offers));
+        let offers = std::mem::take(&mut self.offers).into_iter();
+        let mut offers = Vec::from_iter(offers.map(|(key, it)| (held.news_in(&it), key, it)));
         offers.shuffle(rng);
-        for (key @ (height, peer), mut offer) in offers {
+        offers.sort_by_key(|(news, ..)| Reverse(news.as_ref().map(MemberSet::len)));
+        for (news, key @ (height, peer), mut offer) in offers {
             // An offer is shorter than the reply to it, so that counts as an answer.
             if !post.may_answer(peer, Class::History) {
                 self.offers.insert(key, offer);
                 continue;
             }
-            let (salt, inventory) = (offer.salt, &mut offer.inventory);
-            let places = inventory.headers.drain(..).filter(|&(place, theirs)| {
-                held.headers.would_take(height, place, |ours| print(salt, &ours.content) != theirs)
+            let places = offer.inventory.headers.drain(..).filter(|&(place, theirs)| {
+                let differs = |ours: &Claim| print(offer.salt, &ours.content) != theirs;
+                held.suspects.contains(place.author())
+                    && held.headers.would_take(height, place, differs)
             });
             let places = Vec::from_iter(places.map(|(place, _)| place));
-            let here = held.signatures(height).map(|it| it.authors().clone()).unwrap_or_default();
-            let (lacking, asked) =
-                (inventory.authors.difference(&here), asked.entry(height).or_default());
-            let is_over = lacking.is_empty() || offer.turns >= 2;
-            let authors = match offer.turns {
-                0 if !is_over => lacking.difference(asked),
-                _ if !is_over => lacking,
-                _ if held.bodies_of(salt, height, &inventory.authors) == inventory.bodies => {
-                    lacking
+            let asked = asked.entry(height).or_default();
+            let authors = match &news {
+                Some(news) if offer.turns > PATIENT_TURNS => news.clone(),
+                Some(news) if offer.turns == PATIENT_TURNS || asked.is_empty() => {
+                    news.difference(asked)
                 }
-                _ => inventory.authors.clone(),
+                _ => MemberSet::new(),
             };
             *asked = asked.union(&authors);
             if !authors.is_empty() || !places.is_empty() {
                 let want = Message::Orphans(Rumour::Want(height, authors, places));
                 post.answer(peer, Lane::Bulk, &want);
             }
-            if !is_over {
+            if news.is_some() && offer.turns < PATIENT_TURNS + 3 {
                 self.offers.insert(key, Offer { turns: offer.turns + 1, ..offer });
             }
         }
@@ -234,6 +264,7 @@ impl Rumours {
 
     pub fn forget_below(&mut self, height: Height) {
         self.rounds = self.rounds.split_off(&height);
+        self.offered = self.offered.split_off(&height);
         self.offers = self.offers.split_off(&(height, MemberId(0)));
         self.wanted = self.wanted.split_off(&(height, MemberId(0)));
     }
