@@ -240,3 +240,44 @@ seconds of stall. The three seeds took 134, 114 and 134 s, so we did not keep it
 
 **The member alone** is as designed: a node can't tell an old disk from a current one until a neighbour has answered, so it answers
 only reads that accept stale state. The check asks more of it than that. We left both as they are, and the seed still counts as failed.
+
+## The searches of the old rounds
+
+| Commit | Liars | Seeds | Broke a rule of safety | Did not settle in 120 s | Outrun |
+|---|---|---|---|---|---|
+| bb6666a | With | 146,000 | 0 | 56 | 18 |
+| bb6666a | Without | 31,800 | 0 | 9 | 0 |
+| 3a3bc3f | With | 70,400 | 0 | 15 | 7 |
+| 3a3bc3f | Without | 30,800 | 0 | 3 | 0 |
+| 921f2ee | Both | 86,580 | 0 | 12 | 4 |
+| 085235c | With | 8,000 | 0 | 1 | 1 |
+| 085235c | Without | 4,000 | 0 | 0 | 0 |
+| 98e62e6 | With | 1,500 | 0 | 0 | 0 |
+| 98e62e6 | Without | 1,500 | 0 | 0 | 0 |
+| 6714ead | With | 6,000 | 0 | 0 | 0 |
+| 6714ead | Without | 6,300 | 0 | 0 | 0 |
+| ae405fd and fdaa59e, with [a change that was not kept](../bugs/returns-21-latecomers-counted-as-votes-to-spare.md) | With | 2,700 | 0 | 0 | 1 |
+| ae405fd and fdaa59e, likewise | Without | 2,600 | 0 | 0 | 0 |
+| b338be9 | With | 1,200 | 0 | 0 | 0 |
+| b338be9 | Without | 1,600 | 0 | 0 | 0 |
+| Drafts of 9478cc6, and that commit for 200 | With | 2,900 | 0 | 0 | 0 |
+| Drafts of 9478cc6 | Without | 2,900 | 0 | 0 | 0 |
+
+The last eight rows come to 26,200 seeds, of the 50,000 that were to be run on the mended code.
+
+Two more with liars, from a batch at e2bc461 that was cut short, still missed at 98e62e6. 7400001497 has [backlogs on narrow uplinks](../bugs/returns-18-backlogs-on-narrow-uplinks.md), which is open.
+7400001138 was [a busy author's state that came slowly](../bugs/returns-19-a-busy-authors-state-came-slowly.md), which is mended. Both drew from the 29 characters up to `word-flood`.
+
+921f2ee had [singles](singles.md), which are gone. Four more of its seeds did not settle, in batches that were cut short and are not counted. Nine of those sixteen were one halt,
+which 085235c mends. Seed 5100010157 with liars was [a backlog that filled its own uplink](../bugs/returns-3-a-backlog-that-filled-its-own-uplink.md).
+
+Of the 18 at 3a3bc3f, seven were a fleet of two of which the check asked too much, and eleven had backlogs of up to 3,400 proposals.
+Fifteen [now settle](a-backlog-light-enough-to-push.md). These still missed then:
+
+| Cause | Seeds |
+|---|---|
+| A backlog of over 1,000 is still being ordered, in a fleet of about twenty with thin or lossy links. One author gets about 2 kB of it into a round. | 2350000977, and with liars 1365002478 and 1368001640 |
+| The honest trail an update flooder's megabytes, which cross a lossy double hop at about 160 kbit/s. | 1153000985, with liars |
+| With no vote to spare, each of several new keys or members stops the fleet for some 20 s. | 1254000000, with liars |
+
+The adversary found one breach in 12,800 plans at 3a3bc3f, which is [mended](a-mark-has-a-rank.md).
