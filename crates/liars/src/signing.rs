@@ -53,6 +53,7 @@ impl Stage<'_> {
         match message {
             Message::Beats(beats) => beats.is_only_by(self.me()),
             Message::Parcel(parcel) => parcel.event.place().author() == self.me(),
+            Message::Marker(mark) => mark.author == self.me(),
             _ => false,
         }
     }

@@ -11,8 +11,10 @@ use tidewatch_fleet::{MemberId, MemberSet};
 
 /// Not for ever: it may have had a damaged disk, or have been taken back from its captor.
 const DISTRUSTED_FOR: Duration = Duration::from_secs(3600);
-/// Shorter, since its vote may be needed.
-const IGNORED_FOR: Duration = Duration::from_secs(60);
+/// Its own events go unheard only briefly, since its vote may be needed. It is this long for each forger
+/// that is known, so that many cost no more checks than one.
+const IGNORED_FOR_EACH: Duration = Duration::from_secs(2);
+const IGNORED_FOR_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Forgers(BTreeMap<MemberId, Forger>);
@@ -26,10 +28,11 @@ struct Forger {
 impl Forgers {
     /// `was_own` if the false sum listed only its sender.
     pub fn catch(&mut self, now: Duration, peer: MemberId, was_own: bool) {
+        let others = self.0.keys().filter(|&&it| it != peer).count() as u32;
         let forger = self.0.entry(peer).or_default();
         forger.distrusted_until = now + DISTRUSTED_FOR;
         if was_own {
-            forger.ignored_until = now + IGNORED_FOR;
+            forger.ignored_until = now + IGNORED_FOR_MAX.min(IGNORED_FOR_EACH * (others + 1));
         }
     }
 

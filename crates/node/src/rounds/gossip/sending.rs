@@ -9,7 +9,7 @@ use tidewatch_mesh::{Class, Grid, Mesh};
 use tidewatch_order::lists::{Beat, View};
 
 use super::asking::Question;
-use super::needs::{Need, Why};
+use super::needs::Why;
 use super::parcels::{PUSHED_BYTES_MAX, abridge};
 use super::relay::{Haste, Summed};
 use super::sums::{Source, Way};
@@ -29,7 +29,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
 /// carried waits for the last node to have it.
 const URGENT_BYTES_MAX: usize = 16 * 1024;
-/// A narrow link that is so far behind is pushed no rounds. To fetch one takes a fifth of the bytes.
+/// A node that is further behind takes no feeds, and on a narrow link is pushed no rounds at all.
+/// To fetch one takes a fifth of the bytes.
 const FAR_BEHIND_ROUNDS: Round = 12;
 /// Above the frontier. What is lacking further up may well come with the rounds below it.
 const ASKED_AHEAD_ROUNDS: Round = 2;
@@ -191,13 +192,13 @@ impl Gossip {
             return sent;
         }
         let listeners = around.listeners();
-        let is_far_behind = |peer: &MemberId| {
-            around.neighbours.summary(*peer).is_some_and(|it| {
-                leads(self.reached.0, it.frontier, FAR_BEHIND_ROUNDS)
-                    && self.reached.0.round > FAR_BEHIND_ROUNDS
-            })
+        let is_fetching = |peer: &MemberId| {
+            around
+                .neighbours
+                .summary(*peer)
+                .is_some_and(|it| is_far_behind(it.frontier, self.reached.0))
         };
-        let fetching: MemberSet = self.narrow.iter().filter(is_far_behind).collect();
+        let fetching: MemberSet = self.narrow.iter().filter(is_fetching).collect();
         for (mut peers, message) in self.outbox.drain(..) {
             if matches!(message, Message::Beats(_) | Message::Parcel(_)) {
                 peers = peers.difference(&fetching);
@@ -246,17 +247,14 @@ impl Gossip {
         self.review_feeds(now, view, around, rng);
         self.seek_host(stalled_for.is_some(), around, rng, post);
         if !around.following {
-            let needs = self.needs(agreement, around);
-            for (peer, height) in
-                self.catch_up.ask(now, (view, &self.rounds, &needs), around, peers, rng)
-            {
+            for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
                 post.send(
                     peer,
                     Lane::Control,
                     &Message::Want(Want { height, wanted: Wanted::Round }),
                 );
             }
-            self.ask((needs, stalled_for), agreement, around, rng, post);
+            self.ask(stalled_for, agreement, around, rng, post);
         }
         self.server.serve(agreement, &self.rounds, around.timing.answer() * 2, post);
         sent
@@ -264,20 +262,25 @@ impl Gossip {
 
     fn ask(
         &mut self,
-        (mut needs, stalled_for): (Vec<Need>, Option<Duration>),
+        stalled_for: Option<Duration>,
         agreement: &Agreement,
         around: &Surroundings,
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
+        let mut needs = self.needs(agreement, around);
         let near = agreement.at(agreement.frontier().round + ASKED_AHEAD_ROUNDS);
-        needs.retain(|need| need.height <= near);
+        needs
+            .retain(|need| need.height <= near || matches!(need.why, Why::Event(..) | Why::Listed));
         // Neighbours keep rounds that a jump would throw away, and those would hold it up.
         let will_jump = || around.is_jumping || around.suppliers(agreement.frontier()).is_empty();
         // But on their word alone, liars could hold off all asking by saying nothing.
         if around.is_behind && stalled_for < Some(around.timing.answer() * 8) {
             let will_jump = will_jump();
-            needs.retain(|need| !will_jump && !self.catch_up.is_fetching(need.height));
+            needs.retain(|need| {
+                let is_late = stalled_for.is_some() && need.height <= near;
+                !will_jump && (is_late || !self.catch_up.is_fetching(need.height))
+            });
         }
         if !post.has_room(Class::Decisions) {
             return;
@@ -326,7 +329,9 @@ impl Gossip {
         self.review_at = now + REVIEW_EVERY;
         self.forgers.forgive(now);
         self.narrow = around.narrow();
-        if around.is_lean || around.following {
+        let fleet = around.neighbours.typical().frontier;
+        let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
+        if around.is_lean || around.following || is_far_behind(frontier, fleet) && !is_direct {
             return self.feeds.clear();
         }
         let recent = self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.sums);
@@ -346,4 +351,8 @@ impl Gossip {
         }
         feeds
     }
+}
+
+fn is_far_behind(frontier: Height, fleet: Height) -> bool {
+    leads(fleet, frontier, FAR_BEHIND_ROUNDS) && fleet.round > FAR_BEHIND_ROUNDS
 }
