@@ -36,7 +36,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             mesh: tidewatch_mesh::Tuning::default(),
-            bids: false,
+            bids: true,
             bid_margin: 0.05,
             candidacy_margin: 0.85,
         }
