@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, Now, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Now, Timestamp, codec};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request, Signer,
 };
@@ -262,11 +262,13 @@ impl Node {
         unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
         unsent
             .sort_by_key(|(since, it)| (!matches!(it.decision(), Decision::Retraction(_)), *since));
-        let mut pushed = Vec::new();
+        let (mut pushed, mut bytes) = (Vec::new(), 0);
         for (_, proposal) in unsent {
-            if !self.pool.may_push(self.me) {
+            let Stage { rounds, scene, .. } = self.stage(now);
+            if !rounds.may_push_after(bytes, &scene) || !self.pool.may_push(self.me) {
                 break;
             }
+            bytes += codec::encoded_len(&proposal);
             self.pool.pushed(now.uptime, &proposal);
             pushed.push(proposal);
         }

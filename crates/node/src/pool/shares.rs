@@ -19,6 +19,8 @@ const BYTES_S: f64 = 24.0 * 1024.0;
 const BURST_BYTES: f64 = 32.0 * 1024.0;
 /// and each of them at least.
 const BURST_BYTES_MIN: f64 = 1536.0;
+/// So many honest authors may each use the whole burst before they have heard of each other's.
+const BY_CHANCE: f64 = 6.0;
 /// A mention means one proposal to half of the fleet and its rival to the rest.
 const FORFEIT: Duration = Duration::from_secs(600);
 
@@ -45,10 +47,13 @@ pub(crate) enum Usage {
 
 impl Shares {
     pub fn usage(&self, author: MemberId) -> Usage {
-        let burst = (BURST_BYTES / self.sharing.max(1) as f64).max(BURST_BYTES_MIN);
-        match self.ahead.get(&author).map_or(0.0, |ahead| ahead / burst) {
+        let (sharing, ahead) =
+            (self.sharing.max(1) as f64, self.ahead.get(&author).copied().unwrap_or(0.0));
+        let share = (BURST_BYTES / sharing).max(BURST_BYTES_MIN);
+        let borne = (BURST_BYTES * (BY_CHANCE / sharing).min(1.0).powi(2)).max(share);
+        match ahead / borne {
             _ if self.is_forfeit(author) => Usage::FarOver,
-            ..0.5 => Usage::Light,
+            _ if ahead < share / 2.0 => Usage::Light,
             ..1.0 => Usage::Heavy,
             ..2.0 => Usage::Over,
             _ => Usage::FarOver,

@@ -24,18 +24,22 @@ const NEIGHBOURS_MIN: usize = 12;
 const PACKET_BYTES_MAX: usize = 1000;
 
 impl Rounds {
+    /// Whether a proposal could set out now, after so many bytes of others.
+    pub fn may_push_after(&self, bytes: usize, scene: &Scene) -> bool {
+        let (now, takes) = (scene.now.uptime, sending_time(bytes, scene));
+        self.voter.pushing_until.max(now) + takes < now + QUEUED_MAX || !sponsors(scene).is_empty()
+    }
+
     pub fn push_own(&mut self, proposals: Vec<Arc<Proposal>>, scene: Scene) {
-        let (now, bytes_s) = (scene.now.uptime, link_bytes_s(&scene));
-        let relays = scene.neighbours.responsive(scene.mesh).filter(|(_, summary)| summary.relays);
-        let sponsors = Vec::from_iter(relays.map(|(peer, _)| peer));
+        let (now, sponsors) = (scene.now.uptime, sponsors(&scene));
         let mut packets: Vec<Vec<UnverifiedProposal>> = Vec::new();
         for proposal in proposals {
             let bytes = codec::encoded_len(&proposal);
             let is_prompt = self.voter.pushing_until < now + QUEUED_MAX;
-            if is_prompt || sponsors.len() < NEIGHBOURS_MIN || proposal.is_bulky() {
-                let takes = Duration::from_secs_f32(bytes as f32 / bytes_s);
-                self.voter.pushing_until =
-                    self.voter.pushing_until.clamp(now, now + QUEUED_MAX) + takes;
+            if is_prompt || sponsors.is_empty() || proposal.is_bulky() {
+                // A bulky one has a lane of its own.
+                let takes = sending_time(if proposal.is_bulky() { 0 } else { bytes }, &scene);
+                self.voter.pushing_until = self.voter.pushing_until.max(now) + takes;
                 self.gossip.spread_note(self.me, Note::Proposal(proposal.into()), scene.mesh);
                 continue;
             }
@@ -59,4 +63,15 @@ impl Rounds {
             self.gossip.spread_entrusted(from, taken, mesh);
         }
     }
+}
+
+/// The rounds need half of the link.
+fn sending_time(bytes: usize, scene: &Scene) -> Duration {
+    Duration::from_secs_f32(2.0 * bytes as f32 / link_bytes_s(scene))
+}
+
+fn sponsors(scene: &Scene) -> Vec<MemberId> {
+    let relays = scene.neighbours.responsive(scene.mesh).filter(|(_, summary)| summary.relays);
+    let relays = Vec::from_iter(relays.map(|(peer, _)| peer));
+    if relays.len() < NEIGHBOURS_MIN { Vec::new() } else { relays }
 }

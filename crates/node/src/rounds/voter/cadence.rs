@@ -69,7 +69,8 @@ impl Cadence {
     }
 
     fn rests_until(&self, period: Duration) -> Duration {
-        let rested = self.reached_at + period.saturating_sub(self.crossing() + TICK);
+        let rested =
+            self.reached_at + period.saturating_sub(self.takes().min(self.crossing() + TICK));
         self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period))
     }
 
