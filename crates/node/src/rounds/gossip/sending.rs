@@ -131,6 +131,7 @@ impl Gossip {
     pub(super) fn is_lull(&self, now: Duration, agreement: &Agreement) -> Option<bool> {
         let since = now.saturating_sub(self.reached.1);
         let may_wait = agreement.roster().members.len() > DIRECT_MEMBERS_MAX
+            && self.took > TICK * 12
             && !agreement.order.is_closed()
             && since < self.timing.answer() * 2;
         may_wait.then(|| (TICK * 2..TICK * 6).contains(&since))

@@ -48,17 +48,19 @@ pub(crate) struct Loading<'a> {
 }
 
 impl Loading<'_> {
-    /// The one that has been here longest, of those that a head could take now.
+    /// The one that has been here longest, of those that a head would take first. It stays the `last`
+    /// while that is among them, so that no author can start another's count again.
     pub(super) fn oldest(
-        now: Duration,
+        (now, last): (Duration, Option<Origin>),
         pool: &Pool,
         view: &View<Payload>,
         underway: &Underway,
     ) -> Option<Origin> {
-        let waiting = waiting(pool, None).into_iter();
-        let all = waiting.chain(expulsions::ripe(now, pool, view.forkers()));
-        let all = all.map(|(it, since)| (since, it.origin()));
-        all.filter(|&(_, origin)| !underway.was_left(origin)).min().map(|(_, origin)| origin)
+        let firsts = places(waiting(pool, None), pool).filter(|&((turn, _), _)| turn == 1);
+        let firsts = firsts.map(|((_, since), it)| (it, since));
+        let due = firsts.chain(expulsions::ripe(now, pool, view.forkers()));
+        let due = due.map(|(it, since)| (Some(it.origin()) != last, since, it.origin()));
+        due.filter(|&(.., origin)| !underway.was_left(origin)).min().map(|(.., origin)| origin)
     }
 
     /// This node's own fresh work, if some has had no bid yet. What an earlier bid has is repeated
@@ -187,26 +189,32 @@ fn within(
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, the author that has
 /// waited longest here goes first. A proposal's own date would let a liar keep the front. Someone is
 /// standing by for the fresh, so they have turns of their own beside their author's backlog.
-///
+fn in_turns<'a>(proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
+    let mut queue =
+        Vec::from_iter(places(proposals, pool).filter(|&((turn, _), _)| turn <= AHEAD_MAX));
+    queue.sort_by_key(|&(place, _)| place);
+    queue.into_iter().map(|(_, proposal)| proposal).collect()
+}
+
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
 /// the fleet for some seconds, and those that waited through a cut should do so together. Its
 /// retractions come next, since until they are ordered other nodes call their turbines safe.
-fn in_turns<'a>(mut proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
+fn places<'a>(
+    mut proposals: Vec<Pending<'a>>,
+    pool: &Pool,
+) -> impl Iterator<Item = ((usize, Duration), &'a Arc<Proposal>)> {
     proposals.sort_by_key(|(it, _)| match it.decision() {
         Decision::Motion(_) => (0, it.made()),
         Decision::Retraction(_) => (1, it.made()),
         _ => (2, it.made()),
     });
     let mut turns: BTreeMap<(MemberId, bool), usize> = BTreeMap::new();
-    let mut queue = Vec::from_iter(proposals.into_iter().map(|(proposal, since)| {
+    proposals.into_iter().map(move |(proposal, since)| {
         let is_backlog = pool.backlog().contains(&proposal.origin());
         let turn = turns.entry((proposal.author(), is_backlog)).or_default();
         *turn += 1;
         ((*turn, since), proposal)
-    }));
-    queue.retain(|&((turn, _), _)| turn <= AHEAD_MAX);
-    queue.sort_by_key(|&(place, _)| place);
-    queue.into_iter().map(|(_, proposal)| proposal).collect()
+    })
 }
 
 #[cfg(test)]

@@ -76,7 +76,12 @@ impl Voter {
         self.bidding.forget(|origin| pool.proposal(origin).is_none());
         self.underway.follow(view, order, pool);
         self.markers.next_round(&underway::markers(view));
-        let oldest = Loading::oldest(now, pool, view, &self.underway);
+        let oldest = Loading::oldest(
+            (now, self.oldest.map(|(origin, _)| origin)),
+            pool,
+            view,
+            &self.underway,
+        );
         self.oldest = oldest.filter(|_| !order.is_closed()).map(|origin| match self.oldest {
             Some((same, rounds)) if same == origin => (origin, rounds + 1),
             _ => (origin, 0),
