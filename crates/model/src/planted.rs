@@ -94,6 +94,7 @@ pub const IN_THE_REPAIRS: &[Planted] = {
         (Rule(NoSizeLimit), Search::HeavyLists, Flood),
         (Rule(HeavyFirstList), Search::HeavyLists, Flood),
         (Node(IgnoresOutsize), Search::Usurper, Censored),
+        (Rule(BelievesAuthorsClock), Search::Stalls, DishonestTime),
         (Rule(LateByAllParents), Search::Stalls, StaleWinner),
         (Rule(OneTotal), Search::SpoiltTotal, SpoiltTotal),
         (Rule(ContentWithoutHeads), Search::Beheader, Halt),

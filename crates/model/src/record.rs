@@ -3,7 +3,7 @@
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, Round, Timestamp};
 use tidewatch_order::{
-    CARGO_REACH, Clearance, Count, Fences, Lane, Leave, Next, Role, Slot, Winner,
+    CARGO_REACH, Clearance, Count, Fences, Lane, Leave, Next, Role, Slot, Timing, Winner,
 };
 
 use crate::storm::STALL;
@@ -154,9 +154,14 @@ impl World {
         let certified = self.nodes[at].disk.certificate.map(|it| self.entries[it].handed.height);
         for event in self.events.iter().filter(|it| it.height.epoch == epoch) {
             let Kind::Cargo(cargo) = &event.kind else { continue };
-            let deadlines = [None].into_iter().chain(cargo.load.deadline.map(Some));
-            for deadline in deadlines.filter(|_| Some(event.height) > certified) {
-                let count = Count { round: event.height.round, deadline };
+            let recounts =
+                cargo.load.deadline.into_iter().flat_map(|it| [Timing::By(it), Timing::After(it)]);
+            for timing in [None]
+                .into_iter()
+                .chain(recounts.map(Some))
+                .filter(|_| Some(event.height) > certified)
+            {
+                let count = Count { round: event.height.round, timing };
                 for (row, vote) in view.verdicts(count, cargo.slot).take(4) {
                     let first =
                         self.verdicts.entry((epoch, count, cargo.slot)).or_insert_with(|| {

@@ -237,7 +237,8 @@ impl Storm {
             return Ok(());
         }
         let deadline = world.clock().after(Duration::from_millis(world.rng.random_range(0..4000)));
-        let (items, time) = (self.items(world), Timestamp::default());
+        // An author's clock decides which way its cargo is recounted, and may be anything.
+        let (items, time) = (self.items(world), Timestamp(deadline.0 % 2 * u64::MAX));
         let load = Freight { deadline: Some(deadline), ..world.freight(items) };
         // A liar may sign two dispatches under one origin.
         for crew in 0..=u8::from(!actor.is_honest && world.chance(0.3)) {

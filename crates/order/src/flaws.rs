@@ -19,6 +19,7 @@ pub enum Flaw {
     HeavyFirstList,
     StepsOverOpenBid,
     TimeFromView,
+    BelievesAuthorsClock,
     LateByAllParents,
     OrdersEveryListHeld,
     OrdersOnlyItsOwnList,

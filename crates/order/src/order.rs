@@ -12,7 +12,7 @@ use tidewatch_fleet::{Hash, Round, Timestamp};
 
 use crate::flaws::{Flaw, one_if, planted};
 use crate::layer::Listed;
-use crate::{CARGO_REACH, Cargo, Checked, Citation, Count, List, Role, Slot, View};
+use crate::{CARGO_REACH, Cargo, Checked, Citation, Count, List, Role, Slot, Timing, View};
 
 /// The lowest round that matters to the heads after this one.
 ///
@@ -207,22 +207,26 @@ impl<P> View<P> {
     }
 }
 
-/// A winner that meets one deadline meets all later ones, so a liar's many cost only a few recounts.
-/// The outer `None` is until those are settled.
+/// It halves the deadlines, so a liar's many cost only a few recounts. The outer `None` is until those
+/// are settled.
+///
+/// A recount elects two rounds sooner than it passes over. So each asks for what is likely, going by
+/// the clock of the winner's author. Either answer to either question is borne out by an honest clock.
 fn last_missed<P>(
     view: &View<P>,
     winner: &Checked<Cargo<P>>,
     mut open: &[Timestamp],
 ) -> Option<Option<Timestamp>> {
     let (round, mut missed) = (winner.height.round, None);
-    // If no list here is late, a recount would only repeat the first count.
-    let latest = view
-        .listed_in(round + 1)
-        .filter_map(|it| view.cited_at(it, (winner.slot, winner.hash())))
-        .max();
+    let cargo = (winner.slot, winner.hash());
     while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
-        let recount = Count { round, deadline: Some(middle) };
-        match latest > Some(middle) && view.verdict(recount, winner.slot)?.is_none() {
+        let expects_miss = middle < winner.time;
+        let timing = if expects_miss { Timing::After(middle) } else { Timing::By(middle) };
+        // If every list here agrees, a recount would only repeat the first count.
+        let is_so = view.listed_in(round + 1).all(|it| view.is_cited(it, cargo, timing))
+            || planted(Flaw::BelievesAuthorsClock) && expects_miss
+            || view.verdict(Count { round, timing: Some(timing) }, winner.slot)?.is_some();
+        match is_so == expects_miss {
             true => (open, missed) = (later, Some(middle)),
             false => open = earlier,
         }

@@ -34,12 +34,12 @@ impl Table {
     }
 
     /// The vote of a beat in row 2 or above, of whose parents so much weight votes for `nothing` and
-    /// for each of the `variants`. It `is_late` if their time is past the deadline of a recount.
+    /// for each of the `variants`. It `is_untimely` if their time is not what a recount asks for.
     pub fn vote<V: Copy>(
         self,
         row: u64,
         (nothing, variants): (Weight, &[(V, Weight)]),
-        is_late: bool,
+        is_untimely: bool,
     ) -> Option<V> {
         let named = || nothing + variants.iter().map(|side| side.1).sum::<Weight>();
         let needed = match () {
@@ -48,7 +48,7 @@ impl Table {
             () => self.quorum,
         };
         let with = |least| variants.iter().find(|side| side.1 >= least).map(|side| side.0);
-        if is_late && (row == 2 || planted(Flaw::DeadlineInEveryRow)) {
+        if is_untimely && (row == 2 || planted(Flaw::DeadlineInEveryRow)) {
             None
         } else if Table::elects(row) {
             with(needed)

@@ -26,13 +26,28 @@ pub(crate) type Ballot = Arc<[(Slot, Hash)]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Count {
     pub round: Round,
-    /// A beat of row 2 votes for nothing if the time of the parents that cite the cargo is past this.
-    pub deadline: Option<Timestamp>,
+    /// A beat of row 2 votes for nothing unless the time of the parents that cite the cargo is so.
+    pub timing: Option<Timing>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Timing {
+    By(Timestamp),
+    After(Timestamp),
+}
+
+impl Timing {
+    fn allows(self, time: Timestamp) -> bool {
+        match self {
+            Timing::By(deadline) => time <= deadline,
+            Timing::After(deadline) => time > deadline,
+        }
+    }
 }
 
 impl Count {
     pub fn first(round: Round) -> Count {
-        Count { round, deadline: None }
+        Count { round, timing: None }
     }
 
     /// The row that the beats of a higher round are in.
@@ -68,10 +83,10 @@ impl Tally {
         })
     }
 
-    fn ballot(&self, table: Table, row: u64, is_late: impl Fn(Slot, Hash) -> bool) -> Ballot {
+    fn ballot(&self, table: Table, row: u64, is_untimely: impl Fn(Slot, Hash) -> bool) -> Ballot {
         let vote = |(slot, sides)| {
             let contender = table.vote(row, sides, false)?;
-            Some((slot, table.vote(row, sides, is_late(slot, contender))?))
+            Some((slot, table.vote(row, sides, is_untimely(slot, contender))?))
         };
         self.sides().filter_map(vote).collect()
     }
@@ -176,21 +191,21 @@ impl<P> View<P> {
             return ballot.clone();
         }
         let round = listed.list.height.round;
-        let is_late = |slot, hash| {
-            count.deadline.is_some() && self.cited_at(listed, (slot, hash)) > count.deadline
-        };
+        let is_untimely =
+            |slot, hash| count.timing.is_some_and(|it| !self.is_cited(listed, (slot, hash), it));
         let row = count.row(round.max(count.round)) + 1;
-        let ballot = self.tally(round, &listed.parents, count).ballot(self.table, row, is_late);
+        let ballot = self.tally(round, &listed.parents, count).ballot(self.table, row, is_untimely);
         listed.ballots.borrow_mut().insert(count, ballot.clone());
         ballot
     }
 
-    /// The weighted median of the clocks of those on a list who cite this cargo. The others may have
-    /// signed before it was made, and with the liars they could be half of the list.
-    pub(crate) fn cited_at(&self, listed: &Listed<P>, cargo: (Slot, Hash)) -> Option<Timestamp> {
+    /// It goes by the weighted median of the clocks of those on the list who cite the cargo. The others
+    /// may have signed before it was made, and with the liars they could be half of the list.
+    pub(crate) fn is_cited(&self, listed: &Listed<P>, cargo: (Slot, Hash), timing: Timing) -> bool {
         let cites = |beat: &Beat| beat.cargo.contains(&cargo) || planted(Flaw::LateByAllParents);
         let citers = self.parents(listed).filter(|(beat, _)| cites(beat));
         median(citers.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+            .is_none_or(|time| timing.allows(time))
     }
 
     fn tally(&self, round: Round, parents: &Parents, count: Count) -> Tally {

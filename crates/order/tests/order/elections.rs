@@ -169,6 +169,28 @@ fn a_winner_whose_voters_signed_after_a_stall_misses_the_deadlines_that_passed()
 }
 
 #[test]
+fn a_deadline_that_the_authors_clock_has_passed_is_missed_at_once_and_met_a_row_later() {
+    for (voters_at, missed, is_quick) in [(400, Some(seconds(60)), true), (10, None, false)] {
+        let drawing = draw(&format!(
+            "calm 0 1
+            at 400
+            x = bid d1 on A0
+            at {voters_at}
+            a2 b2 c2 <- A0 x
+            A2 = a2 b2 c2
+            a4 b4 c4 <- A2
+            A4 = a4 b4 c4
+            a6 b6 c6 <- A4"
+        ));
+        let judged = |without| {
+            let winners = winners(&mut Order::after(0), &drawing.without(without), &[seconds(60)]);
+            winners.first().map(|it| it.missed)
+        };
+        assert_eq!((judged("c6"), judged("")), (is_quick.then_some(missed), Some(missed)));
+    }
+}
+
+#[test]
 fn nothing_is_ordered_above_a_head_that_closes_the_epoch() {
     let drawing = draw(
         "calm 0 1
