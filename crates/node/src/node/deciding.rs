@@ -99,7 +99,7 @@ impl Node {
             let now = self.steadied(now);
             match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
                 true => self.take_backlog(now, proposal),
-                false => self.take_fresh(now, None, proposal),
+                false => self.take_fresh(now, proposal),
             }
         }
         self.pool.carried(unverified);

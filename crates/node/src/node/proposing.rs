@@ -11,10 +11,9 @@ use tidewatch_ledger::{
 use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
+use crate::rounds::BIDDEN_MAX;
 use crate::{Effect, ProposeError, Ticket};
 
-/// A node with more of its own pending than this has more than its bids can carry.
-const BIDDEN_MAX: usize = 4;
 /// More than fit the packet in which they are entrusted.
 const ENTRUSTED_MAX: usize = 16;
 /// A bid has won by then, unless something is amiss.
@@ -280,7 +279,7 @@ impl Node {
         came.proposals.truncate(ENTRUSTED_MAX);
         came.proposals.retain(|unverified| {
             let Some(new) = self.verify_if_new(now, unverified) else { return false };
-            self.take_fresh(now, None, new);
+            self.take_fresh(now, new);
             self.pool.holds(unverified) && !unverified.is_bulky()
         });
         self.rounds.spread_entrusted(from, came, &self.mesh);

@@ -109,7 +109,10 @@ impl Node {
         match &note {
             Note::Proposal(unverified) => {
                 if let Some(proposal) = self.verify_if_new(now, unverified) {
-                    self.take_fresh(now, Some(from), proposal);
+                    self.take_fresh(now, proposal);
+                }
+                if from == note.id().author() && self.pool.note_push(unverified) {
+                    self.rounds.spread_note(from, note, &self.mesh);
                 }
             }
             Note::Word(word) => {
@@ -185,11 +188,11 @@ impl Node {
         Some(proposal)
     }
 
-    pub(super) fn take_fresh(&mut self, now: Now, from: Option<MemberId>, proposal: Arc<Proposal>) {
+    pub(super) fn take_fresh(&mut self, now: Now, proposal: Arc<Proposal>) {
         if !self.pool.has_room_for(now.uptime, NoteId::Proposal(proposal.origin())) {
             self.pool.turn_away(&proposal);
         } else if self.weigh_evidence(now, &proposal) {
-            self.take_note(now, from, Verified::Proposal(proposal));
+            self.take_note(now, None, Verified::Proposal(proposal));
         }
     }
 

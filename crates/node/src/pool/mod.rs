@@ -121,6 +121,8 @@ struct Held {
     since: Duration,
     overdue_at: Duration,
     is_surplus: bool,
+    /// Its author has pushed it to this node, or it is too old for that.
+    was_pushed: bool,
 }
 
 impl Pool {
@@ -276,7 +278,7 @@ impl Pool {
         let overdue_at = now + if is_surplus { OVERDUE_ONCE_CARRIED } else { OVERDUE };
         *self.counts.entry(id.author()).or_default() += 1;
         self.turns.insert((overdue_at, id));
-        self.notes.insert(id, Held { note, since: now, overdue_at, is_surplus });
+        self.notes.insert(id, Held { note, since: now, overdue_at, is_surplus, was_pushed: false });
     }
 
     pub fn insert_backlog(&mut self, now: Duration, proposal: Arc<Proposal>) {
@@ -286,7 +288,10 @@ impl Pool {
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
-        self.notes.insert(note.id(), Held { note, since: now, overdue_at: now, is_surplus: false });
+        self.notes.insert(
+            note.id(),
+            Held { note, since: now, overdue_at: now, is_surplus: false, was_pushed: true },
+        );
     }
 
     pub fn take_arrivals(&mut self) -> Vec<Arc<Proposal>> {
@@ -353,6 +358,15 @@ impl Pool {
     pub fn authors_of_fresh(&self) -> MemberSet {
         let fresh = self.fresh.iter().filter(|(_, id)| self.notes.contains_key(id));
         fresh.map(|(_, id)| id.author()).collect()
+    }
+
+    /// Notes that a proposal which is here has come from its author, and says whether that is the first
+    /// time. It may have come before in a bid that went no further.
+    pub fn note_push(&mut self, proposal: &UnverifiedProposal) -> bool {
+        let is_here = self.holds(proposal);
+        let held =
+            self.notes.get_mut(&NoteId::Proposal(proposal.claimed_origin())).filter(|_| is_here);
+        held.is_some_and(|held| !std::mem::replace(&mut held.was_pushed, true))
     }
 
     /// A surplus proposal has been pushed after all.

@@ -33,6 +33,7 @@ pub(crate) use self::forks::{RUMOUR_FAN_OUT, Unplaced};
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
+pub(crate) use self::voter::BIDDEN_MAX;
 pub use self::voter::Mark;
 use self::voter::Voter;
 use crate::agreement::Agreement;

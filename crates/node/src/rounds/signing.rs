@@ -10,7 +10,7 @@ use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
 use tidewatch_order::lists::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
 
-use super::voter::{Held, Loading, Mark, Pace};
+use super::voter::{Held, Loading, Mark, Pace, is_headless};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
 use crate::agreement::payload::Marker;
@@ -21,6 +21,8 @@ use crate::{Payload, Ticket};
 
 /// The share of a round that it may take to send a load's whole proposals to every neighbour.
 const WHOLE_SHARE: f32 = 0.5;
+/// Cargo needs a list, and an epoch's first comes too late for any earlier round.
+const FIRST_IN_REACH: Round = 3;
 /// A certificate normally comes within one.
 const ATTEST_AGAIN_ROUNDS: Round = 2;
 /// A member's own beat proves it current only if a list names it. An idle fleet has time to name all.
@@ -60,8 +62,10 @@ impl Rounds {
         let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_spared(&scene);
         let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
 
-        let stands_below =
-            self.round_in_reach(&scene, self.tuning.candidacy_margin, self.load_bytes(&scene));
+        // After a round with no head, readers get the time to ask twice.
+        let margin = self.tuning.candidacy_margin
+            * if is_headless(&scene.agreement.order) { 2.0 } else { 1.0 };
+        let stands_below = self.round_in_reach(&scene, margin, self.load_bytes(&scene));
         let due = self.events_due(clearance, stands_below, &scene);
         self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
         due.into_iter()
@@ -81,7 +85,7 @@ impl Rounds {
             quorums: &voter.quorums,
             oldest_pending_rounds: voter.oldest_pending_rounds(),
             cites_bids: voter.bidding.is_open(cited),
-            is_cargo_coming: self.gossip.is_cargo_coming(cited),
+            is_cargo_coming: self.gossip.is_cargo_coming(cited.round, view),
         };
         let loading = Loading {
             me: self.me,
@@ -101,8 +105,10 @@ impl Rounds {
         };
 
         // One that is late would be cited by some and not by others, and hold up the order.
-        let is_in_time =
-            |&round: &Round| conduct.is_stuck() || !self.has_begun(view.at(round), scene.agreement);
+        let is_in_time = |&round: &Round| {
+            conduct.is_stuck()
+                || round >= FIRST_IN_REACH && !self.has_begun(view.at(round), scene.agreement)
+        };
         let early = voter.considered.max(view.at(frontier)).round..stands_below;
         let with_beat = beat.as_ref().map(|it| it.height.round).filter(|it| !early.contains(it));
         let stands = with_beat
@@ -313,8 +319,8 @@ impl Rounds {
     fn round_in_reach(&self, scene: &Scene, margin: f32, load_bytes: usize) -> Round {
         let sending = (BARE_CARGO_BYTES + load_bytes) as f32 / link_bytes_s(scene);
         let cadence = &self.voter.cadence;
-        let takes = self.voter.flush_took + Duration::from_secs_f32(sending) + cadence.crossing();
-        cadence.round_in_reach(scene.now.uptime + takes + cadence.crossing().mul_f32(margin))
+        let leaves_at = scene.now.uptime + self.voter.flush_took + Duration::from_secs_f32(sending);
+        cadence.round_in_reach(leaves_at + cadence.crossing(margin))
     }
 
     /// About how long a candidacy's load would be, as it travels.

@@ -224,12 +224,18 @@ impl Gossip {
         self.rounds.get(&height).map(|inbox| inbox.sums.claimed.clone()).unwrap_or_default()
     }
 
-    /// Whether a candidacy of that round has come, and is not yet in the view.
-    pub fn is_cargo_coming(&self, height: Height) -> bool {
-        let mut waiting =
-            self.rounds.get(&height).into_iter().flat_map(|it| it.solos.waiting.keys());
-        waiting
-            .any(|(place, _)| matches!(place, Place::Candidacy(it) if !self.shunned.contains(*it)))
+    /// Whether a candidacy has come that is not yet fit, and ranks above all that are.
+    pub fn is_cargo_coming(&self, round: Round, view: &View<Payload>) -> bool {
+        let Some(inbox) =
+            self.rounds.get(&view.at(round)).filter(|it| !it.solos.waiting.is_empty())
+        else {
+            return false;
+        };
+        let is_held =
+            |author| view.all_cargo(round).any(|it| Place::of(it.slot) == Place::Candidacy(author));
+        let trusted = view.candidates(round).into_iter().filter(|&it| !view.forkers().contains(it));
+        let mut better = trusted.take_while(|&it| !is_held(it));
+        better.any(|it| inbox.solos.waiting.keys().any(|(place, _)| *place == Place::Candidacy(it)))
     }
 
     /// The bytes of rounds that each peer is expected to send.

@@ -17,7 +17,7 @@ use super::{Admitted, Gossip, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
-use crate::wire::{Message, Note, Parcel, Post, Solo, Want, Wanted};
+use crate::wire::{Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
@@ -221,6 +221,8 @@ impl Gossip {
                         Lane::Bulk
                     }
                 }
+                // It is the only copy.
+                Message::Entrusted(it) if it.hop == Hop::Sponsor => Lane::Control,
                 _ => Lane::Express,
             };
             post.send_to_all(&peers, lane, &message);

@@ -19,6 +19,8 @@ const CLOSE_ELECTION_ROWS: u64 = 4;
 const REPORTED_ROUNDS: Round = 8;
 /// More fresh proposals than this are a rush. It is what a crowd leaves pending at any one time.
 pub(super) const RUSH: usize = 4 * BIDS_MAX;
+/// A node with more of its own fresh than this has more than its bids can carry.
+pub(crate) const BIDDEN_MAX: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Bidding {
@@ -94,7 +96,7 @@ impl Bidding {
         let Height { epoch, round } = *self.bids.get(&origin)?;
         let verdict = view.verdict(Count::first(round), Slot { role: Role::Bid, author: me });
         let is_unread = epoch == view.roster().epoch && view.at(round) >= self.unread;
-        Some(is_unread && verdict != Some(None))
+        Some(is_unread && self.is_open(view.at(round)) && verdict != Some(None))
     }
 
     pub fn forget(&mut self, is_done: impl Fn(Origin) -> bool) {

@@ -15,6 +15,9 @@ use crate::TICK;
 const AHEAD_MAX: Round = 2;
 /// Slow rounds often come in pairs.
 const REMEMBERED_ROUNDS: usize = 3;
+/// A round that takes longer than this is being held up by loss or queues, and so would cargo be.
+const CALM_CROSSINGS: f32 = 1.3;
+const ROUGH_MARGIN_MAX: f32 = 0.45;
 
 /// What sets the pace, as of one tick.
 #[derive(Debug, Clone, Copy, Default)]
@@ -60,17 +63,25 @@ impl Cadence {
     /// The quickest of the last few. To be early costs only the sender, but cargo that comes just as
     /// members sign has a close election, which holds up everyone.
     fn takes(&self) -> Duration {
-        self.took.iter().copied().min().unwrap_or(self.crossing()).max(TICK)
+        self.took.iter().copied().min().unwrap_or(self.two_hops()).max(TICK)
     }
 
-    /// Two hops, and the wait for a tick after each.
-    pub fn crossing(&self) -> Duration {
+    /// With the wait for a tick after each.
+    fn two_hops(&self) -> Duration {
         self.pace.round_trip + TICK * 2
+    }
+
+    /// The time to allow for cargo to be everywhere, with a `margin` that is a share of it.
+    pub fn crossing(&self, margin: f32) -> Duration {
+        // In a small fleet it takes one hop, as a round does.
+        let crossing = self.two_hops().min(self.takes() + TICK * 2);
+        let roughness = self.takes().div_duration_f32(crossing) - CALM_CROSSINGS;
+        crossing.mul_f32(1.0 + margin + (1.5 * roughness).clamp(0.0, ROUGH_MARGIN_MAX))
     }
 
     fn rests_until(&self, period: Duration) -> Duration {
         let rested =
-            self.reached_at + period.saturating_sub(self.takes().min(self.crossing() + TICK));
+            self.reached_at + period.saturating_sub(self.takes().min(self.two_hops() + TICK));
         self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period))
     }
 

@@ -13,7 +13,7 @@ use tidewatch_order::lists::{
     BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View,
 };
 
-use super::bidding::RUSH;
+use super::bidding::{BIDDEN_MAX, RUSH};
 use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
@@ -26,6 +26,8 @@ const CANDIDACY_MARKERS_MAX: usize = 64;
 const LIST_MARKERS_MAX: usize = 20;
 /// With this much, a list or a bid still fits a datagram. A late list holds up its round.
 const QUICK_BYTES_MAX: usize = 800;
+/// A load this small has no mentions.
+const UNABRIDGED_BYTES_MAX: usize = 560;
 /// When one proposal has been the oldest for so long, candidates have had their chance.
 const NEGLECTED_ROUNDS: Round = 10;
 /// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
@@ -70,8 +72,9 @@ impl Loading<'_> {
             self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
         };
         let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
+        let is_burst = own.len() > BIDDEN_MAX;
         own.retain(|(it, _)| it.decision().is_crew_work());
-        if !own.iter().any(|(it, _)| is_new(it)) {
+        if is_burst || !own.iter().any(|(it, _)| is_new(it)) {
             return None;
         }
         let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
@@ -107,6 +110,10 @@ impl Loading<'_> {
         if self.whole_bytes_max == 0 && !self.is_stuck {
             queue.retain(|it| !is_whole(it));
         }
+        // Heads go on, even if nobody can read the mentions in time.
+        if is_headless(self.order) && !self.is_stuck && self.is_understudy(round) {
+            room = room.min(UNABRIDGED_BYTES_MAX);
+        }
         let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
         // Otherwise each head would carry much the same as the last, while the others waited.
         if rest.len() < queue.len() || queue.len() > RUSH {
@@ -133,6 +140,15 @@ impl Loading<'_> {
         load
     }
 
+    fn is_understudy(&self, round: Round) -> bool {
+        let heard = self
+            .view
+            .authors(self.view.frontier().saturating_sub(2))
+            .difference(self.view.forkers());
+        let mut above = self.view.candidates(round).into_iter().take_while(|&it| it != self.me);
+        above.any(|it| heard.contains(it))
+    }
+
     /// They go first, backlog or not, or those left behind would take another change of roster.
     fn expulsions(&self, round: Round, is_heavy: bool, room: &mut usize) -> Vec<Arc<Proposal>> {
         let ripe = expulsions::ripe(self.now, self.pool, self.view.forkers());
@@ -145,6 +161,11 @@ impl Loading<'_> {
             false => Forecast::of(self.view, self.order, self.pool, round),
         }
     }
+}
+
+/// Whether the last round to be ordered had no head.
+pub(crate) fn is_headless(order: &Order) -> bool {
+    order.open_round() > order.last_head() + 1
 }
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.

@@ -20,9 +20,10 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::lists::Quorums;
 
+pub(crate) use self::bidding::BIDDEN_MAX;
 pub(super) use self::bidding::Bidding;
 pub(super) use self::cadence::{Cadence, Pace};
-pub(super) use self::loading::Loading;
+pub(super) use self::loading::{Loading, is_headless};
 pub use self::markers::Mark;
 use self::markers::Markers;
 use self::underway::Underway;
