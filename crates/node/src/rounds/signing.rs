@@ -19,8 +19,9 @@ use crate::pool::Pool;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// The share of a round that it may take to send a load's whole proposals to every neighbour.
-const WHOLE_SHARE: f32 = 0.5;
+/// How long it may take to send a load's whole proposals to every neighbour, unless that is more than a
+/// round, or less than half of one.
+const WHOLE_TIME: Duration = Duration::from_millis(500);
 /// Cargo needs a list, and an epoch's first comes too late for any earlier round.
 const FIRST_IN_REACH: Round = 3;
 /// A certificate normally comes within one.
@@ -334,7 +335,8 @@ impl Rounds {
     /// Slow rounds have more, in proportion. Otherwise liars that slow them would keep a backlog
     /// pending for minutes, on links that stand idle.
     fn whole_bytes_max(&self, scene: &Scene) -> usize {
-        let time = self.voter.cadence.round_time().mul_f32(WHOLE_SHARE);
+        let round = self.voter.cadence.round_time();
+        let time = WHOLE_TIME.clamp(round / 2, round);
         if scene.budget.is_congested() {
             0
         } else {

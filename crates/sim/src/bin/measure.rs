@@ -175,11 +175,7 @@ fn main() -> Result<(), Violation> {
         run.phase("after the burst", 15)?;
     }
     if options.rush > 0 {
-        let turbines = nodes * 2 + options.rush as usize * 20;
-        let usual =
-            std::mem::replace(&mut run.crews, Crews::new(options.rush * 60, turbines, !seed));
-        run.phase("rush", seconds)?;
-        run.crews = usual;
+        run.rush(options.rush, seconds)?;
         run.phase("after the rush", seconds / 2)?;
     }
     if options.overlap > 0 {
@@ -228,6 +224,23 @@ impl Run {
         self.phase("cut", 0)?;
         self.troubles.end(&mut self.fleet, Trouble::Cut, &island);
         self.phase("rejoining", seconds)
+    }
+
+    /// Each lockout is at another host, since the step is a prime.
+    fn rush(&mut self, per_second: u32, seconds: u64) -> Result<(), Violation> {
+        let (began, mut asked) = (self.fleet.now(), 0);
+        while let Some(elapsed) = Some(self.fleet.now() - began).filter(|it| it.as_secs() < seconds)
+        {
+            while SECOND * asked / per_second <= elapsed {
+                let host = asked as usize * 7919 % self.fleet.hosts.len();
+                self.fleet.lock_out(host, &format!("R{asked}"));
+                asked += 1;
+            }
+            self.crews.work(&mut self.fleet, Duration::from_millis(1))?;
+            self.plants.iter_mut().for_each(|plants| plants.report(&mut self.fleet));
+        }
+        self.look();
+        self.phase("rush", 0)
     }
 
     /// Ends the phase after so many more seconds.
