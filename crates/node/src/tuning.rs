@@ -19,7 +19,7 @@ const PERIOD_PER_SIDE: Duration = Duration::from_millis(11);
 const ROUND_TRIP_PER_SIDE: Duration = Duration::from_millis(28);
 const ROUND_TRIP_FLOORS: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(600)];
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
-const HEARTBEAT: Duration = Duration::from_secs(3);
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone)]
 pub struct Tuning {

@@ -8,6 +8,7 @@ use tidewatch_order::lists::{Cargo, Checked, Order};
 use super::Node;
 use crate::agreement::Agreement;
 use crate::freshness::{Footing, Proofs};
+use crate::tuning::HEARTBEAT;
 use crate::{Effect, Payload};
 
 /// What the view shows, which counts once the order has come far enough.
@@ -38,10 +39,11 @@ impl Node {
             (self.agreement.frontier(), self.agreement.roster().members.len());
         let footing = Footing {
             frontier,
+            members,
+            is_slow: self.rounds.progress.is_slow(now),
             fleet: frontier.max(self.neighbours.typical().frontier),
             signs: self.is_voting() && !self.is_behind(),
-            is_idle: self.rounds.period(&self.agreement, &self.pool)
-                > crate::Tuning::default().period(true, members),
+            is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
         self.rounds.await_marker(marker.filter(|_| !self.following.is_on()));
