@@ -13,13 +13,13 @@ const DOUBTFUL_BITS_S: u64 = 256_000;
 /// Each round costs every node a flush, and some ten milliseconds of pairings.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// What a round costs grows with the side of the grid.
-const PERIOD_PER_SIDE: Duration = Duration::from_millis(14);
+const PERIOD_PER_SIDE: Duration = Duration::from_millis(11);
 /// On a quick link, the time that nodes take to wake, check and flush matters more than the link,
 /// and the more so the longer a line is. Waits that were cut to fit the link would miss members.
 const ROUND_TRIP_PER_SIDE: Duration = Duration::from_millis(28);
 const ROUND_TRIP_FLOORS: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(600)];
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
-const HEARTBEAT: Duration = Duration::from_secs(3);
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone)]
 pub struct Tuning {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, Now, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Now, Timestamp, codec};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request, Signer,
 };
@@ -11,10 +11,9 @@ use tidewatch_ledger::{
 use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
+use crate::rounds::BIDDEN_MAX;
 use crate::{Effect, ProposeError, Ticket};
 
-/// A node with more of its own pending than this has more than its bids can carry.
-const BIDDEN_MAX: usize = 4;
 /// More than fit the packet in which they are entrusted.
 const ENTRUSTED_MAX: usize = 16;
 /// A bid has won by then, unless something is amiss.
@@ -262,11 +261,13 @@ impl Node {
         unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
         unsent
             .sort_by_key(|(since, it)| (!matches!(it.decision(), Decision::Retraction(_)), *since));
-        let mut pushed = Vec::new();
+        let (mut pushed, mut bytes) = (Vec::new(), 0);
         for (_, proposal) in unsent {
-            if !self.pool.may_push(self.me) {
+            let Stage { rounds, scene, .. } = self.stage(now);
+            if !rounds.may_push_after(bytes, &scene) || !self.pool.may_push(self.me) {
                 break;
             }
+            bytes += codec::encoded_len(&proposal);
             self.pool.pushed(now.uptime, &proposal);
             pushed.push(proposal);
         }
@@ -278,7 +279,7 @@ impl Node {
         came.proposals.truncate(ENTRUSTED_MAX);
         came.proposals.retain(|unverified| {
             let Some(new) = self.verify_if_new(now, unverified) else { return false };
-            self.take_fresh(now, None, new);
+            self.take_fresh(now, new);
             self.pool.holds(unverified) && !unverified.is_bulky()
         });
         self.rounds.spread_entrusted(from, came, &self.mesh);

@@ -13,7 +13,7 @@ use tidewatch_order::lists::{
     BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View,
 };
 
-use super::bidding::RUSH;
+use super::bidding::{BIDDEN_MAX, RUSH};
 use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
@@ -26,6 +26,8 @@ const CANDIDACY_MARKERS_MAX: usize = 64;
 const LIST_MARKERS_MAX: usize = 20;
 /// With this much, a list or a bid still fits a datagram. A late list holds up its round.
 const QUICK_BYTES_MAX: usize = 800;
+/// A load this small has no mentions.
+const UNABRIDGED_BYTES_MAX: usize = 560;
 /// When one proposal has been the oldest for so long, candidates have had their chance.
 const NEGLECTED_ROUNDS: Round = 10;
 /// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
@@ -48,17 +50,19 @@ pub(crate) struct Loading<'a> {
 }
 
 impl Loading<'_> {
-    /// The one that has been here longest, of those that a head could take now.
+    /// The one that has been here longest, of those that a head would take first. It stays the `last`
+    /// while that is among them, so that no author can start another's count again.
     pub(super) fn oldest(
-        now: Duration,
+        (now, last): (Duration, Option<Origin>),
         pool: &Pool,
         view: &View<Payload>,
         underway: &Underway,
     ) -> Option<Origin> {
-        let waiting = waiting(pool, None).into_iter();
-        let all = waiting.chain(expulsions::ripe(now, pool, view.forkers()));
-        let all = all.map(|(it, since)| (since, it.origin()));
-        all.filter(|&(_, origin)| !underway.was_left(origin)).min().map(|(_, origin)| origin)
+        let firsts = places(waiting(pool, None), pool).filter(|&((turn, _), _)| turn == 1);
+        let firsts = firsts.map(|((_, since), it)| (it, since));
+        let due = firsts.chain(expulsions::ripe(now, pool, view.forkers()));
+        let due = due.map(|(it, since)| (Some(it.origin()) != last, since, it.origin()));
+        due.filter(|&(.., origin)| !underway.was_left(origin)).min().map(|(.., origin)| origin)
     }
 
     /// This node's own fresh work, if some has had no bid yet. What an earlier bid has is repeated
@@ -68,8 +72,9 @@ impl Loading<'_> {
             self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
         };
         let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
+        let is_burst = own.len() > BIDDEN_MAX;
         own.retain(|(it, _)| it.decision().is_crew_work());
-        if !own.iter().any(|(it, _)| is_new(it)) {
+        if is_burst || !own.iter().any(|(it, _)| is_new(it)) {
             return None;
         }
         let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
@@ -105,6 +110,10 @@ impl Loading<'_> {
         if self.whole_bytes_max == 0 && !self.is_stuck {
             queue.retain(|it| !is_whole(it));
         }
+        // Heads go on, even if nobody can read the mentions in time.
+        if is_headless(self.order) && !self.is_stuck && self.is_understudy(round) {
+            room = room.min(UNABRIDGED_BYTES_MAX);
+        }
         let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
         // Otherwise each head would carry much the same as the last, while the others waited.
         if rest.len() < queue.len() || queue.len() > RUSH {
@@ -131,6 +140,15 @@ impl Loading<'_> {
         load
     }
 
+    fn is_understudy(&self, round: Round) -> bool {
+        let heard = self
+            .view
+            .authors(self.view.frontier().saturating_sub(2))
+            .difference(self.view.forkers());
+        let mut above = self.view.candidates(round).into_iter().take_while(|&it| it != self.me);
+        above.any(|it| heard.contains(it))
+    }
+
     /// They go first, backlog or not, or those left behind would take another change of roster.
     fn expulsions(&self, round: Round, is_heavy: bool, room: &mut usize) -> Vec<Arc<Proposal>> {
         let ripe = expulsions::ripe(self.now, self.pool, self.view.forkers());
@@ -143,6 +161,11 @@ impl Loading<'_> {
             false => Forecast::of(self.view, self.order, self.pool, round),
         }
     }
+}
+
+/// Whether the last round to be ordered had no head.
+pub(crate) fn is_headless(order: &Order) -> bool {
+    order.open_round() > order.last_head() + 1
 }
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
@@ -187,26 +210,32 @@ fn within(
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, the author that has
 /// waited longest here goes first. A proposal's own date would let a liar keep the front. Someone is
 /// standing by for the fresh, so they have turns of their own beside their author's backlog.
-///
+fn in_turns<'a>(proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
+    let mut queue =
+        Vec::from_iter(places(proposals, pool).filter(|&((turn, _), _)| turn <= AHEAD_MAX));
+    queue.sort_by_key(|&(place, _)| place);
+    queue.into_iter().map(|(_, proposal)| proposal).collect()
+}
+
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
 /// the fleet for some seconds, and those that waited through a cut should do so together. Its
 /// retractions come next, since until they are ordered other nodes call their turbines safe.
-fn in_turns<'a>(mut proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
+fn places<'a>(
+    mut proposals: Vec<Pending<'a>>,
+    pool: &Pool,
+) -> impl Iterator<Item = ((usize, Duration), &'a Arc<Proposal>)> {
     proposals.sort_by_key(|(it, _)| match it.decision() {
         Decision::Motion(_) => (0, it.made()),
         Decision::Retraction(_) => (1, it.made()),
         _ => (2, it.made()),
     });
     let mut turns: BTreeMap<(MemberId, bool), usize> = BTreeMap::new();
-    let mut queue = Vec::from_iter(proposals.into_iter().map(|(proposal, since)| {
+    proposals.into_iter().map(move |(proposal, since)| {
         let is_backlog = pool.backlog().contains(&proposal.origin());
         let turn = turns.entry((proposal.author(), is_backlog)).or_default();
         *turn += 1;
         ((*turn, since), proposal)
-    }));
-    queue.retain(|&((turn, _), _)| turn <= AHEAD_MAX);
-    queue.sort_by_key(|&(place, _)| place);
-    queue.into_iter().map(|(_, proposal)| proposal).collect()
+    })
 }
 
 #[cfg(test)]

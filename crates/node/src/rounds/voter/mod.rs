@@ -20,9 +20,10 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::lists::Quorums;
 
+pub(crate) use self::bidding::BIDDEN_MAX;
 pub(super) use self::bidding::Bidding;
 pub(super) use self::cadence::{Cadence, Pace};
-pub(super) use self::loading::Loading;
+pub(super) use self::loading::{Loading, is_headless};
 pub use self::markers::Mark;
 use self::markers::Markers;
 use self::underway::Underway;
@@ -76,7 +77,12 @@ impl Voter {
         self.bidding.forget(|origin| pool.proposal(origin).is_none());
         self.underway.follow(view, order, pool);
         self.markers.next_round(&underway::markers(view));
-        let oldest = Loading::oldest(now, pool, view, &self.underway);
+        let oldest = Loading::oldest(
+            (now, self.oldest.map(|(origin, _)| origin)),
+            pool,
+            view,
+            &self.underway,
+        );
         self.oldest = oldest.filter(|_| !order.is_closed()).map(|origin| match self.oldest {
             Some((same, rounds)) if same == origin => (origin, rounds + 1),
             _ => (origin, 0),
