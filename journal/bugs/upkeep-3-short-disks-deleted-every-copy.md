@@ -11,3 +11,4 @@
 **Cost.** Copies, up to `own_mb`, no longer win back the room that is kept for decisions. So a disk that something else fills refuses telemetry sooner, and fails a write sooner. The node then deletes some copies and starts again. Small disks that are all short at once, as after a long cut, share nothing for ten minutes, and refuse telemetry meanwhile.
 
 **What is left.** A keeper that is quite full, or long short, still deletes its oldest copies, which may be the last: `history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time` is expected to fail. To keep them would stop its vote, or the fleet's telemetry. An author does not fetch its history back when room returns, which would narrow this.
+`history_that_every_disk_has_given_up_is_listed_as_a_gap` checks what a reader is then shown.

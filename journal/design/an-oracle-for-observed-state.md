@@ -27,6 +27,8 @@ In 200,000 fresh stories, from seed 1,000,000, nothing wrong:
 So 5.7% of final reads are in doubt, in stories that average six lost, replaced or restored disks each. Of 708,860 repeats,
 177,066 got `outcome_unknown`. 103,871 were applied again and told so, and 4,540 were applied again after a roll-back that nothing showed.
 
+Another 200,000, from seed 7,000,000 at f5436b00, had nothing wrong either. Of their final reads 618,785 were exact, 37,939 in doubt and 82 lagging.
+
 An earlier 30,000 had 79 batches refused for no reason that the oracle knew. Each had a ticket from a first start that the harness
 had killed before its first flush, without telling the oracle. The refusal was right. The stories now draw that kill as an event.
 

@@ -54,7 +54,6 @@ an oracle in 150,000 drawn stories. The oracle now judges the real replicas, in 
 
 ## What is left
 
-- A deletion in format 8 of a set of over 20,480 elements named it by a hash of the whole cell. That tombstone is not heeded, so the elements come back if their author never dropped them.
 - A crash between listing a start in `starts.json` and its first flush, some milliseconds, passes for a lost disk. Tickets are then refused, which is safe.
 
 ## Figures
@@ -75,4 +74,5 @@ The machine was shared and loaded throughout, so bytes are exact and times are g
 The ingest benchmark was refused before it began, since its 150,000 keys are over one token's share. Both sides were measured with 100,000.
 The aim was 12,500 lines, and the estimate 12,000. The estimate left out what the model lacked: the order of starts under a liar's input, the room that a thief
 may take, twins, and the rate limit. Reading format 8 takes 693.
+A later search for dead and repeated code found only 58 lines, which format 8 now shares with the present one. Every module is used by the program, so the aim takes dropping a feature.
 

@@ -1082,6 +1082,26 @@ def history_outlasts_disks_that_run_short_one_at_a_time(site):
 
 
 @case
+def history_that_every_disk_has_given_up_is_listed_as_a_gap(site):
+    site.found(4), site.level()
+    saved, _ = streams.write_readings(site, "p001/rpm", 200, 0.1)
+    await_sharing(site)
+    pages = site.pages("/v1/observed/history?key=p001/rpm", "p001")
+    times = {it["update"]["set"]: it["time"] for page in pages for it in page["updates"]}
+    for name in site.nodes:
+        for segment in (site.folder(name) / "data/observed-history").iterdir():
+            if segment.suffix != ".shared":
+                segment.unlink(missing_ok=True)
+    for name in ["p001", "p002"]:
+        updates, gaps = site.history("p001/rpm", name)
+        lost = times.keys() - {it["set"] for it in updates}
+        untold = [it for it in lost if not any(gap["from"] <= times[it] <= gap["to"] for gap in gaps)]
+        if len(times) != saved or not lost or untold:
+            return False, f"{name} lacks {len(lost)} of {len(times)} readings, and {untold} are in none of {gaps}"
+    return True, "each reading that is lost lies in a gap"
+
+
+@case
 def telemetry_goes_on_in_a_fleet_of_small_disks(site):
     """Each node writes more than its disk holds, and is sent twice that in copies, no faster than they are taken."""
 

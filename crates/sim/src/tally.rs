@@ -174,17 +174,23 @@ impl Tally {
         })
     }
 
-    pub fn taken(&mut self, host: &Host, receipt: Receipt) {
+    /// What an earlier start left unsaved is not saved by a later one's sweep or join, which has a receipt too.
+    fn in_its_start(&mut self, host: &Host) -> &mut Count {
         let count = self.0.entry(host.index).or_default();
         if std::mem::replace(&mut count.started_at, host.started_at()) != host.started_at() {
             count.unsaved.clear();
         }
+        count
+    }
+
+    pub fn taken(&mut self, host: &Host, receipt: Receipt) {
+        let count = self.in_its_start(host);
         count.taken += 1;
         count.unsaved.push_back(receipt);
     }
 
     pub fn saved(&mut self, host: &Host, receipt: Receipt) {
-        let count = self.0.entry(host.index).or_default();
+        let count = self.in_its_start(host);
         while count.unsaved.pop_front_if(|unsaved| *unsaved <= receipt).is_some() {
             count.saved += 1;
             let serial = count.taken - count.unsaved.len() as i128;
