@@ -187,3 +187,174 @@ fn add(
     forgers.extend(false_at.into_iter().map(|at| signed[at].0));
     if totals.len() > 1 { Some(crypto.add_sums(&Vec::from_iter(&totals))) } else { totals.pop() }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Purpose, Round, Timestamp, trial};
+
+    use super::*;
+
+    const LINE: u16 = 9;
+    /// Longer than any wait.
+    const LATER: Duration = Duration::from_secs(60);
+
+    struct Rig {
+        relay: Relay,
+        crypto: Crypto,
+        roster: Roster,
+        haste: Haste,
+        now: Duration,
+    }
+
+    fn at(round: Round) -> Height {
+        Height { epoch: 0, round }
+    }
+
+    impl Rig {
+        fn new() -> Rig {
+            Rig {
+                relay: Relay::default(),
+                crypto: Crypto::simulated(Hash::ZERO),
+                roster: trial::genesis(&[1; LINE as usize]).roster(),
+                haste: Haste::None,
+                now: Duration::ZERO,
+            }
+        }
+
+        fn sign(&self, author: u16, purpose: Purpose, height: Height, content: Hash) -> Sum {
+            let key = trial::member_key(author.into());
+            self.crypto.sign_sum(&key, MemberId(author), purpose, height, content).into_inner()
+        }
+
+        fn beat(&self, author: u16, height: Height, time: u64) -> (Sum, Beat) {
+            let beat = Beat { height, time: Timestamp(time), list: None, cargo: [].into() };
+            (self.sign(author, Purpose::Event, height, beat.hash()), beat)
+        }
+
+        fn take(&mut self, author: u16, (sum, beat): &(Sum, Beat)) -> bool {
+            let line = (0..LINE).map(MemberId).collect();
+            self.relay.gather(self.now, MemberId(author), (sum, beat), &line)
+        }
+
+        /// They all sign the same body.
+        fn hear(&mut self, authors: impl IntoIterator<Item = u16>, height: Height) {
+            for author in authors {
+                self.take(author, &self.beat(author, height, 0));
+            }
+        }
+
+        /// Whatever a relay sends must hold for those that it feeds.
+        fn sum(&mut self, after: Duration) -> Summed {
+            self.now += after;
+            let at = (self.now, Timing::of(Duration::from_millis(600)));
+            let summed = self.relay.sum(at, |_| self.haste, &self.crypto, &self.roster);
+            for sum in summed.beats.iter().map(|(sum, _)| sum).chain(&summed.attestations) {
+                assert!(self.crypto.check_sums(&self.roster, &[sum]).is_some());
+            }
+            summed
+        }
+    }
+
+    /// The round of each sum, and how many it lists.
+    fn sizes(summed: &Summed) -> Vec<(Round, usize)> {
+        summed.beats.iter().map(|(sum, _)| (sum.height.round, sum.signers().len())).collect()
+    }
+
+    #[test]
+    fn a_whole_line_leaves_at_once_as_one_sum_with_each_body_once() {
+        let mut rig = Rig::new();
+        rig.hear(0..LINE - 1, at(0));
+        assert_eq!(sizes(&rig.sum(Duration::ZERO)), []);
+        rig.hear([LINE - 1], at(0));
+        let summed = rig.sum(Duration::ZERO);
+        assert_eq!((sizes(&summed), summed.beats[0].1.len()), (vec![(0, 9)], 1));
+        assert_eq!(sizes(&rig.sum(LATER)), []);
+    }
+
+    #[test]
+    fn every_beat_leaves_however_few_come_and_however_late() {
+        for in_time in 1..LINE {
+            let mut rig = Rig::new();
+            rig.hear(0..in_time, at(0));
+            assert_eq!(sizes(&rig.sum(LATER)), [(0, in_time.into())]);
+            rig.hear(0..LINE, at(0));
+            assert_eq!(sizes(&rig.sum(LATER)), [(0, LINE.into())]);
+        }
+    }
+
+    #[test]
+    fn a_latecomer_goes_with_the_next_round_unless_its_own_needs_it() {
+        let moment = Duration::from_millis(100);
+        for (haste, at_once) in [(Haste::None, false), (Haste::Full, true)] {
+            let mut rig = Rig { haste, ..Rig::new() };
+            rig.hear(1..LINE, at(0));
+            assert_eq!(sizes(&rig.sum(moment)), [(0, 8)]);
+            rig.hear([0], at(0));
+            let first = sizes(&rig.sum(moment));
+            assert_eq!(first.is_empty(), !at_once);
+            rig.hear(0..LINE, at(1));
+            assert_eq!([first, sizes(&rig.sum(Duration::ZERO))].concat(), [(0, 9), (1, 9)]);
+        }
+    }
+
+    #[test]
+    fn a_member_that_missed_a_round_is_not_waited_for_in_the_next() {
+        let mut rig = Rig::new();
+        rig.hear(1..LINE, at(0));
+        rig.sum(LATER);
+        rig.hear(1..LINE, at(1));
+        assert_eq!(sizes(&rig.sum(Duration::ZERO)), [(1, 8)]);
+    }
+
+    #[test]
+    fn a_forger_is_named_and_its_signature_is_not_passed_on() {
+        let mut rig = Rig::new();
+        let mut forged = rig.beat(0, at(0), 1);
+        forged.0.signature = rig.beat(0, at(0), 2).0.signature;
+        rig.take(0, &forged);
+        rig.hear(1..LINE, at(0));
+        let summed = rig.sum(LATER);
+        assert!(summed.forgers.iter().eq([MemberId(0)]));
+        assert_eq!(sizes(&summed), [(0, 8)]);
+    }
+
+    #[test]
+    fn only_the_first_branch_of_a_fork_is_passed_on() {
+        let mut rig = Rig::new();
+        assert_eq!(
+            [1, 2, 1].map(|time| rig.take(0, &rig.beat(0, at(0), time))),
+            [true, false, true]
+        );
+        let first = rig.beat(0, at(0), 1).1.hash();
+        assert!(rig.sum(LATER).beats[0].0.contents_of(MemberId(0)).eq([first]));
+    }
+
+    #[test]
+    fn beats_of_an_epoch_whose_keys_are_not_known_here_wait_for_it() {
+        let mut rig = Rig::new();
+        rig.hear(0..LINE, Height { epoch: 1, round: 0 });
+        assert_eq!(sizes(&rig.sum(LATER)), []);
+        rig.roster.epoch = 1;
+        assert_eq!(sizes(&rig.sum(LATER)), [(0, 9)]);
+    }
+
+    #[test]
+    fn attestations_to_different_checkpoints_are_not_added_together() {
+        let mut rig = Rig::new();
+        for (attester, checkpoint) in [(0, 1), (1, 2), (2, 1)] {
+            let attestation =
+                rig.sign(attester, Purpose::Attestation, at(0), Hash([checkpoint; 32]));
+            rig.relay.gather_attestation(MemberId(attester), attestation);
+        }
+        rig.hear(0..LINE, at(0));
+        let sums = [rig.sum(LATER).attestations, rig.sum(LATER).attestations].concat();
+        assert!(sums.iter().map(|sum| (sum.parts.len(), sum.signers().len())).eq([(1, 2), (1, 1)]));
+    }
+
+    #[test]
+    fn a_member_can_not_grow_a_relay_by_signing_round_after_round() {
+        let mut rig = Rig::new();
+        (0..100).for_each(|round| rig.hear([0], at(round)));
+        assert_eq!(rig.relay.rounds.len(), GATHERINGS_MAX);
+    }
+}

@@ -3,6 +3,8 @@
 mod beats;
 mod bodies;
 mod parcel;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};

@@ -1,0 +1,83 @@
+use tidewatch_fleet::{Crypto, Purpose, Sum, Timestamp, codec, trial};
+
+use super::*;
+use crate::Events;
+
+const HEIGHT: Height = Height { epoch: 2, round: 900 };
+
+fn hash_of(place: Place) -> Hash {
+    Hash::of("test", &place)
+}
+
+fn beat(second: u64, bidders: &[u16]) -> Beat {
+    let slots = bidders.iter().map(|&it| Slot { role: Role::Bid, author: MemberId(it) });
+    let author = MemberId(300);
+    Beat {
+        height: HEIGHT,
+        time: Timestamp(1_800_000_000_000 + second * 1000),
+        list: Some(Citation { author, hash: hash_of(Place::List(author)) }),
+        cargo: slots.map(|slot| (slot, hash_of(Place::of(slot)))).collect(),
+    }
+}
+
+/// A line of 24 with three bodies, in which the first member counts twice.
+fn line() -> (Sum, Vec<Beat>) {
+    let beats = vec![beat(0, &[5, 6, 7, 8]), beat(1, &[5, 6, 7, 8]), beat(1, &[5, 7, 8])];
+    let crypto = Crypto::simulated(Hash::ZERO);
+    let sign = |id: u16| {
+        let (key, body) = (trial::member_key(id.into()), beats[usize::from(id) % 3].hash());
+        crypto.sign_sum(&key, MemberId(id), Purpose::Event, HEIGHT, body)
+    };
+    let terms = Vec::from_iter((0..24).chain([0]).map(sign));
+    (crypto.add_sums(&Vec::from_iter(&terms)).into_inner(), beats)
+}
+
+fn by_author_alone(sum: &Sum, beats: &[Beat]) -> Beats {
+    Beats::pack(sum, |hash| beats.iter().find(|it| it.hash() == *hash), |_, _| true).unwrap()
+}
+
+#[test]
+fn a_line_is_short_and_reads_back_from_the_hashes_that_its_reader_holds() {
+    let (sum, beats) = line();
+    let bytes = codec::encode(&by_author_alone(&sum, &beats));
+    assert!(bytes.len() < 160, "{}", bytes.len());
+    let packed: Beats = codec::decode(&bytes).unwrap();
+    assert_eq!(packed.read(|place| Some(hash_of(place))).unwrap().0, sum);
+    assert_eq!(Beats::spelt(&sum, &beats).unwrap().read(|_| None).unwrap().0, sum);
+}
+
+#[test]
+fn a_reader_is_told_what_it_lacks_and_when_it_holds_another_variant() {
+    let ((sum, beats), odd) = (line(), Place::Bid(MemberId(6)));
+    let packed = by_author_alone(&sum, &beats);
+    let read = |of_odd| packed.read(|it| if it == odd { of_odd } else { Some(hash_of(it)) });
+    assert_eq!(read(None), Err(Unread::Lacks(vec![odd])));
+    assert_eq!(read(Some(Hash::ZERO)), Err(Unread::Differs));
+}
+
+#[test]
+fn a_part_that_lists_no_body_is_malformed() {
+    let (sum, beats) = line();
+    let mut packed = Beats::spelt(&sum, &beats).unwrap();
+    packed.parts[0].0 = 3;
+    assert_eq!(packed.read(|_| None), Err(Unread::Malformed));
+}
+
+#[test]
+fn events_come_back_whole_even_if_a_sum_lists_a_body_that_they_lack() {
+    let (sum, beats) = line();
+    for given in 0..=beats.len() {
+        let events =
+            Events { sums: vec![sum.clone()], beats: beats[..given].into(), ..Events::at(HEIGHT) };
+        assert_eq!(codec::decode(&codec::encode(&events)), Ok(events));
+    }
+}
+
+#[test]
+fn a_round_with_more_bodies_than_one_record_may_have_is_split() {
+    let beats = Vec::from_iter((0..3 * Bodies::MAX as u64).map(|second| beat(second, &[])));
+    let pieces = Events { beats: beats.clone(), ..Events::at(HEIGHT) }.split();
+    let read =
+        pieces.iter().flat_map(|it| codec::decode::<Events>(&codec::encode(it)).unwrap().beats);
+    assert!(read.eq(beats));
+}
