@@ -247,7 +247,7 @@ mod tests {
         fn sum(&mut self, after: Duration) -> Summed {
             self.now += after;
             let at = (self.now, Timing::of(Duration::from_millis(600)));
-            let summed = self.relay.sum(at, |_| self.haste, &self.crypto, &self.roster);
+            let summed = self.relay.sum(at, (|_| self.haste, None), &self.crypto, &self.roster);
             for sum in summed.beats.iter().map(|(sum, _)| sum).chain(&summed.attestations) {
                 assert!(self.crypto.check_sums(&self.roster, &[sum]).is_some());
             }
