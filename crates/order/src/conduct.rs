@@ -41,8 +41,6 @@ const UNJUMPED_ROUNDS: Round = 8;
 pub const LISTERS: usize = 3;
 /// While a round has no list, twice as many are due after each of these: about one round.
 const MORE_LISTERS_AFTER: Duration = Duration::from_millis(900);
-/// For a list that names no forker: about as long as it takes all to learn of many.
-const CLEAN_LIST_WAIT: Duration = Duration::from_secs(2);
 /// A second covers for a first that has just gone dark.
 const STANDING: usize = 2;
 
@@ -236,15 +234,11 @@ impl<P> Conduct<'_, P> {
         bids.chain(cargo(Role::Candidacy)).collect()
     }
 
-    /// A stuck member goes by rank, whomever the list names.
-    fn is_sound(&self, list: &List<P>) -> bool {
-        if self.is_stuck() { self.is_trusted(list.author) } else { self.view.is_clean(list) }
-    }
-
-    /// Those that are not sound only if there are no others.
+    /// A forker's lists only if there are no others.
     fn citable(&self, round: Round) -> Vec<Citation> {
-        let (sound, rest): (Vec<_>, _) = self.view.lists(round).partition(|it| self.is_sound(it));
-        Vec::from_iter(if sound.is_empty() { rest } else { sound }.iter().map(|it| it.citation()))
+        let lists = self.view.lists(round).map(|list| list.citation());
+        let (trusted, rest): (Vec<_>, _) = lists.partition(|list| self.is_trusted(list.author));
+        if trusted.is_empty() { rest } else { trusted }
     }
 
     fn best_ranked(&self, round: Round, lists: Vec<Citation>) -> Option<Citation> {
@@ -286,8 +280,6 @@ impl<P> Conduct<'_, P> {
             let lacks = lister != Some(list.author) || self.is_stuck_on_a_head() && lacks_candidacy;
             let times = if planted(Flaw::WaitsNoLongerThanListers) { 1 } else { 2 };
             lacks.then(|| self.patience() * times)
-        } else if self.view.list(round - 2, list).is_some_and(|(it, _)| !self.is_sound(it)) {
-            Some(CLEAN_LIST_WAIT)
         } else {
             // Its own would be no better than one that names all who are here.
             let named = self.view.list(round - 2, list).map(|(list, _)| &list.members);
@@ -305,7 +297,7 @@ impl<P> Conduct<'_, P> {
             self.quorums.of(round).filter(|_| self.may_sign(Lane::of_list(round), round))?;
         // Stuck listers are slow on purpose, and the whole fleet must not take that for failure.
         let calls_from = since + if self.is_stuck() { self.patience() } else { Duration::ZERO };
-        let has_list = self.view.lists(round).any(|list| self.is_sound(list));
+        let has_list = self.view.lists(round).any(|list| self.is_trusted(list.author));
         let waited = self.now.uptime.saturating_sub(calls_from);
         let calls = (waited.as_millis() / MORE_LISTERS_AFTER.as_millis()).min(16) as u32;
         let (heard, window) =

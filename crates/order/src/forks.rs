@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Claim, Equivocation, Hash, MemberId, MemberSet, Round, SignedClaim};
 
-use crate::{CARGO_REACH, Checked, Lane, List, Slot, View};
+use crate::{CARGO_REACH, Checked, Lane, Slot, View};
 
 /// A header to ask for, because beats cite two variants of its slot. A liar may cite a hash that
 /// nobody signed, but an honest citer holds the header. So ask first for those with most citers, and
@@ -23,14 +23,6 @@ impl<P> View<P> {
     /// Those of whom two beats, lists, bids or candidacies of one round have been seen.
     pub fn forkers(&self) -> &MemberSet {
         &self.forkers
-    }
-
-    /// Whether it is by no known forker, and names none that its round can do without. Any other may
-    /// have to be spelt out to every node, with the branches that it names.
-    pub fn is_clean(&self, list: &List<P>) -> bool {
-        let others = || self.authors(list.height.round).difference(&self.forkers);
-        !self.forkers.contains(list.author)
-            && (list.members.overlap(&self.forkers) == 0 || !self.is_quorum(&others()))
     }
 
     /// Records that a member is proven to fork, even if no fork of it is held here.

@@ -61,7 +61,7 @@ impl Gossip {
         match place {
             Place::List(author) => {
                 let round = height.round;
-                let has_list = view.lists(round).any(|it| view.is_clean(it));
+                let has_list = view.lists(round).any(|it| !view.forkers().contains(it.author));
                 let is_called_for = !has_list && round + 2 == view.frontier();
                 let waited =
                     now.saturating_sub(self.reached.1).div_duration_f32(self.timing.answer());
