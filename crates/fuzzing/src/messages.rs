@@ -12,7 +12,7 @@ use tidewatch_observed::history::Query;
 use tidewatch_observed::state::delta::Delta;
 use tidewatch_observed::state::patch::Patch;
 use tidewatch_observed::{Message as Observed, Question, Reply, Span};
-use tidewatch_order::lists::{Beat, Cargo, List, Signed};
+use tidewatch_order::{Beat, Cargo, List, Signed};
 
 use crate::rehearsal::{BLANK, LIAR, REHEARSAL, clock, liars_proposal};
 use crate::{join, snapshots, split};

@@ -21,7 +21,7 @@ use tidewatch_node::{
     first_record,
 };
 use tidewatch_observed::{Action, Chore, Output, Replica, Update, Value};
-use tidewatch_order::lists::Beat;
+use tidewatch_order::Beat;
 
 pub const LIAR: MemberId = MemberId(3);
 pub const BLANK: Signature = Signature([0; 64]);

@@ -8,7 +8,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_node::wire::{Answer, Beats, Call, Crowd, Message, Note, Parcel, Solo, Word};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::lists::{Beat, Role};
+use tidewatch_order::{Beat, Role};
 
 use crate::Step;
 use crate::hand::{Style, unsigning};

@@ -6,7 +6,7 @@ use tidewatch_fleet::{Height, MemberId, Round, Timestamp};
 use tidewatch_ledger::{Decision, Lockout, UnverifiedProposal};
 use tidewatch_node::wire::{Beats, Comparison, Marker, Message, Note, Place, Solo};
 use tidewatch_node::{Lane, Payload};
-use tidewatch_order::lists::{Beat, Role};
+use tidewatch_order::{Beat, Role};
 
 use crate::signing::{has_beat_of, parcel};
 use crate::stage::{Lie, Stage, side};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
 use tidewatch_node::wire::{Message, Place, Solo, Want, Wanted};
 use tidewatch_node::{Config, Effect, Events, Input, Lane, Payload, Record};
-use tidewatch_order::lists::{self, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
+use tidewatch_order::{self, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
 
 use crate::Step;
 use crate::signing::parcel;

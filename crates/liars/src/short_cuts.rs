@@ -13,7 +13,7 @@ use tidewatch_fleet::{
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Beats, Message, Note, Parcel, Solo, Want};
 use tidewatch_node::{Events, Lane, Payload, State};
-use tidewatch_order::lists::{Beat, Parents, Role};
+use tidewatch_order::{Beat, Parents, Role};
 
 use crate::forkers::later;
 use crate::stage::{Lie, Stage};

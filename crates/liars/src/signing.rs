@@ -3,7 +3,7 @@
 use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Purpose, Round, Sum};
 use tidewatch_node::wire::{Beats, Message, Parcel, Place, Solo};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::lists::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
+use tidewatch_order::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
 
 use crate::stage::Stage;
 

@@ -10,7 +10,7 @@ use tidewatch_fleet::{Height, MemberId, Now, StartId, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Message, Solo};
 use tidewatch_node::{Config, Effect, Input, Lane, Node, TICK};
-use tidewatch_order::lists::{self, Beat, Fences};
+use tidewatch_order::{self, Beat, Fences};
 
 use crate::{Step, read_beats};
 

@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Hash, MemberSet, Round};
 use tidewatch_node::Payload;
 use tidewatch_node::wire::{Marker, Message, Place, Solo};
-use tidewatch_order::lists::{BIDS_MAX, Beat, Citation, LIGHT_BYTES_MAX, Parents, Role, Slot};
+use tidewatch_order::{BIDS_MAX, Beat, Citation, LIGHT_BYTES_MAX, Parents, Role, Slot};
 
 use crate::hand::{Kept, Style, accomplices};
 use crate::stage::Stage;

@@ -7,7 +7,7 @@ use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_node::wire::{Beats, Message, Note, Solo};
 use tidewatch_node::{Events, Lane, Payload};
-use tidewatch_order::lists::{Beat, Role, Slot};
+use tidewatch_order::{Beat, Role, Slot};
 
 use crate::Step;
 use crate::hand::Style;

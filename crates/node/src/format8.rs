@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Height, codec};
 use tidewatch_ledger::{Certificate, Ledger};
-use tidewatch_order::lists::Fences;
+use tidewatch_order::Fences;
 
 use crate::Record;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Epoch, Genesis, Hash, Member, MemberId, PublicKey, codec};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
-use tidewatch_order::lists::Fences;
+use tidewatch_order::Fences;
 
 use crate::rounds::Events;
 use crate::{Effect, Ticket};

@@ -4,7 +4,7 @@ use tidewatch_fleet::{Claim, Hash, Height, Purpose, Sum, codec};
 use tidewatch_liars::read_beats;
 use tidewatch_node::Node;
 use tidewatch_node::wire::Message;
-use tidewatch_order::lists::Claimed;
+use tidewatch_order::Claimed;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct OwnEvent {

@@ -9,7 +9,7 @@ use tidewatch_fleet::{
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Abridged, Message, Note, Parcel, Solo};
 use tidewatch_node::{Input, Payload};
-use tidewatch_order::lists::{Cargo, Checked, Claimed, Role, Signed, Slot};
+use tidewatch_order::{Cargo, Checked, Claimed, Role, Signed, Slot};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
 
 const LIAR: MemberId = MemberId(1);

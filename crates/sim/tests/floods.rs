@@ -12,7 +12,7 @@ use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::Effect;
 use tidewatch_node::wire::{Message, Solo};
-use tidewatch_order::lists::Beat;
+use tidewatch_order::Beat;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, codec};
 use tidewatch_ledger::Act;
 use tidewatch_node::wire::{Message, Want, Wanted};
 use tidewatch_node::{Input, MESSAGE_BYTES_MAX};
-use tidewatch_order::lists::Parents;
+use tidewatch_order::Parents;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const MEBIBYTE: usize = 1 << 20;

@@ -14,8 +14,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, Roster, Round};
 use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger, UnverifiedProposal};
-use tidewatch_order::SERVED_ROUNDS;
-use tidewatch_order::lists::{Next, Order, Slot, View, Winner, floor_below};
+use tidewatch_order::{Next, Order, SERVED_ROUNDS, Slot, View, Winner, floor_below};
 
 pub(crate) use self::checkpoints::Certified;
 use self::checkpoints::Checkpoints;

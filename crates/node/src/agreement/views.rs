@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Height, MemberSet, Round, Timestamp, Weight};
-use tidewatch_order::lists::View;
+use tidewatch_order::View;
 
 use super::Agreement;
 use super::payload::Payload;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, Now, Round};
-use tidewatch_order::lists::{Cargo, Checked, Order};
+use tidewatch_order::{Cargo, Checked, Order};
 
 use super::Node;
 use crate::agreement::Agreement;

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Now, StartId, Timestamp};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
-use tidewatch_order::lists::{Clearance, Fences};
+use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
 use super::{Config, Node};

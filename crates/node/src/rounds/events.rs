@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Sum, SumSignature};
-use tidewatch_order::lists::{Beat, Cargo, Lane, List, Parents, Signed};
+use tidewatch_order::{Beat, Cargo, Lane, List, Parents, Signed};
 
 use super::message::{Bodies, Index, Unread};
 use crate::Payload;

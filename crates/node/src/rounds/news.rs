@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{Evidence, Height, MemberId};
 use tidewatch_ledger::UnverifiedProposal;
-use tidewatch_order::lists::Lane;
+use tidewatch_order::Lane;
 
 use super::Events;
 use super::gossip::Admitted;

@@ -8,7 +8,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
-use tidewatch_order::lists::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
+use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
 
 use super::voter::{Held, Loading, Mark, Pace, is_headless};
 use super::{Events, News, Rounds, Scene};

@@ -1,6 +1,6 @@
 //! Whether this node may sign. This is what keeps it from signing twice.
 //!
-//! After every start it signs nothing until it has a [`Clearance`](tidewatch_order::lists::Clearance).
+//! After every start it signs nothing until it has a [`Clearance`](tidewatch_order::Clearance).
 //! A marker gives that, and a stalled fleet gives it by `roll_call`.
 
 pub mod roll_call;

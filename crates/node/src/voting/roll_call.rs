@@ -26,7 +26,7 @@ use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Signature,
     Statement, Timestamp,
 };
-use tidewatch_order::lists::{Fences, Lane};
+use tidewatch_order::{Fences, Lane};
 
 use super::word_shares::{Way, WordShares};
 use crate::Attestation;

@@ -17,7 +17,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, SignedClaim, Sum, codec};
 use tidewatch_mesh::Class;
-use tidewatch_order::lists::{CARGO_REACH, View};
+use tidewatch_order::{CARGO_REACH, View};
 
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};

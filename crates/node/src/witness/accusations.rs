@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Evidence, Height, MemberId, MemberSet, Roster, codec};
-use tidewatch_order::lists::Lane;
-use tidewatch_order::ranking;
+use tidewatch_order::{Lane, ranking};
 
 /// The wait grows by this much for each tripling of the fleet. It is about the time that a proposal
 /// takes to spread, so only about three nodes speak.

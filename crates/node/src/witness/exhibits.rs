@@ -7,8 +7,7 @@ use tidewatch_fleet::{
     codec,
 };
 use tidewatch_ledger::Checkpoint;
-use tidewatch_order::Signatures;
-use tidewatch_order::lists::{Lane, Signed, floor_below};
+use tidewatch_order::{Lane, Signatures, Signed, floor_below};
 
 use super::Inquiry;
 use super::absentees::LastRounds;

@@ -12,7 +12,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Timesta
 use tidewatch_ledger::{Proposal, UnverifiedProposal};
 use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Solo};
 use tidewatch_node::{Events, Node, Payload};
-use tidewatch_order::lists::{
+use tidewatch_order::{
     BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Claimed, List, Parents, Role, Slot, View,
 };
 

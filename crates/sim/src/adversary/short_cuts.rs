@@ -5,7 +5,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Purpose, Sum, SumSignature, Tim
 use tidewatch_liars::read_beats;
 use tidewatch_node::Payload;
 use tidewatch_node::wire::{Beats, Message, Parcel};
-use tidewatch_order::lists::{Beat, Parents, View};
+use tidewatch_order::{Beat, Parents, View};
 
 /// Leaves out every proposal and every hash that a reader could be expected to fill in.
 pub(super) fn abridge(message: &mut Message, view: &View<Payload>) -> Option<()> {

@@ -13,7 +13,7 @@ use tidewatch_liars::first_in;
 use tidewatch_node::wire::{Beats, Parcel, Solo, Word};
 use tidewatch_node::{Events, Payload};
 use tidewatch_observed::state::snapshot::Manifest;
-use tidewatch_order::lists::{Claimed, Signed, View};
+use tidewatch_order::{Claimed, Signed, View};
 
 use super::tree::Tree;
 

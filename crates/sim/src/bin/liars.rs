@@ -9,7 +9,7 @@ use clap::Parser;
 use tidewatch_fleet::Round;
 use tidewatch_liars::Character;
 use tidewatch_node::{Payload, State};
-use tidewatch_order::lists::{Count, Role, View};
+use tidewatch_order::{Count, Role, View};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use tidewatch_fleet::{
 use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Parcel, Solo};
 use tidewatch_node::{Effect, Events, Input, Lane, Payload, Record, TICK};
-use tidewatch_order::lists::{Beat, Cargo, Checked, Citation, List, Role, Slot, View, floor_below};
+use tidewatch_order::{Beat, Cargo, Checked, Citation, List, Role, Slot, View, floor_below};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
 
 type Outcome = Result<(), Violation>;

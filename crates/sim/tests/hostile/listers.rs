@@ -10,7 +10,7 @@ use tidewatch_fleet::{MemberId, Round, codec};
 use tidewatch_liars::Character;
 use tidewatch_node::wire::{Message, Place};
 use tidewatch_node::{Effect, Payload};
-use tidewatch_order::lists::View;
+use tidewatch_order::View;
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 type Outcome = Result<(), Violation>;

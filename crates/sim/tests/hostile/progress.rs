@@ -15,7 +15,7 @@ use tidewatch_node::archive::Task;
 use tidewatch_node::sync::{Answer, Want};
 use tidewatch_node::wire::{Beats, Crowd, Message, Note, Parcel, Solo, Summary, Word};
 use tidewatch_node::{Capacity, Config, Effect, Events, Input, Lane, Node, Payload, State, Status};
-use tidewatch_order::lists::{Beat, Cargo, Checked, Citation, Role, Slot};
+use tidewatch_order::{Beat, Cargo, Checked, Citation, Role, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 type Outcome = Result<(), Violation>;

@@ -9,7 +9,7 @@ use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, S
 use tidewatch_liars::{Character, read_beats};
 use tidewatch_node::wire::{Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo};
 use tidewatch_node::{Effect, Events, Input, Lane, Payload};
-use tidewatch_order::lists::{Checked, List, Parents};
+use tidewatch_order::{Checked, List, Parents};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;

@@ -97,7 +97,7 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     lose(&mut fleet, 0, move |message| match message {
         Message::Answer(_, Answer::Entries(_) | Answer::Piece(_)) => is_lost.load(Relaxed),
         Message::Answer(_, Answer::Certificate(it, _)) => {
-            note.send(tidewatch_order::lists::floor_below(it.checkpoint.height.round)).is_err()
+            note.send(tidewatch_order::floor_below(it.checkpoint.height.round)).is_err()
         }
         _ => false,
     });

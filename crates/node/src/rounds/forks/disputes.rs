@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
-use tidewatch_order::lists::{Dispute, View};
+use tidewatch_order::{Dispute, View};
 
 use super::headers::{Headers, place_of};
 use super::message::Rumour;

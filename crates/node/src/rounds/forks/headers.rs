@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewatch_fleet::{
     Claim, Crypto, Equivocation, Height, MemberId, MemberSet, Purpose, Roster, SignedClaim,
 };
-use tidewatch_order::lists::{Checked, Signed};
+use tidewatch_order::{Checked, Signed};
 
 use super::exhibit::height_of;
 use crate::rounds::message::Place;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{CheckedSum, Height, MemberSet, Round};
 use tidewatch_mesh::Grid;
-use tidewatch_order::lists::{Leave, Unfit, View};
+use tidewatch_order::{Leave, Unfit, View};
 
 use super::sums::has_honest_member;
 use super::{Admitted, Gossip, Inbox, Timing};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
-use tidewatch_order::lists::{CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
+use tidewatch_order::{CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
 
 use super::receiving::SUMS_MAX;
 use super::sums::Sums;

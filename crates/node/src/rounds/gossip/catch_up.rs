@@ -15,7 +15,7 @@ use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Receipt, Sources, Verdict};
-use tidewatch_order::lists::View;
+use tidewatch_order::View;
 
 use super::{Inbox, Surroundings};
 use crate::Payload;

@@ -43,8 +43,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
-use tidewatch_order::Signatures;
-use tidewatch_order::lists::{Beat, Cargo, Checked, List, View};
+use tidewatch_order::{Beat, Cargo, Checked, List, Signatures, View};
 pub(super) use timing::Timing;
 
 use self::answers::Held;

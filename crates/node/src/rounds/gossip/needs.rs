@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberSet, Round};
-use tidewatch_order::lists::{Citation, Parents, Unfit, View};
+use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
 use super::sums::{Sums, has_honest_member, named_under};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::lists::{BIDS_MAX, Citation, View};
+use tidewatch_order::{BIDS_MAX, Citation, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::{Gossip, Surroundings};

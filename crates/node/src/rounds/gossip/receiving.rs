@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::lists::{BRANCHES_MAX, Beat, Parents, Signed, View};
+use tidewatch_order::{BRANCHES_MAX, Beat, Parents, Signed, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::sums::{self, Source, Way};

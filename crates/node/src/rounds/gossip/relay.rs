@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewatch_fleet::{
     CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Sum, SumSignature,
 };
-use tidewatch_order::lists::Beat;
+use tidewatch_order::Beat;
 
 use super::checking::{self, Verdicts};
 use super::receiving::{EARLY_ROUNDS, NEXT_EPOCH_ROUNDS};

@@ -6,7 +6,7 @@ use rand::Rng;
 use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Round, Sum, Weight, codec};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Grid, Mesh};
-use tidewatch_order::lists::{Beat, View};
+use tidewatch_order::{Beat, View};
 
 use super::asking::Question;
 use super::needs::Why;

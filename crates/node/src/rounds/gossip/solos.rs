@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, codec};
-use tidewatch_order::lists::{Checked, Leave, Parents, Unfit, View};
+use tidewatch_order::{Checked, Leave, Parents, Unfit, View};
 
 use super::Admitted;
 use super::sums::parts_bytes;

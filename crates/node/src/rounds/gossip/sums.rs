@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Sum};
-use tidewatch_order::Signatures;
-use tidewatch_order::lists::{Beat, Leave, Parents, Unfit, View, totals};
+use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
 use super::checking::{self, Verdicts};

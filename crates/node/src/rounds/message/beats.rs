@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Sum, SumSignature};
-use tidewatch_order::lists::Beat;
+use tidewatch_order::Beat;
 
 use super::{Bodies, Index, Place, Unread};
 

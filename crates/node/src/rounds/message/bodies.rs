@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, Sum, Timestamp};
-use tidewatch_order::lists::{BIDS_MAX, Beat, CANDIDATES, Citation};
+use tidewatch_order::{BIDS_MAX, Beat, CANDIDATES, Citation};
 
 use super::Place;
 

@@ -8,7 +8,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
-use tidewatch_order::lists::{Beat, Citation, Parents, Role, Slot, View};
+use tidewatch_order::{Beat, Citation, Parents, Role, Slot, View};
 
 pub use self::beats::Beats;
 pub use self::bodies::Unread;

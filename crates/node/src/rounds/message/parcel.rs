@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Claim, Hash, Height, Purpose, SignedClaim, codec};
 use tidewatch_ledger::{Origin, UnverifiedProposal};
-use tidewatch_order::lists::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
+use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
 
 use super::{Beats, Place};
 use crate::Payload;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Height, MemberId, Round};
 use tidewatch_ledger::Origin;
-use tidewatch_order::lists::{BIDS_MAX, Count, Order, Role, Slot, View};
+use tidewatch_order::{BIDS_MAX, Count, Order, Role, Slot, View};
 
 use crate::Payload;
 

@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
-use tidewatch_order::lists::{
-    BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View,
-};
+use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
 use super::bidding::{BIDDEN_MAX, RUSH};
 use super::underway::{Forecast, Underway};

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
-use tidewatch_order::lists::Quorums;
+use tidewatch_order::Quorums;
 
 pub(crate) use self::bidding::BIDDEN_MAX;
 pub(super) use self::bidding::Bidding;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tidewatch_fleet::{MemberSet, Round};
 use tidewatch_ledger::Origin;
-use tidewatch_order::lists::{Beat, Cargo, Checked, Count, Order, Role, View};
+use tidewatch_order::{Beat, Cargo, Checked, Count, Order, Role, View};
 
 use crate::Payload;
 use crate::agreement::payload::Marker;
