@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
 use tidewatch_node::wire::{Message, Place, Solo, Want, Wanted};
 use tidewatch_node::{Config, Effect, Events, Input, Lane, Payload, Record};
-use tidewatch_order::{self, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
+use tidewatch_order::{self as order, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
 
 use crate::Step;
 use crate::signing::parcel;
@@ -131,19 +131,19 @@ impl<S: Style> Lie for Hand<S> {
             |lane, round| is_level && signing.clearance.sign(lane, Height { round, ..frontier });
 
         if let Due::Now(round) = list
-            && may_sign(lists::Lane::of_list(round), round)
+            && may_sign(order::Lane::of_list(round), round)
         {
             let list = self.style.list(stage, round);
             self.release(stage, list);
         }
         for role in [Role::Bid].into_iter().chain(stands.then_some(Role::Candidacy)) {
-            if may_sign(lists::Lane::of_cargo(role), frontier.round) {
+            if may_sign(order::Lane::of_cargo(role), frontier.round) {
                 let cargo = self.style.cargo(stage, frontier.round, role);
                 self.release(stage, cargo);
             }
         }
         if let Due::Now(mut beat) = beat
-            && may_sign(lists::Lane::Beat, beat.height.round)
+            && may_sign(order::Lane::Beat, beat.height.round)
         {
             beat.time.0 += 1 + u64::from(stage.me().0) % 999;
             self.style.beat(stage, &self.kept, &mut beat);

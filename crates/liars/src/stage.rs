@@ -10,7 +10,7 @@ use tidewatch_fleet::{Height, MemberId, Now, StartId, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Message, Solo};
 use tidewatch_node::{Config, Effect, Input, Lane, Node, TICK};
-use tidewatch_order::{self, Beat, Fences};
+use tidewatch_order::{self as order, Beat, Fences};
 
 use crate::{Step, read_beats};
 
@@ -144,7 +144,7 @@ impl Stage<'_> {
             |lane, height| (height >= sent.of(lane)).then(|| sent.pass(lane, height)).is_some();
         match message {
             _ if !self.is_own(message) => {}
-            Message::Beats(own) if is_new(lists::Lane::Beat, own.height) => {
+            Message::Beats(own) if is_new(order::Lane::Beat, own.height) => {
                 if let Some(beat) =
                     read_beats(self.node.view(), own).and_then(|(_, mut beats)| beats.pop())
                 {
@@ -155,11 +155,11 @@ impl Stage<'_> {
                 let (view, height, slot) =
                     (self.node.view(), own.event.height(), own.event.place().slot());
                 let whole = match slot {
-                    Some(slot) if is_new(lists::Lane::of_cargo(slot.role), height) => {
+                    Some(slot) if is_new(order::Lane::of_cargo(slot.role), height) => {
                         let cargo = view.all_cargo(height.round).find(|it| it.slot == slot);
                         cargo.map(|it| Solo::Cargo(it.signed().clone()))
                     }
-                    None if is_new(lists::Lane::of_list(height.round), height) => {
+                    None if is_new(order::Lane::of_list(height.round), height) => {
                         let list = view.lists(height.round).find(|it| it.author == self.me());
                         list.map(|it| Solo::List(it.signed().clone()))
                     }
