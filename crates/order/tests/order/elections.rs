@@ -191,6 +191,27 @@ fn a_deadline_that_the_authors_clock_has_passed_is_missed_at_once_and_met_a_row_
 }
 
 #[test]
+fn among_many_deadlines_each_is_met_or_missed_as_it_would_be_alone() {
+    for (author_at, voters_at) in [(0, 35), (35, 35), (70, 35), (999, 0), (20, 999)] {
+        let drawing = draw(&format!(
+            "calm 0 1
+            at {author_at}
+            x = bid d1 on A0
+            at {voters_at}
+            a2 b2 c2 <- A0 x
+            A2 = a2 b2 c2
+            a4 b4 c4 <- A2
+            A4 = a4 b4 c4
+            a6 b6 c6 <- A4"
+        ));
+        let missed = |all: &[_]| winners(&mut Order::after(0), &drawing.whole(), all)[0].missed;
+        let all = Vec::from_iter((1..10).map(|tens| seconds(10 * tens)));
+        assert_eq!(missed(&all), all.iter().copied().rfind(|&it| it < seconds(voters_at)));
+        assert_eq!(missed(&all), all.iter().filter_map(|&it| missed(&[it])).max());
+    }
+}
+
+#[test]
 fn nothing_is_ordered_above_a_head_that_closes_the_epoch() {
     let drawing = draw(
         "calm 0 1
