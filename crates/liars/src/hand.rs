@@ -147,7 +147,7 @@ impl<S: Style> Lie for Hand<S> {
         {
             beat.time.0 += 1 + u64::from(stage.me().0) % 999;
             self.style.beat(stage, &self.kept, &mut beat);
-            let beat = Message::Beats(stage.sign_beat(beat));
+            let beat = Message::Beats(stage.sign_beat_briefly(&beat));
             stage.tell_node(&beat);
             self.style.publish(stage, beat);
         }

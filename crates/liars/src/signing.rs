@@ -20,6 +20,12 @@ impl Stage<'_> {
         Beats::spelt(&self.signature_on(&beat), &[beat]).expect("that is the sum's body")
     }
 
+    /// As an honest member would send it, without the hashes of what its node holds.
+    pub fn sign_beat_briefly(&self, beat: &Beat) -> Beats {
+        let is_known = |place, hash| first_in(self.node.view(), place, beat.height) == Some(hash);
+        Beats::pack(&self.signature_on(beat), |_| Some(beat), is_known).expect("it has a body")
+    }
+
     pub fn sign_list(&self, height: Height, parents: &Parents, load: Payload) -> Solo {
         let members = parents.members().expect("a liar names each member once");
         let list = List { height, author: self.me(), members, digest: parents.digest(), load };

@@ -21,7 +21,10 @@ impl Agreement {
     }
 
     pub fn whole_round(&self) -> WholeRound<'_> {
-        let round = self.view.frontier().saturating_sub(2);
+        // A node that has jumped a round may hold next to nothing of it.
+        let last = self.view.frontier().saturating_sub(2);
+        let round =
+            (self.view.floor()..=last).rfind(|&it| self.view.has_quorum(it)).unwrap_or(last);
         let (signers, bodies) = (self.view.authors(round), self.view.beats(round).count());
         WholeRound { signers, bodies }
     }

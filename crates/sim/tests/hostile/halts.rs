@@ -10,8 +10,10 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Parcel, Solo};
-use tidewatch_node::{Effect, Events, Input, Lane, Payload, Record, TICK};
-use tidewatch_order::{Beat, Cargo, Checked, Citation, List, Role, Slot, View, floor_below};
+use tidewatch_node::{Effect, Events, Input, Lane, Payload, Record};
+use tidewatch_order::{
+    Beat, Cargo, Checked, Citation, List, Parents, Role, Slot, View, floor_below,
+};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
 
 type Outcome = Result<(), Violation>;
@@ -261,46 +263,41 @@ fn view(fleet: &Fleet, host: usize) -> &View<Payload> {
     fleet.hosts[host].node().unwrap().view()
 }
 
-/// Sends these to half of the fleet on every step, until its views are as wanted.
-fn press_on_half(
-    fleet: &mut Fleet,
-    messages: &[Message],
-    is_done: impl Fn(&View<Payload>) -> bool,
-) -> Outcome {
-    while !HALF.iter().all(|&host| is_done(view(fleet, host))) {
-        assert!(fleet.now() < PROMISED * 5, "the liar's line was not taken");
-        for (host, message) in
-            HALF.into_iter().flat_map(|host| messages.iter().map(move |it| (host, it)))
-        {
-            let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(message));
+/// A list of the liar's that names its beat, and its beat on that list. Nothing until the round has a quorum.
+fn next_in_line(fleet: &Fleet, beat: &Beat) -> Option<(Checked<List<Payload>>, Beat)> {
+    let height = beat.height;
+    let mut parents = BTreeMap::from_iter(view(fleet, 0).listable(height.round)?.0);
+    parents.insert(beat.hash(), [LIAR].into_iter().collect());
+    let parents = Parents(Vec::from_iter(parents));
+    let (members, digest) = (parents.members().unwrap(), parents.digest());
+    let list = List { height, author: LIAR, members, digest, load: Payload::default() };
+    let list = Checked::sign(list, &fleet.crypto, &trial::member_key(LIAR.index()));
+    let height = Height { round: height.round + 2, ..height };
+    let next = Beat { height, list: Some(list.citation()), ..beat.clone() };
+    Some((list, next))
+}
+
+/// Hands each of the half what it has yet to take of the liar's line.
+fn show_line(fleet: &mut Fleet, beats: &[Beat], lists: &[Checked<List<Payload>>]) {
+    for host in HALF {
+        let (held, mut messages) = (view(fleet, host), Vec::new());
+        for beat in beats.iter().filter(|it| !held.authors(it.height.round).contains(LIAR)) {
+            // A list out of turn is taken only as an answer. A beat that leaves out its hash has it asked for.
+            let sum = liars_sum(&fleet.crypto, beat);
+            messages.extend(
+                Beats::pack(&sum, |_| Some(beat), |_, it| it != Hash::ZERO).map(Message::Beats),
+            );
+        }
+        for list in lists.iter().filter(|it| held.list(it.height.round, it.citation()).is_none()) {
+            let lists = vec![(list.signed().clone(), None)];
+            messages.push(Message::Events(Events { lists, ..Events::at(list.height) }));
+        }
+        for message in messages {
+            let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(&message));
             let node = fleet.hosts[host].node_mut().unwrap();
             node.step(now, Input::Received { peer: LIAR, bytes }, &mut Vec::new());
         }
-        fleet.run(TICK)?;
     }
-    Ok(())
-}
-
-/// Has half of the fleet take the liar's beat, and then a list of the liar's that names it.
-fn extend_line(fleet: &mut Fleet, beat: Beat) -> Result<Citation, Violation> {
-    let (crypto, height @ Height { round, .. }) = (fleet.crypto.clone(), beat.height);
-    let own = Beats::spelt(&liars_sum(&crypto, &beat), std::slice::from_ref(&beat)).unwrap();
-    press_on_half(fleet, &[Message::Beats(own)], |it| {
-        it.authors(round).contains(LIAR) && it.has_quorum(round)
-    })?;
-
-    let parents = view(fleet, 0).listable(round).unwrap();
-    let (members, digest) = (parents.members().unwrap(), parents.digest());
-    let list = List { height, author: LIAR, members, digest, load: Payload::default() };
-    let list = Checked::sign(list, &crypto, &trial::member_key(LIAR.index()));
-    // A list out of turn is taken only as an answer. A beat that leaves out its hash has it asked for.
-    let next =
-        Beat { height: Height { round: round + 2, ..height }, list: Some(list.citation()), ..beat };
-    let bait = Beats::pack(&liars_sum(&crypto, &next), |_| Some(&next), |_, _| true).unwrap();
-    let answer = Events { lists: vec![(list.signed().clone(), None)], ..Events::at(height) };
-    let messages = [Message::Beats(bait), Message::Events(answer)];
-    press_on_half(fleet, &messages, |it| it.list(round, list.citation()).is_some())?;
-    Ok(list.citation())
 }
 
 /// For a while no attestation reaches an honest node, so none certifies anything. The liar has them
@@ -382,16 +379,22 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
 
-    let (mut round, mut list) =
-        (floor_below(certified), Citation { author: LIAR, hash: Hash::ZERO });
-    let is_named = |fleet: &Fleet, round| {
-        view(fleet, 0).lists(round).any(|it| it.author != LIAR && it.members.contains(LIAR))
+    let height = Height { epoch: 0, round: floor_below(certified) };
+    let list = Some(Citation { author: LIAR, hash: Hash::ZERO });
+    let (mut beats, mut lists) =
+        (vec![Beat { height, time: Timestamp(0), list, cargo: [].into() }], Vec::new());
+    let is_named = |fleet: &Fleet, beat: &Beat| {
+        let mut lists = view(fleet, 0).lists(beat.height.round);
+        lists.any(|it| it.author != LIAR && it.members.contains(LIAR))
     };
-    while !is_named(&fleet, round - 2) {
+    while !beats.iter().any(|beat| is_named(&fleet, beat)) {
         assert!(fleet.now() < PROMISED * 5, "no honest list has named the liar's line");
-        let (height, time) = (Height { epoch: 0, round }, Timestamp(0));
-        list = extend_line(&mut fleet, Beat { height, time, list: Some(list), cargo: [].into() })?;
-        round += 2;
+        while let Some((list, next)) = next_in_line(&fleet, &beats[lists.len()]) {
+            lists.push(list);
+            beats.push(next);
+        }
+        show_line(&mut fleet, &beats, &lists);
+        fleet.run(Duration::from_millis(200))?;
     }
     fleet.run(Duration::from_secs(10))?;
     *is_lossy.lock().unwrap() = false;

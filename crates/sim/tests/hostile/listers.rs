@@ -21,10 +21,10 @@ const DUE: usize = 3;
 /// twelve after those 2.7 s. Of so many, one is honest.
 const ROUND_MAX: Duration = Duration::from_secs(4);
 /// The goal for a third of liars.
-const FINAL_MAX: Duration = Duration::from_secs(20);
+pub const FINAL_MAX: Duration = Duration::from_secs(20);
 const GLANCE: Duration = Duration::from_millis(40);
 
-fn busy_fleet(members: usize) -> Result<(Fleet, Crews), Violation> {
+pub fn busy_fleet(members: usize) -> Result<(Fleet, Crews), Violation> {
     let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
     let mut crews = Crews::new(200, 2 * members, 1);
     fleet.settle(PROMISED)?;

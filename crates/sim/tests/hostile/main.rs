@@ -6,4 +6,5 @@ mod listers;
 mod newcomers;
 mod progress;
 mod short_cuts;
+mod thirds;
 mod words;

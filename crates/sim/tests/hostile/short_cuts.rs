@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, codec, trial};
 use tidewatch_liars::{Character, read_beats};
-use tidewatch_node::wire::{Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo};
+use tidewatch_node::wire::{Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo, Summary};
 use tidewatch_node::{Effect, Events, Input, Lane, Payload};
 use tidewatch_order::{Checked, List, Parents};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
@@ -92,11 +92,25 @@ fn longest_round(fleet: &mut Fleet, span: Duration) -> Result<Duration, Violatio
     Ok(longest)
 }
 
-/// As if some lie that nobody has thought of had made all of repair useless.
-fn without_repair(members: usize, character: Character) -> Outcome {
+/// As if some lie that nobody has thought of had made useless all that steers asking: everyone seems
+/// to be far behind, and each member's wants are heard by only one other.
+fn without_guidance(members: usize, character: Character) -> Outcome {
     let mut fleet = live_fleet(members)?;
-    for host in (0..members).filter(|&host| host != LIAR) {
-        lose(&mut fleet, host, |message| matches!(message, Message::Want(_)));
+    let honest = Vec::from_iter((0..members).filter(|&host| host != LIAR));
+    for (&host, &heard) in honest.iter().zip(honest.iter().cycle().skip(1)) {
+        fleet.hosts[host].meddler = Some(Box::new(move |node, now, mut input, out| {
+            if let Input::Received { peer, bytes } = &mut input {
+                match codec::decode(bytes).unwrap() {
+                    Message::Want(_) if peer.index() != heard => return,
+                    Message::Summary(summary) => {
+                        let summary = Summary { frontier: Height::default(), ..summary };
+                        *bytes = codec::encode(&Message::Summary(summary));
+                    }
+                    _ => {}
+                }
+            }
+            node.step(now, input, out);
+        }));
     }
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
@@ -108,13 +122,13 @@ fn without_repair(members: usize, character: Character) -> Outcome {
 }
 
 #[test]
-fn a_false_mention_halts_nothing_though_no_want_is_answered() -> Outcome {
-    without_repair(7, Character::FalseMention)
+fn a_false_mention_halts_nothing_though_nothing_tells_whom_to_ask() -> Outcome {
+    without_guidance(7, Character::FalseMention)
 }
 
 #[test]
-fn a_fork_with_false_hints_halts_nothing_though_no_want_is_answered() -> Outcome {
-    without_repair(7, Character::FalseHint)
+fn a_fork_with_false_hints_halts_nothing_though_nothing_tells_whom_to_ask() -> Outcome {
+    without_guidance(7, Character::FalseHint)
 }
 
 #[test]
@@ -209,7 +223,10 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
     }
     let wants = sent.try_iter().filter(|message| matches!(message, Message::Want(_)));
     let longest = wants.map(|want| codec::encoded_len(&want)).max().unwrap();
-    assert!((1000..5000).contains(&longest), "a want of {longest} bytes");
+    assert!(
+        (cites.len() * size_of::<Hash>()..5000).contains(&longest),
+        "a want of {longest} bytes"
+    );
     Ok(())
 }
 

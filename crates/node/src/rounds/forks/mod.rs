@@ -122,7 +122,8 @@ impl Rounds {
             Message::Forks(epoch, told) => self.forks.pairs.receive(now, peer, (epoch, told)),
             // A lean link has no room for latecomers. What it holds, it still offers.
             Message::Orphans(Rumour::Offer { salt, rounds }) if !mesh.is_lean() => {
-                for inventory in rounds {
+                for mut inventory in rounds {
+                    inventory.authors = inventory.authors.intersection(view.voters());
                     if self.has_place_for(inventory.height, view) {
                         self.forks.rumours.receive_offer(peer, salt, inventory);
                     }

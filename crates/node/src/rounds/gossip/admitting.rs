@@ -56,6 +56,7 @@ impl Gossip {
         if agreement.frontier() != self.reached.0 {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);
+            self.is_contested = super::sending::is_contested(&agreement.view);
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)
@@ -161,11 +162,13 @@ impl Gossip {
         };
         let is_listed = solos.waiting.values().filter_map(|it| it.unfit.as_ref()).any(completes);
         if !view.has_quorum(round) {
+            let (fitting, unchecked) = (
+                sums.fitting(view).union(view.authors(round)),
+                sums.claimed.difference(sums.signatures.authors()),
+            );
             return Some(match sums.burst.ends_at(timing.quiet(), timing) {
                 _ if is_listed => again_at,
-                _ if view.is_quorum(&sums.claimed)
-                    && !view.is_quorum(sums.signatures.authors()) =>
-                {
+                _ if !view.is_quorum(&fitting) && view.is_quorum(&fitting.union(&unchecked)) => {
                     Duration::ZERO
                 }
                 Some(at) if has_honest_member(&sums.claimed, view) => {
@@ -179,12 +182,15 @@ impl Gossip {
             round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
         // Its latecomers have come by then.
         let is_over = round + 3 == view.frontier() && sums.checked_at < self.reached.1;
-        let is_to_list = || {
-            round + 2 >= view.frontier()
-                && view.lists(round).all(|list| list.author != self.me)
-                && self.is_among_listers((round, self.me), LISTERS, view)
-        };
-        Some(if is_listed || is_undecided || is_over || is_to_list() { again_at } else { idly_at })
+        // In a contest, a member must know whether a better list than it holds may come.
+        let is_weighed =
+            round + 2 >= view.frontier() && (self.is_contested || self.is_to_list(round, view));
+        Some(if is_listed || is_undecided || is_over || is_weighed { again_at } else { idly_at })
+    }
+
+    pub(super) fn is_to_list(&self, round: Round, view: &View<Payload>) -> bool {
+        view.lists(round).all(|list| list.author != self.me)
+            && self.is_among_listers((round, self.me), LISTERS, view)
     }
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.

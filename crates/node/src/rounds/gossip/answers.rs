@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
-use tidewatch_order::{CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
+use tidewatch_order::{Beat, CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
 
 use super::receiving::SUMS_MAX;
-use super::sums::Sums;
+use super::sums::{Sums, is_fanciful};
 use crate::rounds::message::{Beats, Place, Wanted};
 use crate::{Events, MESSAGE_BYTES_MAX, Payload};
 
@@ -73,6 +73,13 @@ impl Held<'_> {
         Beats::pack(sum, |hash| self.sums.body(hash), is_known)
     }
 
+    fn is_fanciful(&self, beat: &Beat) -> bool {
+        let is_held = |place: Place, hash| {
+            place.below(beat.height).is_some_and(|it| place.is_in(self.view, it.round, hash))
+        };
+        is_fanciful(beat, is_held)
+    }
+
     /// With its spelling if it names a forker.
     pub fn spell(&self, list: &Checked<List<Payload>>) -> (Signed<List<Payload>>, Option<Parents>) {
         let names_forker = list.members.overlap(self.sums.signatures.forkers()) > 0;
@@ -102,9 +109,11 @@ impl Answer<'_> {
         had_room
     }
 
-    /// Every body that the sums list goes with them, or the asker could not pass them on.
+    /// Every body that the sums list goes with them, or the asker could not pass them on. But one
+    /// that is long for what nobody may have signed goes only if it is wanted.
     fn add_beats(&mut self, beats: &Parents) {
         let (Held { sums, crypto, .. }, mut given) = (*self.held, BTreeSet::new());
+        let wanted = BTreeSet::from_iter(beats.0.iter().map(|(hash, _)| hash));
         for sum in sums.proofs(beats, crypto).into_iter().take(SUMS_MAX) {
             if given.len() + sum.parts.len() > 2 * Events::BEATS_MAX
                 || !self.spend(codec::encoded_len(&sum))
@@ -112,7 +121,10 @@ impl Answer<'_> {
                 break;
             }
             let hashes = sum.parts.iter().map(|(hash, _)| hash).filter(|&&hash| given.insert(hash));
-            self.events.beats.extend(hashes.filter_map(|hash| sums.body(hash)).cloned());
+            let bodies = hashes.filter_map(|hash| Some((hash, sums.body(hash)?)));
+            let bodies =
+                bodies.filter(|(hash, beat)| wanted.contains(hash) || !self.held.is_fanciful(beat));
+            self.events.beats.extend(bodies.map(|(_, beat)| beat.clone()));
             self.events.sums.push(sum.into_inner());
         }
     }

@@ -115,6 +115,8 @@ pub(super) struct Gossip {
     took: Duration,
     widened_at: Duration,
     is_behind: bool,
+    /// See [`sending::is_contested`].
+    is_contested: bool,
     /// The frontier at which feeds were last judged, and when they are next reviewed.
     judged: Height,
     review_at: Duration,
@@ -179,6 +181,7 @@ impl Gossip {
             took: Duration::ZERO,
             widened_at: Duration::ZERO,
             is_behind: false,
+            is_contested: false,
             judged: Height::default(),
             review_at: Duration::ZERO,
         }

@@ -10,11 +10,14 @@ use tidewatch_fleet::{Hash, Height, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::sums::{Sums, has_honest_member, named_under};
+use super::sums::{Sums, has_honest_member, is_in_turn, named_under};
 use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::rounds::message::{Place, Wanted};
+
+/// Of the branches that a list names, in one want. A false spelling can name one for every member.
+const BRANCHES_ASKED_MAX: usize = 64;
 
 pub(super) struct Need {
     pub height: Height,
@@ -48,6 +51,15 @@ pub(super) enum Why {
     Idle(Place, Option<Hash>),
 }
 
+/// Which lists are worth fetching, only so that a round may have the beats that cite them.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Appetite {
+    None,
+    InTurn,
+    /// The round is long overdue. Any sooner, each liar could have the fleet fetch a list of its own.
+    Any,
+}
+
 struct Survey<'a> {
     view: &'a View<Payload>,
     timing: Timing,
@@ -65,7 +77,12 @@ struct Pressing {
 }
 
 impl Gossip {
-    pub(super) fn needs(&mut self, agreement: &Agreement, around: &Surroundings) -> Vec<Need> {
+    pub(super) fn needs(
+        &mut self,
+        now: Duration,
+        agreement: &Agreement,
+        around: &Surroundings,
+    ) -> Vec<Need> {
         let (view, timing) = (&agreement.view, self.timing);
         let mut survey =
             Survey { view, timing, needs: Vec::new(), pressing: BTreeMap::new(), sponsored: None };
@@ -80,6 +97,8 @@ impl Gossip {
         let top = held.next_back().map_or(frontier, |(it, _)| it.round.max(frontier));
         let (reached_at, is_stuck) = (self.reached.1, self.is_stuck(agreement));
         let overdue_at = reached_at + around.period.max(self.took) + timing.answer();
+        let last = frontier.saturating_sub(1);
+        let is_to_list = self.is_contested && self.is_to_list(last, view);
         let (mut nothing, mut is_passed) = (Inbox::default(), false);
         for round in (view.floor()..=top).rev() {
             let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
@@ -94,7 +113,7 @@ impl Gossip {
                 } else {
                     quiet_at.unwrap_or(overdue_at)
                 };
-                let (why, due_at) = match view.is_quorum(inbox.sums.signatures.authors()) {
+                let (why, due_at) = match view.is_quorum(&inbox.sums.fitting(view)) {
                     true => (Why::Unfit, due_at.max(reached_at) + timing.answer()),
                     false => (Why::Short, due_at),
                 };
@@ -102,6 +121,15 @@ impl Gossip {
             } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 {
                 let due_at = quiet_at.unwrap_or_default().max(reached_at + timing.quiet());
                 survey.need(round, (Why::Undecided, others()), MemberSet::new(), due_at);
+            }
+            if round + 1 == frontier && is_to_list {
+                let late = view.authors(round.saturating_sub(1)).difference(&inbox.sums.claimed);
+                survey.need(
+                    round,
+                    (Why::Undecided, Wanted::Beats(late)),
+                    MemberSet::new(),
+                    quiet_at.unwrap_or_default(),
+                );
             }
             let lacks_list = round + 2 == frontier && view.lists(round).next().is_none();
             if lacks_list {
@@ -115,7 +143,16 @@ impl Gossip {
                 survey.first_list(round, reached_at + timing.quiet());
             }
             let is_wanting = is_undecided || is_short && (round <= frontier || quiet_at.is_some());
-            survey.round(round, inbox, (is_wanting, is_stuck));
+            let appetite = match is_wanting {
+                true if is_short
+                    && (now >= overdue_at + timing.answer() || round + 2 < frontier) =>
+                {
+                    Appetite::Any
+                }
+                true => Appetite::InTurn,
+                false => Appetite::None,
+            };
+            survey.round(round, inbox, (appetite, is_stuck));
             is_passed |= has_honest_member(inbox.sums.signatures.authors(), view);
         }
         survey.sponsored.inspect(|&height| self.stir(height));
@@ -157,8 +194,7 @@ impl Survey<'_> {
         }
     }
 
-    /// A round `is_wanting` if it has a use for any beat.
-    fn round(&mut self, round: Round, inbox: &mut Inbox, (is_wanting, is_stuck): (bool, bool)) {
+    fn round(&mut self, round: Round, inbox: &mut Inbox, (appetite, is_stuck): (Appetite, bool)) {
         while let Some(entry) = self.pressing.last_entry().filter(|it| it.key().0 >= round) {
             let ((_, place, hash), Pressing { sponsors, holders }) = entry.remove_entry();
             match inbox.solos.waiting.get_mut(&(place, hash)) {
@@ -175,7 +211,7 @@ impl Survey<'_> {
             }
         }
         let listed = self.solos(round, inbox, is_stuck);
-        self.sums(round, &inbox.sums, (is_wanting, &listed), &inbox.solos.named());
+        self.sums(round, &inbox.sums, (appetite, &listed), &inbox.solos.named());
     }
 
     /// Gives the members whose beats are needed by lists that are themselves needed.
@@ -225,7 +261,12 @@ impl Survey<'_> {
                 Some(Unfit::NeedsBranches(parents)) => {
                     self.need(
                         round,
-                        (Why::Branches(hash), Wanted::Branches(parents.clone())),
+                        (
+                            Why::Branches(hash),
+                            Wanted::Branches(Parents(
+                                parents.0.iter().take(BRANCHES_ASKED_MAX).cloned().collect(),
+                            )),
+                        ),
                         holders,
                         due_at,
                     );
@@ -245,23 +286,25 @@ impl Survey<'_> {
         &mut self,
         round: Round,
         sums: &Sums,
-        (is_wanting, listed): (bool, &MemberSet),
+        (appetite, listed): (Appetite, &MemberSet),
         named: &[&Parents],
     ) {
         let view = self.view;
-        let is_needed = |signers: &MemberSet| {
-            signers.overlap(listed) > 0 || is_wanting && !signers.is_subset(view.authors(round))
+        let is_needed = |signers: &MemberSet, least: Appetite| {
+            signers.overlap(listed) > 0
+                || appetite >= least && !signers.is_subset(view.authors(round))
         };
         for (hash, untaken) in &sums.untaken {
             let Some(Unfit::NeedsList(below, list)) = untaken.unfit else { continue };
             let (signers, place) = (sums.signatures.signers_of(hash), Place::List(list.author));
             let holders = untaken.holders.union(signers);
             let is_named = named.iter().any(|parents| !named_under(parents, hash).is_empty());
-            if is_named || is_needed(signers) || has_honest_member(signers, view) {
+            let is_rival = view.lists(below).any(|it| it.author == list.author);
+            let least =
+                if is_in_turn(view, below, list.author) { Appetite::InTurn } else { Appetite::Any };
+            if is_named || is_needed(signers, least) || has_honest_member(signers, view) {
                 self.press((below, place, list.hash), signers, &holders);
-            } else if !view.forkers().contains(list.author)
-                && view.lists(below).any(|it| it.author == list.author)
-            {
+            } else if !view.forkers().contains(list.author) && is_rival {
                 let need =
                     (Why::Idle(place, Some(list.hash)), Wanted::Event(place, Some(list.hash)));
                 self.need(below, need, holders, Duration::ZERO);
@@ -274,7 +317,7 @@ impl Survey<'_> {
             for &place in &unread.lacks {
                 let (holders, is_pressing) = lacking.entry(place).or_default();
                 holders.insert(unread.source.peer);
-                *is_pressing |= is_needed(&signers);
+                *is_pressing |= is_needed(&signers, Appetite::InTurn);
             }
             if unread.lacks.is_empty() {
                 differing = differing.union(&signers);

@@ -73,6 +73,16 @@ impl Gossip {
     ) {
         let height = beats.height;
         let lacks = match beats.read(|place| self.hash_of(place, height)) {
+            // Its signature may yet show a fork, and its body can be asked for if that is needed.
+            Ok((sum, bodies))
+                if source.way == Way::Own
+                    && height <= view.at(view.frontier() + 1)
+                    && sums::is_fanciful(&bodies[0].1, |place, hash| {
+                        self.hash_of(place, height) == Some(hash)
+                    }) =>
+            {
+                return self.hold_sum((at, source), sum, Arc::default(), view);
+            }
             Ok((sum, bodies)) => {
                 let is_gathered = source.way == Way::Own
                     && !Gossip::is_early(height, view)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Round, Sum};
 use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
@@ -18,6 +18,8 @@ use crate::rounds::message::{Beats, Place};
 
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
+/// With a third dark, the first few who are heard are nearly always among these.
+const LISTERS_IN_TURN: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Sums {
@@ -138,6 +140,17 @@ impl Sums {
 
     pub fn cited_in(&self, place: Place) -> Option<Hash> {
         self.cited.get(&place).copied()
+    }
+
+    /// Those whose checked beats are in the view, or wait only for a list that is likely to come.
+    pub fn fitting(&self, view: &View<Payload>) -> MemberSet {
+        let is_likely = |it: &Untaken| match it.unfit {
+            Some(Unfit::NeedsList(round, list)) => is_in_turn(view, round, list.author),
+            ref unfit => unfit.is_some(),
+        };
+        let unlikely = self.untaken.iter().filter(|(_, untaken)| !is_likely(untaken));
+        let unlikely = unlikely.map(|(hash, _)| self.signatures.signers_of(hash));
+        unlikely.fold(self.signatures.authors().clone(), |all, signers| all.difference(signers))
     }
 
     pub fn unchecked_since(&self) -> Option<Duration> {
@@ -314,6 +327,18 @@ pub(super) fn memory_bytes(sum: &Sum, bodies: &[(Hash, Beat)]) -> usize {
 /// Roughly what it takes to hold who signed which body. One high id is four bytes on the wire, and 512 here.
 pub(crate) fn parts_bytes(parts: &[(Hash, MemberSet)]) -> usize {
     size_of_val(parts) + parts.iter().map(|(_, signers)| signers.span() / 8).sum::<usize>()
+}
+
+/// Whether a member may well be due to list a round, and has no list of it here yet.
+pub(super) fn is_in_turn(view: &View<Payload>, round: Round, author: MemberId) -> bool {
+    view.listers(round).take(LISTERS_IN_TURN).any(|it| it == author)
+        && view.lists(round).all(|it| it.author != author)
+}
+
+/// Whether it cites more unknown events than a forker or two could explain. Each costs a whole hash
+/// in every message that has the body, where a known one costs a byte.
+pub(super) fn is_fanciful(beat: &Beat, is_known: impl Fn(Place, Hash) -> bool) -> bool {
+    Place::cited_by(beat).filter(|&(place, hash)| !is_known(place, hash)).count() > 2
 }
 
 /// Whether the others are short of a quorum.
