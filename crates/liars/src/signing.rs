@@ -3,7 +3,7 @@
 use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Purpose, Round, Sum};
 use tidewatch_node::wire::{Beats, Message, Parcel, Place, Solo};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::lists::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
+use tidewatch_order::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
 
 use crate::stage::Stage;
 
@@ -18,6 +18,12 @@ impl Stage<'_> {
 
     pub fn sign_beat(&self, beat: Beat) -> Beats {
         Beats::spelt(&self.signature_on(&beat), &[beat]).expect("that is the sum's body")
+    }
+
+    /// As an honest member would send it, without the hashes of what its node holds.
+    pub fn sign_beat_briefly(&self, beat: &Beat) -> Beats {
+        let is_known = |place, hash| first_in(self.node.view(), place, beat.height) == Some(hash);
+        Beats::pack(&self.signature_on(beat), |_| Some(beat), is_known).expect("it has a body")
     }
 
     pub fn sign_list(&self, height: Height, parents: &Parents, load: Payload) -> Solo {
