@@ -64,7 +64,14 @@ impl Node {
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {
         let goal = self.sync.goal();
         let Stage { rounds, scene, .. } = self.stage(now);
-        let (mut news, mut is_void) = (rounds.admit(goal, scene), false);
+        let mut news = rounds.admit(goal, scene);
+        self.note_own_events(&news, out);
+        self.take_news(now, &mut news, out);
+    }
+
+    /// One that the disk did not know of shows that the disk is old, or the key in use elsewhere.
+    fn note_own_events(&mut self, news: &News, out: &mut Vec<Effect>) {
+        let mut is_void = false;
         for (lane, own) in news.signed_by(self.me) {
             // What the member signed under another key says nothing of what this one has signed. Nor does
             // an event of older rules, whose sum looks just like a beat's.
@@ -82,7 +89,6 @@ impl Node {
             self.rounds.drop_held();
             self.save_fences(out);
         }
-        self.take_news(now, &mut news, out);
     }
 
     pub(super) fn take_news(&mut self, now: Now, news: &mut News, out: &mut Vec<Effect>) {
@@ -207,26 +213,46 @@ impl Node {
 mod tests {
     use std::collections::BTreeMap;
 
-    use tidewatch_fleet::{Crypto, RULES, trial};
+    use tidewatch_fleet::{Crypto, Genesis, Hash, Purpose, trial};
 
     use super::*;
     use crate::sync::rig::history;
-    use crate::{Config, Recovered};
+    use crate::{Config, Events, Recovered, first_record};
+
+    fn started(genesis: Genesis) -> Node {
+        let key = trial::member_key(0);
+        let disk =
+            Recovered { records: vec![first_record(&genesis, &key.public())], suspect: false };
+        let config = Config {
+            rules: RULES,
+            crypto: Crypto::new(genesis.fleet()),
+            genesis,
+            successions: Vec::new(),
+            key,
+            tuning: Default::default(),
+            seed: [0; 32],
+        };
+        Node::start(config, disk, Box::new(BTreeMap::new()), Now::default()).unwrap().0
+    }
+
+    /// Anyone can replay those of rules 5, and a fleet of suspect disks could never call its roll.
+    #[test]
+    fn an_event_of_its_own_that_the_disk_lacks_makes_it_suspect_unless_it_is_of_older_rules() {
+        for (rules, is_suspect) in [(RULES, true), (5, false)] {
+            let mut node = started(Genesis { rules, ..trial::genesis(&[1; 4]) });
+            let (height, crypto) = (node.agreement.at(3), &node.agreement.crypto);
+            let sum = crypto.sign_sum(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
+            let events = Events { sums: vec![sum.into_inner()], ..Events::at(height) };
+            let news = node.rounds.restore(events, &mut node.agreement);
+            node.note_own_events(&news, &mut Vec::new());
+            assert_eq!(node.is_suspect(), is_suspect);
+        }
+    }
 
     #[test]
     fn nothing_is_built_on_a_certificate_that_the_chain_of_rosters_can_not_take() {
         let history = history(2);
-        let config = Config {
-            rules: RULES,
-            crypto: Crypto::new(history.genesis.fleet()),
-            genesis: history.genesis,
-            successions: Vec::new(),
-            key: trial::member_key(0),
-            tuning: Default::default(),
-            seed: [0; 32],
-        };
-        let (disk, store) = (Recovered::default(), Box::new(BTreeMap::new()));
-        let (mut node, _) = Node::start(config, disk, store, Now::default()).unwrap();
+        let mut node = started(history.genesis);
         let (sound, ledger) = (history.succession.certificate, Arc::new(history.ledger));
         let mut spoilt = sound.clone();
         spoilt.signature = history.certificate.signature;

@@ -25,7 +25,13 @@ pub(super) type Looked = (Height, [usize; 2], Round);
 impl Node {
     /// Has the node prove its order no older than now. It has, once [`Node::proven`] is later.
     pub fn ask_for_proof(&mut self, now: Now) {
-        self.freshness.ask(now.uptime);
+        self.await_proof(now, now.uptime);
+    }
+
+    /// The same, for a read that came at an earlier uptime and waits on. Says whether it has its proof.
+    pub fn await_proof(&mut self, now: Now, asked_at: Duration) -> bool {
+        self.freshness.ask(now.uptime, asked_at);
+        self.proven() > Some(asked_at)
     }
 
     /// The ledger holds all that any node had called final before this uptime.

@@ -7,6 +7,7 @@ mod dark_vessels;
 mod deadlines;
 mod disks;
 mod false_alarms;
+mod fences;
 mod lateness;
 mod long_chains;
 mod lost_pasts;

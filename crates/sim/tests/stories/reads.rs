@@ -49,3 +49,17 @@ fn a_read_wakes_an_idle_fleet_whether_or_not_its_node_votes() -> Outcome {
     }
     Ok(())
 }
+
+/// Evidence lapses on its way, so no node is live. The proof holds however long it took.
+#[test]
+fn a_patient_read_gets_its_proof_though_rounds_take_a_quarter_of_a_minute() -> Outcome {
+    let (mut fleet, mut crews) = settled(7)?;
+    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(15));
+    crews.work(&mut fleet, seconds(120))?;
+    assert_ne!(status(&fleet, 0).state, State::Live);
+    let (asked_at, position) = (fleet.hosts[0].clock(fleet.now()).uptime, fleet.audit().position());
+    crews.work(&mut fleet, seconds(75))?;
+    let node = fleet.hosts[0].node().unwrap();
+    assert!(node.proven() > Some(asked_at) && node.ledger().position() >= position);
+    Ok(())
+}

@@ -199,6 +199,11 @@ pub struct Wait {
     wait: Option<f64>,
 }
 
+pub(super) fn time_to_wait(seconds: f64) -> Result<Duration, Problem> {
+    Duration::try_from_secs_f64(seconds.clamp(f64::MIN, WAIT_MAX.as_secs_f64()))
+        .map_err(|_| Problem::invalid("wait must be a number of seconds, zero or more"))
+}
+
 /// A decision's record.
 #[utoipa::path(
     get, path = "/v1/decisions/{id}", tag = "decisions",
@@ -211,10 +216,7 @@ pub async fn decision(
     Query(Wait { wait }): Query<Wait>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Record>, Problem> {
-    let wait = wait.unwrap_or(0.0).clamp(f64::MIN, WAIT_MAX.as_secs_f64());
-    let wait = Duration::try_from_secs_f64(wait)
-        .map_err(|_| Problem::invalid("wait must be a number of seconds, zero or more"))?;
-    let deadline = Instant::now() + wait;
+    let deadline = Instant::now() + time_to_wait(wait.unwrap_or(0.0))?;
     api.admit(Tense::Past, staleness).await?;
     let id = id.any(&api).await?;
     // Subscribing before the first look leaves no moment at which the entry could slip past.

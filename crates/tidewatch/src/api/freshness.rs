@@ -8,6 +8,8 @@
 //! Even a live node may have been cut off a moment ago. So a plain read of lockouts also waits until
 //! the order is proven no older than the read.
 
+use std::time::Duration;
+
 use serde::Deserialize;
 use tidewatch_fleet::Now;
 use tidewatch_node::{Node, PROOF_WAIT, State, Status, TICK};
@@ -35,6 +37,9 @@ pub struct Staleness {
     #[param(required = false)]
     pub stale: bool,
 }
+
+/// Between looks at a proof that a node which is not live is waiting for.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Api {
     /// Runs `read` on the node's thread, unless the node is in no state to answer.
@@ -70,9 +75,7 @@ impl Api {
     }
 
     pub(super) async fn prove_latest(&self) -> Result<(), Problem> {
-        let unproven = "this node could not prove in time that it is up to date";
-        let proof = timeout(PROOF_WAIT, self.await_proof()).await;
-        proof.map_err(|_| Problem::unavailable("not_current", unproven))?
+        timeout(PROOF_WAIT, self.await_proof()).await.map_err(|_| unproven())?
     }
 
     async fn await_proof(&self) -> Result<(), Problem> {
@@ -92,10 +95,32 @@ impl Api {
         }
     }
 
+    /// As `prove_latest`, for as long as the client asks and in any state. A proof holds however long
+    /// it has taken.
+    pub(super) async fn prove_within(
+        &self,
+        bearer: &Bearer,
+        wait: Duration,
+    ) -> Result<(), Problem> {
+        let proof = async {
+            let asked_at = self.node.with(|_, now, _| now.uptime).await?;
+            let look = move |node: &mut Node, now, _: &mut _| node.await_proof(now, asked_at);
+            while !self.limits.in_turn(Some(&bearer.name), self.node.with(look)).await? {
+                sleep(LOOK_EVERY).await;
+            }
+            Ok(())
+        };
+        timeout(wait, proof).await.map_err(|_| unproven())?
+    }
+
     /// For a read that is answered on another thread. Gives the position that it may go up to.
     pub async fn admit(&self, tense: Tense, staleness: Staleness) -> Result<u64, Problem> {
         self.read(tense, staleness, |_, status, _| Ok(status.position)).await
     }
+}
+
+fn unproven() -> Problem {
+    Problem::unavailable("not_current", "this node could not prove in time that it is up to date")
 }
 
 fn objection(status: &Status, tense: Tense) -> Option<&'static str> {

@@ -50,6 +50,14 @@ pub struct Names {
     registered: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Patience {
+    /// Wait up to this many seconds (300 at most) for the proof, even at a node that is not live.
+    /// `as_of` is then no earlier than the request, though `current` may be false.
+    proof_wait: Option<f64>,
+}
+
 /// The same on every node at one position.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Lockout {
@@ -246,15 +254,20 @@ impl Lockout {
 /// A plain read shows all that any node had called final when it was sent. It waits until the node
 /// can prove that, and is `not_current` if that takes over 25 s.
 #[utoipa::path(
-    get, path = "/v1/lockouts", tag = "fleet", params(Names, Staleness),
+    get, path = "/v1/lockouts", tag = "fleet", params(Names, Patience, Staleness),
     responses((status = OK, body = Lockouts)),
 )]
 pub async fn lockouts(
     State(api): State<Api>,
     Extension(bearer): Extension<Bearer>,
     Query(Names { registered }): Query<Names>,
-    Query(staleness): Query<Staleness>,
+    Query(Patience { proof_wait }): Query<Patience>,
+    Query(mut staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
+    if let Some(seconds) = proof_wait.filter(|_| !staleness.stale) {
+        api.prove_within(&bearer, super::decisions::time_to_wait(seconds)?).await?;
+        staleness.stale = true;
+    }
     let all = |node: &Node| node.ledger().lockouts().map(|it| it.id).collect();
     api.read_isolation((&bearer, staleness), all, move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);

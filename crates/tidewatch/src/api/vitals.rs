@@ -26,6 +26,7 @@ pub struct Vitals {
     pub status: Status,
     pub now: Now,
     pub fleet: Hash,
+    /// A node can be live before the first head after a stall, and then has its time from the rounds.
     pub agreed_time: Timestamp,
     pub lockouts: usize,
     pub convictions: usize,
@@ -37,12 +38,13 @@ pub struct Last(Mutex<Option<(Instant, Vitals)>>);
 
 impl Vitals {
     fn of(node: &Node, now: Now, meters: &Meters) -> Vitals {
-        let ledger = node.ledger();
+        let (ledger, status) = (node.ledger(), node.status(now));
+        let is_live = status.state == tidewatch_node::State::Live;
         Vitals {
-            status: node.status(now),
+            status,
             now,
             fleet: ledger.fleet(),
-            agreed_time: ledger.agreed_time(),
+            agreed_time: if is_live { node.time_reached(now) } else { ledger.agreed_time() },
             lockouts: ledger.lockouts().count(),
             convictions: ledger.convictions(),
             must_upgrade: need_to_upgrade(node, meters),

@@ -101,6 +101,28 @@ fn an_isolated_node_keeps_its_history_but_calls_no_turbine_free() {
 }
 
 #[test]
+fn a_patient_read_waits_for_its_proof_at_a_node_that_is_not_live() {
+    let mut fleet = Fleet::live(4);
+    let node = Caller::operator(&fleet, 0);
+    node.grant(lockout("T1"));
+    (2..4).for_each(|it| fleet.kill(it));
+    fleet.await_state(0, "isolated");
+    let asked = Instant::now();
+    node.get("/v1/lockouts?proof_wait=1.5").problem(503, "not_current");
+    assert!(asked.elapsed() >= Duration::from_millis(1500));
+    assert_eq!(node.get("/v1/lockouts?proof_wait=-1").status, 400);
+
+    let sent = time(&node.get("/v1/status").expect(200)["time"]);
+    let answer = std::thread::scope(|scope| {
+        let read = scope.spawn(|| node.get("/v1/lockouts?proof_wait=120").expect(200));
+        (2..4).for_each(|it| fleet.start(it));
+        read.join().unwrap()
+    });
+    assert!(time(&answer["as_of"]) >= sent);
+    assert_eq!(answer["lockouts"][0]["turbine"], "T1");
+}
+
+#[test]
 fn a_node_that_was_just_cut_off_calls_no_turbine_free_or_safe_to_board() {
     let mut fleet = Fleet::under_sky(4, 0, Duration::from_millis(20));
     fleet.start_all();

@@ -50,6 +50,8 @@ fn an_equivocator_is_proven_its_crew_handed_over_and_it_is_readmitted() {
     until("the crew to be cleared", || office.attempt(&format!("clear C1 {at_a}")).0 == 0);
     office.grant("a", json!({"kind": "release", "lockout": id}));
 
+    // The proof is to be had some seconds before the expulsion is ordered.
+    office.await_status("a", "epoch", 1);
     office.run("new key --dir d");
     office.enact("a", "readmit d d/next.key.pub");
     office.start("d");
