@@ -1,0 +1,173 @@
+//! Words of isolation, and what takes them back.
+//!
+//! A retraction outlasts its lockout, and may come before it. Only a word that names the last one
+//! answers it, so none that was said earlier can undo it.
+
+use tidewatch_fleet::{Hash, MemberId, Roster};
+
+use super::{Change, Lockout, Lockouts, REFOUNDING_STEP, RetractedId, Verdict};
+use crate::{Isolation, ProvedDead, Refusal, canonical};
+
+/// As many turbines as a register can have. Only a trial fleet can make up more.
+const RETRACTED_MAX: usize = 16_384;
+/// From each member. A further one takes the place of its oldest, so no member can push out another's.
+const RETRACTED_IDS_MAX: usize = 256;
+
+impl Lockouts {
+    pub fn is_retracted(&self, turbine: &str) -> bool {
+        self.retracted_as.get(turbine).is_some()
+    }
+
+    pub fn reported_by(&self, turbine: &str) -> Option<String> {
+        self.reported.get(&canonical(turbine)).cloned()
+    }
+
+    /// To name the lockout is to name every retraction that was ordered before it.
+    pub fn isolate(&self, lockout: Hash, after: Option<u64>, word: Isolation) -> Verdict {
+        let Lockout { turbine, retraction, .. } = self.lockout(lockout)?;
+        if retraction.is_some() && after != *retraction {
+            return Err(Refusal::Superseded);
+        }
+        Ok(Change::Word { turbines: vec![turbine.clone()], word, person: None })
+    }
+
+    /// It takes the place of a retraction, but a platform's "isolated" stands beside it.
+    pub fn prove_dead(&self, lockout: Hash, after: Option<u64>, word: ProvedDead) -> Verdict {
+        let mut next = self.lockout(lockout)?.clone();
+        if after != next.retraction {
+            return Err(Refusal::Superseded);
+        }
+        if word.until < word.since {
+            return Err(Refusal::Expired);
+        }
+        next.needs_isolation |= next.isolation.take_if(|it| !it.isolated).is_some();
+        (next.proved_dead, next.reported_by) = (Some(word), None);
+        Ok(Change::ProvedDead(Box::new(next)))
+    }
+
+    /// It needs no lockout, and then holds for the turbine's next. `others` could be meant too.
+    pub fn retract(
+        &self,
+        turbines: Vec<String>,
+        word: Isolation,
+        person: Option<String>,
+    ) -> Verdict {
+        let is_known = |it: &String| self.is_retracted(it) || self.on(it).is_some();
+        if self.retracted.len() >= RETRACTED_MAX && !turbines.iter().any(is_known) {
+            return Err(Refusal::NoSuchLockout);
+        }
+        Ok(Change::Word { turbines, word, person })
+    }
+
+    /// A refounding may leave out a retraction that no survivor knows of. So it counts as one
+    /// wherever a platform's word matters, and no earlier word counts anywhere.
+    pub fn doubt_isolation(&mut self, retraction: u64) {
+        for lockout in self.by_turbine.values_mut() {
+            if lockout.heeds_a_word() {
+                lockout.doubt();
+            }
+            lockout.retraction = Some(retraction);
+        }
+    }
+
+    /// A member that is out can take nothing back. So its leaving, at `position`, does that for it.
+    /// That goes for a word that is yet to be granted too, which it could bring after a readmission.
+    pub fn doubt_former_members(
+        &mut self,
+        roster: &Roster,
+        has_lost_its_platform: impl Fn(&str) -> bool,
+        position: u64,
+    ) {
+        let is_void = |word: &Isolation| word.isolated && roster.active(word.by).is_none();
+        let is_in_doubt = |it: &&mut Lockout| {
+            it.isolation.as_ref().is_some_and(is_void) || has_lost_its_platform(&it.turbine)
+        };
+        for lockout in self.by_turbine.values_mut().filter(is_in_doubt) {
+            lockout.doubt();
+            lockout.retract_at(position);
+            lockout.changed_at = position;
+        }
+    }
+
+    /// Its live lockout is boarded only on a word, and so are its next until it has had one.
+    pub fn require_word(&mut self, turbine: &str) {
+        for key in self.turbines.all(turbine) {
+            self.by_turbine.entry(key.clone()).and_modify(|it| it.needs_isolation = true);
+        }
+        self.remember(turbine, true);
+    }
+
+    /// A new lockout whose id has been retracted begins as if its turbine's name had been.
+    pub(super) fn heed_retracted_ids(&mut self, new: &mut Lockout) {
+        let all = self.retracted_ids.values().flatten();
+        let naming = all.filter(|it| it.id.unpadded().contains(&new.id));
+        // A person's takes more to answer than a node's.
+        let Some(person) = naming.map(|it| it.person.clone()).max() else { return };
+        if let Some(person) = person {
+            self.reported.insert(canonical(&new.turbine), person.clone());
+            new.reported_by = Some(person);
+        }
+        new.needs_isolation = true;
+        self.remember(&new.turbine, true);
+    }
+
+    pub(super) fn note(
+        &mut self,
+        turbine: &str,
+        word: &Isolation,
+        person: &Option<String>,
+        position: u64,
+    ) {
+        match person {
+            Some(person) => _ = self.reported.insert(canonical(turbine), person.clone()),
+            None if word.isolated => _ = self.reported.remove(&canonical(turbine)),
+            None => {}
+        }
+        let reported_by = self.reported_by(turbine);
+        if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
+            (lockout.isolation, lockout.changed_at) = (Some(word.clone()), position);
+            lockout.reported_by = reported_by;
+            if !word.isolated {
+                lockout.retract_at(position);
+            }
+        }
+        self.remember(turbine, !word.isolated);
+    }
+
+    /// A retraction that could be of another turbine too stays, until a word under its own spelling.
+    pub(super) fn remember(&mut self, turbine: &str, is_retracted: bool) {
+        if let Some(name) = self.retracted_as.remove(turbine) {
+            self.retracted.remove(&name);
+        }
+        if is_retracted && self.retracted.len() < RETRACTED_MAX {
+            self.retracted.insert(turbine.into());
+            self.retracted_as.insert(turbine, turbine.into());
+        }
+    }
+
+    pub(super) fn remember_id(&mut self, by: MemberId, named: RetractedId) {
+        let own = self.retracted_ids.entry(by).or_default();
+        own.retain(|it| *it != named);
+        if own.len() >= RETRACTED_IDS_MAX {
+            own.remove(0);
+        }
+        own.push(named);
+    }
+}
+
+impl Lockout {
+    fn heeds_a_word(&self) -> bool {
+        self.needs_isolation || self.isolation.is_some() || self.proved_dead.is_some()
+    }
+
+    fn retract_at(&mut self, position: u64) {
+        let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
+        self.retraction = Some(refoundings * REFOUNDING_STEP + position);
+        self.proved_dead = None;
+    }
+
+    fn doubt(&mut self) {
+        self.isolation.take_if(|word| word.isolated);
+        (self.needs_isolation, self.proved_dead) = (true, None);
+    }
+}
