@@ -20,7 +20,7 @@ use anyhow::{Result, ensure};
 pub use self::isolation::{IsolationWord, Word};
 pub use self::overflow::Overflow;
 pub use self::reports::{Hearing, Reporter};
-pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};
+pub use self::turbines::{FleetIsolation, LOOK_EVERY, State, TurbineState, View, Watch, turbines};
 pub use self::writer::{Change, Writer, check_texts};
 use crate::api::{Identity, Status};
 use crate::client::{Client, ClientError};

@@ -15,7 +15,9 @@ use serde::Serialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
-use crate::api::{Isolated, Lockout, Lockouts, Register, Time, Turbine, WhyUnknown};
+use crate::api::{
+    Isolated, IsolationState, Lockout, Lockouts, Register, Time, Turbine, WhyUnknown,
+};
 use crate::client::{Client, ClientError};
 
 /// Well under the time that a decision takes.
@@ -87,6 +89,14 @@ impl TurbineState {
             safe_to_board: false,
         }
     }
+}
+
+/// What no decision says, of every turbine in the fleet that is locked out. The default knows nothing.
+#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+pub struct FleetIsolation {
+    pub current: bool,
+    pub isolation: BTreeMap<String, Isolated>,
+    pub safe_to_board: Vec<String>,
 }
 
 /// The node's latest answer.
@@ -200,6 +210,22 @@ impl Watch {
 
     pub(super) fn settle_retraction(&self, turbine: &str) {
         self.known().retracted.insert(turbine.into(), Some(Instant::now()));
+    }
+
+    pub fn fleet_isolation(&self) -> FleetIsolation {
+        let Known { view, retracted } = &*self.known();
+        let Some(View { answer, .. }) = view.as_deref().filter(|it| it.is_current()) else {
+            return FleetIsolation::default();
+        };
+        let stands = |turbine: &&String| !retracted.keys().any(|it| is_same_name(it, turbine));
+        let state = |(turbine, it): (&String, &IsolationState)| {
+            (turbine.clone(), if stands(&turbine) { it.state } else { Isolated::NotIsolated })
+        };
+        FleetIsolation {
+            current: true,
+            isolation: answer.isolation_states.iter().map(state).collect(),
+            safe_to_board: answer.safe_to_board.iter().filter(stands).cloned().collect(),
+        }
     }
 
     pub fn state(&self, turbine: &str) -> TurbineState {

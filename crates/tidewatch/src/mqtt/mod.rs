@@ -14,6 +14,7 @@ mod payload;
 mod probes;
 mod replays;
 pub mod sparkplug;
+mod states;
 mod tls;
 mod turbines;
 mod v3;
@@ -56,7 +57,8 @@ pub struct Args {
     /// How old a reading may get before it is stale: 900 unless told, and 0 for any age.
     #[arg(long, env = "TIDEWATCH_MQTT_STALE_AFTER", value_name = "SECONDS")]
     stale_after: Option<u32>,
-    /// Publish final decisions to this topic, in order.
+    /// Publish final decisions to this topic, in order, and retain at TOPIC-isolation what stands of
+    /// each word of isolation.
     // Off, since it needs a topic and a bookmark of the plant's choosing. Set it for systems that
     // follow decisions and can't call the API. The gain was not measured. See
     // journal/design/a-bridge-that-keeps-no-queue.md.
@@ -161,9 +163,11 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let name = &served.name;
     let bridge = args.name.as_ref().map_or(name.clone(), |own| format!("{name}.{own}"));
     let broker = &args.broker.for_bridge(&bridge, served.first_fleet)?;
+    // Not below the decisions' topic, where a subscriber to `TOPIC/#` would take it for one.
+    let standing = &args.publish.as_ref().map(|topic| format!("{topic}-isolation"));
     for mapping in &args.map {
         mapping.check(name)?;
-        for own in [&args.publish, &args.state, &args.isolation].into_iter().flatten() {
+        for own in [&args.publish, standing, &args.state, &args.isolation].into_iter().flatten() {
             ensure!(!mapping.covers(own), "{own} is not for readings, and --map covers it");
         }
     }
@@ -186,10 +190,11 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         outbound.map(|(_, path)| Bookmark::open(path, served.fleet)).transpose()?;
         (!args.map.is_empty()).then(notes).transpose()?;
     }
-    let ((turbines, sought), watch) = &match args.state.is_some() || args.isolation.is_some() {
-        true => (find_turbines(node, name, args)?, Watch::start(node)),
-        false => Default::default(),
-    };
+    let has_turbines = args.state.is_some() || args.isolation.is_some();
+    let found = has_turbines.then(|| find_turbines(node, name, args)).transpose()?;
+    let (turbines, sought) = &found.unwrap_or_default();
+    let watch =
+        &if has_turbines || standing.is_some() { Watch::start(node) } else { Watch::default() };
     let start_reports = || Reporter::start(node, format!("mqtt.{bridge}"));
     let reporter = &writes.then(start_reports).unwrap_or_default();
     let ours = &Ours::new(turbines, &args.turbine);
@@ -223,12 +228,16 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let run = move || outbound::run(node, broker, topic, &mut open()?);
             threads.spawn(move || for_ever("publishing decisions", run));
         }
+        if let Some(topic) = standing {
+            let run = move || states::publish_isolation(watch, broker, topic);
+            threads.spawn(move || for_ever("publishing the fleet's isolation", run));
+        }
         let publish_state = move |turbine: String| {
             let Some(prefix) = &args.state else { return };
             if let Err(error) = topic(&turbine) {
                 return tracing::warn!(%error, "that turbine's state is not published");
             }
-            let run = move || turbines::publish_state(watch, broker, prefix, &turbine);
+            let run = move || states::publish_turbine(watch, broker, prefix, &turbine);
             threads.spawn(move || for_ever("publishing a turbine's state", run));
         };
         turbines.iter().cloned().for_each(publish_state);

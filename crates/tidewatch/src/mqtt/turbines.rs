@@ -1,4 +1,4 @@
-//! Each turbine's two topics: its state going out, and its isolation coming in.
+//! The topics on which a plant says whether each of its turbines is isolated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -6,23 +6,16 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::Value;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{canonical, has_same_readings, is_same_name};
+use tidewatch_ledger::{has_same_readings, is_same_name};
 
-use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
+use super::broker::{Broker, Message, OnDisconnect};
 use super::payload;
 use super::probes::Probes;
-use crate::api::{ANY_TURBINE, Time};
-use crate::bridge::{
-    Hearing, IsolationWord, LOOK_EVERY, Reporter, TurbineState, View, Watch, Word, Writer,
-};
-
-/// A broker that crashes sends no wills, and may come back with what it had retained. So a state
-/// lasts only this long, and is said again several times within it.
-const STATE_LIFE: Duration = KEEP_ALIVE.saturating_mul(2);
-const REPEAT_EVERY: Duration = Duration::from_secs(STATE_LIFE.as_secs() / 3);
+use crate::api::ANY_TURBINE;
+use crate::bridge::{Hearing, IsolationWord, LOOK_EVERY, Reporter, View, Watch, Word, Writer};
 
 /// A broker may send only one message ahead, and the plant is unheard until that is acknowledged. So this
 /// is how long a node that answers has, to save a retraction.
@@ -31,36 +24,6 @@ const WITHHELD_MAX: Duration = Duration::from_secs(2);
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
 const WORDS_MAX: usize = 2000;
-
-#[derive(Serialize)]
-struct Notice<'a> {
-    #[serde(flatten)]
-    state: &'a TurbineState,
-    valid_until: Option<Time>,
-}
-
-/// A connection has one will, so each turbine has a connection. The broker itself then says
-/// "unknown" for a bridge that has died, hung or been cut off.
-pub fn publish_state(
-    watch: &Watch,
-    broker: &Broker,
-    prefix: &str,
-    turbine: &str,
-) -> Result<Infallible> {
-    let topic = &format!("{prefix}{turbine}");
-    let will = Notice { state: &TurbineState::unknown(turbine), valid_until: None };
-    let on_disconnect = OnDisconnect::Retain { topic, payload: serde_json::to_vec(&will)? };
-    let session = broker.connect(&format!("state-{}", canonical(turbine)), on_disconnect)?;
-    loop {
-        let (state, said) = (&watch.state(turbine), Instant::now());
-        let notice = Notice { state, valid_until: Some(Time(jiff::Timestamp::now() + STATE_LIFE)) };
-        let delivery = Delivery::Retained(STATE_LIFE.as_secs() as u32);
-        session.deliver(topic, serde_json::to_vec(&notice)?, delivery)?;
-        while said.elapsed() < REPEAT_EVERY && watch.state(turbine) == *state {
-            session.messages(LOOK_EVERY / 2)?;
-        }
-    }
-}
 
 #[derive(Deserialize)]
 struct Said {
