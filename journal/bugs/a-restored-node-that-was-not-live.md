@@ -5,3 +5,6 @@ at the founding and after a restore. The case took 104 s where it usually takes 
 
 **Not reproduced.** The same programs then played it 1,042 times, up to 170 at once, and all held. So the cause is unknown, and may be the product's.
 A case that gives up on a node now prints the end of every node's log.
+
+**Read, and not found.** Freshness and clearance have no state that a restored node could stick in while the fleet runs: it draws a new marker every 7 s. But a restored disk may not call the roll, so this fleet of four then has no vote to spare.
+If any other node had stopped signing, it would stall. That is a guess. Next time, look at whether the other three are voting.

@@ -5,6 +5,7 @@ python3 tests/cases --programs target/debug silence
 """
 
 import json
+import os
 import shutil
 import signal
 import sys
@@ -79,6 +80,32 @@ def dark_platform(site):
     printed = site.command("lockouts", "T042", node="p002")[1]
     holds = seen == (False, False, ["isolation_unknown"], "platform_silent") and "UNKNOWN since" in printed
     return holds, f"a minute into a cut in which the plant said NOT isolated: {seen}, and {printed!r}"
+
+
+@case
+def whoever_follows_decisions_over_mqtt_is_told_of_a_dark_platform(site):
+    site.found(4, register=True)
+    site.crew_sent("T042", "C3")
+    site.must("isolated", "T042", node="p001")
+    site.start_broker()
+    work = "--broker", "%s:%d" % site.broker_at, "--publish", "final", "--bookmark", "bookmark"
+    site.spawn("publisher", [edges.BIN / "tidewatch", "mqtt", *work],
+               {"TIDEWATCH_URL": "http://" + site.nodes["p002"]["api"], "TIDEWATCH_TOKEN": site.nodes["p002"]["token"]})
+
+    def told():
+        said = json.loads(site.mosquitto("mosquitto_sub", "final-isolation", "-C", "1", "-W", "2") or "{}")
+        return said.get("current"), said.get("isolation"), said.get("safe_to_board")
+
+    for ended, wanted in (
+        ([], (True, {"T042": "isolated"}, ["T042"])),
+        (["p001"], (True, {"T042": "unknown"}, [])),
+        (["publisher"], (False, {}, [])),
+    ):
+        for name in ended:
+            site.end(name)
+        if not within(MINUTE_S, lambda wanted=wanted: told() == wanted):
+            return False, f"a minute after the end of {ended}: {told()}"
+    return True, "isolated, then unknown, and nothing once the bridge is dead"
 
 
 @case
@@ -234,6 +261,34 @@ def value_of_a_dead_bridge(site):
     time.sleep(MINUTE_S)
     shown = bridges.reading(site, "p001/plain", "p002")
     return bool(shown.get("stale")), f"a minute after the bridge died: {shown}"
+
+
+@case
+def value_of_a_bridge_that_died_in_a_cut(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*bridges.MAP)
+    shown = lambda node: site.get("/v1/observed?stale=true&key=p001/plain", node)["values"]
+    good_at = lambda: [node for node in ("p002", "p003", "p004") if any(not it["stale"] for it in shown(node))]
+    until("the node to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    site.publish("scada/plain", b"0.0", "-q", "1")
+    until("a good value", lambda: len(good_at()) == 3)
+    bridges.cut(site)
+    site.end("bridge")
+    # So that the platform is heard again well before all that it wrote has come.
+    for batch in range(20):
+        updates = [{"key": f"p001/backlog/{batch}/{n}", "set": os.urandom(100).hex()} for n in range(200)]
+        site.call("POST", "/v1/observed", {"updates": updates})
+    time.sleep(MINUTE_S)
+    bridges.heal()
+    wrong, deadline = set(), time.monotonic() + 20
+    while time.monotonic() < deadline:
+        wrong.update(good_at())
+    site.await_live("p001")
+    site.start_bridge(*bridges.MAP)
+    site.publish("scada/plain", b"1.0", "-q", "1")
+    until("a good value again", lambda: len(good_at()) == 3)
+    return not wrong, f"a minute after its bridge died, the value was good at {sorted(wrong)}"
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ pub mod idempotency;
 mod port;
 pub mod record;
 mod replica;
+pub mod sessions;
 mod shares;
 pub mod state;
 pub mod trend;

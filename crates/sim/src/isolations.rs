@@ -13,7 +13,7 @@ use tidewatch_fleet::MemberId;
 use tidewatch_ledger::{Decision, Lockout, Request, Retracted};
 use tidewatch_node::presence::{Listened, Report};
 
-use crate::{Fleet, Host, PROMISED, Violation};
+use crate::{Fleet, Host, PROMISED, Sessions, Violation};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -31,6 +31,8 @@ pub struct Isolations {
     pub tempted: usize,
     /// Looks at which a turbine was safe somewhere.
     pub safe: usize,
+    /// With this, the bridges have sessions of values too.
+    pub sessions: Option<Sessions>,
     sites: Vec<Site>,
     look_at: Duration,
     is_mended: bool,
@@ -86,7 +88,15 @@ impl Isolations {
             }
         };
         let sites = (0..4).map(site).collect();
-        Isolations { tempted: 0, safe: 0, sites, look_at: Duration::ZERO, is_mended: false, rng }
+        Isolations {
+            tempted: 0,
+            safe: 0,
+            sessions: None,
+            sites,
+            look_at: Duration::ZERO,
+            is_mended: false,
+            rng,
+        }
     }
 
     pub fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
@@ -99,7 +109,13 @@ impl Isolations {
             if !self.is_mended && self.rng.random_ratio(1, CHANGE_ONE_IN) {
                 site.change(&mut self.rng);
             }
-            site.work(fleet);
+            let is_heard =
+                site.bridge.as_ref().is_some_and(|it| it.is_running && it.is_plant_there);
+            let session = self
+                .sessions
+                .as_mut()
+                .and_then(|it| it.of(now, (site.host, &site.turbine), is_heard));
+            site.work(fleet, session);
             let is_unknown = now > site.known_at + MINUTE;
             for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
                 if is_unknown
@@ -115,7 +131,7 @@ impl Isolations {
                 );
             }
         }
-        Ok(())
+        self.sessions.as_mut().map_or(Ok(()), |it| it.look(fleet))
     }
 
     /// With the fleet healed, every plant comes back and says "isolated". That alone must be enough.
@@ -158,7 +174,7 @@ impl Site {
         }
     }
 
-    fn work(&mut self, fleet: &mut Fleet) {
+    fn work(&mut self, fleet: &mut Fleet, session: Option<u32>) {
         let now = fleet.now();
         let is_heard = self.bridge.as_ref().is_none_or(|it| it.is_running && it.is_plant_there);
         if let Some(bridge) = &mut self.bridge {
@@ -180,7 +196,7 @@ impl Site {
             let answer = fleet.propose(self.host, Request::by(TOKEN, retraction));
             self.owes_retraction = !matches!(answer, Some(Ok(_)));
         }
-        self.report(&mut fleet.hosts[self.host], now);
+        self.report(&mut fleet.hosts[self.host], now, session);
         if now >= self.ask_at
             && let Some(decision) = self.next_step(&mut fleet.hosts[self.host], now)
         {
@@ -194,7 +210,7 @@ impl Site {
         }
     }
 
-    fn report(&self, host: &mut Host, now: Duration) {
+    fn report(&self, host: &mut Host, now: Duration, session: Option<u32>) {
         let (clock, lockout) = (host.clock(now), self.lockout_at(host).map(|it| it.id));
         let bridge = self.bridge.as_ref().filter(|it| it.is_running);
         let Some((bridge, node)) = bridge.zip(host.node_mut()) else { return };
@@ -205,7 +221,8 @@ impl Site {
             quiet: now - bridge.heard.0,
         }];
         let (bridge, made_after) = (self.turbine.clone(), clock.uptime);
-        let report = Report { bridge, made_after, turbines, sessions: BTreeSet::new() };
+        let report =
+            Report { bridge, made_after, turbines, sessions: session.into_iter().collect() };
         node.take_bridge_report(clock, report).expect("it is small");
     }
 

@@ -134,9 +134,9 @@ pub(crate) struct Presence {
     silent_since: BTreeMap<Hash, Duration>,
     /// They are saved even if there are none, so that a disk without them is known to have lost them.
     kept: Option<Ties>,
-    /// The saved list of sessions, and since when it has had one that is over.
-    listed: BTreeSet<u32>,
-    outdated_since: Option<Duration>,
+    /// The saved list of sessions, once it is known, and when those that have gone on lately last did.
+    listed: Option<BTreeSet<u32>>,
+    current_at: BTreeMap<u32, Duration>,
     words: Vec<Word>,
     /// Secret, since hails' nonces are drawn from it.
     seed: [u8; 32],
@@ -180,7 +180,7 @@ impl Presence {
 
     /// The sessions that this node should list, given those that it does.
     pub fn sessions(&mut self, now: Duration, listed: &BTreeSet<u32>) -> BTreeSet<u32> {
-        self.listed.clone_from(listed);
+        self.listed = Some(listed.clone());
         self.bridges.sessions(now)
     }
 
@@ -250,8 +250,8 @@ impl Presence {
 
     fn sign(&mut self, world: &World, rng: &mut impl Rng, out: &mut Vec<Output>) {
         let now = world.now;
-        let is_outdated = !self.listed.is_subset(&self.bridges.sessions(now));
-        self.outdated_since = self.outdated_since.or(Some(now)).filter(|_| is_outdated);
+        self.current_at.retain(|_, at| now < *at + LISTING_WAIT);
+        self.current_at.extend(self.bridges.sessions(now).into_iter().map(|it| (it, now)));
         let is_list_outdated = self.is_list_outdated(now);
         let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
         let say = Say { words: &self.words, is_list_outdated, head, every };
@@ -260,7 +260,8 @@ impl Presence {
     }
 
     fn is_list_outdated(&self, now: Duration) -> bool {
-        self.outdated_since.is_some_and(|at| now >= at + LISTING_WAIT)
+        let is_over = |it| self.current_at.get(it).is_none_or(|&at| now >= at + LISTING_WAIT);
+        self.listed.iter().flatten().any(is_over)
     }
 
     fn note_silences(&mut self, world: &World) {
@@ -396,7 +397,7 @@ impl Presence {
             let unsure = self.signs.signing(now).difference(&self.signs.heard(now, SOURCE_SPAN));
             heard = heard.difference(&unsure.difference(world.linked));
         }
-        if self.is_list_outdated(now) {
+        if self.listed.is_none() || self.is_list_outdated(now) {
             heard.remove(world.me);
         }
         heard.difference(&self.signs.with_outdated_lists(now))

@@ -14,6 +14,9 @@ use super::Replica;
 use crate::history::Query;
 use crate::port::Routes;
 
+/// What is held of an author may be this old, and still be taken to say how things stand.
+const LAG_MAX: Duration = Duration::from_secs(30);
+
 /// By author.
 #[derive(Debug, Default)]
 pub struct Absences(Vec<Contact>);
@@ -24,8 +27,14 @@ struct Contact {
     claimed_since: Option<Duration>,
     is_linked: bool,
     is_level: bool,
-    /// By our clock, when it last was, or else when this start first knew of it.
-    level_at: Timestamp,
+    /// When it last was, or else when this start first knew of it.
+    level_at: Now,
+}
+
+impl Contact {
+    fn lags(&self, now: Duration) -> bool {
+        now > self.level_at.uptime + LAG_MAX
+    }
 }
 
 impl Replica {
@@ -35,10 +44,14 @@ impl Replica {
             claimed_since: None,
             is_linked: false,
             is_level: false,
-            level_at: now.wall,
+            level_at: now,
         };
         self.absences.0.resize(self.roster.members.len(), new);
         for (author, it) in (0..).map(MemberId).zip(&mut self.absences.0) {
+            // This node has been paused, and its routes are from before that.
+            if it.is_level && it.lags(now.uptime) {
+                (it.is_level, it.routed_since) = (false, None);
+            }
             it.routed_since = routes.feed(author).and(it.routed_since.or(Some(now.uptime)));
             it.is_linked = routes.ready.contains(author);
             it.claimed_since = self.claims.get(author).and(it.claimed_since.or(Some(now.uptime)));
@@ -47,8 +60,14 @@ impl Replica {
                 Some(claimed) => it.is_level && now.uptime < claimed + self.cadence.settle,
                 None => it.is_level || now.uptime >= since + self.cadence.patience(),
             });
-            it.level_at = if it.is_level { now.wall } else { it.level_at };
+            it.level_at = if it.is_level { now } else { it.level_at };
         }
+    }
+
+    /// The authors that may have written, over half a minute ago, what has yet to come.
+    pub fn lagging(&self, now: Duration) -> MemberSet {
+        let contacts = (0..).map(MemberId).zip(&self.absences.0);
+        contacts.filter(|(author, it)| *author != self.me && it.lags(now)).map(|it| it.0).collect()
     }
 
     pub fn has_route_to(&self, author: MemberId) -> bool {
@@ -71,7 +90,8 @@ impl Replica {
             }
             let last = self.store.snapshots(Some(author)).map(|it| it.contribution.time).max();
             // Its clock may have been ahead then, and have been set right since.
-            let from = last.min(contact.map(|it| it.level_at)).unwrap_or_default().max(query.from);
+            let from =
+                last.min(contact.map(|it| it.level_at.wall)).unwrap_or_default().max(query.from);
             let left = departures.get(&author).filter(|_| self.roster.active(author).is_none());
             let to = left.map_or(query.to, |&left| left.min(query.to));
             (from <= to).then(|| Query { author: Some(author), from, to, ..query.clone() })

@@ -7,6 +7,7 @@ mod faults;
 mod format8;
 mod freshness;
 mod history;
+mod lagging;
 mod liars;
 mod marks;
 mod model;

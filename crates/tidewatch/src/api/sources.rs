@@ -2,14 +2,15 @@
 //!
 //! A bridge writes each value under a *session*, and reports which sessions still go on. Its node lists
 //! those in a register of its own. So the list travels with the values, and costs nothing until it
-//! changes. A reader believes a list only while it hears the list's author.
+//! changes. A reader believes a list only while it hears the list's author, and keeps up with its updates.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_observed::sessions::{listed, listing};
 use tidewatch_observed::state::dictionary::SHARED;
-use tidewatch_observed::{Action, Content, Reading, Update, Value, View};
+use tidewatch_observed::{Reading, View};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -17,8 +18,6 @@ use super::record::name;
 use super::{Api, Problem};
 use crate::runtime::Sender;
 
-/// After the node's name.
-pub const SESSIONS_KEY: &str = "/$sessions";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Past so many, a stream's client may as well read them all again.
 const SCANNED_KEYS_MAX: usize = 10_000;
@@ -79,22 +78,11 @@ impl Sources {
 impl Api {
     /// The members whose lists may be believed.
     pub(super) async fn sources_heard(&self) -> Result<MemberSet, Problem> {
-        let look = self.node.with(|it, now, _| (it.me(), it.is_following(), it.sources_heard(now)));
-        let (me, is_following, heard) = look.await?;
-        let glance = self.node.telemetry().glance();
-        // Until then, another's list may be as old as this node's last run. A follower may never catch up.
-        let is_known = |it: &MemberId| *it == me || glance.progress.has_caught_up || is_following;
-        Ok(heard.difference(&glance.incomplete).iter().filter(is_known).collect())
-    }
-}
-
-fn listed(view: &View, node: &str) -> BTreeSet<u32> {
-    match view.get(&format!("{node}{SESSIONS_KEY}")).filter(|it| !it.in_doubt).map(|it| it.content)
-    {
-        Some(Content::Register(Value::Text(list))) => {
-            list.split(' ').filter_map(|it| it.parse().ok()).collect()
-        }
-        _ => BTreeSet::new(),
+        let look = self.node.with(|it, now, _| (it.is_following(), it.sources_heard(now)));
+        let (follows, heard) = look.await?;
+        let look =
+            self.node.telemetry().with(move |it, now, _| it.believed(now.uptime, &heard, follows));
+        Ok(look.await?)
     }
 }
 
@@ -109,10 +97,8 @@ pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
         let shown = saved.clone();
         let current = api.node.with(move |node, now, _| node.sessions(now, &shown)).await?;
         if current != saved && writing.as_ref().is_none_or(JoinHandle::is_finished) {
-            let list = Vec::from_iter(current.iter().map(u32::to_string)).join(" ");
-            let (key, action) = (format!("{own}{SESSIONS_KEY}"), Action::Set(Value::Text(list)));
-            let (api, batch) =
-                (api.clone(), || Ok::<_, Problem>((vec![Update { key, action }], None)));
+            let update = listing(&own, &current);
+            let (api, batch) = (api.clone(), || Ok::<_, Problem>((vec![update], None)));
             // A task of its own, since the disk may hang.
             writing = Some(tokio::spawn(async move {
                 let sender = Sender { token: WRITER.into(), key: None, ticket: None };

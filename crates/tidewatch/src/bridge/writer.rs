@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use serde_json::json;
+use tidewatch_observed::sessions::SESSIONS_KEY;
 use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
@@ -14,7 +15,6 @@ use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 use super::aside::Aside;
 use super::session::Session;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY, Reporter};
-use crate::api::sources::SESSIONS_KEY;
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
