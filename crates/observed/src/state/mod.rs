@@ -28,7 +28,7 @@ pub mod run;
 pub mod snapshot;
 pub mod source;
 pub mod tag;
-mod trail;
+pub(crate) mod trail;
 pub mod usage;
 pub mod value;
 pub mod vector;
