@@ -14,3 +14,7 @@ and for as long as it wrote they showed different values and had no proof (simul
 **Limits.** Each probe tries one author, so among 480 a branch that only one node is shown takes some hundreds of probes to meet the other. Branches that are by then far apart converge, and [have no proof](a34-a-stream-fork-with-no-batches-between.md).
 `so_it_is_though_a_hundred_others_are_writing_too` shows the delay, and is expected to fail.
 Five seals with each probe, which is all that a neighbour takes, were tried. That test still fails, at five times the cost, so it was not kept.
+
+**Glimpses** were tried too, in the commit "Try glimpses of many busy authors with each probe": two bytes for each of 128 authors, a place and a salted byte of its chain, with an exchange of seals on a mismatch.
+That proved the fork in none of 24 seeds, though in all of them the node at the seam had taken the longer branch. So that test may not fail for want of probes at all, as we had supposed.
+Next, look at how that node comes by the longer branch, and what becomes of the seal that it gives up.

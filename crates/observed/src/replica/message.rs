@@ -5,7 +5,6 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
 use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
-use super::glimpses::Glimpses;
 use crate::state::delta::Delta;
 use crate::state::patch::Footing;
 use crate::state::snapshot::{Manifest, Mark, Seal};
@@ -40,8 +39,6 @@ pub enum Message {
     Copy(Part),
     /// "I hold so many bytes of that copy", and if that is all of them, "it is flushed."
     Copied(Label, u64),
-    /// Beside a probe: "I stand here with these authors, which are still writing."
-    Glimpses(Glimpses),
 }
 
 impl Message {

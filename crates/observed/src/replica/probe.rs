@@ -8,7 +8,7 @@
 //! is. Each probe has a fresh salt, so a collision of its short fingerprints does not recur.
 //!
 //! A forker could push a branch to each of two neighbours, and never fall quiet. So with each probe
-//! go [glimpses](super::glimpses) of those that are not.
+//! goes the seal of one author that is not quiet.
 
 use std::time::Duration;
 
@@ -74,7 +74,13 @@ impl Replica {
             .chunks(GROUP)
             .map(|it| fingerprint(salt, &quiet, it, (&self.roster, &self.store)))
             .collect();
-        self.show_busy(peer, &lined_up[quiet.len()..], salt, outbox);
+        let busy = lined_up[quiet.len()..].iter().flat_map(|&author| {
+            self.store.holding(author).branches().iter().map(move |it| (author, it.seal))
+        });
+        let busy = Vec::from_iter(busy);
+        if let Some(at) = salt.checked_rem(busy.len() as u64) {
+            outbox.send(peer, Class::Observed, &Message::Skipped(vec![busy[at as usize]]));
+        }
         let wants_seals = self.readiness.wants_seals();
         let probe = Request::Probe(Probe { salt, quiet, fingerprints, wants_seals });
         outbox.send(peer, Class::Observed, &Message::Request(probe));

@@ -69,11 +69,6 @@ impl Skipped {
         }
     }
 
-    /// Has our own seal shown to a neighbour that seems to hold another branch.
-    pub fn dispute(&mut self, peer: MemberId, ours: (MemberId, Seal)) {
-        self.to_pass_back.entry(peer).or_insert_with(|| vec![ours]);
-    }
-
     pub fn show(
         &mut self,
         now: Duration,

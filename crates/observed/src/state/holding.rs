@@ -22,7 +22,7 @@ use super::page::{Page, PageId};
 use super::patch::Footing;
 use super::run::Run;
 use super::snapshot::{Manifest, Mark, Seal, Snapshot};
-use super::trail::{Trail, prefix};
+use super::trail::Trail;
 use super::vector::{KeyId, Place, VersionVector};
 
 /// For each signing key, of any size. Past it the longest version vectors are kept.
@@ -106,12 +106,6 @@ impl Holding {
     pub fn seal_at(&self, place: Place) -> Option<Seal> {
         let current = self.branches.iter().map(|branch| branch.seal);
         current.chain(self.tail.iter().rev().map(|it| it.to)).find(|seal| seal.place == place)
-    }
-
-    /// The first bytes of the chain at a place, if that is current or recent.
-    pub fn chain_at(&self, place: Place) -> Option<u64> {
-        let within = || self.tail.iter().rev().find_map(|it| it.trail.chain_at(&it.run, place));
-        self.seal_at(place).map(|seal| prefix(seal.chain)).or_else(within)
     }
 
     /// Holds a seal, in a stream of this `author`'s `key`, against what is known of its place. The

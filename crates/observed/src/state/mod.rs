@@ -28,7 +28,7 @@ pub mod run;
 pub mod snapshot;
 pub mod source;
 pub mod tag;
-pub(crate) mod trail;
+mod trail;
 pub mod usage;
 pub mod value;
 pub mod vector;

@@ -12,7 +12,6 @@ use super::batch::Batch;
 use super::pack::Unpack;
 use super::run::Run;
 use super::snapshot::{Seal, Snapshot};
-use super::vector::Place;
 
 #[derive(Debug)]
 pub struct Trail {
@@ -33,21 +32,16 @@ impl Trail {
 
     /// Whether `run` passes the place of `seal` with another chain, near enough its end to prove.
     pub fn contradicts(&self, run: &Run, seal: &Seal) -> bool {
-        self.chain_at(run, seal.place).is_some_and(|it| it != prefix(seal.chain))
-    }
-
-    /// Its first bytes, if `run` passes that place near enough its end.
-    pub fn chain_at(&self, run: &Run, place: Place) -> Option<u64> {
-        let end = run.end();
+        let (place, end) = (seal.place, run.end());
         let first = end.sequence.saturating_sub(ChainFork::ITEMS_MAX as u64).max(self.after);
         if place.start != end.start || !(first.max(1)..end.sequence).contains(&place.sequence) {
-            return None;
+            return false;
         }
         let prefixes = self.prefixes.get_or_init(|| {
             let items = self.items(run);
             self.chains(&items).skip((first - self.after) as usize).map(prefix).collect()
         });
-        prefixes.get((place.sequence - first) as usize).copied()
+        prefixes.get((place.sequence - first) as usize).is_some_and(|it| *it != prefix(seal.chain))
     }
 
     /// For an `earlier` seal that the run [contradicts](Trail::contradicts). `later` is its own.
@@ -77,6 +71,6 @@ impl Trail {
     }
 }
 
-pub fn prefix(hash: Hash) -> u64 {
+fn prefix(hash: Hash) -> u64 {
     u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes"))
 }
