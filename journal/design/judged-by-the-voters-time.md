@@ -20,5 +20,6 @@ So that rule still wants the lead at 10 s, for the speed of an idle fleet's firs
 
 **Costs.** After a stall, what has expired is refused by the first winner, at an agreed time that may lie within the stall.
 
-**Dates.** A node dated what frees by the last agreed time, which lags six rounds under the rule of lists, and answered 503 while that was far behind the round that had proved it current.
-That round's median is as honest a time, so it now counts too, and the 503 is gone. A node that was restarted in a stall has its release granted in its first live second (simulated, four seeds).
+**Dating by a round's median lost** (3e31bf46). What frees is dated by the last agreed time, which lags six rounds under the rule of lists. The median of the round that proves a node current is newer, and seemed as honest.
+But where nodes have restarted on fast clocks it can be hours ahead, and no winner ever has that time. About one drawn seed in 250 then dated a request ahead, so it was taken out.
+The time that a whole quorum has reached may do, and has not been tried.

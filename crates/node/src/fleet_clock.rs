@@ -1,9 +1,8 @@
 //! The fleet's time, as far as this node can be sure of it with no wall clock.
 //!
-//! An agreed time has passed by when a node sees it, and so has the median clock of a round. Uptime
-//! measures what has passed since. So their sum may be behind, by a round or two and by any time for
-//! which the node was down, but it is not ahead. What is dated by it may expire too soon, and can't
-//! be granted too late.
+//! An agreed time has passed by when a node sees it, and uptime measures what has passed since. So
+//! their sum may be behind, by the time to finality and by any time for which the node was down,
+//! but it is not ahead. What is dated by it may expire too soon, and can't be granted too late.
 //!
 //! A current node can also tell what is ahead, but not by the agreed time: the first heads after a
 //! stall bear times from before it. It goes by the round that proved it current, a quorum of which
@@ -18,8 +17,6 @@ use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;
-/// Voters round their clocks up to this.
-const GRAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct FleetClock {
@@ -51,9 +48,6 @@ impl FleetClock {
         }
         self.was_current = is_current;
         self.see(now.uptime, ledger.agreed_time(), is_current);
-        if self.counted(now.uptime) < self.read(now.uptime) {
-            self.set = (self.read(now.uptime), now.uptime);
-        }
         let has_round = is_current && self.upper != Timestamp::default();
         let round = has_round.then_some((self.median, self.upper));
         // Agreed time runs slow while the fleet slews back, and the reading must not get ahead of it.
@@ -79,18 +73,21 @@ impl FleetClock {
     }
 
     pub fn read(&self, now: Duration) -> Timestamp {
-        self.counted(now).max(self.median.before(GRAIN))
-    }
-
-    fn counted(&self, now: Duration) -> Timestamp {
         let (time, at) = self.set;
         let elapsed = now.saturating_sub(at);
         time.after(elapsed - elapsed / DRIFT_PARTS)
     }
 
+    /// Whether the reading is far behind the last proof's round. It is so only at a node that was
+    /// restarted in a stall, until it has seen a head from after that.
+    pub fn has_missed_a_stall(&self, now: Duration) -> bool {
+        self.median > self.read(now).after(LAG_MAX)
+    }
+
     /// The wall clock, unless that can be seen to be wrong.
     pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
-        let least = self.read(now.uptime);
+        let reading = self.read(now.uptime);
+        let least = if self.has_missed_a_stall(now.uptime) { self.median } else { reading };
         let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
         if is_fast { least } else { now.wall.max(least) }
     }
