@@ -27,6 +27,8 @@ pub(crate) struct FleetClock {
     median: Timestamp,
     /// and one that no liars can have put before the making of its evidence.
     upper: Timestamp,
+    /// The earliest median of those that have proved this node current since it started.
+    awaited: Option<Timestamp>,
     pub steady: SteadyClock,
     /// How often the time had been set, when it last looked.
     times_set: u32,
@@ -78,16 +80,18 @@ impl FleetClock {
         time.after(elapsed - elapsed / DRIFT_PARTS)
     }
 
-    /// Whether the reading is far behind the last proof's round. It is so only at a node that was
-    /// restarted in a stall, until it has seen a head from after that.
-    pub fn has_missed_a_stall(&self, now: Duration) -> bool {
-        self.median > self.read(now).after(LAG_MAX)
+    /// Takes the median of a round that would give a node its first proof, and says whether the reading is
+    /// fit to date by. After a start in a stall it is not, until there is a head from after that.
+    pub fn has_caught_up(&mut self, now: Duration, median: Timestamp, agreed: Timestamp) -> bool {
+        // Slow rounds keep agreed time far behind the latest, and the first may have been of wrong clocks.
+        let earliest = *self.awaited.insert(self.awaited.map_or(median, |it| it.min(median)));
+        earliest >= UNKNOWN_TIME || earliest <= self.read(now).max(agreed).after(LAG_MAX)
     }
 
     /// The wall clock, unless that can be seen to be wrong.
     pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
         let reading = self.read(now.uptime);
-        let least = if self.has_missed_a_stall(now.uptime) { self.median } else { reading };
+        let least = if self.median > reading.after(LAG_MAX) { self.median } else { reading };
         let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
         if is_fast { least } else { now.wall.max(least) }
     }

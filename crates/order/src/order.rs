@@ -67,6 +67,8 @@ pub struct Order {
     last_bid: Option<Slot>,
     /// Those of the next winner, ascending, while it is being recounted.
     deadlines: Option<Vec<Timestamp>>,
+    /// A quorum of row 2 is against that winner in a recount, which therefore ends no sooner than row 3.
+    is_put_off: bool,
     is_closed: bool,
 }
 
@@ -74,7 +76,14 @@ impl Order {
     /// Carries on after the head of this round. An epoch starts after 0, which can have no cargo.
     pub fn after(last_head: Round) -> Order {
         let round = last_head + 1;
-        Order { last_head, round, last_bid: None, deadlines: None, is_closed: false }
+        Order {
+            last_head,
+            round,
+            last_bid: None,
+            deadlines: None,
+            is_put_off: false,
+            is_closed: false,
+        }
     }
 
     pub fn last_head(&self) -> Round {
@@ -96,9 +105,11 @@ impl Order {
     }
 
     /// Whether it has all that was final anywhere, in any epoch, while `round` had no quorum yet.
-    /// A winner takes a quorum three rounds up, so none was then above `round` − 4.
+    /// A winner takes a quorum three rounds up, so none was then above `round` − 4. One that is put off takes
+    /// two rounds more.
     pub fn has_all_before(&self, round: Round) -> bool {
-        !self.is_closed && self.round + 4 + one_if(Flaw::CurrentTooEarly) > round
+        let final_in = self.round + if self.is_put_off { 5 } else { 3 };
+        !self.is_closed && final_in + one_if(Flaw::CurrentTooEarly) >= round
     }
 
     /// `deadlines` must depend on nothing but the winner and those before it.
@@ -107,6 +118,7 @@ impl Order {
         view: &View<P>,
         deadlines: impl FnOnce(&Winner<P>) -> Vec<Timestamp>,
     ) -> Next<P> {
+        self.is_put_off = false;
         if view.floor() > floor_below(self.last_head) {
             return Next::Behind;
         }
@@ -120,8 +132,13 @@ impl Order {
             ascending.sort_unstable();
             ascending
         });
-        let Some(missed) = last_missed(view, cargo, deadlines) else { return Next::Open };
-        winner.missed = missed;
+        match last_missed(view, cargo, deadlines) {
+            Ok(missed) => winner.missed = missed,
+            Err(recount) => {
+                self.is_put_off = view.is_against_in_row_2(recount, slot);
+                return Next::Open;
+            }
+        }
         match slot.role {
             Role::Bid => (self.last_bid, self.deadlines) = (Some(slot), None),
             Role::Candidacy => *self = Order::after(self.round),
@@ -207,8 +224,7 @@ impl<P> View<P> {
     }
 }
 
-/// It halves the deadlines, so a liar's many cost only a few recounts. The outer `None` is until those
-/// are settled.
+/// It halves the deadlines, so a liar's many cost only a few recounts. The error is one that is open.
 ///
 /// A recount elects two rounds sooner than it passes over. So each asks for what is likely, going by
 /// the clock of the winner's author. Either answer to either question is borne out by an honest clock.
@@ -216,20 +232,21 @@ fn last_missed<P>(
     view: &View<P>,
     winner: &Checked<Cargo<P>>,
     mut open: &[Timestamp],
-) -> Option<Option<Timestamp>> {
+) -> Result<Option<Timestamp>, Count> {
     let (round, mut missed) = (winner.height.round, None);
     let cargo = (winner.slot, winner.hash());
     while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
         let expects_miss = middle < winner.time;
         let timing = if expects_miss { Timing::After(middle) } else { Timing::By(middle) };
+        let recount = Count { round, timing: Some(timing) };
         // If every list here agrees, a recount would only repeat the first count.
         let is_so = view.listed_in(round + 1).all(|it| view.is_cited(it, cargo, timing))
             || planted(Flaw::BelievesAuthorsClock) && expects_miss
-            || view.verdict(Count { round, timing: Some(timing) }, winner.slot)?.is_some();
+            || view.verdict(recount, winner.slot).ok_or(recount)?.is_some();
         match is_so == expects_miss {
             true => (open, missed) = (later, Some(middle)),
             false => open = earlier,
         }
     }
-    Some(missed)
+    Ok(missed)
 }

@@ -111,6 +111,12 @@ impl<P> View<P> {
         })
     }
 
+    /// Whether a quorum of row 2 votes for nothing. Then no view has a verdict from that row.
+    pub(crate) fn is_against_in_row_2(&self, count: Count, slot: Slot) -> bool {
+        let mut sides = self.sides(count.round + 3, count, slot).into_iter();
+        sides.any(|(vote, weight)| vote.is_none() && weight >= self.table.quorum())
+    }
+
     /// How a beat votes if it cites this list. Nothing unless the list is here, in a row of the count.
     pub fn vote_under(
         &self,

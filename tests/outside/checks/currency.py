@@ -15,8 +15,6 @@ FOLLOW_S = 60
 # The ledger knows the idempotency keys of this many entries.
 LEDGER_KEYS = 4096
 START_S = 5
-# After a stall, until a node that was started in it has seen the fleet agree on the time.
-RESUME_S = 30
 
 
 def claims_to_be_current(history):
@@ -190,14 +188,6 @@ def writes_are_taken(history):
         is_new = history.was_still(call, lambda status: not status["has_been_live"])
         return is_proposal(call) and is_new and unmended_losses(history, call) != []
 
-    def has_just_resumed(call):
-        """D10: it does not sign what would expire at once, for want of an agreed time since it was started."""
-        is_said = "only just resumed" in call.answer.get("detail", "")
-        before = history.last_status(call.node, call.sent - RESUME_S)
-        is_settled = before and before.answer["has_been_live"]
-        is_settled = is_settled and not history.happened("start", call.node, before.sent, call.at)
-        return is_said and is_proposal(call) and call.body["kind"] not in ("lockout", "lock_on") and not is_settled
-
     def may_doubt_its_disk(call):
         """B21: until it has been live, a node neither signs nor refuses what only its disk speaks against."""
         node, before = call.node, history.last_status(call.node, call.sent)
@@ -235,7 +225,7 @@ def writes_are_taken(history):
         if (call.status or 0) >= 500:
             excused = {
                 "not_current": call.answer["code"] == "not_current"
-                and (may_doubt_its_disk(call) or has_lost_its_past(call) or has_just_resumed(call)),
+                and (may_doubt_its_disk(call) or has_lost_its_past(call)),
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),

@@ -136,7 +136,7 @@ impl Node {
                 out.push(Effect::Ordered(entry));
             }
         }
-        self.take_proofs(&found, out);
+        self.take_proofs(now, &found, out);
         self.keep_time(now);
     }
 

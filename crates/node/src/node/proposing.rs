@@ -59,7 +59,7 @@ impl Node {
         if let Some(failure) = &self.log.failure {
             return Err(ProposeError::Disk(failure.clone()));
         }
-        self.ensure_fit_for(now, &request.decision)?;
+        self.ensure_fit_for(&request.decision)?;
         if let Some(idempotency) = &idempotency {
             self.ensure_key_is_new(idempotency, &request, out)?;
         }
@@ -87,7 +87,7 @@ impl Node {
         if matches!(request.decision, Decision::Retraction(_)) && !self.has_been_live() {
             return Ok(Vec::new());
         }
-        self.ensure_fit_for(now, &request.decision)?;
+        self.ensure_fit_for(&request.decision)?;
         let made = self.date_for(now, &request.decision);
         let after = self.ledger().receipt(self.me, &request.decision);
         let request = &Request { after, ..request.clone() };
@@ -107,13 +107,10 @@ impl Node {
 
     /// A node that has lost its past can't tell a repeat from a new request, nor date either, and what
     /// it left pending would protect nobody. A retraction does protect, and is right however often it comes.
-    fn ensure_fit_for(&self, now: Now, decision: &Decision) -> Result<(), ProposeError> {
+    fn ensure_fit_for(&self, decision: &Decision) -> Result<(), ProposeError> {
         match decision {
             Decision::Retraction(_) => Ok(()),
             _ if self.is_on_a_suspect_disk() => Err(ProposeError::LostDisk),
-            _ if decision.goes_stale() && self.clock.has_missed_a_stall(now.uptime) => {
-                Err(ProposeError::JustResumed)
-            }
             _ => Ok(()),
         }
     }

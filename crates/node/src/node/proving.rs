@@ -80,14 +80,22 @@ impl Node {
     }
 
     /// To be called once all has been decided that can be.
-    pub(super) fn take_proofs(&mut self, found: &Found, out: &mut Vec<Effect>) {
-        let Agreement { view, order, .. } = &self.agreement;
-        if self.freshness.prove(found.proofs.reached_by(order))
-            && let Some(clocks) = self.agreement.last_clocks()
+    pub(super) fn take_proofs(&mut self, now: Now, found: &Found, out: &mut Vec<Effect>) {
+        let Agreement { view, order, ledger, .. } = &self.agreement;
+        if let Some(as_of) = found.proofs.reached_by(order)
+            && let Some(clocks @ (median, _)) = self.agreement.last_clocks()
+            // A node that is live must not date a release so early that it has expired already.
+            && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger.agreed_time()))
         {
+            self.freshness.prove(as_of);
             self.clock.see_round(clocks);
         }
-        if found.after_marker.is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order)) {
+        // It has then taken the fleet's time, which it will sign.
+        if self.has_been_live()
+            && found
+                .after_marker
+                .is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order))
+        {
             self.save_fences(out);
         }
     }

@@ -22,11 +22,6 @@ pub enum ProposeError {
          NOT isolated. Ask another node, or ask again"
     )]
     LostDisk,
-    #[error(
-        "the fleet has only just resumed, and this node has yet to see it agree on the time. This \
-         request would expire at once. Ask again in a few seconds"
-    )]
-    JustResumed,
     #[error("this node has yet to catch up, and its clock is not set. Set it, and ask again")]
     NoDate,
     #[error("this idempotency key was used for a different request, decision {0}")]

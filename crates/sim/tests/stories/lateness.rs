@@ -211,12 +211,7 @@ fn nor_are_its_alarms_late_by_the_stall_if_it_was_restarted_in_it_whatever_its_c
 }
 
 /// A stall like those above. A release is asked for in the first second in which its node is live.
-/// If it is told to ask again, it does so for `patience` seconds.
-fn release_after_a_stall(
-    seed: u64,
-    trouble: fn(&mut Fleet),
-    patience: u32,
-) -> Result<Option<Refusal>, Violation> {
+fn release_after_a_stall(seed: u64, trouble: fn(&mut Fleet)) -> Result<Option<Refusal>, Violation> {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), seed);
     fleet.settle(PROMISED)?;
     let lockout = lock_out(&mut fleet, 0, "T1").unwrap();
@@ -234,31 +229,24 @@ fn release_after_a_stall(
         fleet.run(seconds(1))?;
     }
     let release = Request::by("ada", Decision::Release { lockout });
-    let mut answer = fleet.propose(0, release.clone()).unwrap();
-    for _ in 0..patience {
-        if answer == Err(ProposeError::JustResumed) {
-            fleet.run(seconds(1))?;
-            answer = fleet.propose(0, release.clone()).unwrap();
-        }
-    }
-    let release = answer.unwrap();
+    let release = fleet.propose(0, release).unwrap().unwrap();
     fleet.run(PROMISED)?;
     Ok(refusal(&fleet, release))
 }
 
-fn assert_releases_are_granted_after(trouble: fn(&mut Fleet), patience: u32) {
-    let verdict = |seed| release_after_a_stall(seed, trouble, patience).unwrap();
+fn assert_releases_are_granted_after(trouble: fn(&mut Fleet)) {
+    let verdict = |seed| release_after_a_stall(seed, trouble).unwrap();
     assert_eq!(Vec::from_iter((0..4).filter_map(verdict)), []);
 }
 
 #[test]
 fn a_release_that_is_asked_for_just_after_a_stall_is_granted() {
-    assert_releases_are_granted_after(|_| (), 0);
+    assert_releases_are_granted_after(|_| ());
 }
 
 #[test]
 fn so_is_one_at_a_node_that_was_restarted_in_the_stall() {
-    assert_releases_are_granted_after(|fleet| restart(fleet, 0), 30);
+    assert_releases_are_granted_after(|fleet| restart(fleet, 0));
 }
 
 /// Some time passes, in which the clock may step and the node be restarted or suspended.
