@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::lists::{BRANCHES_MAX, Beat, Parents, Signed, View};
+use tidewatch_order::{BRANCHES_MAX, Beat, Parents, Signed, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::sums::{self, Source, Way};
@@ -73,6 +73,16 @@ impl Gossip {
     ) {
         let height = beats.height;
         let lacks = match beats.read(|place| self.hash_of(place, height)) {
+            // Its signature may yet show a fork, and its body can be asked for if that is needed.
+            Ok((sum, bodies))
+                if source.way == Way::Own
+                    && height <= view.at(view.frontier() + 1)
+                    && sums::is_fanciful(&bodies[0].1, |place, hash| {
+                        self.hash_of(place, height) == Some(hash)
+                    }) =>
+            {
+                return self.hold_sum((at, source), sum, Arc::default(), view);
+            }
             Ok((sum, bodies)) => {
                 let is_gathered = source.way == Way::Own
                     && !Gossip::is_early(height, view)
