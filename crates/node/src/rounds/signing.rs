@@ -10,6 +10,7 @@ use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
 use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
 
+use super::gossip::DIRECT_MEMBERS_MAX;
 use super::voter::{Held, Loading, Mark, Pace, is_headless};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
@@ -19,9 +20,6 @@ use crate::pool::Pool;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// How long it may take to send a load's whole proposals to every neighbour, unless that is more than a
-/// round, or less than half of one.
-const WHOLE_TIME: Duration = Duration::from_millis(500);
 /// Cargo needs a list, and an epoch's first comes too late for any earlier round.
 const FIRST_IN_REACH: Round = 3;
 /// A certificate normally comes within one.
@@ -67,6 +65,7 @@ impl Rounds {
         let margin = self.tuning.candidacy_margin
             * if is_headless(&scene.agreement.order) { 2.0 } else { 1.0 };
         let stands_below = self.round_in_reach(&scene, margin, self.load_bytes(&scene));
+        let stands_below = stands_below.max(self.voter.cadence.may_begin_below());
         let due = self.events_due(clearance, stands_below, &scene);
         self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
         due.into_iter()
@@ -307,6 +306,7 @@ impl Rounds {
             period: self.period(agreement, pool),
             busy_period: self.tuning.period(true, agreement.roster().members.len()),
             round_trip: neighbours.typical().round_trip,
+            hops: if agreement.roster().members.len() <= DIRECT_MEMBERS_MAX { 1 } else { 2 },
             has_begun: self.has_begun(agreement.frontier(), agreement),
         }
     }
@@ -332,11 +332,8 @@ impl Rounds {
         bytes.min(self.whole_bytes_max(scene)) + MENTION_BYTES * scene.pool.fresh_since(last_round)
     }
 
-    /// Slow rounds have more, in proportion. Otherwise liars that slow them would keep a backlog
-    /// pending for minutes, on links that stand idle.
     fn whole_bytes_max(&self, scene: &Scene) -> usize {
-        let round = self.voter.cadence.round_time();
-        let time = WHOLE_TIME.clamp(round / 2, round);
+        let time = self.voter.cadence.time_to_send_whole();
         if scene.budget.is_congested() {
             0
         } else {

@@ -2,6 +2,7 @@
 //! each test states only what is particular to it. All times are simulated.
 
 mod behind;
+mod cargo;
 mod cuts;
 mod dark_vessels;
 mod deadlines;

@@ -207,7 +207,8 @@ fn ask_thousands(plain: &Caller, has_keys: bool, decision: fn(usize) -> Value) {
                     let keyed = plain.with("Idempotency-Key", &format!("T{number}"));
                     let node = if has_keys { &keyed } else { plain };
                     let ask = || Some(node.propose(&decision(number)));
-                    eventually("room", || ask().filter(|it| it.status != 503)).expect(202)
+                    eventually("room", || ask().filter(|it| ![429, 503].contains(&it.status)))
+                        .expect(202)
                 });
                 plain.outcome(Vec::from_iter(saved).last().unwrap());
             });

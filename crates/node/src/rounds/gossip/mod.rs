@@ -56,6 +56,7 @@ use self::hosting::Hosting;
 use self::parcels::Passing;
 use self::receiving::Delivery;
 use self::relay::Relay;
+pub(super) use self::sending::DIRECT_MEMBERS_MAX;
 use self::serve::Server;
 use self::solos::Solos;
 use self::sums::Sums;

@@ -21,7 +21,7 @@ use crate::wire::{Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
-pub(super) const DIRECT_MEMBERS_MAX: usize = 25;
+pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
 const SHORT_ONE_IN: Weight = 8;
 /// Two close elections within so many rounds are no accident.

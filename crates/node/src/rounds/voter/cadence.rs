@@ -18,6 +18,7 @@ const REMEMBERED_ROUNDS: usize = 3;
 /// A round that takes longer than this is being held up by loss or queues, and so would cargo be.
 const CALM_CROSSINGS: f32 = 1.3;
 const ROUGH_MARGIN_MAX: f32 = 0.45;
+const WHOLE_TIME: Duration = Duration::from_millis(500);
 
 /// What sets the pace, as of one tick.
 #[derive(Debug, Clone, Copy, Default)]
@@ -27,6 +28,8 @@ pub(crate) struct Pace {
     /// and that it would if anyone were waiting.
     pub busy_period: Duration,
     pub round_trip: Duration,
+    /// That an event takes to cross the fleet.
+    pub hops: u32,
     /// More have signed the frontier's round than liars could account for.
     pub has_begun: bool,
 }
@@ -63,26 +66,33 @@ impl Cadence {
     /// The quickest of the last few. To be early costs only the sender, but cargo that comes just as
     /// members sign has a close election, which holds up everyone.
     fn takes(&self) -> Duration {
-        self.took.iter().copied().min().unwrap_or(self.two_hops()).max(TICK)
+        self.took.iter().copied().min().unwrap_or(self.transit()).max(TICK)
     }
 
-    /// With the wait for a tick after each.
-    fn two_hops(&self) -> Duration {
-        self.pace.round_trip + TICK * 2
+    /// Across the grid, with the wait for a tick after each hop.
+    fn transit(&self) -> Duration {
+        (self.pace.round_trip / 2 + TICK) * self.pace.hops
     }
 
     /// The time to allow for cargo to be everywhere, with a `margin` that is a share of it.
     pub fn crossing(&self, margin: f32) -> Duration {
-        // In a small fleet it takes one hop, as a round does.
-        let crossing = self.two_hops().min(self.takes() + TICK * 2);
+        // Even a small fleet has members that are two hops apart, and its rounds show if that matters.
+        let crossing =
+            (self.takes() + TICK * 2).min(self.pace.round_trip + TICK * 2).max(self.transit());
         let roughness = self.takes().div_duration_f32(crossing) - CALM_CROSSINGS;
         crossing.mul_f32(1.0 + margin + (1.5 * roughness).clamp(0.0, ROUGH_MARGIN_MAX))
     }
 
+    /// A slow round has less rest. With no slack in that, a member that was early would stay so.
     fn rests_until(&self, period: Duration) -> Duration {
-        let rested =
-            self.reached_at + period.saturating_sub(self.takes().min(self.two_hops() + TICK));
-        self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period))
+        let rested = self.reached_at + period.saturating_sub(self.transit() + TICK);
+        self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period + period / 5))
+    }
+
+    /// An idle fleet may be woken at any moment, so the candidates of the rounds below this stand now.
+    pub fn may_begin_below(&self) -> Round {
+        let is_idle = self.pace.period > self.pace.busy_period;
+        if is_idle { self.frontier.round + 1 + Round::from(self.has_begun()) } else { 0 }
     }
 
     pub fn frontier(&self) -> Height {
@@ -98,12 +108,20 @@ impl Cadence {
         self.takes().max(self.pace.busy_period)
     }
 
+    /// How long it may take to send a load's whole proposals to every neighbour. Slow rounds have more,
+    /// or liars that slow them would keep a backlog pending for minutes, on links that stand idle.
+    pub fn time_to_send_whole(&self) -> Duration {
+        let round = self.round_time();
+        WHOLE_TIME.clamp(round / 2, round)
+    }
+
     /// The first round whose cargo can still be cited, if it is everywhere by `arrives_at`. In a fleet
     /// that rests until then, it is the round before the frontier: such cargo ends the rest itself.
     pub fn round_in_reach(&self, arrives_at: Duration) -> Round {
         let begins_at = self.began_at.unwrap_or(self.rests_until(self.pace.period));
         let late_by = arrives_at.saturating_sub(begins_at);
         let rounds = late_by.as_micros().div_ceil(self.round_time().as_micros()) as Round;
+        let rounds = if late_by <= self.pace.period { rounds.min(1) } else { rounds };
         (self.frontier.round + rounds).saturating_sub(1).min(self.frontier.round + AHEAD_MAX)
     }
 }
@@ -117,7 +135,13 @@ mod tests {
     }
 
     fn pace(period: u64) -> Pace {
-        Pace { period: ms(period), busy_period: ms(250), round_trip: ms(600), has_begun: false }
+        Pace {
+            period: ms(period),
+            busy_period: ms(250),
+            round_trip: ms(600),
+            hops: 2,
+            has_begun: false,
+        }
     }
 
     /// After rounds of 800 ms, it has just reached round 50, at 40 s.
@@ -128,6 +152,19 @@ mod tests {
             cadence.follow(ms(800 * round), Height { epoch: 0, round }, pace);
         }
         cadence
+    }
+
+    #[test]
+    fn slow_rounds_carry_as_much_backlog_a_second_but_one_stall_earns_no_more() {
+        let times = [[1000; 3], [6000; 3], [1000, 1000, 60_000]].map(|rounds| {
+            let (mut cadence, mut now) = (Cadence::default(), 0);
+            for (round, took) in (0..).zip([0].into_iter().chain(rounds)) {
+                now += took;
+                cadence.follow(ms(now), Height { epoch: 0, round }, pace(250));
+            }
+            cadence.time_to_send_whole()
+        });
+        assert_eq!(times, [500, 3000, 500].map(ms));
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! The quickest way for a lockout is its author's *bid* (`bidding`). Not every author can bid, and
 //! not for everything. So proposals also reach every node as notes, and a round's two candidates
-//! carry all that they have heard (`loading`). Nothing depends on those either: every list carries
-//! what is long overdue, and any head orders the lists below it. `markers` go the last two ways.
+//! carry all that they have heard (`loading`). Nothing depends on those either: lists carry the
+//! oldest when that is long overdue, and any head orders the lists below it. `markers` go the last two ways.
 //! The `cadence` says which round is still in reach.
 
 mod bidding;
