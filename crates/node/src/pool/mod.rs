@@ -30,7 +30,7 @@ const NOTES_PER_AUTHOR_CROWDED: usize = 8;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 384;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
-const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(80), burst: 64 };
+const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(50), burst: 64 };
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
 const WORD_RATE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };

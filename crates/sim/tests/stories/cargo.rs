@@ -94,9 +94,8 @@ fn a_flooder_is_told_to_slow_down_and_what_was_taken_is_ordered_oldest_first() -
     fleet.settle(PROMISED)?;
     let since = fleet.now();
     for tenth in 0..400 {
-        let mut ask = |it| {
-            lock_out(&mut fleet, 0, &format!("F{tenth}x{it}")).map(|id| taken.push((tenth, id)))
-        };
+        let mut ask =
+            |it| lock_out(&mut fleet, 0, &format!("F{tenth}x{it}")).map(|id| taken.push(id));
         refused.extend((0..100).try_for_each(&mut ask).err());
         fleet.run((since + TENTH * (tenth + 1)).saturating_sub(fleet.now()))?;
     }
@@ -104,7 +103,11 @@ fn a_flooder_is_told_to_slow_down_and_what_was_taken_is_ordered_oldest_first() -
     // Every node has then had each on its disk.
     let longest = waits(&mut fleet, since)?.pop();
     assert!(longest <= Some(seconds(10)), "one took {longest:?}");
-    taken.sort_by_key(|(_, id)| fleet.audit().entry_of(id).unwrap().position);
-    assert!(taken.is_sorted_by_key(|&(tenth, _)| tenth));
+    // When a candidacy loses, the next may overtake it. The ledger allows for 256.
+    let positions = (1..)
+        .zip(&taken)
+        .map(|(place, id)| fleet.audit().entry_of(id).unwrap().position.abs_diff(place));
+    let furthest = positions.max();
+    assert!(furthest < Some(200), "one was {furthest:?} places from its turn");
     Ok(())
 }

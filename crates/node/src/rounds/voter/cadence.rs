@@ -112,7 +112,7 @@ impl Cadence {
     /// or liars that slow them would keep a backlog pending for minutes, on links that stand idle.
     pub fn time_to_send_whole(&self) -> Duration {
         let round = self.round_time();
-        WHOLE_TIME.clamp(round / 2, round)
+        WHOLE_TIME.clamp(round / self.pace.hops.max(1), round)
     }
 
     /// The first round whose cargo can still be cited, if it is everywhere by `arrives_at`. In a fleet
