@@ -25,7 +25,13 @@ pub(super) type Looked = (Height, [usize; 2], Round);
 impl Node {
     /// Has the node prove its order no older than now. It has, once [`Node::proven`] is later.
     pub fn ask_for_proof(&mut self, now: Now) {
-        self.freshness.ask(now.uptime);
+        self.await_proof(now, now.uptime);
+    }
+
+    /// The same, for a read that came at an earlier uptime and waits on. Says whether it has its proof.
+    pub fn await_proof(&mut self, now: Now, asked_at: Duration) -> bool {
+        self.freshness.ask(now.uptime, asked_at);
+        self.proven() > Some(asked_at)
     }
 
     /// The ledger holds all that any node had called final before this uptime.
@@ -74,14 +80,22 @@ impl Node {
     }
 
     /// To be called once all has been decided that can be.
-    pub(super) fn take_proofs(&mut self, found: &Found, out: &mut Vec<Effect>) {
-        let Agreement { view, order, .. } = &self.agreement;
-        if self.freshness.prove(found.proofs.reached_by(order))
-            && let Some(clocks) = self.agreement.last_clocks()
+    pub(super) fn take_proofs(&mut self, now: Now, found: &Found, out: &mut Vec<Effect>) {
+        let Agreement { view, order, ledger, .. } = &self.agreement;
+        if let Some(as_of) = found.proofs.reached_by(order)
+            && let Some(clocks @ (median, _)) = self.agreement.last_clocks()
+            // A node that is live must not date a release so early that it has expired already.
+            && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger.agreed_time()))
         {
+            self.freshness.prove(as_of);
             self.clock.see_round(clocks);
         }
-        if found.after_marker.is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order)) {
+        // It has then taken the fleet's time, which it will sign.
+        if self.has_been_live()
+            && found
+                .after_marker
+                .is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order))
+        {
             self.save_fences(out);
         }
     }

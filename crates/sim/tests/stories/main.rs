@@ -2,11 +2,13 @@
 //! each test states only what is particular to it. All times are simulated.
 
 mod behind;
+mod cargo;
 mod cuts;
 mod dark_vessels;
 mod deadlines;
 mod disks;
 mod false_alarms;
+mod fences;
 mod lateness;
 mod long_chains;
 mod lost_pasts;
