@@ -89,8 +89,11 @@ def whoever_follows_decisions_over_mqtt_is_told_of_a_dark_platform(site):
     site.must("isolated", "T042", node="p001")
     site.start_broker()
     work = "--broker", "%s:%d" % site.broker_at, "--publish", "final", "--bookmark", "bookmark"
-    site.spawn("publisher", [edges.BIN / "tidewatch", "mqtt", *work],
-               {"TIDEWATCH_URL": "http://" + site.nodes["p002"]["api"], "TIDEWATCH_TOKEN": site.nodes["p002"]["token"]})
+    site.spawn(
+        "publisher",
+        [edges.BIN / "tidewatch", "mqtt", *work],
+        {"TIDEWATCH_URL": "http://" + site.nodes["p002"]["api"], "TIDEWATCH_TOKEN": site.nodes["p002"]["token"]},
+    )
 
     def told():
         said = json.loads(site.mosquitto("mosquitto_sub", "final-isolation", "-C", "1", "-W", "2") or "{}")
