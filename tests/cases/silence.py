@@ -88,7 +88,7 @@ def whoever_follows_decisions_over_mqtt_is_told_of_a_dark_platform(site):
     site.crew_sent("T042", "C3")
     site.must("isolated", "T042", node="p001")
     site.start_broker()
-    work = "--broker", "%s:%d" % site.broker_at, "--publish", "final", "--bookmark", "bookmark"
+    work = "--broker", "{}:{}".format(*site.broker_at), "--publish", "final", "--bookmark", "bookmark"
     site.spawn(
         "publisher",
         [edges.BIN / "tidewatch", "mqtt", *work],
