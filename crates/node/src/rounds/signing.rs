@@ -73,7 +73,12 @@ impl Rounds {
             .collect()
     }
 
-    fn events_due(&self, clearance: &Clearance, stands_below: Round, scene: &Scene) -> Vec<Event> {
+    fn events_due(
+        &mut self,
+        clearance: &Clearance,
+        stands_below: Round,
+        scene: &Scene,
+    ) -> Vec<Event> {
         let (Agreement { view, order, .. }, voter) = (&*scene.agreement, &self.voter);
         let (frontier, cited) = (view.frontier(), view.at(view.frontier().saturating_sub(1)));
         let conduct = Conduct {
@@ -87,6 +92,7 @@ impl Rounds {
             cites_bids: voter.bidding.is_open(cited),
             is_cargo_coming: self.gossip.is_cargo_coming(cited.round, view),
         };
+        self.gossip.is_stuck = conduct.is_stuck();
         let loading = Loading {
             me: self.me,
             now: scene.now.uptime,

@@ -190,6 +190,30 @@ fn a_deadline_that_the_authors_clock_has_passed_is_missed_at_once_and_met_a_row_
     }
 }
 
+/// In the second view, the beat that is lacking would make the bid final in round 4.
+#[test]
+fn an_open_recount_holds_up_no_proof_once_a_quorum_of_row_2_is_against_it() {
+    for (row_2, is_put_off) in [("a4 b4 c4 <- D2", true), ("a4 b4 c4 <- A2", false)] {
+        let drawing = draw(&format!(
+            "{A_BID}
+            a2 b2 c2 <- A0 x
+            at 400
+            c2' d2 <- A0 x
+            A2 = a2 b2 c2
+            D2 = b2 c2' d2
+            d4 <- D2
+            {row_2}"
+        ));
+        let mut order = Order::after(0);
+        assert!(winners(&mut order, &drawing.without("c4"), &[seconds(60)]).is_empty());
+        assert_eq!(
+            [4, 5, 6, 7].map(|it| order.has_all_before(it)),
+            [true, is_put_off, is_put_off, false]
+        );
+        assert_eq!(winners(&mut order, &drawing.whole(), &[seconds(60)]).is_empty(), is_put_off);
+    }
+}
+
 #[test]
 fn among_many_deadlines_each_is_met_or_missed_as_it_would_be_alone() {
     for (author_at, voters_at) in [(0, 35), (35, 35), (70, 35), (999, 0), (20, 999)] {
