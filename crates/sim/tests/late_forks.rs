@@ -518,6 +518,8 @@ fn two_branches_meet_though_one_was_shown_to_an_island_as_a_long_cut_began() -> 
                 story.fleet.start(host);
             }
             story.work(WHILE)?;
+            // Its node is honest, and has forgotten nothing.
+            story.fleet.hosts[FORKER.index()].crash();
             if !has_archive {
                 story.suppress(|it| matches!(it, Effect::Archive(Task::CompareSigned(..))));
             }
