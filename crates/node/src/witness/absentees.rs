@@ -109,7 +109,11 @@ impl Absentees {
             let Some(place) = self.places.get(&height).copied().or_else(|| free.next()) else {
                 break;
             };
-            let round = exhibits(height);
+            // The log has no header that came without its event, so a replay must not replace those.
+            let (mut round, kept) =
+                (exhibits(height), self.rounds.remove(&place).unwrap_or_default());
+            let headers = Exhibit::all(Exhibit::split(kept).1).into_iter();
+            round.extend(Vec::from_iter(headers.filter(|it| !round.contains(it))));
             let (sums, headers) = Exhibit::split(round.iter().cloned());
             out.push(Effect::Archive(Task::keep(Key::Sums(place), &sums)));
             out.push(Effect::Archive(Task::keep(Key::Headers(place), &headers)));
@@ -195,7 +199,8 @@ impl LastRounds {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Hash, Purpose, trial};
+    use tidewatch_fleet::{Claim, Crypto, Hash, Purpose, Timestamp, trial};
+    use tidewatch_order::{Beat, Checked};
 
     use super::*;
     use crate::sync::rig::Memory;
@@ -214,5 +219,36 @@ mod tests {
             archive.run(Task::keep(Key::Sums(place), &vec![sum.into_inner()]));
         }
         assert_eq!(Vec::from_iter(Absentees::load(&archive).rounds.into_keys()), [0]);
+    }
+
+    #[test]
+    fn a_header_that_is_kept_for_an_absentee_outlives_a_start_and_a_replay_that_lacks_it() {
+        let (genesis, crypto) = (trial::genesis(&[1; 4]), Crypto::simulated(Hash::ZERO));
+        let mut archive = Archive::open(Box::new(Memory::default()), &genesis, crypto.clone());
+        let mut view = View::new(genesis.roster().into(), 0);
+        let beat = Beat { height: view.at(1), time: Timestamp(0), list: None, cargo: [].into() };
+        for author in (0..4).map(MemberId) {
+            let key = trial::member_key(author.index());
+            let sum = crypto.sign_sum(&key, author, Purpose::Event, beat.height, beat.hash());
+            view.take_beats(&beat, &sum).unwrap();
+        }
+        let claim = Claim {
+            purpose: Purpose::Bid,
+            author: MemberId(0),
+            place: (0, 1),
+            content: Hash::ZERO,
+        };
+        let header = Exhibit::Header(Checked::sign(claim, &crypto, &trial::member_key(0)).header());
+        for is_held in [true, false] {
+            let held =
+                |height| Vec::from_iter((is_held && height == beat.height).then(|| header.clone()));
+            let mut out = Vec::new();
+            Absentees::load(&archive).keep(&view, 1, held, &mut out);
+            for effect in out {
+                let Effect::Archive(task) = effect else { panic!("it only writes") };
+                archive.run(task);
+            }
+            assert!(Absentees::load(&archive).rounds.values().flatten().eq([&header]));
+        }
     }
 }
