@@ -116,6 +116,9 @@ fn equivocation(proof: &EquivocationProof, roster: &Roster) -> Vec<String> {
     contents.dedup();
     let place = match purpose {
         Purpose::Event => format!("two events for round {inner} of epoch {outer}"),
+        Purpose::List => format!("two lists for round {inner} of epoch {outer}"),
+        Purpose::Bid => format!("two bids for round {inner} of epoch {outer}"),
+        Purpose::Candidacy => format!("two candidacies for round {inner} of epoch {outer}"),
         Purpose::Attestation => format!("two checkpoints for round {inner} of epoch {outer}"),
         Purpose::Proposal => format!("two proposals as number {inner} of its start {outer}"),
         _ => format!("two histories for place {inner} of its observed stream {outer}"),
