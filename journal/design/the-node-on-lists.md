@@ -31,7 +31,7 @@ Our first guess was that markers just missed each list. They did not: the proof 
 every winner missed a deadline, and a miss took two more rounds. Raising those five seconds to ten would have hidden that until rounds took 3 s, and loosened a promise, so it was not done.
 We take what was left at 587 to be expiries that fell between an author's clock and its voters'. Every first count ended in row 2.
 
-In slow rounds a fleet draws at most 20 such markers a second between all its members. So at 480 they do little, and no node is live once rounds take over about 8 s.
+In slow rounds a fleet draws at most 20 such markers a second between all its members. So at 480 they do little, and by our reckoning no node is live once rounds take over about 8 s.
 `proof_wait` is for that: the proof holds however long it takes.
 
 **Live too soon.** A node was now live three or four rounds before its first head. `doctor` then found a new fleet's clock 57 years fast, and a node that had restarted in a stall refused releases.
