@@ -41,6 +41,13 @@ the goal needs the first two rows to vanish. Pushing a list's spelling with it s
 We tried treating a list that names a known forker like a forker's own: more listers fall due, and beats wait 2 s for a clean one (0aa893dc). The p99 was 20.1 s against the 31.8. But that came from
 later elections, and the part that it was meant for got worse: those rounds ended at 14 s and not 9, and one had 97 lists. We took it out.
 
+| 39 of 120, for 60 s | `fork` | `fork-bid` | `fork-bomb` | `fork-candidacy` | `fork-list` |
+|---|---|---|---|---|---|
+| p99, s | 12.6 | 16.2 | 11.9 | 11.0 | 11.4 |
+| All expelled, s | 17 | 41 | 25 | Not all | Not all |
+
+The last two fork only when their turn comes, which for some takes over a minute. We did not count how many had forked.
+
 ## The rule
 
 **A heavy list with many faces** could make every node fetch 13 MB for one round. Naming no beat that rests on a third variant would need an account of bytes, and honest members may cite such variants too.
