@@ -11,7 +11,7 @@ use tidewatch_ledger::{
 use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
-use crate::rounds::BIDDEN_MAX;
+use crate::rounds::has_burst;
 use crate::{Effect, ProposeError, Ticket};
 
 /// More than fit the packet in which they are entrusted.
@@ -243,9 +243,9 @@ impl Node {
 
     /// Pushes this node's own that no bid will see to, oldest first, as far as its share allows.
     fn push_own(&mut self, now: Now) {
-        let fresh = Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
-        let may_bid = self.is_voting() && !self.is_behind() && fresh.len() <= BIDDEN_MAX;
-        let mut unsent = fresh;
+        let mut unsent =
+            Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
+        let may_bid = self.is_voting() && !self.is_behind() && !has_burst(self.me, &self.pool);
         unsent.retain(|(since, it)| {
             let is_left_to_a_bid = || {
                 may_bid

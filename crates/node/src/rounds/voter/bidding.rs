@@ -19,8 +19,6 @@ const CLOSE_ELECTION_ROWS: u64 = 4;
 const REPORTED_ROUNDS: Round = 8;
 /// More fresh proposals than this are a rush. It is what a crowd leaves pending at any one time.
 pub(super) const RUSH: usize = 4 * BIDS_MAX;
-/// A node with more of its own fresh than this has more than its bids can carry.
-pub(crate) const BIDDEN_MAX: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Bidding {

@@ -11,7 +11,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
-use super::bidding::{BIDDEN_MAX, RUSH};
+use super::bidding::RUSH;
 use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
@@ -24,6 +24,8 @@ const CANDIDACY_MARKERS_MAX: usize = 64;
 const LIST_MARKERS_MAX: usize = 20;
 /// With this much, a list or a bid still fits a datagram. A late list holds up its round.
 const QUICK_BYTES_MAX: usize = 800;
+/// Of one node's own at a time. Each would cost the fleet an election.
+const BIDDEN_MAX: usize = 4;
 /// A load this small has no mentions.
 const UNABRIDGED_BYTES_MAX: usize = 560;
 /// When one proposal has been the oldest for so long, candidates have had their chance.
@@ -70,9 +72,8 @@ impl Loading<'_> {
             self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
         };
         let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
-        let is_burst = own.len() > BIDDEN_MAX;
         own.retain(|(it, _)| it.decision().is_crew_work());
-        if is_burst || !own.iter().any(|(it, _)| is_new(it)) {
+        if !own.iter().any(|(it, _)| is_new(it)) || has_burst(self.me, self.pool) {
             return None;
         }
         let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
@@ -156,9 +157,17 @@ impl Loading<'_> {
     fn forecast(&self, round: Round) -> Forecast {
         match self.is_stuck {
             true => Forecast::default(),
-            false => Forecast::of(self.view, self.order, self.pool, round),
+            false => Forecast::of(self.view, self.order, (self.pool, &self.voter.bidding), round),
         }
     }
+}
+
+/// Whether a node has more of its own fresh than one bid can carry.
+pub(crate) fn has_burst(me: MemberId, pool: &Pool) -> bool {
+    let lengths = pool.fresh_by(me).map(|(it, _)| codec::encoded_len(it));
+    let lengths = Vec::from_iter(lengths.take(BIDDEN_MAX + 1));
+    lengths.len() > BIDDEN_MAX
+        || lengths.len() > 1 && lengths.iter().sum::<usize>() > QUICK_BYTES_MAX
 }
 
 /// Whether the last round to be ordered had no head.

@@ -20,9 +20,9 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::Quorums;
 
-pub(crate) use self::bidding::BIDDEN_MAX;
 pub(super) use self::bidding::Bidding;
 pub(super) use self::cadence::{Cadence, Pace};
+pub(crate) use self::loading::has_burst;
 pub(super) use self::loading::{Loading, is_headless};
 pub use self::markers::Mark;
 use self::markers::Markers;

@@ -7,6 +7,7 @@ use tidewatch_fleet::{MemberSet, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::{Beat, Cargo, Checked, Count, Order, Role, View};
 
+use super::Bidding;
 use crate::Payload;
 use crate::agreement::payload::Marker;
 use crate::pool::Pool;
@@ -49,12 +50,20 @@ impl Underway {
 
 impl Forecast {
     /// For the rounds before `round`.
-    pub fn of(view: &View<Payload>, order: &Order, pool: &Pool, round: Round) -> Forecast {
+    pub fn of(
+        view: &View<Payload>,
+        order: &Order,
+        (pool, bidding): (&Pool, &Bidding),
+        round: Round,
+    ) -> Forecast {
         let mut forecast = Forecast::default();
         for round in order.open_round().max(view.frontier().saturating_sub(ELECTION_ROUNDS))..round
         {
             let is_counted = view.has_quorum(round + 1);
-            let may_win = |it: &Checked<Cargo<Payload>>| !is_counted || is_cited(view, it);
+            let may_win = |it: &Checked<Cargo<Payload>>| match is_counted {
+                true => is_cited(view, it),
+                false => it.slot.role == Role::Candidacy || bidding.is_open(it.height),
+            };
             for cargo in winners(view, round, may_win) {
                 let known = if is_counted { &mut forecast.sure } else { &mut forecast.likely };
                 known.extend(pending_in(cargo, pool));
