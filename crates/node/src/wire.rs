@@ -7,7 +7,7 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::pool::{Entrusted, Hop, Note, NoteId};
+pub use crate::pool::{Entrusted, Hop, Mention, Note, NoteId};
 pub use crate::presence::message as presence;
 pub use crate::rounds::Mark;
 pub use crate::rounds::forks::Exhibit;

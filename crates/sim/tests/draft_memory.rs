@@ -7,7 +7,7 @@ use tidewatch_fleet::{
     Claim, Evidence, Hash, Height, MemberId, Purpose, StartId, Sum, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Abridged, Message, Note, Parcel, Solo};
+use tidewatch_node::wire::{Abridged, Mention, Message, Note, Parcel, Solo};
 use tidewatch_node::{Input, Payload};
 use tidewatch_order::{Cargo, Checked, Claimed, Role, Signed, Slot};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
@@ -47,7 +47,7 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let (list_round, slot) = (round - 2, Slot { role: Role::Bid, author: LIAR });
     let (height, list) = (view.at(round), view.lists(list_round).next().unwrap().citation());
     let event = Cargo { height, slot, time: now.wall, list_round, list, load: Payload::default() };
-    let abridged = Abridged { hash: Hash([3; 32]), mentions: vec![Some(origin); mentions] };
+    let abridged = Abridged { hash: Hash([3; 32]), mentions: vec![Mention::of(origin); mentions] };
     let header = Checked::sign(Claim { content: abridged.hash, ..event.claim() }, &crypto, &key);
     let event = Solo::Cargo(Signed { event, signature: header.signed().signature });
     let bid = Parcel { event, abridged: Some(abridged), total: None };

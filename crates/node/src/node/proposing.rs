@@ -14,8 +14,6 @@ use crate::pool::{Entrusted, Verified};
 use crate::rounds::has_burst;
 use crate::{Effect, ProposeError, Ticket};
 
-/// More than fit the packet in which they are entrusted.
-const ENTRUSTED_MAX: usize = 16;
 /// A bid has won by then, unless something is amiss.
 const BID_WAIT_MAX: Duration = Duration::from_secs(6);
 
@@ -276,7 +274,7 @@ impl Node {
     }
 
     pub(super) fn receive_entrusted(&mut self, now: Now, from: MemberId, mut came: Entrusted) {
-        came.proposals.truncate(ENTRUSTED_MAX);
+        came.proposals.truncate(Entrusted::PROPOSALS_MAX);
         came.proposals.retain(|unverified| {
             let Some(new) = self.verify_if_new(now, unverified) else { return false };
             self.take_fresh(now, new);

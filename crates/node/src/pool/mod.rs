@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
-pub use self::note::{Entrusted, Hop, Note, NoteId};
+pub use self::note::{Entrusted, Hop, Mention, Note, NoteId};
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, Word};
 
@@ -52,6 +52,8 @@ pub(crate) struct Pool {
     pub shares: Shares,
     pub wall: Timestamp,
     notes: BTreeMap<NoteId, Held>,
+    /// What each is taken to mean. A fresh proposal takes the place of any other.
+    mentions: BTreeMap<Mention, Origin>,
     counts: BTreeMap<MemberId, usize>,
     turns: BTreeSet<Turn>,
     backlog_spent: BTreeMap<MemberId, Duration>,
@@ -135,6 +137,10 @@ impl Pool {
             Verified::Proposal(proposal) => Some(proposal),
             Verified::Word(_) => None,
         }
+    }
+
+    pub fn mentioned(&self, mention: Mention) -> Option<&Arc<Proposal>> {
+        self.proposal(*self.mentions.get(&mention)?)
     }
 
     pub fn holds(&self, proposal: &UnverifiedProposal) -> bool {
@@ -269,6 +275,7 @@ impl Pool {
             }
             Verified::Proposal(proposal) => {
                 self.arrivals.push(proposal.clone());
+                self.mentions.insert(Mention::of(proposal.origin()), proposal.origin());
                 self.fresh.push_back((now + FRESH, id));
                 if !is_surplus {
                     self.charge(proposal);
@@ -288,6 +295,7 @@ impl Pool {
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
+        self.mentions.entry(Mention::of(origin)).or_insert(origin);
         self.notes.insert(
             note.id(),
             Held { note, since: now, overdue_at: now, is_surplus: false, was_pushed: true },
@@ -426,6 +434,9 @@ impl Pool {
             self.counts.entry(id.author()).and_modify(|count| *count -= 1);
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
+                if self.mentions.get(&Mention::of(origin)) == Some(&origin) {
+                    self.mentions.remove(&Mention::of(origin));
+                }
                 self.withdrawing.remove(&origin);
                 self.retracted.remove(&origin);
             }

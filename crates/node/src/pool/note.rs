@@ -46,10 +46,33 @@ pub struct Entrusted {
     pub proposals: Vec<UnverifiedProposal>,
 }
 
+impl Entrusted {
+    /// More than fit a datagram.
+    pub const PROPOSALS_MAX: usize = 16;
+}
+
 /// Whom [`Entrusted`] proposals are on their way to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hop {
     Sponsor,
     Relay,
     Subscriber,
+}
+
+/// A proposal's author and a few bits of the rest of its origin, in three bytes. So a rush's candidacy
+/// still fits a datagram. A reader that takes it for another proposal gets the wrong hash, and asks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mention(u32);
+
+impl Mention {
+    /// In place of one, for a proposal that is given whole.
+    pub const NONE: Mention = Mention(0);
+    /// Enough to tell apart all that one start can have pending.
+    const BITS: u32 = 11;
+
+    pub fn of(Origin { author, start, sequence }: Origin) -> Mention {
+        // A process's two starts differ in only one bit.
+        let low = (start.0 % 2039 * 1021).wrapping_add(sequence) % (1 << Mention::BITS);
+        Mention((u32::from(author.0) + 1) << Mention::BITS | low as u32)
+    }
 }

@@ -66,21 +66,19 @@ impl Rounds {
             * if is_headless(&scene.agreement.order) { 2.0 } else { 1.0 };
         let stands_below = self.round_in_reach(&scene, margin, self.load_bytes(&scene));
         let stands_below = stands_below.max(self.voter.cadence.may_begin_below());
-        let (due, is_stuck) = self.events_due(clearance, stands_below, &scene);
-        self.gossip.is_stuck = is_stuck;
+        let due = self.events_due(clearance, stands_below, &scene);
         self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
         due.into_iter()
             .filter_map(|event| self.seal(event, key, clearance, scene.agreement))
             .collect()
     }
 
-    /// And whether this member is stuck.
     fn events_due(
-        &self,
+        &mut self,
         clearance: &Clearance,
         stands_below: Round,
         scene: &Scene,
-    ) -> (Vec<Event>, bool) {
+    ) -> Vec<Event> {
         let (Agreement { view, order, .. }, voter) = (&*scene.agreement, &self.voter);
         let (frontier, cited) = (view.frontier(), view.at(view.frontier().saturating_sub(1)));
         let conduct = Conduct {
@@ -135,7 +133,7 @@ impl Rounds {
                 .chain(candidacies)
                 .map(Event::Cargo),
         );
-        (due, conduct.is_stuck())
+        due
     }
 
     fn list_due(

@@ -43,7 +43,7 @@ impl Held<'_> {
             }
             Wanted::AnyList => self.best_lists().take(1).for_each(|list| answer.add_list(list)),
             Wanted::Round => answer.add_round(),
-            Wanted::Hosting => {}
+            Wanted::Hosting | Wanted::Proposals(..) => {}
         }
         answer.events
     }

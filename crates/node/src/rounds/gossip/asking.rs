@@ -84,7 +84,10 @@ impl Asking {
                 break;
             }
             let asked = self.asked.entry((need.height, need.why)).or_default();
-            let is_optional = matches!(need.why, Why::Idle(..) | Why::Differs | Why::Undecided);
+            let is_optional = matches!(
+                need.why,
+                Why::Idle(..) | Why::Differs | Why::Undecided | Why::Mentions(_)
+            );
             if now < asked.again_at || is_optional && asked.count >= 2 {
                 continue;
             }

@@ -45,6 +45,8 @@ pub(super) enum Why {
     Spelling(Hash),
     Branches(Hash),
     Event(Place, Option<Hash>),
+    /// This cargo mentions a few proposals that are not here.
+    Mentions(Hash),
     /// A sum was made on another variant of an event than the one that is here.
     Differs,
     /// A sum that nothing is waiting for cites this. It could show a fork.
@@ -233,8 +235,15 @@ impl Survey<'_> {
             let is_pressing = wants_list || !waiting.sponsors.is_empty();
             match &waiting.unfit {
                 None => {
+                    let mut whole_at = due_at;
+                    if let Some(slot) = place.slot().filter(|_| !waiting.lacking.is_empty()) {
+                        let few = Wanted::Proposals(slot, hash, waiting.lacking.clone());
+                        self.need(round, (Why::Mentions(hash), few), holders.clone(), due_at);
+                        // The pool may have no room for them.
+                        whole_at += self.timing.answer();
+                    }
                     let need = (Why::Event(place, Some(hash)), Wanted::Event(place, Some(hash)));
-                    self.need(round, need, holders, due_at);
+                    self.need(round, need, holders, whole_at);
                 }
                 Some(Unfit::NeedsList(below, list)) => {
                     self.press((*below, Place::List(list.author), list.hash), &sponsors, &holders);

@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Round, codec};
+use tidewatch_ledger::PROPOSAL_BYTES_MAX;
 use tidewatch_mesh::Class;
 
 use super::answers::Held;
 use super::receiving::WINDOW_ROUNDS;
 use super::sums::parts_bytes;
 use super::{Inbox, held};
+use crate::Payload;
 use crate::agreement::Agreement;
+use crate::pool::{Entrusted, Hop};
 use crate::wire::{Message, Post, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane};
 
@@ -52,6 +55,7 @@ impl Server {
             + match &want.wanted {
                 Wanted::Beats(authors) => authors.span() / 8,
                 Wanted::Branches(parents) => parts_bytes(&parents.0),
+                Wanted::Proposals(.., places) => size_of_val(places.as_slice()),
                 _ => 0,
             };
         let wants = self.wants.entry(peer).or_default();
@@ -92,6 +96,10 @@ impl Server {
                 let held = held(standing.want.height, rounds, agreement);
                 let is_answered = match standing.want.wanted {
                     Wanted::Round => send_round(peer, standing.want.height, held, post),
+                    Wanted::Proposals(slot, hash, ref places) => {
+                        let cargo = held.and_then(|it| it.view.cargo(it.round, slot, hash));
+                        cargo.is_some_and(|it| send_proposals(peer, &it.load, places, post))
+                    }
                     _ => held.is_some_and(|held| standing.answer(peer, held, post)),
                 };
                 !is_answered && now < standing.since + stands_for
@@ -136,6 +144,23 @@ impl Standing {
         (self.seen, self.is_half_answered) = (Some(count), true);
         view.has_quorum(round) || view.is_quorum(&view.voters().difference(authors))
     }
+}
+
+/// Says whether it has been answered.
+fn send_proposals(peer: MemberId, load: &Payload, places: &[u16], post: &mut Post) -> bool {
+    let may_answer = post.may_answer(peer, Class::Decisions);
+    if may_answer {
+        let places = places.iter().take(Entrusted::PROPOSALS_MAX);
+        let proposals = places.filter_map(|&at| load.proposals.get(usize::from(at)));
+        let proposals =
+            proposals.filter(|it| codec::encoded_len(it) <= PROPOSAL_BYTES_MAX).cloned().collect();
+        post.answer(
+            peer,
+            Lane::Express,
+            &Message::Entrusted(Entrusted { hop: Hop::Subscriber, proposals }),
+        );
+    }
+    may_answer
 }
 
 /// Says whether it has been answered.

@@ -10,8 +10,8 @@ use tidewatch_order::{Checked, Leave, Parents, Unfit, View};
 use super::Admitted;
 use super::sums::parts_bytes;
 use crate::Payload;
-use crate::pool::Pool;
-use crate::rounds::message::{Parcel, Place, Solo};
+use crate::pool::{Entrusted, Mention, Pool};
+use crate::rounds::message::{Abridged, Parcel, Place, Solo};
 
 #[derive(Default)]
 pub(super) struct Solos {
@@ -23,6 +23,8 @@ pub(super) struct Solos {
 pub(super) struct Waiting {
     /// It is abridged until every mention has been filled in.
     pub parcel: Parcel,
+    /// The mentions that can't be filled in, by their places in the load, if they are only a few of many.
+    pub lacking: Vec<u16>,
     pub spelt: Option<Parents>,
     pub since: Duration,
     /// The neighbours that it came from.
@@ -47,6 +49,7 @@ impl Solos {
         self.firsts.entry(place).or_insert(hash);
         let waiting = self.waiting.entry((place, hash)).or_insert_with(|| Waiting {
             parcel: parcel.clone(),
+            lacking: Vec::new(),
             spelt: None,
             since: now,
             holders: MemberSet::new(),
@@ -70,6 +73,12 @@ impl Solos {
         let mut has_filled = false;
         for waiting in self.waiting.values_mut() {
             has_filled |= fill_in(&mut waiting.parcel, pool);
+            let few = waiting.parcel.abridged.as_ref().and_then(|abridged| {
+                let most = Entrusted::PROPOSALS_MAX.min(abridged.mentions.len() / 8);
+                Some(Vec::from_iter(lacking(abridged, pool).take(most + 1)))
+                    .filter(|it| it.len() <= most)
+            });
+            waiting.lacking = few.unwrap_or_default();
         }
         has_filled
     }
@@ -122,9 +131,15 @@ impl Waiting {
 /// Says whether it has become whole.
 pub(super) fn fill_in(parcel: &mut Parcel, pool: &Pool) -> bool {
     let Some(abridged) = &parcel.abridged else { return false };
-    let is_all_here = abridged.mentions.iter().flatten().all(|&it| pool.proposal(it).is_some());
-    let filled = is_all_here.then(|| parcel.fill_in(|it| Some(pool.proposal(it)?.clone().into())));
+    let is_all_here = lacking(abridged, pool).next().is_none();
+    let filled = is_all_here.then(|| parcel.fill_in(|it| Some(pool.mentioned(it)?.clone().into())));
     filled.flatten().map(|event| *parcel = Parcel::whole(event)).is_some()
+}
+
+/// Where in its load the proposals are that the pool lacks.
+fn lacking(abridged: &Abridged, pool: &Pool) -> impl Iterator<Item = u16> {
+    let is_lacking = |it: Mention| it != Mention::NONE && pool.mentioned(it).is_none();
+    (0..=u16::MAX).zip(&abridged.mentions).filter(move |(_, it)| is_lacking(**it)).map(|(at, _)| at)
 }
 
 pub(super) fn memory_bytes(parcel: &Parcel, spelt: Option<&Parents>) -> usize {

@@ -46,6 +46,8 @@ pub enum Wanted {
     Round,
     /// For the next few seconds, each round's total, lists and cargo, as they come.
     Hosting,
+    /// The proposals at these places in this cargo's load. They are sent as if they had been entrusted.
+    Proposals(Slot, Hash, Vec<u16>),
 }
 
 impl Place {

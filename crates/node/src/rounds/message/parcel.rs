@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Claim, Hash, Height, Purpose, SignedClaim, codec};
-use tidewatch_ledger::{Origin, UnverifiedProposal};
+use tidewatch_ledger::UnverifiedProposal;
 use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
 
 use super::{Beats, Place};
 use crate::Payload;
+use crate::pool::Mention;
 
 /// An event that its author signs alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +29,8 @@ pub struct Parcel {
 pub struct Abridged {
     /// Of the whole event.
     pub hash: Hash,
-    /// One for each of its proposals: the origin of one that is left out, or nothing for one that is not.
-    pub mentions: Vec<Option<Origin>>,
+    /// One for each of its proposals, whether or not it is left out.
+    pub mentions: Vec<Mention>,
 }
 
 impl Solo {
@@ -78,11 +79,12 @@ impl Parcel {
     pub fn mentioning(mut event: Solo, has_spread: impl Fn(&UnverifiedProposal) -> bool) -> Parcel {
         let (hash, mut mentions) = (event.hash(), Vec::new());
         event.load_mut().proposals.retain(|proposal| {
-            let mention = has_spread(proposal).then(|| proposal.claimed_origin());
-            mentions.push(mention);
+            let mention = has_spread(proposal).then(|| Mention::of(proposal.claimed_origin()));
+            mentions.push(mention.unwrap_or(Mention::NONE));
             mention.is_none()
         });
-        let abridged = mentions.iter().any(Option::is_some).then_some(Abridged { hash, mentions });
+        let abridged =
+            mentions.iter().any(|&it| it != Mention::NONE).then_some(Abridged { hash, mentions });
         Parcel { event, abridged, total: None }
     }
 
@@ -103,7 +105,7 @@ impl Parcel {
     /// The event that the header is of, if `proposal_of` gives what each mention means.
     pub fn fill_in(
         &self,
-        proposal_of: impl Fn(Origin) -> Option<UnverifiedProposal>,
+        proposal_of: impl Fn(Mention) -> Option<UnverifiedProposal>,
     ) -> Option<Solo> {
         let Some(Abridged { hash, mentions }) = &self.abridged else {
             return Some(self.event.clone());
@@ -112,7 +114,10 @@ impl Parcel {
         // A few bytes can mention the longest proposal, again and again.
         let mut room = HEAVY_BYTES_MAX + BULK_BYTES_MAX;
         for mention in mentions {
-            let proposal = mention.map_or_else(|| given.next().cloned(), &proposal_of)?;
+            let proposal = match *mention {
+                Mention::NONE => given.next()?.clone(),
+                mention => proposal_of(mention)?,
+            };
             room = room.checked_sub(codec::encoded_len(&proposal))?;
             proposals.push(proposal);
         }
