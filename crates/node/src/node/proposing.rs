@@ -11,11 +11,9 @@ use tidewatch_ledger::{
 use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
-use crate::rounds::BIDDEN_MAX;
+use crate::rounds::has_burst;
 use crate::{Effect, ProposeError, Ticket};
 
-/// More than fit the packet in which they are entrusted.
-const ENTRUSTED_MAX: usize = 16;
 /// A bid has won by then, unless something is amiss.
 const BID_WAIT_MAX: Duration = Duration::from_secs(6);
 
@@ -243,9 +241,9 @@ impl Node {
 
     /// Pushes this node's own that no bid will see to, oldest first, as far as its share allows.
     fn push_own(&mut self, now: Now) {
-        let fresh = Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
-        let may_bid = self.is_voting() && !self.is_behind() && fresh.len() <= BIDDEN_MAX;
-        let mut unsent = fresh;
+        let mut unsent =
+            Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
+        let may_bid = self.is_voting() && !self.is_behind() && !has_burst(self.me, &self.pool);
         unsent.retain(|(since, it)| {
             let is_left_to_a_bid = || {
                 may_bid
@@ -276,7 +274,7 @@ impl Node {
     }
 
     pub(super) fn receive_entrusted(&mut self, now: Now, from: MemberId, mut came: Entrusted) {
-        came.proposals.truncate(ENTRUSTED_MAX);
+        came.proposals.truncate(Entrusted::PROPOSALS_MAX);
         came.proposals.retain(|unverified| {
             let Some(new) = self.verify_if_new(now, unverified) else { return false };
             self.take_fresh(now, new);
