@@ -30,13 +30,15 @@ pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::errands::{Done, Errand};
-pub use replica::message::{Message, Reply, Request, Span};
+pub use replica::interests::{Interests, Restraint};
+pub use replica::message::{Message, Pace, Reply, Request, Span};
 pub use replica::{
     Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,
 };
 pub use shares::Shares;
 pub use state::entry::Kind;
+pub use state::excerpt::is_urgent;
 pub use state::source::{Quality, Source};
 pub use state::value::Value;
 pub use update::{Action, BATCH_UPDATES_MAX, Update, WriteError, compose};
-pub use view::{Content, Reading, STALE_AFTER, View};
+pub use view::{Content, Delay, Reading, STALE_AFTER, View};

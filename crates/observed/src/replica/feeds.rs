@@ -12,7 +12,7 @@ use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_mesh::Class;
 
 use super::cadence::Cadence;
-use super::message::Message;
+use super::message::{Message, Pace};
 use super::outbox::Outbox;
 use super::store::Store;
 
@@ -27,6 +27,9 @@ struct Feed {
     subscribed_at: Duration,
     /// Its cursor for us is not where we stand, so we must say so again.
     is_out_of_step: bool,
+    pace: Pace,
+    /// If it is taken on a period, all that has changed is to be asked for.
+    wants_refresh: bool,
     pushed_at: Option<Duration>,
     /// When the author last moved on here, by any means.
     admitted_at: Duration,
@@ -63,6 +66,14 @@ impl Feeds {
         self.by_author.get(author.index())?.pushed_at
     }
 
+    pub fn admitted_at(&self, author: MemberId) -> Duration {
+        self.by_author.get(author.index()).map_or(Duration::ZERO, |it| it.admitted_at)
+    }
+
+    pub fn refresh(&mut self, author: MemberId) {
+        self.of(author).wants_refresh = true;
+    }
+
     pub fn admitted(&mut self, now: Duration, author: MemberId, was_pushed: bool) {
         let feed = self.of(author);
         feed.admitted_at = now;
@@ -76,6 +87,7 @@ impl Feeds {
     pub fn missed(&mut self, author: MemberId, peer: MemberId) {
         let feed = self.of(author);
         feed.is_out_of_step |= feed.peer == Some(peer);
+        feed.wants_refresh |= feed.peer == Some(peer);
     }
 
     pub fn detour(
@@ -99,11 +111,11 @@ impl Feeds {
         }
     }
 
-    /// Tells each neighbour what has changed, for the authors that `may_take` allows.
+    /// Tells each neighbour what has changed, for the authors that may be taken now, which have a `pace`.
     pub fn subscribe(
         &mut self,
         now: Duration,
-        may_take: impl Fn(MemberId) -> bool,
+        pace: impl Fn(MemberId) -> Option<Pace>,
         store: &Store,
         cadence: &Cadence,
         outbox: &mut Outbox,
@@ -121,21 +133,39 @@ impl Feeds {
                 continue;
             };
             // What was pushed before it last heard from us says nothing of its cursor.
-            let is_due = feed.is_out_of_step && now >= feed.subscribed_at + cadence.round_trip;
-            if (feed.peer != Some(peer) || is_due) && may_take(author) {
-                wanted.entry(peer).or_default().push((feed.admitted_at, author));
+            let is_due = (feed.is_out_of_step || feed.wants_refresh && feed.pace == Pace::Urgent)
+                && now >= feed.subscribed_at + cadence.round_trip;
+            if let Some(pace) = pace(author)
+                && (feed.peer != Some(peer) || feed.pace != pace || is_due)
+            {
+                wanted.entry(peer).or_default().push((feed.admitted_at, author, pace));
             }
         }
         for (peer, mut authors) in wanted {
             if outbox.may_send(peer, Class::Observed) {
-                authors.sort_unstable();
-                let cursor = |(_, author)| {
-                    self.move_to(now, author, peer);
-                    (author, store.holding(author).footings())
-                };
-                let cursors = authors.into_iter().map(cursor).collect();
+                authors.sort_unstable_by_key(|&(admitted_at, author, _)| (admitted_at, author));
+                let (mut cursors, mut paced) = (Vec::new(), Vec::new());
+                for (_, author, pace) in authors {
+                    let (was, footings) = (*self.of(author), store.holding(author).footings());
+                    self.move_to(now, author, (peer, pace));
+                    if pace == Pace::Live {
+                        cursors.push((author, footings));
+                        continue;
+                    }
+                    if was.is_out_of_step || (was.peer, was.pace) != (Some(peer), pace) {
+                        paced.push((author, pace, footings.clone()));
+                    }
+                    if was.wants_refresh && pace == Pace::Urgent {
+                        paced.push((author, Pace::Once, footings));
+                    }
+                }
                 let cancel = self.cancelled.remove(&peer).unwrap_or_default();
-                outbox.send(peer, Class::Observed, &Message::Subscribe { cancel, cursors });
+                if !cancel.is_empty() || !cursors.is_empty() {
+                    outbox.send(peer, Class::Observed, &Message::Subscribe { cancel, cursors });
+                }
+                if !paced.is_empty() {
+                    outbox.send(peer, Class::Observed, &Message::SubscribeAt(paced));
+                }
             }
         }
         // Even on a clogged lane, since it makes for less traffic.
@@ -145,8 +175,9 @@ impl Feeds {
         }
     }
 
-    fn move_to(&mut self, now: Duration, author: MemberId, peer: MemberId) {
+    fn move_to(&mut self, now: Duration, author: MemberId, (peer, pace): (MemberId, Pace)) {
         let feed = self.of(author);
+        (feed.pace, feed.wants_refresh) = (pace, false);
         (feed.subscribed_at, feed.is_out_of_step) = (now, false);
         if let Some(former) = feed.peer.replace(peer).filter(|&former| former != peer) {
             self.cancelled.entry(former).or_default().insert(author);

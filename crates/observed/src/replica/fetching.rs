@@ -230,8 +230,15 @@ impl Replica {
         let (was_quiet, is_empty) = (self.is_quiet(now, author), deltas.is_empty());
         let deltas = deltas.into_iter().filter(|delta| delta.author() == author);
         let arrivals = deltas.map(|delta| Arrival { peer, delta, was_pushed: false });
+        let urgent_reach = self.urgent_reach(author);
         let is_good = self.take_deltas(now.uptime, arrivals) > 0;
-        if is_good && was_quiet {
+        let was_withheld = match self.tiers.periodic.contains(author) {
+            true => {
+                self.store.sole_branch(author).is_some_and(|it| it.urgent_sequence() > urgent_reach)
+            }
+            false => was_quiet,
+        };
+        if is_good && was_withheld {
             self.detour(now.uptime, author, peer, routes);
         }
         match is_empty {

@@ -6,6 +6,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet};
 use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
 use crate::state::delta::Delta;
+use crate::state::excerpt::Bulletin;
 use crate::state::patch::Footing;
 use crate::state::snapshot::{Manifest, Mark, Seal};
 use crate::state::vector::Place;
@@ -39,6 +40,23 @@ pub enum Message {
     Copy(Part),
     /// "I hold so many bytes of that copy", and if that is all of them, "it is flushed."
     Copied(Label, u64),
+    /// As `Subscribe`, for authors that are not simply taken live.
+    SubscribeAt(Vec<(MemberId, Pace, Vec<Footing>)>),
+    Bulletins(Vec<Bulletin>),
+}
+
+/// What a subscriber wants of an author.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// Every update.
+    #[default]
+    Live,
+    /// Every update, and bulletins to pass on.
+    Relayed,
+    /// Bulletins alone.
+    Urgent,
+    /// All that has changed, this once, and then as before.
+    Once,
 }
 
 impl Message {
@@ -60,6 +78,8 @@ pub enum Request {
         deltas_bytes_max: u32,
     },
     Pages(Span),
+    /// "I have these authors' urgent keys up to these batches. Which have changed one since?"
+    Audit(Vec<(MemberId, u64)>),
 }
 
 /// Some bytes of these pages of a snapshot, put end to end.
@@ -105,4 +125,6 @@ pub enum Reply {
     Pages(Span, Vec<u8>),
     /// For the differences that it follows. They are longer, and would hold those up on a thin link.
     Seals(Vec<(MemberId, Seal)>),
+    /// For an audit: each such author, the last batch that did, and the snapshot held.
+    Findings(Vec<(MemberId, u64, Mark)>),
 }

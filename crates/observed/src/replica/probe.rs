@@ -114,6 +114,9 @@ impl Replica {
     /// It has not been pushed lately, or what was pushed was old: it is being delayed, or has a slow
     /// clock.
     pub(super) fn is_quiet(&self, now: Now, author: MemberId) -> bool {
+        if self.tiers.periodic.contains(author) {
+            return self.is_overdue(now, author);
+        }
         let branches = self.store.holding(author).branches();
         let newest = branches.iter().map(|it| it.contribution.time).max();
         self.feeds.pushed_at(author).is_none_or(|at| now.uptime > at + self.cadence.quiet)

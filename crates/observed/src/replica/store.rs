@@ -31,6 +31,10 @@ const SEGMENT_BYTES: usize = 8 << 20;
 struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
+    /// The last that is in line with its sole branch. It is never logged, since a whole snapshot will follow.
+    excerpt: Option<Arc<Snapshot>>,
+    /// The last that came while the author was taken on a period, for as long as it is ahead of that branch.
+    ahead: Option<Arc<Snapshot>>,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +54,8 @@ pub struct Store {
     nobody: Kept,
     pub changes: Changes,
     pub memory: Memory,
+    /// The authors whose branches have changed in a way that no bulletin can tell of.
+    pub realigned: MemberSet,
     /// Another disk has been used, and the memory is yet to be told when.
     pub suspects_a_loss: bool,
     segment: Segment,
@@ -110,6 +116,7 @@ impl Store {
         let mut store = Store {
             authors,
             nobody: Kept::default(),
+            realigned: MemberSet::new(),
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
@@ -150,6 +157,48 @@ impl Store {
     pub fn snapshots(&self, author: Option<MemberId>) -> impl Iterator<Item = &Snapshot> {
         let kept = author.map_or(&self.authors[..], |it| std::slice::from_ref(self.kept(it)));
         kept.iter().flat_map(|it| it.holding.branches()).map(|snapshot| &**snapshot)
+    }
+
+    /// The same, as far as urgent keys go.
+    pub fn urgent_snapshots(
+        &self,
+        author: Option<MemberId>,
+    ) -> impl Iterator<Item = &Arc<Snapshot>> {
+        let kept = author.map_or(&self.authors[..], |it| std::slice::from_ref(self.kept(it)));
+        kept.iter()
+            .flat_map(|it| it.ahead.as_ref().map_or(it.holding.branches(), std::slice::from_ref))
+    }
+
+    pub fn sole_branch(&self, author: MemberId) -> Option<&Snapshot> {
+        if let [only] = self.holding(author).branches() { Some(only) } else { None }
+    }
+
+    pub fn excerpt(&self, author: MemberId) -> Option<&Snapshot> {
+        self.kept(author).excerpt.as_deref()
+    }
+
+    /// A node that takes the author live only passes it on, so that its readers see each batch whole.
+    pub fn admit_excerpt(&mut self, now: Duration, excerpt: Arc<Snapshot>, is_for_readers: bool) {
+        let kept = kept_mut(&mut self.authors, excerpt.author);
+        let shown = kept.ahead.as_ref().or(kept.holding.branches().first());
+        if let Some(old) = shown.filter(|it| is_for_readers && it.seal.place < excerpt.seal.place) {
+            self.changes.note(now, || {
+                let [old, new] =
+                    [old, &excerpt].map(|it| BTreeSet::from_iter(it.contribution.urgent_cells()));
+                let mut keys = Vec::from_iter(old.symmetric_difference(&new).map(|it| it.0));
+                keys.dedup();
+                keys
+            });
+            kept.ahead = Some(excerpt.clone());
+        }
+        kept.excerpt = Some(excerpt);
+    }
+
+    /// For when readers are to be told something else of an author's age.
+    pub fn note_keys_of(&mut self, now: Duration, author: MemberId) {
+        if let Some(branch) = self.holding(author).branches().first().cloned() {
+            self.note_all_keys(now, &branch, &[]);
+        }
     }
 
     pub fn is_saving(&self) -> bool {
@@ -218,6 +267,7 @@ impl Store {
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
         if let Some(old) = self.kept_mut(author).holding.discard(content) {
             self.note_all_keys(now, &old, &[]);
+            self.drop_excerpts(now, author);
             self.log(record::discard(author, content));
             self.unsaved_authors.insert(author);
         }
@@ -303,6 +353,11 @@ impl Store {
         let kept = self.kept_mut(snapshot.author);
         let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
         let is_alone = kept.holding.branches().len() == 1;
+        if is_alone && matches!(&replaced[..], [old] if snapshot.is_in_line_with(old)) {
+            kept.ahead.take_if(|it| it.seal.place <= snapshot.seal.place);
+        } else {
+            self.drop_excerpts(now, snapshot.author);
+        }
         // New facts can settle a doubt, or raise one, in any key. A run brings none that do so in its own branch.
         let is_plain = |old: &Snapshot| match (is_alone, run) {
             (true, Some(_)) => true,
@@ -316,6 +371,14 @@ impl Store {
             _ => self.note_all_keys(now, snapshot, &replaced),
         }
         true
+    }
+
+    pub fn drop_excerpts(&mut self, now: Duration, author: MemberId) {
+        self.realigned.insert(author);
+        self.kept_mut(author).excerpt = None;
+        if let Some(shown) = self.kept_mut(author).ahead.take() {
+            self.note_all_keys(now, &shown, &[]);
+        }
     }
 
     /// A branch that comes or goes changes the keys of those beside it too: it may have deleted

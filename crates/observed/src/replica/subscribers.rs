@@ -8,18 +8,19 @@
 //!
 //! Our own updates can't wait so, since they are on one disk until they leave. When decisions leave
 //! telemetry no room, two subscribers get a *lifeline*: a trickle of those on the decisions' lane.
+//! Nor can they wait for a period. So a few subscribers are *drafted*, and pushed them live whatever they asked for.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{MemberId, MemberSet, Roster};
 use tidewatch_mesh::Class;
 
 use super::cadence::Cadence;
 use super::diff::{Terms, diff};
-use super::message::Message;
+use super::message::{Message, Pace};
 use super::outbox::{Outbox, PACKET_BYTES};
 use super::store::Store;
 use crate::port::{self, Routes};
@@ -29,6 +30,11 @@ use crate::state::patch::Footing;
 
 /// Anything larger would hold up the other authors on its lane. It is fetched, behind them.
 const DELTAS_BYTES_MAX: usize = 16 << 10;
+
+/// Over a third of a small fleet is drafted, and so many of a large one.
+const DRAFTED_MAX: usize = 8;
+/// Vessels pay by the byte, so they only make up this number.
+const DRAFTED_MIN: usize = 2;
 
 const LIFELINES: usize = 2;
 /// They begin once our own are this overdue at most subscribers, and push no more often.
@@ -45,6 +51,10 @@ struct Cursor {
     /// that took of an equal share of the link, so that a flood delays no modest author (Zhang,
     /// "VirtualClock").
     turn: Duration,
+    /// It asked for bulletins alone.
+    is_periodic: bool,
+    /// It no longer is, and is to be told what we hold even if nothing has changed.
+    has_woken: bool,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +69,7 @@ struct Subscriber {
     /// For how long those have been due, while it could be sent something.
     overdue_by: Duration,
     lifeline_until: Duration,
+    is_drafted: bool,
     /// Its footings for us at two earlier times, and when the later was noted. The last pushes may
     /// still be queued when a lifeline begins, so that goes on from the earlier.
     landmarks: ([Vec<Footing>; 2], Duration),
@@ -81,20 +92,61 @@ impl Subscribers {
         &mut self,
         peer: MemberId,
         cancel: &MemberSet,
-        cursors: impl Iterator<Item = (MemberId, Vec<Footing>)>,
+        cursors: impl Iterator<Item = (MemberId, Pace, Vec<Footing>)>,
     ) {
         let subscriber = self.by_peer.entry(peer).or_default();
         subscriber.cursors.retain(|&author, _| !cancel.contains(author));
         subscriber.pending.retain(|&author, _| !cancel.contains(author));
-        for ((author, mut footings), rank) in cursors.zip(0..) {
+        for ((author, pace, mut footings), rank) in cursors.zip(0..) {
             footings.truncate(MARKS_MAX);
             if author == self.me {
                 subscriber.landmarks.0 = [footings.clone(), footings.clone()];
             }
-            let turn =
-                subscriber.cursors.get(&author).map_or(Duration::from_nanos(rank), |it| it.turn);
-            subscriber.cursors.insert(author, Cursor { footings, turn });
-            subscriber.pending.insert(author, Duration::ZERO);
+            let old = subscriber.cursors.get(&author);
+            let turn = old.map_or(Duration::from_nanos(rank), |it| it.turn);
+            let is_periodic = matches!(pace, Pace::Urgent | Pace::Once);
+            let has_woken = !is_periodic && old.is_some_and(|it| it.is_periodic);
+            subscriber.cursors.insert(author, Cursor { footings, turn, is_periodic, has_woken });
+            if pace == Pace::Once || subscriber.is_live(author, self.me) {
+                subscriber.pending.insert(author, Duration::ZERO);
+            }
+        }
+    }
+
+    /// All that anybody takes from us.
+    pub fn authors(&self) -> MemberSet {
+        self.by_peer.values().flat_map(|it| it.cursors.keys().copied()).collect()
+    }
+
+    /// Pushes an author whole, however it is taken, to one subscriber or to all.
+    pub fn push_whole(&mut self, peer: Option<MemberId>, author: MemberId) {
+        for (&to, it) in &mut self.by_peer {
+            if peer.is_none_or(|peer| peer == to)
+                && it.cursors.get(&author).is_some_and(|it| it.is_periodic)
+            {
+                it.pending.insert(author, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Those that say they take us live count for no more than the rest, since they may all be liars.
+    pub fn draft(&mut self, roster: &Roster, routes: &Routes) {
+        let (me, members) = (self.me, roster.members.len());
+        let is_platform = |peer| roster.get(peer).is_some_and(|it| it.address.is_some());
+        let mut takers =
+            Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.cursors.contains_key(&me)));
+        // The next in the roster are likely to be of the same farm, and to want it anyway.
+        takers.sort_by_cached_key(|&(&peer, _)| {
+            let after_us = (peer.index() + members - me.index()) % members;
+            (!routes.ready.contains(peer), !is_platform(peer), after_us)
+        });
+        for (rank, (&peer, it)) in takers.into_iter().enumerate() {
+            let is_drafted =
+                rank < DRAFTED_MIN || is_platform(peer) && rank < DRAFTED_MAX.min(members / 3 + 1);
+            if is_drafted && !it.is_live(me, me) {
+                it.pending.insert(me, Duration::ZERO);
+            }
+            it.is_drafted = is_drafted;
         }
     }
 
@@ -108,7 +160,7 @@ impl Subscribers {
 
     /// We hold about so many `bytes` more of this author.
     pub fn changed(&mut self, now: Duration, author: MemberId, bytes: usize, cadence: &Cadence) {
-        for it in self.by_peer.values_mut().filter(|it| it.cursors.contains_key(&author)) {
+        for it in self.by_peer.values_mut().filter(|it| it.is_live(author, self.me)) {
             if author == self.me {
                 it.pending.entry(author).or_insert(it.release_at.max(now));
             } else {
@@ -145,8 +197,7 @@ impl Subscribers {
 
     fn choose_lifelines(&mut self, now: Duration, routes: &Routes) {
         let (me, turn) = (self.me, port::turn(routes.feeds.len()));
-        let mut takers =
-            Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.cursors.contains_key(&me)));
+        let mut takers = Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.is_live(me, me)));
         for (peer, it) in &mut takers {
             if routes.ready.contains(**peer) && it.pending.get(&me).is_some_and(|&due| now >= due) {
                 it.overdue_by += turn;
@@ -174,6 +225,12 @@ impl Subscribers {
 }
 
 impl Subscriber {
+    fn is_live(&self, author: MemberId, me: MemberId) -> bool {
+        self.cursors
+            .get(&author)
+            .is_some_and(|it| !it.is_periodic || self.is_drafted && author == me)
+    }
+
     fn push_lifeline(
         &mut self,
         now: Duration,
@@ -263,7 +320,7 @@ impl Subscriber {
 struct Step {
     deltas: Vec<Delta>,
     read_bytes: usize,
-    /// Of some branch, no delta could be made,
+    /// The subscriber is to be told what we hold, as when no delta could be made of some branch,
     must_fetch: bool,
     /// or only some runs fitted.
     has_more: bool,
@@ -272,6 +329,7 @@ struct Step {
 impl Cursor {
     fn advance(&mut self, author: MemberId, is_short: bool, store: &Store) -> Step {
         let (holding, mut step) = (store.holding(author), Step::default());
+        step.must_fetch = mem::take(&mut self.has_woken);
         for branch in holding.branches() {
             let end = branch.seal.place;
             let has_reached =

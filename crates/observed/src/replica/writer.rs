@@ -361,6 +361,12 @@ impl Writer {
         mem::take(&mut self.saving)
     }
 
+    pub fn sign_excerpt(&self, mut excerpt: Snapshot) -> Snapshot {
+        let statement = excerpt.excerpt_statement(self.key.public());
+        excerpt.seal.signature = self.crypto.sign(&self.key, statement.purpose, statement.digest);
+        excerpt
+    }
+
     pub fn sign_history(&self, digest: Hash) -> Signature {
         self.crypto.sign(&self.key, Purpose::History, digest)
     }
@@ -406,6 +412,6 @@ fn leaves_a_trace(step: &Step) -> bool {
 
 /// The other members' snapshots that may have a cell for `key`.
 fn sharers<'a>(me: MemberId, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
-    let all = key.starts_with(SHARED).then(|| store.snapshots(None));
-    all.into_iter().flatten().filter(|it| it.author != me).collect()
+    let all = key.starts_with(SHARED).then(|| store.urgent_snapshots(None));
+    all.into_iter().flatten().filter(|it| it.author != me).map(|it| &**it).collect()
 }

@@ -95,6 +95,18 @@ impl Contribution {
         (0..self.keys.len() as Slot).map(|slot| self.keys.key(slot)).zip(cells)
     }
 
+    /// The same, of the urgent keys alone.
+    pub(crate) fn urgent_cells(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        let page = |slot: &Slot| *slot as usize / CELLS_PER_PAGE;
+        self.keys.urgent().chunk_by(move |a, b| page(a) == page(b)).flat_map(move |slots| {
+            let mut cells = packed_cells(self.cells.get(page(&slots[0]))).enumerate();
+            slots.iter().map(move |&slot| {
+                let cell = cells.find(|it| it.0 == slot as usize % CELLS_PER_PAGE);
+                (self.keys.key(slot), cell.unwrap_or_default().1)
+            })
+        })
+    }
+
     /// The keys whose cells are not what they were in `old`.
     pub(crate) fn changes_since<'a>(&'a self, old: &'a Contribution) -> Vec<&'a str> {
         if !self.keys.extends(&old.keys) {

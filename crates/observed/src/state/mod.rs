@@ -17,6 +17,7 @@ pub mod delta;
 pub mod dictionary;
 pub mod effort;
 pub mod entry;
+pub mod excerpt;
 pub mod facts;
 pub mod holding;
 pub mod limits;

@@ -40,6 +40,15 @@ pub struct Reading {
     pub others: Vec<Value>,
     /// What the key holds in other types than that of its latest write.
     pub conflicts: Vec<Content>,
+    /// Its author is taken only on a period, so it may have been written since. It is uncertain at best.
+    pub delay: Option<Delay>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Delay {
+    /// The value still stood then. Its author signed that, by its own clock, so no relay can make it later.
+    pub as_of: Timestamp,
+    pub period: Duration,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -155,6 +164,7 @@ impl Standing<'_> {
             in_doubt: false,
             others: Vec::new(),
             conflicts: Vec::new(),
+            delay: None,
         };
         match &self.entry.body {
             Body::Value(measured) => self.read_register(measured, all, &mut reading),

@@ -8,6 +8,7 @@ mod format8;
 mod freshness;
 mod history;
 mod lagging;
+mod interests;
 mod liars;
 mod marks;
 mod model;

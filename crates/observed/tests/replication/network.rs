@@ -602,7 +602,7 @@ impl Node {
 
     fn post(&mut self, since: Duration, (peer, class, envelope): (MemberId, Class, Envelope)) {
         let is_withheld = match envelope.open().unwrap() {
-            Message::Push { .. } => self.withholds,
+            Message::Push { .. } | Message::Bulletins(_) => self.withholds,
             Message::Reply(Reply::Differences(..) | Reply::Seals(_)) => false,
             Message::Reply(_) => self.answers_only_probes,
             _ => false,

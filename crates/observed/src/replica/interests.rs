@@ -1,0 +1,198 @@
+//! Which authors a node takes live, and which only on a period.
+//!
+//! It takes live those that it is interested in, and those that it relays. So a period is never added to
+//! another's, whatever its neighbours want, and a relay keeps the runs that show up a fork. It also takes live
+//! any author that is not plain: one with several branches, or none, or a retired key. All the rules for lost
+//! disks and liars therefore go on as they are. Urgent keys come live in any case, as `bulletins`.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
+
+use super::Replica;
+use super::message::Pace;
+use super::strain::Strain;
+use crate::history::Query;
+use crate::port::Routes;
+use crate::state::snapshot::Snapshot;
+use crate::state::vector::KeyId;
+
+/// The usual period is this for each member, so that patches cost a node the same in a fleet of any size.
+const PERIOD_PER_MEMBER: Duration = Duration::from_millis(1250);
+const PERIOD_MIN: Duration = Duration::from_secs(60);
+/// It is so many times longer while the node is over its budget.
+const THRIFT_TIMES: u32 = 4;
+/// An author whose history is asked for is taken live for so long.
+const ATTENTION: Duration = Duration::from_secs(60);
+
+/// What a node's operator wants of others' telemetry.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Interests {
+    /// A member that can write a key with one of these prefixes is taken live, whole. With `None` every member is,
+    /// for as long as the link and the budget allow.
+    pub prefixes: Option<Vec<String>>,
+    pub period: Option<Duration>,
+}
+
+/// Why a node takes some members only on a period.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Restraint {
+    Interests,
+    Link,
+    Budget,
+}
+
+#[derive(Debug, Default)]
+pub struct Tiers {
+    interests: Interests,
+    is_over_budget: bool,
+    pub strain: Strain,
+    /// Those that the interests name, and in a roster of how many.
+    named: (MemberSet, usize),
+    attended_until: BTreeMap<MemberId, Duration>,
+    pub restraint: Option<Restraint>,
+    pub period: Duration,
+    pub periodic: MemberSet,
+    /// When each of those was last asked for whole.
+    refreshed_at: BTreeMap<MemberId, Duration>,
+    /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
+    waking: BTreeMap<MemberId, Option<Duration>>,
+    /// Both kinds, as readers are told.
+    pub delayed: MemberSet,
+}
+
+impl Tiers {
+    /// Its feed has said what it holds.
+    pub fn heard_from_feed(&mut self, author: MemberId) {
+        self.waking.entry(author).and_modify(|since| *since = None);
+    }
+
+    fn name(&mut self, roster: &Roster) {
+        let is_named = |name: &str| {
+            let own = format!("{name}/");
+            let mut prefixes = self.interests.prefixes.iter().flatten();
+            prefixes.any(|it| it.starts_with(&own) || own.starts_with(it))
+        };
+        let named = roster.iter().filter(|(_, it)| is_named(&it.name)).map(|(id, _)| id);
+        self.named = (named.collect(), roster.members.len());
+    }
+
+    fn choose_period(&mut self, members: usize) {
+        let usual = (PERIOD_PER_MEMBER * members as u32).max(PERIOD_MIN);
+        let chosen = self.interests.period.unwrap_or(usual);
+        let is_named = self.interests.prefixes.is_some();
+        (self.restraint, self.period) = match self.strain.period() {
+            _ if self.is_over_budget => (Some(Restraint::Budget), chosen * THRIFT_TIMES),
+            _ if is_named => (Some(Restraint::Interests), chosen),
+            Some(period) => (Some(Restraint::Link), self.interests.period.unwrap_or(period)),
+            None => (None, self.period),
+        };
+    }
+}
+
+impl Replica {
+    pub fn set_interests(&mut self, interests: Interests) {
+        self.tiers.interests = interests;
+        self.tiers.name(&self.roster);
+    }
+
+    /// Whether the month's traffic is forecast to pass what the operator allows.
+    pub fn set_over_budget(&mut self, is_over: bool) {
+        self.tiers.is_over_budget = is_over;
+    }
+
+    /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date.
+    pub fn attend(&mut self, now: Duration, query: &Query) {
+        for author in self.tiers.delayed.iter().filter(|&it| query.wants(it)) {
+            if self.store.snapshots(Some(author)).all(|it| it.contribution.time <= query.to) {
+                self.tiers.attended_until.insert(author, now + ATTENTION);
+            }
+        }
+    }
+
+    /// Its one branch, if that is under the key that it signs with now.
+    pub(super) fn plain_branch(&self, author: MemberId) -> Option<&Snapshot> {
+        let key = KeyId::of(&self.roster.active(author)?.key);
+        self.store.sole_branch(author).filter(|it| it.key() == key)
+    }
+
+    pub(super) fn review_tiers(&mut self, now: Duration, routes: &Routes) {
+        let members = self.roster.members.len();
+        if self.tiers.named.1 != members {
+            self.tiers.name(&self.roster);
+        }
+        let has_caught_up = self.readiness.has_caught_up();
+        self.tiers.strain.review(now, &self.cadence, members);
+        self.tiers.choose_period(members);
+        self.tiers.attended_until.retain(|_, until| now < *until);
+
+        let mut periodic = MemberSet::new();
+        if self.tiers.restraint.is_some() {
+            let live = self.tiers.named.0.union(&self.subscribers.authors());
+            periodic.extend(self.roster.iter().map(|(id, _)| id).filter(|&author| {
+                author != self.me
+                    && !live.contains(author)
+                    && !self.tiers.attended_until.contains_key(&author)
+                    && self.plain_branch(author).is_some()
+                    // On a link that can't carry it all, the node might otherwise never catch up.
+                    && (has_caught_up || self.tiers.strain.period().is_some())
+            }));
+        }
+        let tiers = &mut self.tiers;
+        let before = mem::replace(&mut tiers.periodic, periodic);
+        for author in before.difference(&tiers.periodic).iter() {
+            tiers.refreshed_at.remove(&author);
+            tiers.waking.insert(author, Some(now));
+        }
+        tiers.waking.retain(|&author, since| {
+            if routes.feed(author).is_none() && self.roster.active(author).is_some() {
+                *since = Some(now);
+            }
+            since.is_some_and(|it| now < it + self.cadence.patience())
+                || self.claims.get(author).is_some()
+        });
+        let delayed = tiers.periodic.union(&tiers.waking.keys().copied().collect());
+        for author in delayed.symmetric_difference(&tiers.delayed).iter() {
+            self.store.note_keys_of(now, author);
+        }
+        tiers.delayed = delayed;
+        self.ask_for_refreshes(now);
+    }
+
+    fn ask_for_refreshes(&mut self, now: Duration) {
+        let Tiers { periodic, refreshed_at, period, .. } = &mut self.tiers;
+        // Uptime may be less than a period, so these times are counted from well before it.
+        let now = now + Duration::from_secs(u32::MAX.into());
+        for author in periodic.iter() {
+            // The first is at a random time, which spreads them evenly.
+            let first = || now.saturating_sub(period.mul_f64(self.rng.random()));
+            let last = refreshed_at.entry(author).or_insert_with(first);
+            if now >= *last + *period {
+                *last = now;
+                self.feeds.refresh(author);
+            }
+        }
+    }
+
+    pub(super) fn pace(&self, author: MemberId, relayed: &MemberSet) -> Pace {
+        match self.tiers.periodic.contains(author) {
+            true => Pace::Urgent,
+            false if relayed.contains(author) => Pace::Relayed,
+            false => Pace::Live,
+        }
+    }
+
+    /// A period has passed with nothing whole of it, or its feed gave something older than that. What was
+    /// fetched is not judged by the clock, or an author whose own is slow would be fetched at every probe.
+    pub(super) fn is_overdue(&self, now: Now, author: MemberId) -> bool {
+        let wait = self.tiers.period + self.cadence.quiet;
+        let admitted_at = self.feeds.admitted_at(author);
+        let is_old = |it: &Snapshot| now.wall.since(it.contribution.time) > wait;
+        now.uptime > admitted_at + wait
+            || self.feeds.pushed_at(author) == Some(admitted_at)
+                && self.store.snapshots(Some(author)).all(is_old)
+    }
+}

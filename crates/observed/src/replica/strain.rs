@@ -1,0 +1,72 @@
+//! Noticing that the fleet writes more than this node's link should carry, and that it no longer does.
+//!
+//! A node that takes too much is not harmed, since feeds skip what it has no room for. But its link stays full,
+//! its alarms wait among the readings, and readers are not told. So it steps down, to a period that fits.
+
+use std::mem;
+use std::time::Duration;
+
+use super::cadence::{AUTHOR_BYTES, Cadence};
+
+const WINDOW: Duration = Duration::from_secs(10);
+/// It steps either way after so many in a row. A rejoin or a burst is over sooner.
+const WINDOWS: u32 = 6;
+/// Patches are to take about one part in so many of telemetry's share.
+const PATCHES_ONE_IN: u32 = 8;
+const PERIOD_MIN: Duration = Duration::from_secs(30);
+const PERIOD_MAX: Duration = Duration::from_secs(3600);
+/// It can't see what it does not take, so after this long it tries again.
+const RETRY: Duration = Duration::from_secs(1800);
+
+#[derive(Debug, Default)]
+pub struct Strain {
+    window_began: Duration,
+    /// What feeds have pushed in this window, and how much of that skipped updates.
+    pushed_bytes: usize,
+    patch_bytes: usize,
+    /// Windows in a row that spoke for a step.
+    windows: u32,
+    stepped_down: Option<Step>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Step {
+    at: Duration,
+    period: Duration,
+    /// What was coming then, which is the least that everything takes.
+    bytes_s: usize,
+}
+
+impl Strain {
+    pub fn pushed(&mut self, bytes: usize, is_patch: bool) {
+        self.pushed_bytes += bytes;
+        self.patch_bytes += if is_patch { bytes } else { 0 };
+    }
+
+    /// While it has stepped down.
+    pub fn period(&self) -> Option<Duration> {
+        self.stepped_down.map(|it| it.period)
+    }
+
+    pub fn review(&mut self, now: Duration, cadence: &Cadence, members: usize) {
+        let lasted = now.saturating_sub(self.window_began);
+        if lasted < WINDOW {
+            return;
+        }
+        self.window_began = now;
+        let (pushed, patches) =
+            (mem::take(&mut self.pushed_bytes), mem::take(&mut self.patch_bytes));
+        let (bytes_s, share) = (pushed / lasted.as_secs() as usize, cadence.down_bytes_s);
+        let speaks_for_a_step = match self.stepped_down {
+            None => bytes_s > share || bytes_s > share / 2 && patches > pushed / 2,
+            Some(it) => share > it.bytes_s * 2 || bytes_s < share / 64 || now > it.at + RETRY,
+        };
+        self.windows = if speaks_for_a_step { self.windows + 1 } else { 0 };
+        if self.windows >= WINDOWS {
+            let period = cadence.time_for(members * AUTHOR_BYTES) * PATCHES_ONE_IN;
+            let period = Duration::from_secs(period.as_secs()).clamp(PERIOD_MIN, PERIOD_MAX);
+            let step = Step { at: now, period, bytes_s };
+            (self.stepped_down, self.windows) = (self.stepped_down.xor(Some(step)), 0);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Nodes that take some authors live, and the rest on a period.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_fleet::{Crypto, Hash, MemberSet, Timestamp, trial};
+use tidewatch_mesh::Capacity;
+use tidewatch_observed::history::Query;
+use tidewatch_observed::state::excerpt::Bulletin;
+use tidewatch_observed::{Interests, Message, Quality, Reading, Restraint};
+
+use crate::network::{Disk, Network, id, ring};
+use crate::{add, all, counter, delete, elements, insert, noise, register, remove, seeds, set, sweep};
+
+const PERIOD_S: f64 = 300.0;
+const SPEED: &str = "p001/WROT/s0";
+const ALARMS: &str = "p001/alarms";
+const READER: usize = 3;
+
+fn take_only(network: &mut Network, node: usize, prefixes: &[&str], period_s: f64) {
+    let prefixes = Some(prefixes.iter().map(|it| it.to_string()).collect());
+    let period = Some(Duration::from_secs_f64(period_s));
+    network.nodes[node].replica.set_interests(Interests { prefixes, period });
+}
+
+fn reading(network: &Network, node: usize, key: &str) -> Reading {
+    network.nodes[node].replica.view().get(key).unwrap()
+}
+
+/// The first member reaches the reader through the second, or else the third. None wants it, and the reader has
+/// just been refreshed.
+fn diamond() -> Network {
+    let mut network = Network::ring(4, &[]);
+    network.link(vec![(0, 1), (0, 2), (1, READER), (2, READER)]);
+    (0..4).for_each(|node| network.write(node, &sweep(node, 100, -1)));
+    network.run(20.0);
+    (1..4).for_each(|node| take_only(&mut network, node, &["p002/WROT"], PERIOD_S));
+    network.run(2.0);
+    network.write(0, &[set(SPEED, 0)]);
+    network.settle(all, PERIOD_S as u32 + 5);
+    network
+}
+
+#[test]
+fn what_is_not_wanted_comes_once_a_period_and_says_how_old_it_may_be() {
+    let mut network = diamond();
+    let signed = reading(&network, 0, SPEED).time;
+    network.write(0, &[set(SPEED, 1)]);
+    network.write(1, &[set("p002/WROT/s0", 1)]);
+    network.run(PERIOD_S / 2.0);
+
+    let (old, live) = (reading(&network, READER, SPEED), reading(&network, READER, "p002/WROT/s0"));
+    assert_eq!((Some(old.content), old.source.quality), (register(0), Some(Quality::Uncertain)));
+    assert_eq!(old.delay.map(|it| it.as_of), Some(signed));
+    assert_eq!((Some(live.content), live.source.quality, live.delay), (register(1), None, None));
+    network.run(PERIOD_S / 2.0 + 3.0);
+    assert_eq!(network.read(READER, SPEED), register(1));
+}
+
+#[test]
+fn urgent_keys_come_live_through_a_relay_that_does_not_want_their_author() {
+    let mut network = diamond();
+    for step in 1..=5 {
+        let [raised, cleared] = [step, step - 1].map(|it| format!("A{it}"));
+        let own = [insert(ALARMS, &raised), remove(ALARMS, &cleared), set("p001/T1/Isolated", step)];
+        network.write(0, &[&own[..], &[add("fleet/transfers", 1), set(SPEED, step)]].concat());
+        network.run(1.5);
+        assert_eq!(network.read(READER, ALARMS), elements(&[&raised]));
+        assert_eq!(network.read(READER, "p001/T1/Isolated"), register(step));
+        assert_eq!(network.read(READER, "fleet/transfers"), counter(step.into()));
+        assert_eq!(reading(&network, READER, ALARMS).delay, None);
+    }
+    assert!(network.nodes[READER].replica.view().keys("p001/a", "", 9).contains(ALARMS));
+    assert_eq!(network.read(READER, SPEED), register(0));
+}
+
+#[test]
+fn a_removal_takes_an_insertion_that_was_seen_only_in_a_bulletin() {
+    let mut network = diamond();
+    network.write(0, &[insert("fleet/alarms", "A1"), insert("fleet/alarms", "A2")]);
+    network.run(2.0);
+    network.write(READER, &[remove("fleet/alarms", "A1")]);
+    network.run(2.0);
+    (0..4).for_each(|node| assert_eq!(network.read(node, "fleet/alarms"), elements(&["A2"])));
+}
+
+#[test]
+fn an_alarm_that_a_feed_withholds_is_found_and_the_feed_is_left() {
+    let mut network = diamond();
+    network.nodes[1].withholds = true;
+    network.write(0, &[insert(ALARMS, "A1")]);
+    let began = network.uptime;
+    while network.read(READER, ALARMS).is_none() {
+        assert!(network.uptime < began + Duration::from_secs(15));
+        network.tick();
+    }
+    for step in 0..20 {
+        network.write(0, &[add("fleet/transfers", step)]);
+        network.run(1.0);
+    }
+    let progress = network.nodes[READER].replica.progress();
+    assert!(progress.detours > 0 && progress.bulletins > 0, "{progress:?}");
+}
+
+#[test]
+fn a_period_that_a_feed_withholds_is_fetched_elsewhere() {
+    let mut network = diamond();
+    (network.nodes[1].withholds, network.nodes[1].answers_only_probes) = (true, true);
+    network.write(0, &[set(SPEED, 1)]);
+    network.run(PERIOD_S + 30.0);
+    assert_eq!(network.read(READER, SPEED), register(1));
+}
+
+#[test]
+fn a_relay_cannot_leave_an_alarm_out_of_a_bulletin() {
+    let mut network = diamond();
+    network.write(0, &[set("p001/alarm", 0), add("fleet/transfers", 1)]);
+    network.run(5.0);
+    let excerpt = |it: &Network| it.nodes[0].replica.view().snapshots()[0].excerpt().unwrap();
+    let held = excerpt(&network).footing();
+    network.nodes[0].is_mute = true;
+    network.write(0, &[set("p001/alarm", 1)]);
+    let past_the_alarm = excerpt(&network).footing();
+    network.write(0, &[add("fleet/transfers", 1)]);
+    let (mut last, key) = (excerpt(&network), trial::member_key(0));
+    let statement = last.excerpt_statement(key.public());
+    last.seal.signature = network.crypto.sign(&key, statement.purpose, statement.digest);
+
+    for (footing, shown) in [(past_the_alarm, 0), (held, 1)] {
+        let bulletin = Bulletin::to(&last, Some(footing)).unwrap();
+        let bulletin = Bulletin { after: held.place.sequence, ..bulletin };
+        network.inject(1, READER, &Message::Bulletins(vec![bulletin]));
+        network.run(3.0);
+        assert_eq!(network.read(READER, "p001/alarm"), register(shown));
+        assert_eq!(network.read(READER, "fleet/transfers"), counter((1 + shown).into()));
+    }
+}
+
+#[test]
+fn alarms_too_many_for_a_bulletin_come_whole() {
+    let mut network = diamond();
+    let long = |at| format!("{at}{}", "x".repeat(1000));
+    network.write(0, &Vec::from_iter((0..100).map(|at| insert(ALARMS, &long(at)))));
+    network.run(15.0);
+    assert_eq!(network.read(READER, ALARMS), network.read(0, ALARMS));
+}
+
+#[test]
+fn a_saved_update_reaches_other_disks_though_nobody_wants_it() {
+    let mut network = Network::ring(7, &[1, 2, 3]);
+    Arc::make_mut(&mut network.roster).members[1].address = None;
+    Arc::make_mut(&mut network.roster).epoch += 1;
+    network.write(0, &[set(SPEED, 0)]);
+    network.run(20.0);
+    (0..7).for_each(|node| take_only(&mut network, node, &[], 86_400.0));
+    network.run(5.0);
+    network.write(0, &[set(SPEED, 1)]);
+    network.run(3.0);
+    network.link(Vec::new());
+    (1..7).for_each(|node| network.restart(node));
+    let holders = (1..7).filter(|&node| network.read(node, SPEED) == register(1));
+    assert_eq!(Vec::from_iter(holders), [2, 3, 4], "over a third, and not the vessel");
+}
+
+#[test]
+fn asking_for_history_brings_its_author_level_and_until_then_there_is_a_gap() {
+    let mut network = diamond();
+    network.run(30.0);
+    network.write(0, &[set(SPEED, 1)]);
+    let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
+    let (after, through, begun) = Default::default();
+    let query = Query { key: SPEED.into(), author: Some(id(0)), from, to, after, through, begun };
+    let in_reach = MemberSet::from_iter([id(0)]);
+    let gaps = |it: &Network| it.nodes[READER].replica.absences(&query, &in_reach, &[].into()).len();
+    assert_eq!(gaps(&network), 1);
+    network.nodes[READER].replica.attend(network.uptime, &query);
+    network.run(0.2);
+    assert!(gaps(&network) == 1 && reading(&network, READER, SPEED).delay.is_some());
+    network.run(1.5);
+    assert_eq!((gaps(&network), network.read(READER, SPEED)), (0, register(1)));
+    network.run(65.0);
+    assert!(reading(&network, READER, SPEED).delay.is_some());
+}
+
+#[test]
+fn a_node_steps_down_only_while_its_link_is_too_thin_for_everything() {
+    let mut network = Network::ring(8, &[1, 2]);
+    let load = |network: &mut Network, seconds| {
+        for _ in 0..seconds {
+            let seed = network.uptime.as_secs() as i64;
+            (0..7).for_each(|node| drop(network.try_write(node, &noise(node, 300, 40, seed))));
+            network.run(1.0);
+        }
+        Vec::from_iter(network.nodes.iter().map(|it| it.replica.progress().restraint))
+    };
+    assert_eq!(load(&mut network, 90), [None; 8]);
+    network.capacities.insert(7, Capacity { up_bits_s: 96_000, down_bits_s: 96_000 });
+    assert_eq!(load(&mut network, 90)[6..], [None, Some(Restraint::Link)]);
+    assert!(reading(&network, 7, "p004/WROT/s0").delay.is_some());
+    network.capacities.clear();
+    assert_eq!(load(&mut network, 90), [None; 8]);
+    assert_eq!(reading(&network, 7, "p004/WROT/s0").delay, None);
+}
+
+/// Through restarts, lost disks, cuts and deletions, with every node wanting one other.
+#[test]
+fn in_drawn_stories_only_what_is_said_to_be_delayed_is_behind() {
+    const MEMBERS: usize = 9;
+    for seed in seeds(0..6) {
+        let mut network = Network::new(MEMBERS, Crypto::simulated(Hash::ZERO), seed);
+        for _ in 0..6 {
+            network.link(ring(MEMBERS, &[1, 3]));
+            for _ in 0..60 {
+                let (node, n) = (network.rng.random_range(0..MEMBERS), network.rng.random_range(0..4));
+                let own = |path: &str| format!("p{:03}/{path}", node + 1);
+                let value = network.rng.random_range(0..1000);
+                match network.rng.random_range(0..60) {
+                    0 => network.restart(node),
+                    1 => network.restart_on(node, Disk::default()),
+                    2 => network.cut_off(|it| it <= node),
+                    3..15 => network.write(node, &[insert(&own("alarms"), &format!("A{n}"))]),
+                    15..20 => network.write(node, &[remove(&own("alarms"), &format!("A{n}"))]),
+                    20..23 => network.write(node, &[delete(&own("alarms"))]),
+                    23..30 => network.write(node, &[set("fleet/swell", value)]),
+                    30..35 => network.write(node, &[add("fleet/transfers", value)]),
+                    _ => network.write(node, &[set(&own(&format!("speed{n}")), value)]),
+                }
+                take_only(&mut network, node, &[&format!("p{:03}/", (node + 4) % MEMBERS + 1)], 120.0);
+                network.run(0.5);
+            }
+            network.link(ring(MEMBERS, &[1, 3]));
+            network.run(20.0);
+            let views = Vec::from_iter(network.nodes.iter().map(|it| it.replica.view()));
+            for (author, own) in views.iter().enumerate() {
+                let keys = [format!("p{:03}/", author + 1), "fleet/".into()];
+                for key in keys.iter().flat_map(|it| own.keys(it, "", 99)) {
+                    for view in views.iter().filter(|it| it.delay(key).is_none()) {
+                        assert_eq!(view.get(key), own.get(key), "seed {seed}");
+                    }
+                }
+            }
+        }
+        assert!(network.nodes.iter().any(|it| it.replica.progress().bulletins > 0));
+        network.settle(all, 130);
+    }
+}
