@@ -35,5 +35,6 @@ pub mod cryptography;
 pub mod files;
 pub mod logging;
 pub mod meters;
+mod month;
 pub mod release;
 pub mod share;

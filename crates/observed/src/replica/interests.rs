@@ -17,6 +17,7 @@ use super::message::Pace;
 use super::strain::Strain;
 use crate::history::Query;
 use crate::port::Routes;
+use crate::state::dictionary::SHARED;
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::KeyId;
 
@@ -71,11 +72,8 @@ impl Tiers {
     }
 
     fn name(&mut self, roster: &Roster) {
-        let is_named = |name: &str| {
-            let own = format!("{name}/");
-            let mut prefixes = self.interests.prefixes.iter().flatten();
-            prefixes.any(|it| it.starts_with(&own) || own.starts_with(it))
-        };
+        let is_named =
+            |name| self.interests.prefixes.iter().flatten().any(|it| can_write(name, it));
         let named = roster.iter().filter(|(_, it)| is_named(&it.name)).map(|(id, _)| id);
         self.named = (named.collect(), roster.members.len());
     }
@@ -93,10 +91,22 @@ impl Tiers {
     }
 }
 
+/// Whether a member's own keys can begin so.
+fn can_write(name: &str, prefix: &str) -> bool {
+    name.starts_with(prefix) || prefix.strip_prefix(name).is_some_and(|it| it.starts_with('/'))
+}
+
 impl Replica {
-    pub fn set_interests(&mut self, interests: Interests) {
+    /// Gives the prefixes that no member can write yet, which may be slips.
+    pub fn set_interests(&mut self, interests: Interests) -> Vec<String> {
+        let mut idle = interests.prefixes.clone().unwrap_or_default();
+        idle.retain(|it| {
+            !it.starts_with(SHARED)
+                && !self.roster.iter().any(|(_, member)| can_write(&member.name, it))
+        });
         self.tiers.interests = interests;
         self.tiers.name(&self.roster);
+        idle
     }
 
     /// Whether the month's traffic is forecast to pass what the operator allows.

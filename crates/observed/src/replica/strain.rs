@@ -9,11 +9,11 @@ use std::time::Duration;
 use super::cadence::{AUTHOR_BYTES, Cadence};
 
 const WINDOW: Duration = Duration::from_secs(10);
-/// It steps either way after so many in a row. A rejoin or a burst is over sooner.
+/// It steps after so many in a row, so not for a rejoin or a burst. But a link that widens is used at once.
 const WINDOWS: u32 = 6;
-/// Patches are to take about one part in so many of telemetry's share.
-const PATCHES_ONE_IN: u32 = 8;
-const PERIOD_MIN: Duration = Duration::from_secs(30);
+/// Patches are to take about one part in so many of telemetry's share, and leave the rest to bulletins and relaying.
+const PATCHES_ONE_IN: u32 = 2;
+const PERIOD_MIN: Duration = Duration::from_secs(10);
 const PERIOD_MAX: Duration = Duration::from_secs(3600);
 /// It can't see what it does not take, so after this long it tries again.
 const RETRY: Duration = Duration::from_secs(1800);
@@ -33,7 +33,7 @@ pub struct Strain {
 struct Step {
     at: Duration,
     period: Duration,
-    /// What was coming then, which is the least that everything takes.
+    /// The least that everything takes: what was coming then, or the share that it did not fit.
     bytes_s: usize,
 }
 
@@ -49,6 +49,7 @@ impl Strain {
     }
 
     pub fn review(&mut self, now: Duration, cadence: &Cadence, members: usize) {
+        self.stepped_down.take_if(|it| cadence.down_bytes_s > it.bytes_s * 3 / 2);
         let lasted = now.saturating_sub(self.window_began);
         if lasted < WINDOW {
             return;
@@ -59,13 +60,13 @@ impl Strain {
         let (bytes_s, share) = (pushed / lasted.as_secs() as usize, cadence.down_bytes_s);
         let speaks_for_a_step = match self.stepped_down {
             None => bytes_s > share || bytes_s > share / 2 && patches > pushed / 2,
-            Some(it) => share > it.bytes_s * 2 || bytes_s < share / 64 || now > it.at + RETRY,
+            Some(it) => bytes_s < share / 64 || now > it.at + RETRY,
         };
         self.windows = if speaks_for_a_step { self.windows + 1 } else { 0 };
         if self.windows >= WINDOWS {
             let period = cadence.time_for(members * AUTHOR_BYTES) * PATCHES_ONE_IN;
             let period = Duration::from_secs(period.as_secs()).clamp(PERIOD_MIN, PERIOD_MAX);
-            let step = Step { at: now, period, bytes_s };
+            let step = Step { at: now, period, bytes_s: bytes_s.max(share) };
             (self.stepped_down, self.windows) = (self.stepped_down.xor(Some(step)), 0);
         }
     }

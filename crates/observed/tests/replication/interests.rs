@@ -11,7 +11,9 @@ use tidewatch_observed::state::excerpt::Bulletin;
 use tidewatch_observed::{Interests, Message, Quality, Reading, Restraint};
 
 use crate::network::{Disk, Network, id, ring};
-use crate::{add, all, counter, delete, elements, insert, noise, register, remove, seeds, set, sweep};
+use crate::{
+    add, all, counter, delete, elements, insert, noise, register, remove, seeds, set, sweep,
+};
 
 const PERIOD_S: f64 = 300.0;
 const SPEED: &str = "p001/WROT/s0";
@@ -63,7 +65,8 @@ fn urgent_keys_come_live_through_a_relay_that_does_not_want_their_author() {
     let mut network = diamond();
     for step in 1..=5 {
         let [raised, cleared] = [step, step - 1].map(|it| format!("A{it}"));
-        let own = [insert(ALARMS, &raised), remove(ALARMS, &cleared), set("p001/T1/Isolated", step)];
+        let own =
+            [insert(ALARMS, &raised), remove(ALARMS, &cleared), set("p001/T1/Isolated", step)];
         network.write(0, &[&own[..], &[add("fleet/transfers", 1), set(SPEED, step)]].concat());
         network.run(1.5);
         assert_eq!(network.read(READER, ALARMS), elements(&[&raised]));
@@ -172,7 +175,8 @@ fn asking_for_history_brings_its_author_level_and_until_then_there_is_a_gap() {
     let (after, through, begun) = Default::default();
     let query = Query { key: SPEED.into(), author: Some(id(0)), from, to, after, through, begun };
     let in_reach = MemberSet::from_iter([id(0)]);
-    let gaps = |it: &Network| it.nodes[READER].replica.absences(&query, &in_reach, &[].into()).len();
+    let gaps =
+        |it: &Network| it.nodes[READER].replica.absences(&query, &in_reach, &[].into()).len();
     assert_eq!(gaps(&network), 1);
     network.nodes[READER].replica.attend(network.uptime, &query);
     network.run(0.2);
@@ -212,7 +216,8 @@ fn in_drawn_stories_only_what_is_said_to_be_delayed_is_behind() {
         for _ in 0..6 {
             network.link(ring(MEMBERS, &[1, 3]));
             for _ in 0..60 {
-                let (node, n) = (network.rng.random_range(0..MEMBERS), network.rng.random_range(0..4));
+                let (node, n) =
+                    (network.rng.random_range(0..MEMBERS), network.rng.random_range(0..4));
                 let own = |path: &str| format!("p{:03}/{path}", node + 1);
                 let value = network.rng.random_range(0..1000);
                 match network.rng.random_range(0..60) {
@@ -226,7 +231,12 @@ fn in_drawn_stories_only_what_is_said_to_be_delayed_is_behind() {
                     30..35 => network.write(node, &[add("fleet/transfers", value)]),
                     _ => network.write(node, &[set(&own(&format!("speed{n}")), value)]),
                 }
-                take_only(&mut network, node, &[&format!("p{:03}/", (node + 4) % MEMBERS + 1)], 120.0);
+                take_only(
+                    &mut network,
+                    node,
+                    &[&format!("p{:03}/", (node + 4) % MEMBERS + 1)],
+                    120.0,
+                );
                 network.run(0.5);
             }
             network.link(ring(MEMBERS, &[1, 3]));

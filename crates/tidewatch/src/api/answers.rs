@@ -79,6 +79,11 @@ pub struct Status {
     /// dark may have brought them, or the accomplice of a key's thief. Ask the vouchers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub observed_late: Vec<LateUpdates>,
+    /// Absent while this node takes every member live. With it, `observed_digest` may be a period behind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_periodic: Option<super::Periodic>,
+    #[serde(default)]
+    pub month: super::Traffic,
     /// How much of it a proof of finality can be had for.
     pub certified_position: u64,
     pub epoch: u64,

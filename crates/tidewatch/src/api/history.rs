@@ -326,7 +326,8 @@ pub(super) async fn await_disk(
         let departures = api.node.archive(|it| it.departures()).await?;
         let (in_reach, query) =
             (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
-        let look = api.node.telemetry().with(move |replica, _, _| {
+        let look = api.node.telemetry().with(move |replica, now, _| {
+            replica.attend(now.uptime, &query);
             let gaps = replica.absences(&query, &in_reach, &departures);
             // One that has left is absent too, but only until then.
             let ever = history::Query { from: Timestamp(0), to: Timestamp(u64::MAX), ..query };

@@ -77,6 +77,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     scrape.gauge("observed_late_authors", help, late_arrivals.len() as f64);
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
     scrape.add_meters(api.node.meters());
+    scrape.add_month(&api.traffic.borrow());
     if let Some((free, size)) = api.history.disk_bytes() {
         scrape.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
         scrape.gauge("disk_size_bytes", "The size of the disk that holds the data", size as f64);
@@ -180,12 +181,15 @@ impl Scrape {
         self.gauge("observed_authors_behind", "Authors whose state is being fetched", behind);
         let help = "1 once another machine has written with this node's key";
         self.gauge("observed_twin", help, u8::from(observed.has_twin).into());
+        let help = "Authors that are taken only on a period, but for their urgent keys";
+        self.gauge("observed_authors_periodic", help, observed.authors_periodic as f64);
         let cells = cells as f64;
         self.gauge("observed_keys", "Keys, a shared one counted once for each author", cells);
         for (name, help, count) in [
             ("observed_updates", "Updates taken from clients", observed.written_updates),
             ("observed_flushes", "Flushes of the observed log", observed.flushes),
             ("observed_runs", "Signed runs admitted from peers", observed.runs),
+            ("observed_bulletins", "Bulletins of urgent keys admitted", observed.bulletins),
             ("observed_refused_runs", "Runs that were forged or forked", observed.refused_runs),
             ("observed_snapshots", "Authors caught up by their pages", observed.snapshots),
             ("observed_detours", "Times that a feed was left for withholding", observed.detours),
@@ -193,6 +197,16 @@ impl Scrape {
             ("observed_received_bytes", "Of observed state's messages", observed.received_bytes),
         ] {
             self.0.register(name, help, ConstCounter::new(count));
+        }
+    }
+
+    fn add_month(&mut self, month: &super::Traffic) {
+        let help = "With peers in this calendar month, both ways and with headers";
+        self.gauge("month_used_bytes", help, month.used_bytes as f64);
+        let help = "The same by the month's end, at the rate of the last hours";
+        self.gauge("month_forecast_bytes", help, month.forecast_bytes as f64);
+        if let Some(budget) = month.budget_bytes {
+            self.gauge("month_budget_bytes", "What monthly_gb allows", budget as f64);
         }
     }
 

@@ -38,6 +38,7 @@ mod short_id;
 pub mod sources;
 mod status;
 mod time;
+mod traffic;
 mod trend;
 mod unions;
 mod values;
@@ -72,6 +73,7 @@ pub use self::register::{Changes, Crew, Person, Register, Turbine};
 pub use self::search::{Filter, csv_header, csv_row};
 pub use self::short_id::ID_DIGITS_MIN;
 pub use self::time::Time;
+pub use self::traffic::{Periodic, Restraint, Traffic};
 pub use self::trend::{Bucket, Trend};
 pub use self::values::*;
 use crate::folder::Folder;
@@ -99,6 +101,7 @@ pub struct Api {
     history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
+    traffic: tokio::sync::watch::Sender<Traffic>,
     start: u32,
 }
 
@@ -115,7 +118,8 @@ pub async fn serve(
 /// Spawns the API's chores, and gives what answers its requests.
 pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let tokens = gate::Gate::open(Tokens::at(folder.path()))?;
-    let retention = folder.config().map_err(io::Error::other)?.history;
+    let config = folder.config().map_err(io::Error::other)?;
+    let (retention, interests) = (config.history, config.interests().map_err(io::Error::other)?);
     let api = Api {
         node,
         folder,
@@ -125,9 +129,11 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         history: Arc::default(),
         limits: Arc::default(),
         drafts: Arc::default(),
+        traffic: Default::default(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
+    tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(keeping::run_errands(api.clone(), retention));
     tokio::spawn(history::expire(api.clone(), retention));

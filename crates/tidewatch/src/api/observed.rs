@@ -210,7 +210,8 @@ fn page(view: &View, heard: &MemberSet, key: Option<&str>, prefix: &str, after: 
     let keys = keys.into_iter().take(PAGE_VALUES_MAX).inspect(|&key| taken = Some(key));
     let values = limits::page(&mut keys.filter_map(|key| Reading::of(view, sources, key)), |it| it);
     let next = taken.filter(|_| taken != last_known).map(hex::encode);
-    Readings { values, incomplete: Vec::new(), next }
+    let delayed = view.delay(key.unwrap_or(prefix)).map(Into::into);
+    Readings { values, incomplete: Vec::new(), delayed, next }
 }
 
 /// A page's `next` is its last key in hex, so that it can go into a URL as it is.

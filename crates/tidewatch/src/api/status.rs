@@ -53,6 +53,8 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         observed_memory: ticket.map(super::observed::memory),
         observed_twin: observed.has_twin,
         observed_late,
+        observed_periodic: super::Periodic::of(&observed),
+        month: api.traffic.borrow().clone(),
         certified_position: status.certified_position,
         epoch: status.epoch,
         round: status.round,

@@ -132,6 +132,24 @@ pub struct Reading {
     /// Those strings of a set in doubt that may have been removed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub elements_in_doubt: Vec<String>,
+    /// This node takes its author only on a period, so it may have been written since. Its quality is
+    /// `uncertain` at best.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delayed: Option<Delay>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+pub struct Delay {
+    /// This node has all that the author wrote until then. The author signed that, by its own clock.
+    pub as_of: Time,
+    /// How often this node asks for more. In a cut it gets none.
+    pub period_s: u64,
+}
+
+impl From<observed::Delay> for Delay {
+    fn from(delay: observed::Delay) -> Delay {
+        Delay { as_of: delay.as_of.into(), period_s: delay.period.as_secs() }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -156,6 +174,9 @@ pub struct Readings {
     /// they hold. Keys may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete: Vec<String>,
+    /// The oldest `delayed` that any key asked for can have. A key that is newer may be missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delayed: Option<Delay>,
     pub next: Option<String>,
 }
 
@@ -331,6 +352,7 @@ impl Reading {
             in_doubt,
             others,
             elements_in_doubt,
+            delayed: reading.delay.map(Into::into),
         })
     }
 }

@@ -223,6 +223,12 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
     loop {
         let page: Readings = view.get(&client, &path("", [selection], next.as_deref()))?;
         next.is_none().then(|| warn_of(&page.incomplete));
+        if let Some(delay) = page.delayed.filter(|_| next.is_none()) {
+            eprintln!(
+                "DELAYED: this node takes some of this only every {} s, and may lack newer keys.",
+                delay.period_s
+            );
+        }
         values.extend(page.values);
         next = page.next;
         if next.is_none() {
@@ -248,6 +254,9 @@ fn cells(reading: &Reading) -> [String; 4] {
     let mut value = remarked(value, unit.as_deref(), *quality);
     if reading.stale == Some(true) && *quality != Some(Quality::Stale) {
         value += " (STALE)";
+    }
+    if let Some(delay) = reading.delayed {
+        value += &format!(" (DELAYED, as of {})", print::time(delay.as_of));
     }
     if reading.in_doubt {
         let others = reading.others.iter().map(|it| format!(", may be {it}"));

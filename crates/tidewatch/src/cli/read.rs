@@ -11,8 +11,8 @@ use tidewatch_fleet::Standing;
 
 use super::{Common, RETRY_PAUSE, lockouts, print};
 use crate::api::{
-    Behind, Filter, Members, NodeState, OrderPage, PendingPage, Record, Status, Time, csv_header,
-    csv_row,
+    Behind, Filter, Members, NodeState, OrderPage, PendingPage, Periodic, Record, Restraint,
+    Status, Time, Traffic, csv_header, csv_row,
 };
 use crate::client::{Client, ClientError};
 
@@ -117,6 +117,26 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn thrift(status: &Status) {
+    if let Some(Periodic { members, period_s, why }) = status.observed_periodic {
+        let why = match why {
+            Restraint::Interests => "they are not among its interests",
+            Restraint::Link => "its link is too thin for more",
+            Restraint::Budget => "its budget is too small for more",
+        };
+        print::line(format!("  delayed     {members} members come every {period_s} s: {why}"));
+    }
+    let Traffic { used_bytes, forecast_bytes, budget_bytes } = status.month;
+    let gb = |bytes: u64| format!("{:.1} GB", bytes as f64 / 1e9);
+    let budget = match budget_bytes {
+        Some(it) if forecast_bytes > it => format!(", OVER its budget of {}", gb(it)),
+        Some(it) => format!(", within its budget of {}", gb(it)),
+        None => String::new(),
+    };
+    let (used, forecast) = (gb(used_bytes), gb(forecast_bytes));
+    print::line(format!("  this month  {used} used, {forecast} forecast{budget}"));
+}
+
 fn status(status: Status) {
     let Status { name, weight, position, pending, peers, epoch, round, .. } = &status;
     let age = status.time.0.duration_since(status.as_of.0).try_into().unwrap_or_default();
@@ -190,6 +210,7 @@ fn status(status: Status) {
         (false, authors) => format!(", CATCHING UP on {authors} authors, about {left}"),
     };
     print::line(format!("  observed    digest {}{fetching}", print::short(status.observed_digest)));
+    thrift(&status);
     print::line(format!("  pending     {pending} of its own"));
     print::line(format!("  agreement   epoch {epoch}, round {round}, {voting}"));
     if let Some(percent) = checkpoint_percent {

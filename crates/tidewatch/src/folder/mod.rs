@@ -9,9 +9,11 @@
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
 //! starts.json       the node's last starts, on whichever `data/`
+//! traffic.json      what the link has carried this month
 //! data/             all else that the running node writes
 //! ```
 
+mod interests;
 mod lock;
 mod owner;
 pub mod register;
@@ -30,6 +32,7 @@ use tidewatch_fleet::{Crypto, Genesis, PublicKey, RULES_OLDEST, SecretKey};
 use tidewatch_ledger::{Chain, Ledger, Succession};
 use tidewatch_mesh::Caps;
 
+pub use self::interests::{Farms, Interests};
 pub use self::lock::Lock;
 pub use self::owner::become_owner;
 use crate::disk::{DECISION_LOG, Log, Retention, Room};
@@ -38,7 +41,7 @@ use crate::files::{self, flush_folder_of};
 /// The folder that the package's service runs.
 const PACKAGED: &str = "/var/lib/tidewatch";
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Where peers reach this node. All its peer traffic leaves from this address.
@@ -57,6 +60,10 @@ pub struct Config {
     // ledger took twice the time that the link allows. See journal/design/measuring-the-link.md.
     pub up_kbit: Option<u64>,
     pub down_kbit: Option<u64>,
+    /// Both ways together. While the forecast is over it, the node takes less telemetry.
+    // Off, since most links are not metered. Set it to the plan of one that is. See
+    // journal/design/take-only-what-you-need.md.
+    pub monthly_gb: Option<f64>,
     /// Lets the API listen beyond loopback with no TLS, for a network that is private already.
     // Off, since tokens would cross the network in the clear. It spares a certificate, so turn it
     // on only inside a tunnel or the like. The gain was not measured. It has no journal entry.
@@ -69,6 +76,12 @@ pub struct Config {
     /// Of observed state.
     #[serde(default)]
     pub history: Retention,
+    /// Whose telemetry it takes live.
+    // Off, since the rest is then minutes old. It saves a vessel most of telemetry's bytes and writes,
+    // so set it where those cost. See journal/design/take-only-what-you-need.md.
+    pub interests: Option<Interests>,
+    #[serde(default, skip_serializing_if = "Farms::is_empty")]
+    pub farms: Farms,
 }
 
 /// The API's PEM files, relative to the node's folder.
@@ -87,8 +100,24 @@ impl Config {
         up_kbit: Option<u64>,
         down_kbit: Option<u64>,
     ) -> Config {
-        let (allow_plain_http, tls, history) = Default::default();
-        Config { peer, api, vessel, up_kbit, down_kbit, allow_plain_http, tls, history }
+        let (allow_plain_http, tls, history, monthly_gb, interests, farms) = Default::default();
+        Config {
+            peer,
+            api,
+            vessel,
+            up_kbit,
+            down_kbit,
+            allow_plain_http,
+            tls,
+            history,
+            monthly_gb,
+            interests,
+            farms,
+        }
+    }
+
+    pub fn interests(&self) -> Result<tidewatch_observed::Interests> {
+        self.interests.as_ref().map_or(Ok(Default::default()), |it| it.resolve(&self.farms))
     }
 
     pub fn caps(&self) -> Caps {
@@ -153,6 +182,10 @@ impl Folder {
         self.path.join("successions.json")
     }
 
+    pub fn traffic_path(&self) -> PathBuf {
+        self.path.join("traffic.json")
+    }
+
     pub fn starts_path(&self) -> PathBuf {
         self.path.join("starts.json")
     }
@@ -200,6 +233,12 @@ impl Folder {
             "{}: up_kbit and down_kbit are caps, so set them above zero or leave them out",
             path.display()
         );
+        ensure!(
+            config.monthly_gb.is_none_or(|it| it > 0.0 && it.is_finite()),
+            "{}: monthly_gb is a budget, so set it above zero or leave it out",
+            path.display()
+        );
+        config.interests().with_context(|| path.display().to_string())?;
         Ok(config)
     }
 

@@ -10,6 +10,7 @@ mod formats;
 mod freshness;
 mod greed;
 mod http;
+mod interests;
 mod monitoring;
 mod order;
 mod outcomes;

@@ -9,12 +9,22 @@ const MEMBERS_SHOWN = 5;
 /** A larger fleet is drawn as bare cells, without names. */
 const NAMED_MAX = 40;
 
+function describeThrift({ month, observed_periodic: periodic }) {
+  const gb = (bytes) => `${(bytes / 1e9).toFixed(1)} GB`;
+  const { used_bytes: used, forecast_bytes: forecast, budget_bytes: budget } = month;
+  const verdict = budget ? `, ${forecast > budget ? "OVER" : "within"} its budget of ${gb(budget)}` : "";
+  return [
+    `${gb(used)} used this month, ${gb(forecast)} forecast${verdict}`,
+    periodic && `the readings of ${periodic.members} come only every ${periodic.period_s} s, because of its ${periodic.why}`,
+  ].filter(Boolean);
+}
+
 export function showFleet({ state }) {
   const { reachable, needed, total } = view.status.weight;
   const margin = reachable - needed;
   const verdict = margin >= 0 ? `${margin} to spare` : `${-margin} short of a quorum`;
   setText("fleet-note", `epoch ${view.status.epoch} · round ${view.status.round}`);
-  setText("link", describeLink(view.status.link));
+  setText("link", [describeLink(view.status.link), ...describeThrift(view.status)].join(" · "));
   showList(byId("margin"), [{ verdict, state, ...view.status.weight }], () =>
     element("span",
       element("strong", state === "lost" ? "Unknown" : verdict),

@@ -78,11 +78,12 @@ export function showTelemetry() {
 }
 
 /** Why not to rely on a value, if there is a reason. It turns stale even if the node has gone quiet. */
-function doubt({ type, quality, stale, stale_at: staleAt, conflicts, ...doubts }, age) {
+function doubt({ type, quality, stale, stale_at: staleAt, conflicts, delayed, ...doubts }, age) {
   const { in_doubt: isInDoubt, others = [], elements_in_doubt: elements = [] } = doubts;
   const reasons = [
     watched.isBehind && "last known",
     ["bad", "uncertain"].includes(quality) && quality,
+    delayed && `delayed: as it stood ${span(now() - Date.parse(delayed.as_of))} ago`,
     (isInDoubt || elements.length > 0) && "in doubt",
     others.length > 0 && `or ${others.map(worded).join(" or ")}`,
     elements.length > 0 && `${elements.join(", ")} may have been removed`,

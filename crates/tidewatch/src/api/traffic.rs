@@ -1,0 +1,104 @@
+//! What a node takes of others' telemetry, and what its link has carried this month.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_observed::{self as observed, Interests};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+use utoipa::ToSchema;
+
+use super::{Api, Problem, Time};
+use crate::month::Month;
+use crate::{clock, files};
+
+const COUNT_EVERY: Duration = Duration::from_secs(2);
+/// A stop or a crash forgets no more of the count than this.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// Of IPv4 and UDP.
+const HEADER_BYTES: u64 = 28;
+
+/// With peers, both ways and with headers, in this calendar month by UTC.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    pub used_bytes: u64,
+    /// By the month's end, at the rate of the last hours.
+    pub forecast_bytes: u64,
+    pub budget_bytes: Option<u64>,
+}
+
+/// So many members are taken only once in each period, but for their urgent keys.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Periodic {
+    pub members: usize,
+    pub period_s: u64,
+    pub why: Restraint,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Restraint {
+    Interests,
+    Link,
+    Budget,
+}
+
+impl Periodic {
+    pub(super) fn of(progress: &observed::Progress) -> Option<Periodic> {
+        let why = match progress.restraint? {
+            observed::Restraint::Interests => Restraint::Interests,
+            observed::Restraint::Link => Restraint::Link,
+            observed::Restraint::Budget => Restraint::Budget,
+        };
+        Some(Periodic {
+            members: progress.authors_periodic,
+            period_s: progress.period.as_secs(),
+            why,
+        })
+    }
+}
+
+/// Tells the replica what is wanted, and then keeps the month's count.
+pub(super) async fn govern(
+    api: Api,
+    interests: Interests,
+    budget_gb: Option<f64>,
+) -> Result<(), Problem> {
+    let telemetry = api.node.telemetry();
+    for prefix in telemetry.with(|replica, _, _| replica.set_interests(interests)).await? {
+        warn!(
+            "no member writes keys that begin with {prefix:?}, which config.toml names as an interest"
+        );
+    }
+    let (path, budget_bytes) = (api.folder.traffic_path(), budget_gb.map(|it| it * 1e9));
+    let saved = path.clone();
+    let read = spawn_blocking(move || {
+        let month =
+            saved.exists().then(|| files::read_json::<Month>(&saved, "a count of traffic"))?;
+        month.inspect_err(|error| warn!("this month's count begins afresh: {error:#}")).ok()
+    });
+    let mut month = read.await.ok().flatten().unwrap_or_default();
+    let (mut counted, mut counted_at, mut saved_at) = (0, Instant::now(), Instant::now());
+    loop {
+        let (meters, now) = (api.node.meters(), Time::from(clock::wall()).0);
+        let packets = meters.packets_sent.get() + meters.packets_received.get();
+        let total = meters.bytes_sent.get() + meters.bytes_received.get() + HEADER_BYTES * packets;
+        month.count(now, total - counted, counted_at.elapsed(), budget_bytes);
+        (counted, counted_at) = (total, Instant::now());
+        api.traffic.send_replace(Traffic {
+            used_bytes: month.used_bytes,
+            forecast_bytes: month.forecast_bytes(now),
+            budget_bytes: budget_bytes.map(|it| it as u64),
+        });
+        let is_over = month.must_hold_back();
+        telemetry.with(move |replica, _, _| replica.set_over_budget(is_over)).await?;
+        if saved_at.elapsed() >= SAVE_EVERY {
+            let (path, month) = (path.clone(), month.clone());
+            // A disk that fails is reported by the logs, which need it more.
+            let _ = spawn_blocking(move || files::write_json(&path, &month)).await;
+            saved_at = Instant::now();
+        }
+        sleep(COUNT_EVERY).await;
+    }
+}
