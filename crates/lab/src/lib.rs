@@ -10,6 +10,7 @@
 //! folders before a run, and [`next_release`] are built on the real code.
 
 pub mod check;
+pub mod farms;
 pub mod fault;
 pub mod fleet;
 pub mod gateway;

@@ -203,6 +203,7 @@ fn run(setup: &Setup, keep: bool, parent: &ParentPipe) -> Result<ExitCode> {
     }
     let fleet =
         Fleet::found(&program, &dir, &plan.links, scenario.vessels(), scenario.register, &[])?;
+    scenario.farms.iter().try_for_each(|farms| farms.configure(&fleet))?;
     plan.past.iter().try_for_each(|past| past.write(&dir, |_| true))?;
     let run =
         Run { program: &program, fleet: &fleet, plan: &plan, parent, logs: &out.join("logs") };
@@ -231,7 +232,9 @@ fn found(setup: &Setup, dir: &Path, machines: &[Ipv4Addr]) -> Result<ExitCode> {
     let (scenario, program) = (setup.scenario()?, Program::find(setup.tidewatch.clone())?);
     let dealt: Vec<_> = (0..scenario.nodes).map(|node| node % machines.len()).collect();
     let plan = setup.plan(&scenario, &dealt, 0)?;
-    Fleet::found(&program, dir, &plan.links, scenario.vessels(), scenario.register, machines)?;
+    let fleet =
+        Fleet::found(&program, dir, &plan.links, scenario.vessels(), scenario.register, machines)?;
+    scenario.farms.iter().try_for_each(|farms| farms.configure(&fleet))?;
     println!("Wrote {} nodes to {}. Copy it to every machine.", scenario.nodes, dir.display());
     Ok(ExitCode::SUCCESS)
 }
@@ -319,6 +322,7 @@ impl Setup {
             names: fleet.nodes.iter().map(|node| node.name.clone()).collect(),
             followers: plan.followers.clone(),
             budget_kbit: scenario.budget_kbit,
+            farms: scenario.farms,
             past: plan.past.clone(),
             phases: plan.phases.clone(),
             ..Record::default()

@@ -59,6 +59,10 @@ pub struct Record {
     pub keys: Vec<String>,
     pub batches: Vec<Batch>,
     pub probes: Vec<Probe>,
+    pub farms: Option<crate::farms::Farms>,
+    /// At nodes that take the author on a period, each with whether the node said so.
+    #[serde(default)]
+    pub periodic_probes: Vec<(Probe, bool)>,
     /// When each node first held all the observed state of the past.
     #[serde(default)]
     pub counted_the_past: Vec<(usize, Seconds)>,

@@ -5,6 +5,7 @@
 //! examined, so that one which passed for want of evidence can be told from one that held.
 
 mod cuts;
+mod farms;
 mod liars;
 mod lockouts;
 mod observed;
@@ -40,9 +41,10 @@ impl Verdict {
 
 type Check = fn(&Timeline, &mut Verdict);
 
-const PROMISES: [(&str, Check); 18] = [
+const PROMISES: [(&str, Check); 19] = [
     ("saved updates survive", observed::saved_updates_survive),
     ("one observed state", observed::one_state),
+    ("the rest comes on its period", farms::the_rest_comes_on_its_period),
     ("one order", order::one_order),
     ("answers are kept", order::answers_are_kept),
     ("lockout rules", lockouts::rules_hold),

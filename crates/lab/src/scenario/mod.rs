@@ -46,6 +46,7 @@ pub struct Scenario {
     followers: Option<String>,
     /// The traffic that no half minute may exceed.
     pub budget_kbit: Option<Kbit>,
+    pub farms: Option<crate::farms::Farms>,
     past: Option<PastSpec>,
     /// Each phase's `load` is laid over this, and this over [`Load::default`].
     #[serde(default)]

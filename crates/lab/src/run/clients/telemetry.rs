@@ -27,6 +27,7 @@ const WITNESSES_MAX: usize = 8;
 pub struct Page {
     pub values: Vec<Observed>,
     pub next: Option<String>,
+    delayed: Option<Value>,
 }
 
 /// What the plants remember from one batch to the next.
@@ -133,7 +134,7 @@ impl Clients {
             for &observer in others.choose_multiple(&mut rand::rng(), WITNESSES_MAX) {
                 let clients = self.clone();
                 asking.spawn(async move {
-                    let batch = clients.heartbeat(author, observer).await?;
+                    let batch = clients.heartbeat(author, observer).await.0?;
                     Some(Probe { batch, observer, seen: Some(clients.clock.now()), timed: false })
                 });
             }
@@ -164,28 +165,41 @@ impl Clients {
     /// Polls more slowly as the batch ages, so an age is overstated by 0.1 s or a twentieth.
     async fn probe(&self, batch: usize, author: usize, observer: usize, scheduled: Seconds) {
         self.notes().open[observer] += 1;
+        let farms = self.notes().record.farms;
+        let periodic = farms.filter(|it| !it.is_live(&self.api.fleet, observer, author));
+        let (patience, mut was_delayed) =
+            (periodic.map_or(Probe::PATIENCE, |it| it.patience()), false);
         let (heartbeat, seen) = loop {
-            let arrived =
-                self.heartbeat(author, observer).await.filter(|&heartbeat| heartbeat >= batch);
+            let (heartbeat, is_delayed) = self.heartbeat(author, observer).await;
+            was_delayed |= is_delayed;
+            let arrived = heartbeat.filter(|&heartbeat| heartbeat >= batch);
             let now = self.clock.now();
-            if arrived.is_some() || now - scheduled > Probe::PATIENCE {
+            if arrived.is_some() || now - scheduled > patience {
                 break (arrived, arrived.and(Some(now)));
             }
             sleep(((now - scheduled) / 20.0).max(0.1)).await;
         };
         let mut notes = self.notes();
         notes.open[observer] -= 1;
-        notes.record.probes.push(Probe { batch, observer, seen, timed: true });
+        let probe = Probe { batch, observer, seen, timed: true };
+        match periodic {
+            Some(_) => notes.record.periodic_probes.push((probe, was_delayed)),
+            None => notes.record.probes.push(probe),
+        }
         // Across the loss of a disk, only the heartbeat that was found tells what the observer holds.
         if let Some(batch) = heartbeat.filter(|_| notes.situation.nodes[author].disks_lost > 0) {
             notes.record.probes.push(Probe { batch, observer, seen, timed: false });
         }
     }
 
-    async fn heartbeat(&self, author: usize, observer: usize) -> Option<usize> {
+    /// Also says whether the observer called it delayed.
+    async fn heartbeat(&self, author: usize, observer: usize) -> (Option<usize>, bool) {
         let path = format!("observed?stale=true&prefix={}", self.heartbeat_key(author));
-        let page: Page = self.get(observer, &path).await?;
-        Some(page.values.first()?.value.as_f64()? as usize)
+        let Some(page): Option<Page> = self.get(observer, &path).await else {
+            return (None, false);
+        };
+        let heartbeat = page.values.first().and_then(|it| it.value.as_f64());
+        (heartbeat.map(|it| it as usize), page.delayed.is_some())
     }
 
     fn heartbeat_key(&self, node: usize) -> String {
