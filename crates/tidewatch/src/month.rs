@@ -61,7 +61,8 @@ impl Month {
 }
 
 fn end_of_month(now: Timestamp) -> Option<Timestamp> {
-    let next = TimeZone::UTC.to_datetime(now).date().first_of_month().checked_add(1.month()).ok()?;
+    let next =
+        TimeZone::UTC.to_datetime(now).date().first_of_month().checked_add(1.month()).ok()?;
     TimeZone::UTC.to_timestamp(next.into()).ok()
 }
 
