@@ -34,8 +34,31 @@ The parts of a check and of a signing were not timed apart, but solved from thes
 The rest is fitted, and to one profile of 480 real nodes: 18 ms a second on the voting thread beside BLS, and 11.5 for telemetry beside Ed25519. How that
 divides is a guess: 100 µs for a turn, 20 µs for a packet either way, 25 ns for each of its bytes, and 250 ns for each byte that a replica is sent.
 
+## Beside real runs
+
+The rounds of 0.1.0, at 480. The simulation is one seed at fca8180d, with 0.06 of a core and no telemetry. The real figures are from earlier runs with full load, on 32 cores that all shared.
+
+| | Simulated | Real |
+|---|---|---|
+| Calm, p99 to final, s | 5.1, of 98, whose slowest met the fade. Another seed gave 4.3 at lower prices | 4.2 on a quiet machine, and 6.7 to 9.4 on a full one |
+| A third faded, p50 / p99 | 12 / 31, with 443 bodies in a round | 7 / 19 |
+| BLS, ms a second | 8.9 calm, and 21 faded | 20, in one profile of a full machine |
+
+It collapses where the real fleet does, and then by half as much again. Hundreds of bodies are overpriced, and a real process may borrow an idle core, but we have not shown that those are why.
+In a calm it is too hopeful about a full machine. The same seed with free computing was stopped unfinished, so **how much of that collapse is the price's alone is not measured**.
+
+A simulated second of 480 took about 5 s of one core in the dev profile, and no function had over 4% of that. Founding is not measured, so `measure` does it with free computing.
+
 ## The lab's gateways
 
 `--cores` gives each process a control group with a quota for each 20 ms. A node still runs at full speed until that is spent, so work of under a
 millisecond is quicker than on a slow core. `--flush-ms` has `strace` delay each flush. We chose that over a preloaded library, which needs unsafe code and a
 second build, and over throttling the disk, which limits a rate and not a wait, and would slow all who share its journal.
+
+`smoke` on ten real nodes of the dev profile, with the rounds of 0.1.0, one run each:
+
+| Held to | Cores used | p99 to final, s | Promises |
+|---|---|---|---|
+| Nothing | 0.07 to 0.09 | 1.1 | Held |
+| 0.06 | 0.054 to 0.060 | 5.4 | Held |
+| 0.02, and flushes 100 ms slower | 0.016 to 0.019 | Never | **Six checks broke.** Nodes ceased to answer their clients, and had not recovered five minutes after the load. Not traced. |

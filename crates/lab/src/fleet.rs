@@ -36,10 +36,6 @@ impl Program {
         Ok(Self(path.canonicalize()?))
     }
 
-    pub fn path(&self) -> &Path {
-        &self.0
-    }
-
     pub fn command(&self) -> Command {
         Command::new(&self.0)
     }

@@ -1,17 +1,16 @@
 //! Makes a server's processes as slow as a platform's gateway, with no change to the program.
 //!
-//! The kernel's control groups hold each node to a share of a core. `strace` holds back the return
-//! of each flush, and a seccomp filter spares all other calls its attention.
+//! The kernel's control groups hold each node to a share of a core. A preloaded library delays each
+//! flush, as another skews the clock.
 
 use std::fmt::{self, Display, Formatter};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::system::STRACE;
+use crate::system::CC;
 
 /// A node runs at full speed until its quota is spent. Over periods of half a tick, that is much
 /// like a slow core.
@@ -41,28 +40,21 @@ fn read_cores(text: &str) -> Result<f64> {
 }
 
 impl Gateway {
-    /// Fails if this machine can't slow a flush, which would otherwise look like the nodes' fault.
-    pub(crate) fn check(&self) -> Result<()> {
-        if self.flush_ms.is_some() {
-            let tried = self.command(Path::new("true")).output();
-            let tried = tried.map_err(|error| STRACE.cannot_start(error))?;
-            let complaint = String::from_utf8_lossy(&tried.stderr);
-            ensure!(
-                tried.status.success() && complaint.is_empty(),
-                "cannot slow a flush: {complaint}"
-            );
-        }
-        Ok(())
-    }
-
-    /// The process that this starts is the program's own, so signals and meters reach it.
-    pub(crate) fn command(&self, program: &Path) -> Command {
-        let Some(flush_ms) = self.flush_ms else { return Command::new(program) };
-        let mut strace = STRACE.command();
-        strace.args(["-DD", "-f", "-qqq", "--seccomp-bpf", "--output=/dev/null"]);
-        strace.arg("--trace=fsync,fdatasync");
-        strace.arg(format!("--inject=fsync,fdatasync:delay_exit={flush_ms}ms")).arg(program);
-        strace
+    /// Builds in this folder the library that slows flushes, if one is wanted.
+    pub(crate) fn slow_flush(&self, folder: &Path) -> Result<Option<PathBuf>> {
+        let Some(flush_ms) = self.flush_ms else { return Ok(None) };
+        let (library, delay) =
+            (folder.canonicalize()?.join("slow-flush.so"), format!("-DFLUSH_MS={flush_ms}"));
+        let path = library.to_string_lossy();
+        ensure!(
+            !path.contains([' ', ':']),
+            "{path} can't be preloaded. Give `--out` a path with no space or colon"
+        );
+        CC.run(
+            &["-shared", "-fPIC", &delay, "-o", &path, "-x", "c", "-"],
+            include_str!("slow_flush.c"),
+        )?;
+        Ok(Some(library))
     }
 }
 

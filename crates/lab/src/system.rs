@@ -16,11 +16,11 @@ pub struct Tool {
 }
 
 const CHRT: Tool = Tool { name: "chrt", debian_package: "util-linux" };
+pub const CC: Tool = Tool { name: "cc", debian_package: "gcc libc6-dev" };
 pub const CP: Tool = Tool { name: "cp", debian_package: "coreutils" };
 pub const IP: Tool = Tool { name: "ip", debian_package: "iproute2" };
 pub const IPTABLES: Tool = Tool { name: "iptables", debian_package: "iptables" };
 pub const NFT: Tool = Tool { name: "nft", debian_package: "nftables" };
-pub const STRACE: Tool = Tool { name: "strace", debian_package: "strace" };
 pub const UNSHARE: Tool = Tool { name: "unshare", debian_package: "util-linux" };
 
 impl Tool {

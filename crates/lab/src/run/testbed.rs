@@ -15,7 +15,7 @@ use super::stewards::Stewards;
 use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::fleet::{Fleet, Program};
-use crate::gateway::{Gateway, Quota};
+use crate::gateway::Quota;
 use crate::meter::{Meter, Usage};
 use crate::net::{Direction, Emulator, Firewall};
 use crate::record::Machine;
@@ -37,7 +37,8 @@ struct Member {
     dir: PathBuf,
     log: PathBuf,
     process: Option<Child>,
-    gateway: Gateway,
+    slow_flush: Option<PathBuf>,
+    cores: Option<f64>,
     quota: Option<Quota>,
     paused: bool,
     destroyed: bool,
@@ -62,7 +63,7 @@ impl Testbed {
         let (stations, addressing) = fleet.stations(&plan.links, machine);
         ensure!(stations.iter().any(|s| s.here), "the fleet has no node at this machine's address");
         fs::create_dir_all(logs)?;
-        plan.gateway.check()?;
+        let slow_flush = plan.gateway.slow_flush(logs)?;
         if plan.gateway.cores.is_some() {
             Quota::sweep()?;
         }
@@ -80,7 +81,8 @@ impl Testbed {
                 dir: node.dir.clone(),
                 log: logs.join(format!("{}.log", node.name)),
                 process: None,
-                gateway: plan.gateway,
+                slow_flush: slow_flush.clone(),
+                cores: plan.gateway.cores,
                 quota: None,
                 paused: false,
                 destroyed: false,
@@ -246,21 +248,25 @@ impl Member {
         if self.process.is_some() || self.destroyed {
             return Ok(());
         }
-        let mut command = self.gateway.command(program.path());
+        let mut command = program.command();
         let awaits_cue = self.cast_as.is_some() && !self.is_upgraded;
         match self.lie.as_ref().or(self.cast_as.as_ref().filter(|_| awaits_cue)) {
             None if self.is_upgraded => {
-                command = self.gateway.command(&env::current_exe()?);
+                command = Command::new(env::current_exe()?);
                 command.args(["next-release", "run"])
             }
             None => command.arg("run"),
             Some(manner) => {
-                command = self.gateway.command(&env::current_exe()?);
+                command = Command::new(env::current_exe()?);
                 command.args(["liar", "--as", manner]).args(awaits_cue.then_some("--on-cue"))
             }
         };
-        if let Some(library) = &self.libfaketime {
-            command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock_file());
+        let libraries = env::join_paths(self.libfaketime.iter().chain(&self.slow_flush))?;
+        if !libraries.is_empty() {
+            command.env("LD_PRELOAD", libraries);
+        }
+        if self.libfaketime.is_some() {
+            command.env("FAKETIME_TIMESTAMP_FILE", self.clock_file());
             command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
         }
         let log = File::options().append(true).open(&self.log)?;
@@ -272,7 +278,7 @@ impl Member {
             .stderr(log);
         // A group of its own keeps the terminal's Ctrl-C from it.
         let process = self.process.insert(command.process_group(0).spawn()?);
-        self.quota = self.gateway.cores.map(|it| Quota::impose(it, process.id())).transpose()?;
+        self.quota = self.cores.map(|it| Quota::impose(it, process.id())).transpose()?;
         Ok(())
     }
 
