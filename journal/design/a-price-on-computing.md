@@ -52,13 +52,16 @@ A simulated second of 480 took about 5 s of one core in the dev profile, and no 
 ## The lab's gateways
 
 `--cores` gives each process a control group with a quota for each 20 ms. A node still runs at full speed until that is spent, so work of under a
-millisecond is quicker than on a slow core. `--flush-ms` has `strace` delay each flush. We chose that over a preloaded library, which needs unsafe code and a
-second build, and over throttling the disk, which limits a rate and not a wait, and would slow all who share its journal.
+millisecond is quicker than on a slow core. `--flush-ms` preloads a few lines of C that delay each flush. Throttling the disk would limit a rate and not a wait, and slow all who share its journal.
 
-`smoke` on ten real nodes of the dev profile, with the rounds of 0.1.0, one run each:
+**What failed.** At first `strace --seccomp-bpf` delayed the flushes (fca8180d), which needed no compiler. On one thread it cost nothing. In a node, threads that
+never flush were found stopped by it too, and under a quota each stop is a long wait. Nodes ceased to answer their clients, and six checks broke. We nearly took that for a collapse of the product's.
 
-| Held to | Cores used | p99 to final, s | Promises |
-|---|---|---|---|
-| Nothing | 0.07 to 0.09 | 1.1 | Held |
-| 0.06 | 0.054 to 0.060 | 5.4 | Held |
-| 0.02, and flushes 100 ms slower | 0.016 to 0.019 | Never | **Six checks broke.** Nodes ceased to answer their clients, and had not recovered five minutes after the load. Not traced. |
+`smoke` on ten real nodes of the dev profile, one run each:
+
+| Rounds | Held to | Cores used | p99 to final, s | Promises |
+|---|---|---|---|---|
+| Of 0.1.0 | Nothing | 0.07 to 0.09 | 1.1 | Held |
+| Of 0.1.0 | 0.06 | 0.054 to 0.060 | 5.4 | Held |
+| Lists | 0.02, and flushes 100 ms slower by `strace` | | Stopped: one node in ten answered, three minutes after the load | |
+| Lists, the same seed | The same, by the library | 0.019 to 0.020 | 158 | Held |
