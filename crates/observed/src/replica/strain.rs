@@ -14,7 +14,8 @@ const WINDOWS: u32 = 6;
 /// Patches are to take about one part in so many of telemetry's share, and leave the rest to bulletins and relaying.
 const PATCHES_ONE_IN: u32 = 2;
 const PERIOD_MIN: Duration = Duration::from_secs(10);
-const PERIOD_MAX: Duration = Duration::from_secs(3600);
+/// The share may have been next to nothing just then. If this is too often, feeds skip as they would anyway.
+const PERIOD_MAX: Duration = Duration::from_secs(120);
 /// It can't see what it does not take, so after this long it tries again.
 const RETRY: Duration = Duration::from_secs(1800);
 
@@ -60,7 +61,7 @@ impl Strain {
         let (bytes_s, share) = (pushed / lasted.as_secs() as usize, cadence.down_bytes_s);
         let speaks_for_a_step = match self.stepped_down {
             None => bytes_s > share || bytes_s > share / 2 && patches > pushed / 2,
-            Some(it) => bytes_s < share / 64 || now > it.at + RETRY,
+            Some(it) => bytes_s <= share / 64 || now > it.at + RETRY,
         };
         self.windows = if speaks_for_a_step { self.windows + 1 } else { 0 };
         if self.windows >= WINDOWS {
