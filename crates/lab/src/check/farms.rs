@@ -8,7 +8,8 @@ pub fn the_rest_comes_on_its_period(timeline: &Timeline, verdict: &mut Verdict) 
     let Some(farms) = record.farms else { return };
     for (probe, was_said_to_be_delayed) in &record.periodic_probes {
         let batch = &record.batches[probe.batch];
-        let (from, to) = (batch.scheduled, batch.scheduled + farms.patience());
+        let (from, to) =
+            (batch.scheduled, probe.seen.unwrap_or(batch.scheduled + farms.patience()));
         let is_steady =
             |node| [from, from.midpoint(to), to].iter().all(|&at| timeline.steady(node, at, to));
         if is_steady(batch.node) && is_steady(probe.observer) {
