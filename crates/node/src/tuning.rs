@@ -13,7 +13,7 @@ const DOUBTFUL_BITS_S: u64 = 256_000;
 /// Each round costs every node a flush, and some ten milliseconds of pairings.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// What a round costs grows with the side of the grid.
-const PERIOD_PER_SIDE: Duration = Duration::from_millis(11);
+const PERIOD_PER_SIDE: Duration = Duration::from_millis(14);
 /// On a quick link, the time that nodes take to wake, check and flush matters more than the link,
 /// and the more so the longer a line is. Waits that were cut to fit the link would miss members.
 const ROUND_TRIP_PER_SIDE: Duration = Duration::from_millis(28);
