@@ -16,6 +16,9 @@ on which one check of a sum takes most of a tick.
 A host's packets leave when its share of a core has finished the turn that made them, and it reads nothing until then.
 With no share nothing is delayed: 20 seeds with liars have the same fingerprints as before.
 
+At first observed state got only idle time. The rounds of lists leave a starved node none, so at 0.005 of a core digests still differed after two minutes.
+A real node's kernel gives that thread a tenth, and now so does this. On so little, a turn that takes over 3 s also passes for a pause, and the node is not live for some 8 s.
+
 ## The prices
 
 `cargo bench -p tidewatch-fleet`, on a server whose other cores were about half busy. Its figures differ by a third with what shares the

@@ -4,7 +4,8 @@
 //! logic that has grown slow shows only on real processes. journal/design/a-price-on-computing.md
 //! says where each price comes from.
 //!
-//! As on a real node the voting thread comes first, and observed state gets the time that is left.
+//! As on a real node the voting thread comes first, and observed state gets the time that is left,
+//! or a tenth if that is more.
 
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ const PACKET: Duration = Duration::from_micros(20);
 const BYTE: Duration = Duration::from_nanos(25);
 /// Decoding, merging and logging what a replica is sent.
 const OBSERVED_BYTE: Duration = Duration::from_nanos(250);
+
+/// How many times as much the kernel gives the voting thread, while observed state has work too.
+const VOTING_WEIGHT: u32 = 9;
 
 /// Processor time so far, on a whole core.
 #[derive(Debug, Clone, Copy, Default)]
@@ -92,11 +96,11 @@ impl Processor {
     }
 
     fn vote(&mut self, now: Duration, cost: Duration) {
-        let takes = self.time_for(cost);
-        self.voting_until = self.voting_until.max(now) + takes;
-        if self.is_observing(now) {
-            self.observing_until += takes;
-        }
+        let (takes, begins_at) = (self.time_for(cost), self.voting_until.max(now));
+        let owed = self.observing_until.saturating_sub(begins_at);
+        let yielded = owed.min(takes / VOTING_WEIGHT);
+        self.voting_until = begins_at + takes + yielded;
+        self.observing_until += takes.min(owed * VOTING_WEIGHT);
     }
 
     fn time_for(&self, cost: Duration) -> Duration {

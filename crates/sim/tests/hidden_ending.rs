@@ -95,10 +95,13 @@ fn an_epoch_that_ended_by_one_branch_of_a_fork_ends_for_those_that_hold_the_othe
     [ABSENT, FORKER.index()].into_iter().for_each(|host| fleet.hosts[host].crash());
 
     let (crypto, now) = (fleet.crypto.clone(), fleet.hosts[VICTIM].clock(fleet.now()));
-    let (node, honest) =
-        (fleet.hosts[VICTIM].node_mut().unwrap(), [WITNESS, VICTIM].map(|it| MemberId(it as u16)));
-    let [citing, voting] = [1, 3]
-        .map(|above| showing::beat_of(node, Height { epoch: 0, round: round + above }, node.me()));
+    let node = fleet.hosts[VICTIM].node_mut().unwrap();
+    // Any one member may have jumped over that round.
+    let honest =
+        Vec::from_iter(node.view().authors(round + 1).iter().filter(|&it| it != FORKER).take(2));
+    let [citing, voting] = [(1, honest[0]), (3, node.me())].map(|(above, author)| {
+        showing::beat_of(node, Height { epoch: 0, round: round + above }, author)
+    });
     let mut below = showing::beat_by(&crypto, FORKER, Beat { cargo: [].into(), ..citing });
     let list = showing::list_by(&crypto, FORKER, (node, &honest), &mut below).citation();
     let vote = showing::beat_by(&crypto, FORKER, Beat { list: Some(list), ..voting });
