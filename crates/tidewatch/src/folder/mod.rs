@@ -77,7 +77,7 @@ pub struct Config {
     #[serde(default)]
     pub history: Retention,
     /// Whose telemetry it takes live.
-    // Off, since the rest is then minutes old. It saves a vessel most of telemetry's bytes and writes,
+    // Off, since the rest is then minutes old. It saves 35 to 88% of telemetry's bytes at 480,
     // so set it where those cost. See journal/design/take-only-what-you-need.md.
     pub interests: Option<Interests>,
     #[serde(default, skip_serializing_if = "Farms::is_empty")]
