@@ -1,5 +1,6 @@
 //! Liars that are written out move by move, each against one promise. All times are simulated.
 
+mod copies;
 mod expulsions;
 mod halts;
 mod listers;

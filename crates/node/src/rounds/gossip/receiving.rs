@@ -25,7 +25,7 @@ pub(super) const NEXT_EPOCH_ROUNDS: Round = 4;
 /// How far above its frontier a node relays. Any further behind the fleet, it is nobody's relay.
 pub(crate) const EARLY_ROUNDS: Round = 4;
 /// Held for one neighbour, unchecked or unfit: a few of the largest answers.
-const BYTES_PER_PEER_MAX: usize = 2 << 20;
+pub(super) const BYTES_PER_PEER_MAX: usize = 2 << 20;
 /// From one neighbour, between two ticks or until the next epoch begins: some rounds' worth.
 const PARCELS_PER_PEER_MAX: usize = 64;
 /// In one answer, since each may take a check of its own.
@@ -233,17 +233,29 @@ impl Gossip {
         let solos = self.rounds.get(&height).map(|inbox| &inbox.solos);
         let is_known = is_held || solos.is_some_and(|it| it.waiting.contains_key(&(place, hash)));
         let first = solos.and_then(|it| it.firsts.get(&place)).copied();
-        if !is_known {
+        let way = if is_own && !was_asked { Way::Own } else { Way::Vouched };
+        let signed = Signed { event: header.claim, signature: header.signature };
+        // A hash does not cover the signature, and this copy may be kept or passed on for the known one.
+        let known_signature = || {
+            let waiting = || Some(solos?.waiting.get(&(place, hash))?.parcel.event.signature());
+            place.signature_in(view, height.round, hash).or_else(waiting)
+        };
+        if is_known && known_signature() != Some(header.signature) {
+            if self.forgers.refuses(now, peer, way == Way::Own) {
+                return;
+            }
+            if signed.check(crypto, view.roster()).is_none() {
+                return self.catch_forger(now, Source { peer, way });
+            }
+        } else if !is_known {
             let is_surplus =
                 first.is_some_and(|it| it != hash) && view.forkers().contains(place.author());
             let is_crowded = solos.is_some_and(|it| it.variants_waiting(place) >= BRANCHES_MAX);
-            let way = if is_own && !was_asked { Way::Own } else { Way::Vouched };
             if self.forgers.refuses(now, peer, way == Way::Own)
                 || !was_asked && (is_surplus || is_crowded)
             {
                 return;
             }
-            let signed = Signed { event: header.claim, signature: header.signature };
             let Some(checked) = signed.check(crypto, view.roster()) else {
                 return self.catch_forger(now, Source { peer, way });
             };

@@ -7,7 +7,7 @@ mod parcel;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, Signature};
 use tidewatch_order::{Beat, Citation, Parents, Role, Slot, View};
 
 pub use self::beats::Beats;
@@ -84,9 +84,20 @@ impl Place {
     }
 
     pub(crate) fn is_in(self, view: &View<Payload>, round: Round, hash: Hash) -> bool {
-        match self.slot() {
-            Some(slot) => view.cargo(round, slot, hash).is_some(),
-            None => view.list(round, Citation { author: self.author(), hash }).is_some(),
-        }
+        self.signature_in(view, round, hash).is_some()
+    }
+
+    pub(crate) fn signature_in(
+        self,
+        view: &View<Payload>,
+        round: Round,
+        hash: Hash,
+    ) -> Option<Signature> {
+        Some(match self.slot() {
+            Some(slot) => view.cargo(round, slot, hash)?.signed().signature,
+            None => {
+                view.list(round, Citation { author: self.author(), hash })?.0.signed().signature
+            }
+        })
     }
 }

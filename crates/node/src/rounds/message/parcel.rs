@@ -1,7 +1,7 @@
 //! One list or cargo event, as it is pushed.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Claim, Hash, Height, Purpose, SignedClaim, codec};
+use tidewatch_fleet::{Claim, Hash, Height, Purpose, Signature, SignedClaim, codec};
 use tidewatch_ledger::UnverifiedProposal;
 use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
 
@@ -55,6 +55,11 @@ impl Solo {
         }
     }
 
+    pub fn signature(&self) -> Signature {
+        let (Solo::List(Signed { signature, .. }) | Solo::Cargo(Signed { signature, .. })) = self;
+        *signature
+    }
+
     pub fn load(&self) -> &Payload {
         match self {
             Solo::List(list) => &list.event.load,
@@ -97,9 +102,7 @@ impl Parcel {
             place: (epoch, round),
             content: self.abridged.as_ref().map_or_else(|| self.event.hash(), |it| it.hash),
         };
-        let (Solo::List(Signed { signature, .. }) | Solo::Cargo(Signed { signature, .. })) =
-            self.event;
-        SignedClaim { claim, signature }
+        SignedClaim { claim, signature: self.event.signature() }
     }
 
     /// The event that the header is of, if `proposal_of` gives what each mention means.
