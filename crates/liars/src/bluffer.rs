@@ -8,7 +8,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
 use tidewatch_ledger::Certificate;
 use tidewatch_node::Lane;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Message, Summary};
+use tidewatch_node::wire::{Mark, Marker, Message, Summary};
 
 use crate::stage::{Lie, Stage};
 
@@ -32,6 +32,9 @@ impl Lie for Bluffer {
                     0 => Height { round: frontier.round + 1000, ..frontier },
                     _ => Height { epoch: u64::MAX, round: u64::MAX },
                 };
+                let marker = Marker(stage.rng.random());
+                let mark = Mark { author: stage.me(), is_remote: false, marker };
+                stage.send(peer, lane, &Message::Marker(mark));
                 Message::Summary(Summary {
                     frontier: far,
                     certified: far,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
+use tidewatch_ledger::Decision;
 use tidewatch_node::wire::{Beats, Message, Note, Solo};
 use tidewatch_node::{Events, Lane, Payload};
 use tidewatch_order::{Beat, Role, Slot};
@@ -21,6 +22,8 @@ const NUDGE: Duration = Duration::from_millis(50);
 /// About as long as a relay will wait.
 const SCATTER_MAX: Duration = Duration::from_millis(300);
 const HOLD_MAX: Duration = Duration::from_secs(3);
+/// That a heckler locks and releases in turn: more than it can have pending.
+const TURBINES: u64 = 16;
 
 pub(crate) fn false_clock() -> Step {
     Box::new(|node, mut now, input, out| {
@@ -53,7 +56,8 @@ fn carries_proposals(message: &Message) -> bool {
     let is_laden = |load: &Payload| !load.proposals.is_empty();
     match message {
         Message::Parcel(parcel) => parcel.abridged.is_some() || is_laden(parcel.event.load()),
-        Message::Events(Events { lists, cargo, .. }) => {
+        Message::Events(Events { lists, cargo, .. })
+        | Message::Round(Events { lists, cargo, .. }) => {
             lists.iter().any(|it| is_laden(&it.0.event.load))
                 || cargo.iter().any(|it| is_laden(&it.event.load))
         }
@@ -104,7 +108,9 @@ impl Lie for Straddler {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         let delay = match &message {
             Message::Parcel(_) if stage.is_own(&message) => self.hold.0,
-            Message::Beats(Beats { height, .. }) | Message::Events(Events { height, .. })
+            Message::Beats(Beats { height, .. })
+            | Message::Events(Events { height, .. })
+            | Message::Round(Events { height, .. })
                 if has_beat_of(&message, stage.me()) =>
             {
                 self.due
@@ -135,23 +141,42 @@ impl Lie for Scatterer {
     }
 }
 
-/// It bids in every round, just so late that half cite the bid. The order must wait for each.
+/// It bids for a lockout or a release in every round, just so late that half cite the bid. The order must wait for each.
 #[derive(Default)]
-pub(crate) struct Heckler(Hold);
+pub(crate) struct Heckler {
+    hold: Hold,
+    start: Option<u64>,
+    proposed: u64,
+}
 
 impl Style for Heckler {
     fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
         if role == Role::Bid
             && let Some(last) = round.checked_sub(2)
         {
-            self.0.steer(stage, stage.node.view().at(last), Slot { role, author: stage.me() });
+            self.hold.steer(stage, stage.node.view().at(last), Slot { role, author: stage.me() });
         }
-        stage.sign_cargo(round, role, Payload::default())
+        let turbine = format!("H{}x{}", stage.me().0, round % TURBINES);
+        let held = stage.node.ledger().lockouts().find(|lockout| lockout.turbine == turbine);
+        let release = held.map(|lockout| Decision::Release { lockout: lockout.id });
+        // No origin may serve twice, in any start or epoch.
+        let start = *self.start.get_or_insert_with(|| stage.rng.random());
+        let proposal = (role == Role::Bid).then(|| {
+            self.proposed += 1;
+            stage
+                .propose(start, self.proposed, release.unwrap_or(Decision::Lockout { turbine }))
+                .into()
+        });
+        stage.sign_cargo(
+            round,
+            role,
+            Payload { proposals: Vec::from_iter(proposal), ..Payload::default() },
+        )
     }
 
     fn publish(&mut self, stage: &mut Stage, event: Message) {
         let is_cargo = matches!(&event, Message::Parcel(it) if it.event.place().slot().is_some());
-        let delay = if is_cargo { self.0.0 } else { Duration::ZERO };
+        let delay = if is_cargo { self.hold.0 } else { Duration::ZERO };
         stage
             .first_hop()
             .iter()

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, codec, trial};
 use tidewatch_liars::{Character, read_beats};
-use tidewatch_node::wire::{Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo, Summary};
+use tidewatch_node::wire::{
+    Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo, Summary, Wanted,
+};
 use tidewatch_node::{Effect, Events, Input, Lane, Payload};
 use tidewatch_order::{Checked, List, Parents};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
@@ -131,14 +133,56 @@ fn a_fork_with_false_hints_halts_nothing_though_nothing_tells_whom_to_ask() -> O
     without_guidance(7, Character::FalseHint)
 }
 
+/// As if such a lie had made useless every want but that for a whole round.
+fn without_repair(character: Character) -> Outcome {
+    let mut fleet = live_fleet(7)?;
+    for host in (0..7).filter(|&host| host != LIAR) {
+        lose(
+            &mut fleet,
+            host,
+            |it| matches!(it, Message::Want(want) if want.wanted != Wanted::Round),
+        );
+    }
+    fleet.hosts[LIAR].corrupt(character);
+    let longest = longest_round(&mut fleet, MINUTE)?;
+    assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
+    assert_eq!(fleet.hosts[0].status(fleet.now()).unwrap().signing_weight, 6, "it never struck");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a round took")] // Open: review-2
+fn whole_rounds_alone_end_the_halt_of_a_false_mention() {
+    without_repair(Character::FalseMention).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a round took")] // Open: review-2
+fn whole_rounds_alone_end_the_halt_of_a_fork_with_false_hints() {
+    without_repair(Character::FalseHint).unwrap();
+}
+
 #[test]
 fn a_needed_member_that_gets_no_event_unasked_keeps_decisions_going() -> Outcome {
+    a_needed_member_loses(|it| matches!(it, Message::Beats(_) | Message::Parcel(_)))
+}
+
+#[test]
+#[should_panic(expected = "it is never ordered")] // Open: review-2
+fn so_does_one_that_gets_nothing_but_whole_rounds() {
+    a_needed_member_loses(|it| {
+        matches!(it, Message::Beats(_) | Message::Parcel(_) | Message::Events(_))
+    })
+    .unwrap();
+}
+
+fn a_needed_member_loses(is_lost: fn(&Message) -> bool) -> Outcome {
     let mut fleet = live_fleet(4)?;
     fleet.hosts[LIAR].crash();
-    lose(&mut fleet, 0, |message| matches!(message, Message::Beats(_) | Message::Parcel(_)));
+    lose(&mut fleet, 0, is_lost);
     let id = fleet.lock_out(2, "T042").unwrap().unwrap();
     fleet.run(PROMISED)?;
-    assert!(fleet.audit().entry_of(&id).is_some());
+    assert!(fleet.audit().entry_of(&id).is_some(), "it is never ordered");
     Ok(())
 }
 

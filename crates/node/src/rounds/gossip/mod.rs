@@ -31,6 +31,8 @@ mod serve;
 mod solos;
 mod sums;
 mod surroundings;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -81,3 +81,17 @@ fn a_round_with_more_bodies_than_one_record_may_have_is_split() {
         pieces.iter().flat_map(|it| codec::decode::<Events>(&codec::encode(it)).unwrap().beats);
     assert!(read.eq(beats));
 }
+
+#[test]
+fn bodies_that_would_unpack_to_too_much_or_cite_what_is_not_there_are_malformed() {
+    let unpack = |bodies: Vec<Vec<Index>>| {
+        let names = vec![(Place::Bid(MemberId(1)), Some(Hash::ZERO))];
+        let bodies = Vec::from_iter(bodies.into_iter().map(|citations| (0u64, citations)));
+        let packed: Bodies = codec::decode(&codec::encode(&(Timestamp(0), names, bodies))).unwrap();
+        packed.unpack(HEIGHT, |_| None).map(|beats| beats.len())
+    };
+    assert_eq!(unpack(vec![vec![0; 21]; Bodies::MAX]), Ok(Bodies::MAX));
+    for bodies in [vec![vec![0]; Bodies::MAX + 1], vec![vec![0; 22]], vec![vec![1]]] {
+        assert_eq!(unpack(bodies), Err(Unread::Malformed));
+    }
+}

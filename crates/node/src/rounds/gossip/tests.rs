@@ -1,0 +1,76 @@
+//! The limits on what a neighbour can make this node hold, or send.
+
+use tidewatch_fleet::{Crypto, Hash, MEMBERS_MAX, Purpose, Timestamp, codec, trial};
+use tidewatch_order::Leave;
+
+use super::receiving::{BYTES_PER_PEER_MAX, SUMS_MAX, WINDOW_ROUNDS};
+use super::*;
+use crate::MESSAGE_BYTES_MAX;
+
+const PEER: MemberId = MemberId(1);
+
+fn view_of(members: usize) -> View<Payload> {
+    View::new(trial::genesis(&vec![1; members]).roster().into(), 0)
+}
+
+fn signed(author: u16, body: Hash) -> CheckedSum {
+    let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(author.into()));
+    crypto.sign_sum(&key, MemberId(author), Purpose::Event, Height::default(), body)
+}
+
+#[test]
+fn what_is_held_for_a_neighbour_is_limited_over_all_rounds_and_keeps_out_no_others() {
+    let (view, mut gossip) = (view_of(20), Gossip::new(MemberId(0)));
+    let (honest, wide) = (MemberId(2), MemberSet::from_iter([MemberId(MEMBERS_MAX as u16 - 1)]));
+    let sound = signed(2, Hash::ZERO).into_inner();
+    gossip.receive_sum(Duration::ZERO, honest, sound.clone(), &view);
+    let mut most = 0;
+    for serial in 0..600 {
+        let (height, parts) =
+            (view.at(serial % WINDOW_ROUNDS), vec![(Hash::ZERO, wide.clone()); 120]);
+        gossip.receive_sum(Duration::ZERO, PEER, Sum { height, parts, ..sound.clone() }, &view);
+        most = most.max(gossip.rounds.values().map(|it| it.sums.bytes_from(PEER)).sum());
+    }
+    assert!((1 << 20..=BYTES_PER_PEER_MAX).contains(&most), "{most}");
+    assert!(gossip.rounds[&view.at(0)].sums.bytes_from(honest) > 0);
+}
+
+#[test]
+fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
+    let (view, mut gossip) = (view_of(7), Gossip::new(MemberId(0)));
+    for batch in 0..10 {
+        for branch in 0..SUMS_MAX {
+            let sum = signed(2, Hash::of("test", &(batch, branch))).into_inner();
+            gossip.receive_sum(Duration::ZERO, PEER, sum, &view);
+        }
+        let sums = &mut gossip.rounds.get_mut(&view.at(0)).unwrap().sums;
+        sums.check((&Crypto::simulated(Hash::ZERO), &view), &[], &mut Admitted::default());
+    }
+    assert_eq!(gossip.rounds[&view.at(0)].sums.signatures.sums().len(), 2);
+}
+
+/// Anyone can add a signature to a sum many times over.
+#[test]
+fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {
+    let (crypto, mut view, mut sums) =
+        (Crypto::simulated(Hash::ZERO), view_of(480), Sums::default());
+    let beat = Beat { height: view.at(0), time: Timestamp(0), list: None, cargo: [].into() };
+    let others = Vec::from_iter((353..480).map(|it| signed(it, Hash::of("test", &it))));
+    for author in 0..SUMS_MAX as u16 {
+        let own = signed(author, beat.hash());
+        // Once more would make it too long to hold.
+        let times = if author == 0 { 0 } else { 8 };
+        let padding = others.iter().cycle().take(others.len() * times);
+        let sum = crypto.add_sums(&Vec::from_iter(padding.chain([&own])));
+        sums.add_checked(
+            crypto.check_sums(view.roster(), &[&sum]).unwrap(),
+            &mut Admitted::default(),
+        );
+    }
+    sums.add_bodies(PEER, &[(beat.hash(), beat.clone())]);
+    sums.offer(&mut view, Leave::Unasked, &mut Admitted::default());
+    let held = Held { round: 0, view: &view, sums: &sums, crypto: &crypto };
+    let answer = held.answer(&Wanted::Beats(view.voters().clone()));
+    let bytes = codec::encoded_len(&answer);
+    assert!(answer.beats == [beat] && bytes < MESSAGE_BYTES_MAX / 4, "{bytes} bytes");
+}
