@@ -94,6 +94,15 @@ fn longest_round(fleet: &mut Fleet, span: Duration) -> Result<Duration, Violatio
     Ok(longest)
 }
 
+/// It falls silent once it has struck. An honest member may jump a round, or come late for it.
+fn assert_all_sign_but_the_liar(fleet: &Fleet) {
+    let view = fleet.hosts[0].node().unwrap().view();
+    let rounds = Vec::from_iter((2..4).map(|back| view.authors(view.frontier() - back)));
+    let signers = rounds.iter().flat_map(|it| it.iter()).map(MemberId::index);
+    let honest = (0..fleet.hosts.len()).filter(|&host| host != LIAR);
+    assert_eq!(BTreeSet::from_iter(signers), honest.collect(), "{rounds:?}");
+}
+
 /// As if some lie that nobody has thought of had made useless all that steers asking: everyone seems
 /// to be far behind, and each member's wants are heard by only one other.
 fn without_guidance(members: usize, character: Character) -> Outcome {
@@ -117,8 +126,7 @@ fn without_guidance(members: usize, character: Character) -> Outcome {
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
     println!("{character} among {members}: a round took {longest:.1?}");
-    let signing = fleet.hosts[0].status(fleet.now()).unwrap().signing_weight;
-    assert_eq!(signing as usize, members - 1, "the liar never struck");
+    assert_all_sign_but_the_liar(&fleet);
     assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
     Ok(())
 }
@@ -146,7 +154,7 @@ fn without_repair(character: Character) -> Outcome {
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
     assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
-    assert_eq!(fleet.hosts[0].status(fleet.now()).unwrap().signing_weight, 6, "it never struck");
+    assert_all_sign_but_the_liar(&fleet);
     Ok(())
 }
 
