@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Height, Now, RULES, Roster, Round};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, RULES, Roster, Round, Standing};
 use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 
 use super::{Node, Stage};
@@ -38,7 +38,10 @@ impl Node {
             self.settle(now, certified, out);
         }
         if self.ledger().roster().epoch != roster.epoch {
-            self.mesh.set_roster(now, self.latest_roster().clone());
+            // Nothing tells a removed member afterwards, so it keeps its links until the certificate.
+            if removed(self.ledger().roster()).is_subset(&removed(&roster)) {
+                self.mesh.set_roster(now, self.latest_roster().clone());
+            }
             self.strand_proposals_of_retired_keys(now, &roster);
             self.witness.renew_patience(now.uptime);
             self.review_accusations(now);
@@ -65,12 +68,12 @@ impl Node {
         let goal = self.sync.goal();
         let Stage { rounds, scene, .. } = self.stage(now);
         let mut news = rounds.admit(goal, scene);
-        self.note_own_events(&news, out);
+        self.note_own_events(now, &news, out);
         self.take_news(now, &mut news, out);
     }
 
     /// One that the disk did not know of shows that the disk is old, or the key in use elsewhere.
-    fn note_own_events(&mut self, news: &News, out: &mut Vec<Effect>) {
+    fn note_own_events(&mut self, now: Now, news: &News, out: &mut Vec<Effect>) {
         let mut is_void = false;
         for (lane, own) in news.signed_by(self.me) {
             // What the member signed under another key says nothing of what this one has signed. Nor does
@@ -87,6 +90,7 @@ impl Node {
             self.freshness.discard_evidence();
             self.doubt_own_words();
             self.rounds.drop_held();
+            self.listen_for_twin(now);
             self.save_fences(out);
         }
     }
@@ -209,6 +213,11 @@ impl Node {
     }
 }
 
+fn removed(roster: &Roster) -> MemberSet {
+    let members = (0..).map(MemberId).zip(&roster.members);
+    members.filter(|(_, it)| it.standing == Standing::Removed).map(|(id, _)| id).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -244,7 +253,7 @@ mod tests {
             let sum = crypto.sign_sum(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
             let events = Events { sums: vec![sum.into_inner()], ..Events::at(height) };
             let news = node.rounds.restore(events, &mut node.agreement);
-            node.note_own_events(&news, &mut Vec::new());
+            node.note_own_events(Now::default(), &news, &mut Vec::new());
             assert_eq!(node.is_suspect(), is_suspect);
         }
     }

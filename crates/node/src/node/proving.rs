@@ -48,7 +48,7 @@ impl Node {
             members,
             is_slow: self.rounds.progress.is_slow(now),
             fleet: frontier.max(self.neighbours.typical().frontier),
-            signs: self.is_voting() && !self.is_behind(),
+            signs: self.is_voting(now) && !self.is_behind(),
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
@@ -91,12 +91,8 @@ impl Node {
             self.clock.see_round(clocks);
         }
         // It has then taken the fleet's time, which it will sign.
-        if self.has_been_live()
-            && found
-                .after_marker
-                .is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order))
-        {
-            self.save_fences(out);
+        if let Some(fresh) = found.after_marker.filter(|_| self.has_been_live()) {
+            self.clear_by_marker(now, view.at(fresh), out);
         }
     }
 }

@@ -74,6 +74,7 @@ impl Node {
             ),
             following: Default::default(),
             clearance: Clearance::at_start(Fences::default(), true),
+            abstains_until: now.uptime,
             freshness: Freshness::new(now.uptime),
             looked: Default::default(),
             clock: Default::default(),

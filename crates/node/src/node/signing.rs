@@ -3,18 +3,41 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, Now};
+use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_order::Lane;
 
 use super::{Node, Stage};
+use crate::neighbours::leads;
 use crate::pool::Verified;
 use crate::{Effect, Record, Ticket};
 
 /// Slow rounds take attestations along by themselves, and words would only make them slower.
 const LONG_STALL: Duration = Duration::from_secs(15);
+/// Two machines with one key take each other's links, so the one that votes may miss several idle rounds.
+const TWIN_WAIT: Duration = Duration::from_secs(15);
+/// A copy whose last beat is no older than this may have been cleared before its original signed again.
+const TWIN_ROUNDS: Round = 8;
 
 impl Node {
-    pub(super) fn is_voting(&self) -> bool {
-        self.clearance.is_cleared() && self.has_vote()
+    pub(super) fn is_voting(&self, now: Now) -> bool {
+        self.clearance.is_cleared() && now.uptime >= self.abstains_until && self.has_vote()
+    }
+
+    /// A clearance covers what the key signed before this start. But the machine that this disk was copied
+    /// from may still be running, and if both signed, the member would be expelled.
+    pub(super) fn listen_for_twin(&mut self, now: Now) {
+        self.abstains_until = now.uptime + TWIN_WAIT;
+    }
+
+    pub(super) fn clear_by_marker(&mut self, now: Now, fresh: Height, out: &mut Vec<Effect>) {
+        let (fences, is_suspect) = self.clearance.saved();
+        if self.clearance.clear_by_marker(fresh, &self.agreement.order) {
+            let next_beat = fences.of(Lane::Beat);
+            if is_suspect && next_beat.round > 0 && !leads(fresh, next_beat, TWIN_ROUNDS) {
+                self.listen_for_twin(now);
+            }
+            self.save_fences(out);
+        }
     }
 
     fn has_vote(&self) -> bool {
@@ -32,7 +55,7 @@ impl Node {
 
     /// All that the view has taken is in the log by now, and so is flushed with the events.
     pub(super) fn sign(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let may_sign = self.is_voting() && !self.is_in_the_past(now);
+        let may_sign = self.is_voting(now) && !self.is_in_the_past(now);
         let Stage { rounds, scene, key, clearance, .. } = self.stage(now);
         let events = rounds.sign(may_sign.then_some(key), clearance, scene);
         if !events.is_empty() {

@@ -89,7 +89,7 @@ impl Node {
             signing_weight: roster.weight_of(whole.signers),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
-            voting: self.is_voting() && self.missing_rules().is_none(),
+            voting: self.is_voting(now) && self.missing_rules().is_none(),
             following: self.following.is_on(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),

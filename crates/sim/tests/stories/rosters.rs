@@ -130,6 +130,21 @@ fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
     });
 }
 
+/// Otherwise it would go on saving proposals that nobody will ever hear.
+#[test]
+fn a_member_that_is_running_learns_of_its_own_removal() -> Outcome {
+    (0..12).into_par_iter().try_for_each(|seed| {
+        let profile = [Profile::LAN, Profile::GEO][seed as usize % 2];
+        let mut fleet = Fleet::started(Layout::new(7, profile), seed);
+        fleet.settle(seconds(40))?;
+        assert!(Stewards::default().propose(&mut fleet, 1, Act::Remove { member: "p001".into() }));
+        fleet.run(seconds(20))?;
+        assert_eq!((status(&fleet, 0).epoch, status(&fleet, 0).peers), (1, 0), "seed {seed}");
+        assert!(lock_out(&mut fleet, 0, "T042").is_err());
+        Ok(())
+    })
+}
+
 /// Nodes put back from their first backup know only the founders, and so take a removed one for a neighbour.
 #[test]
 fn a_removed_member_hears_nothing_through_nodes_that_come_back_on_an_old_roster() -> Outcome {
