@@ -68,12 +68,12 @@ impl Node {
         let goal = self.sync.goal();
         let Stage { rounds, scene, .. } = self.stage(now);
         let mut news = rounds.admit(goal, scene);
-        self.note_own_events(now, &news, out);
+        self.note_own_events(&news, out);
         self.take_news(now, &mut news, out);
     }
 
     /// One that the disk did not know of shows that the disk is old, or the key in use elsewhere.
-    fn note_own_events(&mut self, now: Now, news: &News, out: &mut Vec<Effect>) {
+    fn note_own_events(&mut self, news: &News, out: &mut Vec<Effect>) {
         let mut is_void = false;
         for (lane, own) in news.signed_by(self.me) {
             // What the member signed under another key says nothing of what this one has signed. Nor does
@@ -90,7 +90,6 @@ impl Node {
             self.freshness.discard_evidence();
             self.doubt_own_words();
             self.rounds.drop_held();
-            self.listen_for_twin(now);
             self.save_fences(out);
         }
     }
@@ -253,7 +252,7 @@ mod tests {
             let sum = crypto.sign_sum(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
             let events = Events { sums: vec![sum.into_inner()], ..Events::at(height) };
             let news = node.rounds.restore(events, &mut node.agreement);
-            node.note_own_events(Now::default(), &news, &mut Vec::new());
+            node.note_own_events(&news, &mut Vec::new());
             assert_eq!(node.is_suspect(), is_suspect);
         }
     }

@@ -91,8 +91,12 @@ impl Node {
             self.clock.see_round(clocks);
         }
         // It has then taken the fleet's time, which it will sign.
-        if let Some(fresh) = found.after_marker.filter(|_| self.has_been_live()) {
-            self.clear_by_marker(now, view.at(fresh), out);
+        if self.has_been_live()
+            && found
+                .after_marker
+                .is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order))
+        {
+            self.save_fences(out);
         }
     }
 }

@@ -21,6 +21,7 @@ use crate::proposals::Proposals;
 use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
 use crate::voting::roll_call::{RollCall, first_serial};
+use crate::voting::twin::TwinWatch;
 use crate::witness::Witness;
 use crate::{Effect, Record, Recovered, StartError, Store};
 
@@ -74,7 +75,7 @@ impl Node {
             ),
             following: Default::default(),
             clearance: Clearance::at_start(Fences::default(), true),
-            abstains_until: now.uptime,
+            twin: TwinWatch::new(false),
             freshness: Freshness::new(now.uptime),
             looked: Default::default(),
             clock: Default::default(),
@@ -91,6 +92,7 @@ impl Node {
         let (fences, was_suspect) = node.replay(now, records, &mut archive);
         let suspect = was_suspect || suspect;
         node.clearance = Clearance::at_start(fences, suspect);
+        node.twin = TwinWatch::new(suspect);
         // A new machine under an old name has lost the old one's disk.
         if suspect || is_blank && (is_successor || node.ledger().position() > 0) {
             node.doubt_own_words();

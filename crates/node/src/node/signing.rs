@@ -3,41 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, Now, Round};
-use tidewatch_order::Lane;
+use tidewatch_fleet::{Height, Now};
 
 use super::{Node, Stage};
-use crate::neighbours::leads;
 use crate::pool::Verified;
 use crate::{Effect, Record, Ticket};
 
 /// Slow rounds take attestations along by themselves, and words would only make them slower.
 const LONG_STALL: Duration = Duration::from_secs(15);
-/// Two machines with one key take each other's links, so the one that votes may miss several idle rounds.
-const TWIN_WAIT: Duration = Duration::from_secs(15);
-/// A copy whose last beat is no older than this may have been cleared before its original signed again.
-const TWIN_ROUNDS: Round = 8;
 
 impl Node {
     pub(super) fn is_voting(&self, now: Now) -> bool {
-        self.clearance.is_cleared() && now.uptime >= self.abstains_until && self.has_vote()
-    }
-
-    /// A clearance covers what the key signed before this start. But the machine that this disk was copied
-    /// from may still be running, and if both signed, the member would be expelled.
-    pub(super) fn listen_for_twin(&mut self, now: Now) {
-        self.abstains_until = now.uptime + TWIN_WAIT;
-    }
-
-    pub(super) fn clear_by_marker(&mut self, now: Now, fresh: Height, out: &mut Vec<Effect>) {
-        let (fences, is_suspect) = self.clearance.saved();
-        if self.clearance.clear_by_marker(fresh, &self.agreement.order) {
-            let next_beat = fences.of(Lane::Beat);
-            if is_suspect && next_beat.round > 0 && !leads(fresh, next_beat, TWIN_ROUNDS) {
-                self.listen_for_twin(now);
-            }
-            self.save_fences(out);
-        }
+        self.clearance.is_cleared() && !self.twin.is_likely(now.uptime) && self.has_vote()
     }
 
     fn has_vote(&self) -> bool {
@@ -61,6 +38,7 @@ impl Node {
         if !events.is_empty() {
             events.iter().for_each(|it| self.log.append(&Record::Events(it.clone()), out));
             self.rounds.hold(now, events, self.log.flush(out));
+            self.twin.note_signed(now.uptime);
         }
     }
 

@@ -4,4 +4,5 @@
 //! A marker gives that, and a stalled fleet gives it by `roll_call`.
 
 pub mod roll_call;
+pub mod twin;
 pub mod word_shares;

@@ -1,0 +1,83 @@
+//! Whether the machine that this disk was copied from is still running.
+//!
+//! A clearance covers only what the key signed before this start. If a copy and its original both went
+//! on signing, their member would be expelled. Peers keep one link for each member, so the two keep
+//! taking each other's, and the copy abstains while that goes on. No order's safety rests on this.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, MemberSet};
+
+/// An original takes its links back within this of each other.
+const TOGETHER: Duration = Duration::from_secs(5);
+/// It would have done so again by then.
+const QUIET: Duration = Duration::from_secs(15);
+/// One peer that hangs up shows nothing, even if it was the only one.
+const LOST_MIN: usize = 2;
+
+pub(crate) struct TwinWatch {
+    /// Unknown until the node first signs.
+    ends_at: Option<Duration>,
+    lost_at: BTreeMap<MemberId, Duration>,
+    likely_until: Duration,
+}
+
+impl TwinWatch {
+    /// A node on its own true disk is the original, and never gives way.
+    pub fn new(is_suspect: bool) -> TwinWatch {
+        let ends_at = (!is_suspect).then_some(Duration::ZERO);
+        TwinWatch { ends_at, lost_at: BTreeMap::new(), likely_until: Duration::ZERO }
+    }
+
+    pub fn is_likely(&self, now: Duration) -> bool {
+        now < self.likely_until
+    }
+
+    pub fn note_signed(&mut self, now: Duration) {
+        self.ends_at.get_or_insert(now + QUIET);
+    }
+
+    /// `linked` still has `peer`, unless it was this node that hung up. It takes over two thirds of
+    /// the links, so that liars can't keep a node from voting unless they all but surround it.
+    pub fn note_lost(&mut self, now: Duration, peer: MemberId, linked: &MemberSet) {
+        let is_watching = self.is_likely(now) || self.ends_at.is_none_or(|at| now < at);
+        if is_watching && linked.contains(peer) {
+            self.lost_at.insert(peer, now);
+            self.lost_at.retain(|_, at| now < *at + TOGETHER);
+            let kept = linked.iter().filter(|it| !self.lost_at.contains_key(it)).count();
+            if self.lost_at.len() >= LOST_MIN.max(2 * kept + 1) {
+                self.likely_until = now + QUIET;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it abstains once so many of its six links have gone in that second.
+    fn loses(watch: &mut TwinWatch, second: u64, links: u16) -> bool {
+        let (now, linked) = (Duration::from_secs(second), (0..6).map(MemberId).collect());
+        (0..links).for_each(|peer| watch.note_lost(now, MemberId(peer), &linked));
+        watch.is_likely(now)
+    }
+
+    #[test]
+    fn a_copy_abstains_for_as_long_as_its_links_are_taken_and_its_original_does_not() {
+        let (mut copy, mut original) = (TwinWatch::new(true), TwinWatch::new(false));
+        copy.note_signed(Duration::ZERO);
+        assert!((1..100).all(|second| loses(&mut copy, second, 5)));
+        assert!(!loses(&mut copy, 120, 0));
+        assert!(!(1..100).any(|second| loses(&mut original, second, 6)));
+    }
+
+    #[test]
+    fn neither_some_peers_that_keep_hanging_up_nor_a_later_cut_makes_it_abstain() {
+        let mut copy = TwinWatch::new(true);
+        assert!(!(0..100).any(|second| loses(&mut copy, second, 4)));
+        copy.note_signed(Duration::from_secs(100));
+        assert!(!loses(&mut copy, 120, 6));
+    }
+}
