@@ -177,7 +177,13 @@ impl Gossip {
         let Events { sums, beats, lists, cargo, .. } = events;
         let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
         for sum in sums.into_iter().take(SUMS_MAX) {
-            self.hold_sum((now, Source { peer, way: Way::Vouched }), sum, bodies.clone(), view);
+            // A stall may be for want of a forger's beat, which is pushed only once. So its answer is then
+            // heard, and held against it, as that beat would be.
+            let is_for_its_vote = now > self.reached.1 + self.timing.answer() * 2
+                && self.forgers.refuses(now, peer, false)
+                && sum.signers().contains(peer);
+            let way = if is_for_its_vote { Way::Own } else { Way::Vouched };
+            self.hold_sum((now, Source { peer, way }), sum, bodies.clone(), view);
         }
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
         for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
