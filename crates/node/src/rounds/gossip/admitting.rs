@@ -53,6 +53,11 @@ impl Gossip {
         // Bodies that have just been checked may spell out what others left out.
         self.read_again(&busy, &agreement.view, grid);
         self.stirred = None;
+        self.forgers.spare_if(|forger| {
+            let mut others = agreement.whole_round().signers.clone();
+            others.remove(forger);
+            !agreement.view.is_quorum(&others)
+        });
         if agreement.frontier() != self.reached.0 {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);

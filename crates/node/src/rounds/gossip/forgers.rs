@@ -36,6 +36,15 @@ impl Forgers {
         }
     }
 
+    /// A lone forger costs few checks, so it is heard at once while `is_needed` says that rounds rest on it.
+    pub fn spare_if(&mut self, is_needed: impl FnOnce(MemberId) -> bool) {
+        if self.0.len() == 1
+            && let Some(mut lone) = self.0.first_entry().filter(|it| is_needed(*it.key()))
+        {
+            lone.get_mut().ignored_until = Duration::ZERO;
+        }
+    }
+
     pub fn forgive(&mut self, now: Duration) {
         self.0.retain(|_, forger| now < forger.distrusted_until);
     }
