@@ -44,29 +44,55 @@ const MORE_LISTERS_AFTER: Duration = Duration::from_millis(900);
 /// A second covers for a first that has just gone dark.
 const STANDING: usize = 2;
 
+/// So many close candidacies, within so many rounds, are no accident.
+const CLOSE_ROUNDS_MIN: usize = 3;
+const CONTEST_ROUNDS: Round = 6;
+
 /// When this node first held a quorum of each of the last rounds, by its uptime.
 #[derive(Debug, Clone, Default)]
-pub struct Quorums(BTreeMap<Round, Duration>);
+pub struct Quorums {
+    since: BTreeMap<Round, Duration>,
+    is_contested: bool,
+}
 
 impl Quorums {
     /// To be called after the view has taken beats. Each epoch needs a new one.
     pub fn note<P>(&mut self, view: &View<P>, uptime: Duration) {
         let lowest = view.frontier().saturating_sub(UNJUMPED_ROUNDS + 1);
-        self.0.retain(|&round, _| round >= lowest);
+        self.since.retain(|&round, _| round >= lowest);
         for round in lowest..view.frontier() {
-            if !self.0.contains_key(&round) && view.has_quorum(round) {
-                self.0.insert(round, uptime);
+            if !self.since.contains_key(&round) && view.has_quorum(round) {
+                self.since.insert(round, uptime);
+                let recent = round.saturating_sub(CONTEST_ROUNDS)..round;
+                self.is_contested =
+                    recent.filter(|&it| has_close_candidacy(view, it)).count() >= CLOSE_ROUNDS_MIN;
             }
         }
     }
 
+    /// Whether candidacies keep being cited by hardly more than a quorum, though more than that sign.
+    /// A list then elects one only if it names the latecomers too.
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
+    }
+
     fn of(&self, round: Round) -> Option<Duration> {
-        self.0.get(&round).copied()
+        self.since.get(&round).copied()
     }
 
     fn of_any_from(&self, round: Round) -> Option<Duration> {
-        self.0.range(round..).map(|(_, &at)| at).min()
+        self.since.range(round..).map(|(_, &at)| at).min()
     }
+}
+
+/// Whether most of the next round cite one, but over a fifth do not.
+fn has_close_candidacy<P>(view: &View<P>, round: Round) -> bool {
+    let signing = view.weights.weigh(view.authors(round + 1));
+    view.all_cargo(round).filter(|it| it.slot.role == Role::Candidacy).any(|cargo| {
+        let others = view.layers.get(&(round + 1)).map(|it| it.not_citing(cargo.slot));
+        let against = view.weights.weigh(&others.unwrap_or_default());
+        against * 2 < signing && against * 5 > signing
+    })
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -286,7 +312,11 @@ impl<P> Conduct<'_, P> {
             let has_more = named.is_some_and(|it| !self.view.authors(round - 2).is_subset(it));
             let own = has_more.then(|| self.view.listable(round - 2)).flatten();
             let own = own.map(|own| self.view.hardness_of((round - 2, &own), self.weighed_from()));
-            (self.is_cargo_coming || own > self.hardness(round - 2, list)).then_some(PATIENCE)
+            let is_bettered = own > self.hardness(round - 2, list);
+            match self.quorums.is_contested && (is_bettered || self.awaits_beats(round - 2)) {
+                true => Some(3 * PATIENCE),
+                false => (self.is_cargo_coming || is_bettered).then_some(PATIENCE),
+            }
         };
         self.quorums.of(round - 1).zip(wait).map_or(Duration::ZERO, |(since, wait)| since + wait)
     }
@@ -302,11 +332,15 @@ impl<P> Conduct<'_, P> {
         let calls = (waited.as_millis() / MORE_LISTERS_AFTER.as_millis()).min(16) as u32;
         let (heard, window) =
             (self.heard(round), if has_list { LISTERS } else { LISTERS << calls });
+        // In a contest a liar's list is no use, and the first three may all be liars.
+        let window = window.max(LISTERS << u32::from(self.quorums.is_contested));
         let due = self.view.listers(round).filter(|&it| heard.contains(it));
         if window < heard.len() && !due.take(window).any(|it| it == self.me) {
             return (!has_list).then(|| calls_from + MORE_LISTERS_AFTER * (calls + 1));
         }
-        Some(since + if self.awaits_beats(round) { self.patience() } else { Duration::ZERO })
+        let is_contested = self.quorums.is_contested && !self.is_stuck();
+        let patience = if is_contested { 2 * PATIENCE } else { self.patience() };
+        Some(since + if self.awaits_beats(round) { patience } else { Duration::ZERO })
     }
 
     fn awaits_beats(&self, round: Round) -> bool {

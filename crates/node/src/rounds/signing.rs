@@ -56,6 +56,7 @@ impl Rounds {
         scene: Scene,
     ) -> Vec<Events> {
         self.voter.follow(scene.now.uptime, scene.agreement, scene.pool, self.pace(&scene));
+        self.gossip.is_contested = self.voter.quorums.is_contested();
         self.gossip.bidding_opens = self.voter.bidding.opens;
         self.send_own_marker(&scene);
         let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_spared(&scene);

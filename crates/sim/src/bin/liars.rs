@@ -15,6 +15,9 @@ use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation};
 const SECOND: Duration = Duration::from_secs(1);
 const WATCH_SECONDS: u64 = 5;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Prints a row of a table for each character. RAYON_NUM_THREADS limits the cores used.
 #[derive(Parser)]
 struct Options {
@@ -24,6 +27,9 @@ struct Options {
     nodes: usize,
     #[arg(long, default_value_t = 39)]
     liars: usize,
+    /// Each honest node's share of a server's core. With 0, computing takes no time.
+    #[arg(long, default_value_t = 0.06)]
+    cores: f64,
     /// How long proposals are timed for.
     #[arg(long, default_value_t = 90)]
     seconds: u32,
@@ -34,6 +40,11 @@ struct Options {
     // whose liars were restarted. It has no gain to measure. See journal/design/many-forkers-at-once.md.
     #[arg(long)]
     restarted: bool,
+    /// Leaves out the return from an empty disk.
+    // Off, since that is half of the result. Give it at 480, where it saves a fifth of the time. See
+    // journal/design/liars-under-lists.md.
+    #[arg(long)]
+    no_return: bool,
     /// Prints how far the honest have got and what they send, every five seconds.
     // Off, since it buries the result. Give it to see where a run stalls. It has no gain to
     // measure. See journal/design/liars.md.
@@ -71,6 +82,8 @@ fn measure(options: &Options, character: Character) -> Result<String, Violation>
         fleet.hosts[liar].corrupt(character);
         fleet.start(liar);
     }
+    let share = (options.cores > 0.0).then_some(options.cores);
+    fleet.hosts.iter_mut().filter(|it| it.is_honest()).for_each(|it| it.processor.share = share);
     let mut watcher = Watcher::default();
     let mut work = |fleet: &mut Fleet| {
         crews.work(fleet, SECOND)?;
@@ -110,7 +123,7 @@ fn measure(options: &Options, character: Character) -> Result<String, Violation>
     let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
 
     corrupted().for_each(|liar| fleet.start(liar));
-    let caught_up = catch_up(&mut fleet, &mut crews)?;
+    let caught_up = if options.no_return { None } else { catch_up(&mut fleet, &mut crews)? };
     let [expelled, caught_up] =
         [expelled, caught_up].map(|it| it.map_or("-".into(), |s| s.to_string()));
     let kbit_s = bytes / 125 / u64::from(seconds) / (nodes - liars) as u64;

@@ -61,7 +61,6 @@ impl Gossip {
         if agreement.frontier() != self.reached.0 {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);
-            self.is_contested = super::sending::is_contested(&agreement.view);
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)
@@ -195,7 +194,11 @@ impl Gossip {
 
     pub(super) fn is_to_list(&self, round: Round, view: &View<Payload>) -> bool {
         view.lists(round).all(|list| list.author != self.me)
-            && self.is_among_listers((round, self.me), LISTERS, view)
+            && self.is_among_listers(
+                (round, self.me),
+                LISTERS << u32::from(self.is_contested),
+                view,
+            )
     }
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.

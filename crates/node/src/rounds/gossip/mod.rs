@@ -77,6 +77,8 @@ pub(super) struct Gossip {
     pub goal: Option<Height>,
     /// Bids below this are not passed on.
     pub bidding_opens: Height,
+    /// Elections are close, so a list is of use only if it names the latecomers too.
+    pub is_contested: bool,
     /// This member is waiting for every voter, and for the first-ranked list.
     pub is_stuck: bool,
 
@@ -118,8 +120,6 @@ pub(super) struct Gossip {
     took: Duration,
     widened_at: Duration,
     is_behind: bool,
-    /// See [`sending::is_contested`].
-    is_contested: bool,
     /// The frontier at which feeds were last judged, and when they are next reviewed.
     judged: Height,
     review_at: Duration,

@@ -3,6 +3,7 @@
 //! It goes down from the highest round, so that what a needed event rests on is needed too. Whatever
 //! liars cite is left alone unless a quorum, a list or a verdict is waiting for it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,12 +11,14 @@ use tidewatch_fleet::{Hash, Height, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::sums::{Sums, has_honest_member, is_in_turn, named_under};
+use super::sums::{Sums, has_honest_member, in_turn, named_under};
 use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::rounds::message::{Place, Wanted};
 
+/// While a round has only so many bodies that can't be taken, any list is worth fetching for them.
+const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
 
@@ -108,7 +111,14 @@ impl Gossip {
             let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
             let is_undecided =
                 round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
-            let others = || Wanted::Beats(view.voters().difference(view.authors(round)));
+            let is_overdue = now >= overdue_at + timing.answer() || round + 2 < frontier;
+            // Whoever took a beat that relays have refused might list it, for the whole fleet to fetch.
+            let others = || {
+                let unlikely =
+                    inbox.sums.signatures.authors().difference(&inbox.sums.fitting(view));
+                let others = view.voters().difference(view.authors(round));
+                Wanted::Beats(if is_overdue { others } else { others.difference(&unlikely) })
+            };
             if is_short && (round <= frontier || quiet_at.is_some()) {
                 let due_at = if is_passed {
                     reached_at + timing.quiet()
@@ -146,11 +156,7 @@ impl Gossip {
             }
             let is_wanting = is_undecided || is_short && (round <= frontier || quiet_at.is_some());
             let appetite = match is_wanting {
-                true if is_short
-                    && (now >= overdue_at + timing.answer() || round + 2 < frontier) =>
-                {
-                    Appetite::Any
-                }
+                true if is_short && is_overdue => Appetite::Any,
                 true => Appetite::InTurn,
                 false => Appetite::None,
             };
@@ -303,6 +309,8 @@ impl Survey<'_> {
             signers.overlap(listed) > 0
                 || appetite >= least && !signers.is_subset(view.authors(round))
         };
+        let due = LazyCell::new(|| in_turn(view, round.saturating_sub(2)));
+        let are_few = sums.untaken.len() <= STRAYS_MAX;
         for (hash, untaken) in &sums.untaken {
             let Some(Unfit::NeedsList(below, list)) = untaken.unfit else { continue };
             let (signers, place) = (sums.signatures.signers_of(hash), Place::List(list.author));
@@ -310,7 +318,7 @@ impl Survey<'_> {
             let is_named = named.iter().any(|parents| !named_under(parents, hash).is_empty());
             let is_rival = view.lists(below).any(|it| it.author == list.author);
             let least =
-                if is_in_turn(view, below, list.author) { Appetite::InTurn } else { Appetite::Any };
+                if are_few || due.contains(list.author) { Appetite::InTurn } else { Appetite::Any };
             if is_named || is_needed(signers, least) || has_honest_member(signers, view) {
                 self.press((below, place, list.hash), signers, &holders);
             } else if !view.forkers().contains(list.author) && is_rival {

@@ -6,7 +6,7 @@ use rand::Rng;
 use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Round, Sum, Weight, codec};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Grid, Mesh};
-use tidewatch_order::{Beat, Role, View};
+use tidewatch_order::{Beat, View};
 
 use super::asking::Question;
 use super::needs::Why;
@@ -24,8 +24,6 @@ use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
 const SHORT_ONE_IN: Weight = 8;
-/// Two close elections within so many rounds are no accident.
-const CONTEST_ROUNDS: u64 = 12;
 /// In a stall, after which the forkers' votes may be what it lacks.
 const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
@@ -361,22 +359,4 @@ impl Gossip {
 
 fn is_far_behind(frontier: Height, fleet: Height) -> bool {
     leads(fleet, frontier, FAR_BEHIND_ROUNDS) && fleet.round > FAR_BEHIND_ROUNDS
-}
-
-/// Whether candidacies keep being cited by hardly more than a quorum, though more than that sign. A list
-/// then elects one only if it names the latecomers too.
-pub(super) fn is_contested(view: &View<Payload>) -> bool {
-    let (roster, mut close) = (view.roster(), 0);
-    let margin = roster.total_weight() / SHORT_ONE_IN;
-    for round in view.frontier().saturating_sub(CONTEST_ROUNDS)..view.frontier().saturating_sub(2) {
-        let signing = roster.weight_of(view.authors(round + 1));
-        let mut candidacies = view.all_cargo(round).filter(|it| it.slot.role == Role::Candidacy);
-        close += usize::from(candidacies.any(|cargo| {
-            let omits = |it: &(_, &Beat, _)| !it.1.cargo.contains(&(cargo.slot, cargo.hash()));
-            let against: Weight =
-                view.beats(round + 1).filter(omits).map(|it| roster.weight_of(it.2)).sum();
-            against * 2 < signing && against > margin
-        }));
-    }
-    close > 1
 }

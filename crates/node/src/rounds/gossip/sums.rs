@@ -3,6 +3,7 @@
 //! A check costs about the same for one sum as for forty, so sums wait until something needs them.
 //! Until then their authors are only *claimed*, which steers waiting and asking and nothing else.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,8 @@ use crate::rounds::message::{Beats, Place};
 
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
-/// With a third dark, the first few who are heard are nearly always among these.
-const LISTERS_IN_TURN: usize = 12;
+/// Of those who are heard: the first three, and those who list if they fail.
+const LISTERS_IN_TURN: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Sums {
@@ -144,8 +145,11 @@ impl Sums {
 
     /// Those whose checked beats are in the view, or wait only for a list that is likely to come.
     pub fn fitting(&self, view: &View<Payload>) -> MemberSet {
+        let due = OnceCell::new();
         let is_likely = |it: &Untaken| match it.unfit {
-            Some(Unfit::NeedsList(round, list)) => is_in_turn(view, round, list.author),
+            Some(Unfit::NeedsList(round, list)) => {
+                due.get_or_init(|| in_turn(view, round)).contains(list.author)
+            }
             ref unfit => unfit.is_some(),
         };
         let unlikely = self.untaken.iter().filter(|(_, untaken)| !is_likely(untaken));
@@ -329,10 +333,11 @@ pub(crate) fn parts_bytes(parts: &[(Hash, MemberSet)]) -> usize {
     size_of_val(parts) + parts.iter().map(|(_, signers)| signers.span() / 8).sum::<usize>()
 }
 
-/// Whether a member may well be due to list a round, and has no list of it here yet.
-pub(super) fn is_in_turn(view: &View<Payload>, round: Round, author: MemberId) -> bool {
-    view.listers(round).take(LISTERS_IN_TURN).any(|it| it == author)
-        && view.lists(round).all(|it| it.author != author)
+/// Those who may well be due to list a round, and have no list of it here yet.
+pub(super) fn in_turn(view: &View<Payload>, round: Round) -> MemberSet {
+    let heard = view.authors(round).union(view.authors(round + 1));
+    let first = view.listers(round).filter(|&it| heard.contains(it)).take(LISTERS_IN_TURN);
+    first.filter(|&due| view.lists(round).all(|it| it.author != due)).collect()
 }
 
 /// Whether it cites more unknown events than a forker or two could explain. Each costs a whole hash

@@ -67,7 +67,7 @@ impl Bidding {
         self.opens = self.opens.max(Height { round: from.round + CLOSED_ROUNDS, ..from });
     }
 
-    fn report(&mut self, view: &View<Payload>) {
+    pub fn report(&mut self, view: &View<Payload>) {
         self.reports_until = view.at(view.frontier() + REPORTED_ROUNDS);
     }
 
@@ -94,7 +94,12 @@ impl Bidding {
         let Height { epoch, round } = *self.bids.get(&origin)?;
         let verdict = view.verdict(Count::first(round), Slot { role: Role::Bid, author: me });
         let is_unread = epoch == view.roster().epoch && view.at(round) >= self.unread;
-        Some(is_unread && self.is_open(view.at(round)) && verdict != Some(None))
+        Some(
+            is_unread
+                && self.is_open(view.at(round))
+                && self.is_open(view.at(round))
+                && verdict != Some(None),
+        )
     }
 
     pub fn forget(&mut self, is_done: impl Fn(Origin) -> bool) {

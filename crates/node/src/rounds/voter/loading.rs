@@ -3,7 +3,7 @@
 //! A proposal that has spread travels as a mention, and costs next to nothing. Any other travels
 //! whole, and a load takes only as much of those as can be sent in good time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,6 +128,10 @@ impl Loading<'_> {
         let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
         let mut load = Payload { markers, ..Payload::default() };
         if !self.is_stuck && self.voter.oldest_pending_rounds() < NEGLECTED_ROUNDS {
+            if self.voter.quorums.is_contested() {
+                let room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
+                load.proposals = self.unlisted(round, room).into_iter().map(Into::into).collect();
+            }
             return load;
         }
         let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
@@ -146,6 +150,18 @@ impl Loading<'_> {
             .difference(self.view.forkers());
         let mut above = self.view.candidates(round).into_iter().take_while(|&it| it != self.me);
         above.any(|it| heard.contains(it))
+    }
+
+    /// In a contest only liars may be elected, and their heads order nothing but lists. So each proposal
+    /// that can be mentioned goes in the lists of a few rounds running.
+    fn unlisted(&self, round: Round, room: usize) -> Vec<Arc<Proposal>> {
+        let earlier =
+            (self.view.floor()..round.saturating_sub(1)).flat_map(|it| self.view.lists(it));
+        let listed = earlier.flat_map(|list| &list.load.proposals).map(|it| it.claimed_origin());
+        let listed = BTreeSet::from_iter(listed);
+        let mut queue = in_turns(waiting(self.pool, None), self.pool);
+        queue.retain(|it| self.pool.has_spread(it.origin()) && !listed.contains(&it.origin()));
+        within(queue, room, 0, |_| false)
     }
 
     /// They go first, backlog or not, or those left behind would take another change of roster.

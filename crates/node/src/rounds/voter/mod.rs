@@ -70,6 +70,9 @@ impl Voter {
         }
         self.quorums.note(view, now);
         self.cadence.follow(now, frontier, pace);
+        if self.quorums.is_contested() {
+            self.bidding.report(view);
+        }
         self.bidding.follow(view, order);
         if before == frontier {
             return;
