@@ -107,17 +107,24 @@ fn killing_the_three_who_are_due_to_list_round_after_round_costs_a_bounded_wait(
     Ok(())
 }
 
+fn corrupt_those_due(character: Character) -> Outcome {
+    let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;
+    let (rounds, liars) = victims(&fleet);
+    assert!(rounds.end - rounds.start > 10);
+    liars.iter().for_each(|&liar| fleet.hosts[liar].corrupt(character));
+    let host = (0..MEMBERS).find(|it| !liars.contains(it)).unwrap();
+    assert_bounded((&mut fleet, &mut crews), (host, &rounds), &character.to_string(), |_| {})
+}
+
 #[test]
 fn corrupting_the_three_who_are_due_to_list_round_after_round_costs_a_bounded_wait() -> Outcome {
-    use Character::{FalseCitation, Halve, SpoilList, Truant};
-    [Truant, SpoilList, Halve, FalseCitation].into_par_iter().try_for_each(|character| {
-        let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;
-        let (rounds, liars) = victims(&fleet);
-        assert!(rounds.end - rounds.start > 10);
-        liars.iter().for_each(|&liar| fleet.hosts[liar].corrupt(character));
-        let host = (0..MEMBERS).find(|it| !liars.contains(it)).unwrap();
-        assert_bounded((&mut fleet, &mut crews), (host, &rounds), &character.to_string(), |_| {})
-    })
+    use Character::{Halve, SpoilList, Truant};
+    [Truant, SpoilList, Halve].into_par_iter().try_for_each(corrupt_those_due)
+}
+
+#[test]
+fn nor_does_it_cost_more_if_they_cite_what_nobody_signed() {
+    corrupt_those_due(Character::FalseCitation).unwrap();
 }
 
 /// No third could do this, since it strikes every member in turn.

@@ -53,6 +53,24 @@ fn a_third_that_send_to_half_cost_only_seconds() -> Outcome {
     assert_costs_only_seconds(Character::Halve)
 }
 
+/// Each node has more processor for each liar's body than it has in a fleet of 480.
+#[test]
+#[should_panic(expected = "a lockout has waited")] // Open: journal/design/liars-under-lists.md
+fn a_third_that_send_to_half_cost_only_seconds_on_a_short_processor() {
+    let (mut fleet, mut crews) = busy_fleet(121).unwrap();
+    for host in &mut fleet.hosts {
+        match host.index % 3 {
+            1 => host.corrupt(Character::Halve),
+            _ => host.processor.share = Some(0.025),
+        }
+    }
+    crews.work(&mut fleet, LYING / 2).unwrap();
+    let waits =
+        fleet.audit().proposals().map(|it| it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at);
+    let wait = waits.max().unwrap();
+    assert!(wait < FINAL_MAX, "a lockout has waited {wait:?}");
+}
+
 #[test]
 fn a_third_that_heckle_cost_only_seconds() -> Outcome {
     assert_costs_only_seconds(Character::Heckle)
