@@ -41,7 +41,7 @@ struct Options {
     #[arg(long)]
     restarted: bool,
     /// Leaves out the return from an empty disk.
-    // Off, since that is half of the result. Give it at 480, where it saves a fifth of the time. See
+    // Off, since that is half of the result. Give it at 480, where it takes minutes. See
     // journal/design/liars-under-lists.md.
     #[arg(long)]
     no_return: bool,
