@@ -56,7 +56,6 @@ fn a_third_that_send_to_half_cost_only_seconds() {
 
 /// Each node has more processor for each liar's body than it has in a fleet of 480.
 #[test]
-#[should_panic(expected = "a lockout has waited")] // Open: journal/design/liars-under-lists.md
 fn a_third_that_send_to_half_cost_only_seconds_on_a_short_processor() {
     let (mut fleet, mut crews) = busy_fleet(121).unwrap();
     for host in &mut fleet.hosts {
