@@ -39,3 +39,9 @@ pass a stale release instead, so this is the safer fault. A cure would change th
 Not compared: `sim/src/adversary`, and the drawn histories of `order/tests` that went with the old rule.
 
 The reading found no way to two orders, to an honest member signing twice, to a stale read called current, or to a stale release.
+
+## Planted bugs
+
+Nine were tried, and each was caught by tests that pass without it: `event_sent_before_its_flush`, `others_cargo_never_logged`,
+`votes_before_it_is_cleared`, `own_unknown_event_ignored`, `roll_call_of_beats_only`, `copied_disk_trusted`, `proof_dated_by_its_arrival`,
+`proof_ahead_of_the_order` and `falls_silent_at_the_closing_head`. Under the first and third, the oracle did report two lists and two beats.
