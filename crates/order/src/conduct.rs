@@ -325,18 +325,21 @@ impl<P> Conduct<'_, P> {
     fn list_due(&self, round: Round) -> Option<Duration> {
         let since =
             self.quorums.of(round).filter(|_| self.may_sign(Lane::of_list(round), round))?;
+        // A list is not late until the next round is over, however long the weather makes that.
+        let needed_at = self.quorums.of_any_from(round + 1).unwrap_or(self.now.uptime).max(since);
+        let every = (needed_at - since).clamp(MORE_LISTERS_AFTER, 4 * MORE_LISTERS_AFTER);
         // Stuck listers are slow on purpose, and the whole fleet must not take that for failure.
-        let calls_from = since + if self.is_stuck() { self.patience() } else { Duration::ZERO };
+        let calls_from = needed_at + if self.is_stuck() { self.patience() } else { Duration::ZERO };
         let has_list = self.view.lists(round).any(|list| self.is_trusted(list.author));
         let waited = self.now.uptime.saturating_sub(calls_from);
-        let calls = (waited.as_millis() / MORE_LISTERS_AFTER.as_millis()).min(16) as u32;
+        let calls = (waited.as_millis() / every.as_millis()).min(16) as u32;
         let (heard, window) =
             (self.heard(round), if has_list { LISTERS } else { LISTERS << calls });
         // In a contest a liar's list is no use, and the first three may all be liars.
         let window = window.max(LISTERS << u32::from(self.quorums.is_contested));
         let due = self.view.listers(round).filter(|&it| heard.contains(it));
         if window < heard.len() && !due.take(window).any(|it| it == self.me) {
-            return (!has_list).then(|| calls_from + MORE_LISTERS_AFTER * (calls + 1));
+            return (!has_list).then(|| calls_from + every * (calls + 1));
         }
         let is_contested = self.quorums.is_contested && !self.is_stuck();
         let patience = if is_contested { 2 * PATIENCE } else { self.patience() };

@@ -214,7 +214,7 @@ impl Rounds {
             is_behind: scene.is_behind,
             is_jumping: scene.is_jumping,
             is_lean: scene.mesh.is_lean(),
-            is_narrow: scene.mesh.is_lean() || scene.mesh.is_faded(),
+            is_narrow: scene.mesh.is_lean(),
             following: scene.is_following,
             shunned: self.gossip.unreliable(),
         }

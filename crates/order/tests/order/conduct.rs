@@ -180,6 +180,8 @@ fn three_list_at_once_and_twice_as_many_every_900_ms_until_there_is_a_list() {
     let dark = view.listers(0).next().unwrap();
     for author in (0..31).map(MemberId).filter(|&it| it != dark) {
         view.take_beats(&beat, &sum(author, &beat)).unwrap();
+        let next = tidewatch_order::Beat { height: view.at(1), ..beat.clone() };
+        view.take_beats(&next, &sum(author, &next)).unwrap();
     }
     let due_after = |view: &View<Name>, millis| {
         let lists = |&me: &MemberId| {

@@ -20,7 +20,7 @@ const LIFE_ROUNDS: u8 = 12;
 const GAP: Duration = Duration::from_millis(500);
 /// Usually a quorum has cited it by then.
 const AGAIN_ROUNDS: u32 = 5;
-/// Nor does it wait longer for rounds that it may not be seeing.
+/// Nor does it wait longer for rounds that it may not be seeing, or four times that if it has seen one.
 const AGAIN_AFTER: Duration = Duration::from_secs(4);
 
 /// A marker, as it travels.
@@ -66,7 +66,8 @@ impl Markers {
         self.now = now;
         let own = self.own.as_mut().filter(|own| !own.is_carried && has_neighbours)?;
         let is_out = own.rounds.is_some_and(|rounds| rounds < AGAIN_ROUNDS);
-        let gap = if is_out { AGAIN_AFTER } else { GAP };
+        let again_after = AGAIN_AFTER * if own.rounds > Some(0) { 4 } else { 1 };
+        let gap = if is_out { again_after } else { GAP };
         self.sent_at.is_none_or(|at| now >= at + gap).then(|| {
             (own.rounds, self.sent_at) = (Some(0), Some(now));
             own.marker
