@@ -61,7 +61,7 @@ pub struct Tiers {
     refreshed_at: BTreeMap<MemberId, Duration>,
     /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
     waking: BTreeMap<MemberId, Option<Duration>>,
-    /// Both kinds, as readers are told.
+    /// Both kinds, and any others that may be a period old, as readers are told.
     pub delayed: MemberSet,
 }
 
@@ -139,7 +139,7 @@ impl Replica {
         self.tiers.choose_period(members);
         self.tiers.attended_until.retain(|_, until| now < *until);
 
-        let mut periodic = MemberSet::new();
+        let (mut periodic, mut recovered) = (MemberSet::new(), MemberSet::new());
         if self.tiers.restraint.is_some() {
             let live = self.tiers.named.0.union(&self.subscribers.authors());
             periodic.extend(self.roster.iter().map(|(id, _)| id).filter(|&author| {
@@ -150,7 +150,16 @@ impl Replica {
                     // On a link that can't carry it all, the node might otherwise never catch up.
                     && (has_caught_up || self.tiers.strain.period().is_some())
             }));
+            // Until then it has only its disk, where these may be a period old.
+            if !has_caught_up {
+                let others = self.roster.iter().map(|(id, _)| id).filter(|&it| it != self.me);
+                recovered.extend(others.filter(|&it| !self.tiers.named.0.contains(it)));
+            }
         }
+        let has_spread = self.has_spread(now);
+        self.store.review_withdrawn(now, |author, at| {
+            has_spread(at) && self.claims.get(author).is_none()
+        });
         let tiers = &mut self.tiers;
         let before = mem::replace(&mut tiers.periodic, periodic);
         for author in before.difference(&tiers.periodic).iter() {
@@ -163,8 +172,11 @@ impl Replica {
             }
             since.is_some_and(|it| now < it + self.cadence.patience())
                 || self.claims.get(author).is_some()
+                // What others hold under a retired key is shut out until it is vouched for.
+                || self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
         });
-        let delayed = tiers.periodic.union(&tiers.waking.keys().copied().collect());
+        let mut delayed = tiers.periodic.union(&recovered);
+        delayed.extend(tiers.waking.keys().chain(self.store.withdrawn.keys()).copied());
         for author in delayed.symmetric_difference(&tiers.delayed).iter() {
             self.store.note_keys_of(now, author);
         }

@@ -26,7 +26,7 @@ pub struct Retired {
     /// Authors of which we may hold a snapshot that we would no longer take.
     unchecked: MemberSet,
     /// By author, the uptimes at which one of its keys was retired, and at which something came late.
-    retired_at: BTreeMap<MemberId, Duration>,
+    pub retired_at: BTreeMap<MemberId, Duration>,
     late_at: BTreeMap<MemberId, Duration>,
 }
 
@@ -78,6 +78,12 @@ impl Replica {
         unvouched
     }
 
+    /// Whether the node has been live for long enough to have what others held at that uptime.
+    pub(super) fn has_spread(&self, now: Duration) -> impl Fn(Duration) -> bool + use<> {
+        let live_since = self.live_since.unwrap_or(now);
+        move |since| now > since.max(live_since) + SPREADING
+    }
+
     /// For a snapshot that has been admitted.
     pub(super) fn note_if_late(&mut self, now: Duration, author: MemberId, seal: &Seal) {
         let present = self.roster.active(author).map(|it| KeyId::of(&it.key));
@@ -86,7 +92,7 @@ impl Replica {
         }
         let since = self.retired.retired_at.get(&author).copied().unwrap_or_default();
         let has_an_heir = self.store.snapshots(Some(author)).any(|it| Some(it.key()) == present);
-        if has_an_heir || now > since.max(self.live_since.unwrap_or(now)) + SPREADING {
+        if has_an_heir || self.has_spread(now)(since) {
             self.retired.late_at.insert(author, now);
         }
     }

@@ -56,6 +56,8 @@ pub struct Store {
     pub memory: Memory,
     /// The authors whose branches have changed in a way that no bulletin can tell of.
     pub realigned: MemberSet,
+    /// By author, an excerpt that readers were shown and that was dropped ahead of its snapshot, and when.
+    pub withdrawn: BTreeMap<MemberId, (Arc<Snapshot>, Duration)>,
     /// Another disk has been used, and the memory is yet to be told when.
     pub suspects_a_loss: bool,
     segment: Segment,
@@ -117,6 +119,7 @@ impl Store {
             authors,
             nobody: Kept::default(),
             realigned: MemberSet::new(),
+            withdrawn: BTreeMap::new(),
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
@@ -378,6 +381,24 @@ impl Store {
         self.kept_mut(author).excerpt = None;
         if let Some(shown) = self.kept_mut(author).ahead.take() {
             self.note_all_keys(now, &shown, &[]);
+            if !self.holding(author).covers(shown.seal.place) {
+                self.withdrawn.insert(author, (shown, now));
+            }
+        }
+    }
+
+    /// Forgets each withdrawn excerpt whose snapshot has come, or `is_lost` given its author and its time.
+    pub fn review_withdrawn(
+        &mut self,
+        now: Duration,
+        is_lost: impl Fn(MemberId, Duration) -> bool,
+    ) {
+        for (author, (shown, at)) in mem::take(&mut self.withdrawn) {
+            if self.holding(author).covers(shown.seal.place) || is_lost(author, at) {
+                self.note_all_keys(now, &shown, &[]);
+            } else {
+                self.withdrawn.insert(author, (shown, at));
+            }
         }
     }
 

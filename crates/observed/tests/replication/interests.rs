@@ -255,3 +255,47 @@ fn in_drawn_stories_only_what_is_said_to_be_delayed_is_behind() {
         network.settle(all, 130);
     }
 }
+
+/// Whatever the reader shows of these keys is 1, or is said to be delayed.
+fn assert_current_or_delayed(network: &mut Network, keys: &[&str], seconds: u64) {
+    let end = network.uptime + Duration::from_secs(seconds);
+    while network.uptime < end {
+        network.tick();
+        for shown in keys.iter().map(|key| reading(network, READER, key)) {
+            assert!(
+                Some(&shown.content) == register(1).as_ref() || shown.delay.is_some(),
+                "{shown:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nothing_old_passes_for_live_while_a_retired_keys_last_updates_await_a_vouch() {
+    let (mut network, keys) = (diamond(), [SPEED, "p001/alarm", "fleet/swell"]);
+    network.write(0, &keys.map(|key| set(key, 0)));
+    network.settle(all, PERIOD_S as u32 + 5);
+    network.write(0, &keys.map(|key| set(key, 1)));
+    network.run(5.0);
+    crate::rotation::give_a_new_key(&mut network);
+    Arc::make_mut(&mut network.roster).epoch += 1;
+    assert_current_or_delayed(&mut network, &keys, 30);
+    network.vouches_at_once = true;
+    assert_current_or_delayed(&mut network, &keys, 20);
+    assert_eq!(reading(&network, READER, "p001/alarm").delay, None);
+    assert_current_or_delayed(&mut network, &keys, 80);
+    assert_eq!(reading(&network, READER, SPEED).delay, None);
+}
+
+#[test]
+fn what_was_taken_on_a_period_is_still_delayed_after_a_start_in_a_cut() {
+    let mut network = diamond();
+    network.write(0, &[set(SPEED, 1)]);
+    network.run(5.0);
+    network.cut_off(|node| node == READER);
+    network.restart(READER);
+    take_only(&mut network, READER, &["p002/WROT"], PERIOD_S);
+    network.run(1.0);
+    assert_current_or_delayed(&mut network, &[SPEED], 60);
+    assert_eq!(reading(&network, READER, "p002/WROT/s0").delay, None);
+}
