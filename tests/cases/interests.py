@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A vessel takes most members on a period, while it and they fail. Run as `interests.py BIN_DIR CASE`, in namespaces."""
+"""A vessel takes most members on a period, while it and they fail. It takes BIN_DIR and CASE."""
 
 import contextlib
 import functools
@@ -10,7 +10,7 @@ import time
 from datetime import datetime
 from pathlib import Path
 
-from outside import Fleet, until
+from outside import Fleet
 
 CASES = {}
 OWN_FARM = '[interests]\nfarms = ["north"]\nperiod_s = 3600\n[farms]\nnorth = ["p001"]\n'
