@@ -76,8 +76,10 @@ class Watch:
                 if "delayed" not in it:
                     if key in owed and it["value"] < owed[key]["value"]:
                         yield at, f"an old value passes for live: {it}, though p001 had long shown {owed[key]['value']}"
-                elif key.endswith("alarm") or it["quality"] == "good":
-                    yield at, f"this may not be delayed: {it}"
+                elif it["quality"] == "good":
+                    yield at, f"a delayed value is good: {it}"
+                elif key.endswith("alarm"):
+                    yield at, f"an alarm is delayed: {it}"
                 else:
                     as_of = datetime.fromisoformat(it["delayed"]["as_of"]).timestamp()
                     if any(when < as_of and name == key and number > it["value"] for when, name, number in self.saved):
@@ -87,7 +89,8 @@ class Watch:
         delayed = sum("delayed" in it for _, values in self.shown for it in values.values())
         if faults := list(self.faults()):
             since, end = (fault[0] - self.shown[0][0] for fault in (faults[0], faults[-1]))
-            return False, f"{len(faults)} times, from {since:.1f} to {end:.1f} s. First, {faults[0][1]}"
+            kinds = sorted({words.split(":")[0] for _, words in faults})
+            return False, f"{kinds}, {len(faults)} times from {since:.1f} to {end:.1f} s. First, {faults[0][1]}"
         return delayed > 0, f"{len(self.shown)} reads had {delayed} delayed values"
 
 

@@ -1,0 +1,48 @@
+# An alarm that went back, and the first outside check of lists and interests
+
+The new rounds and the interests were checked on real processes against [the promises](../../tests/outside/PROMISES.md) and
+[interests.md](../../docs/interests.md). The builds were of the dev profile, on 32 cores at a load of 60 to 420. Each seed was fresh and was played once.
+
+## The runs
+
+All but the last are of the source of b47d9f34. The last has the cures below.
+
+| Run | Seed | Faults | Outcome |
+|---|---|---|---|
+| 7 nodes with a register, 84,974 calls | 471871938 | 15: kills, pauses, cuts, disks, a restart of all | Clean. The slowest of 112 returns took 9 s |
+| 7 nodes, 49,950 calls | 218451425 | 15: clocks, failing and lost disks, backups, repeats | Clean. The slowest of 154 took 6 s |
+| 10 nodes, 68,382 calls | 406440337 | 12: a burst, a flood, a fork, 21 changes of roster | **Broke `writes_are_taken` once** (status-voting). The other 51 held |
+| The lab, 28 nodes on geo, vessels on a period of 20 s | 1101938194 | Old and empty disks, a cut, a pause, a removal and readmission, a cold start, drawn faults | 13 held and 6 were not tested. p99 to final 7.5 s, slowest return 15 s |
+| 13 nodes with a register, 27,227 calls | 418628861 | A stolen key, a restart of all, a storm, a fork | Clean. The slowest of 65 took 6 s |
+
+No site was played. Followers, bridges at a node with interests, stepping down for a thin link, the forecast's ten minutes and the 429 at 1,024 pending were not examined.
+
+Of the six cases of `tests/cases/interests.py`, five held both before and after the cures.
+
+## interests-1: an alarm goes back when its author's key is retired
+
+`authors_are_removed_or_given_new_keys` broke. A vessel had shown `p002/alarm` as over 314. For 4.6 s after p002's removal it showed 1, as `good` and with no `delayed`.
+Nobody vouches for an excerpt, so it is dropped with its key, and readers fall back on the last whole snapshot. The newer one is shut out until a vouch is final.
+
+The store now remembers a dropped excerpt until its snapshot has come, or the node has been live for two minutes with no claim of it. Meanwhile its keys have `delayed`.
+An author whose key was retired keeps that mark for as long. **The alarm still goes back**, so the case is expected to fail, with that fault alone.
+Going on showing the excerpt would end that, but it would show what a stolen key signed and nobody vouched for.
+
+## interests-2 and 3: a start forgot what was delayed
+
+A vessel restarted in a cut. With `stale=true` it showed as `good`, with no `delayed`, a reading that its author had replaced with a `bad` one before the cut.
+Nothing is taken on a period until a node has caught up, and so nothing was marked. Now all that its interests do not name are marked until then.
+Urgent keys are not, though excerpts are never saved, and nor is anything after a step down for the link. That is interests-3, from reading the code. Plain reads wait, and are not affected.
+
+## status-voting: the new epoch with the old vote
+
+n012's rotation was entry 2239, which began epoch 16. From 253.2 s its status had `epoch` 16 and `voting` true, under the replaced key. It restarted itself at about 256 s, and answered one proposal with
+503 `not_current`, as a node may after a start. The check had taken that status for the end of the key change, and so excused no later restart.
+`epoch` is of the ledger's roster, and `voting` of the agreement's, which lags it as an epoch ends. The cure is likely to ask both in `node/status.rs`. Neither the node nor the check has been changed.
+
+## Settings
+
+Of 20 bad or odd settings, 11 were refused with the file and the cause. Five names or prefixes that fit no member were only warned of in the log.
+Four passed in silence: a budget of 1e300, `p001/*`, an empty farm, and a bad range in a farm that no interest names. A damaged `traffic.json` is warned of, and the count begins afresh.
+The guide's example was refused if appended to `config.toml`, where `monthly_gb` fell under `[history]`. It now says where that goes.
+A word of isolation and its retraction both showed at once at a vessel that took their platform hourly.
