@@ -5,7 +5,7 @@ The new rounds and the interests were checked on real processes against [the pro
 
 ## The runs
 
-All but the last are of the source of b47d9f34. The last has the cures below.
+The first four are of the source of b47d9f34, on the branch `lists`. The last two have the cures below.
 
 | Run | Seed | Faults | Outcome |
 |---|---|---|---|
@@ -14,10 +14,12 @@ All but the last are of the source of b47d9f34. The last has the cures below.
 | 10 nodes, 68,382 calls | 406440337 | 12: a burst, a flood, a fork, 21 changes of roster | **Broke `writes_are_taken` once** (status-voting). The other 51 held |
 | The lab, 28 nodes on geo, vessels on a period of 20 s | 1101938194 | Old and empty disks, a cut, a pause, a removal and readmission, a cold start, drawn faults | 13 held and 6 were not tested. p99 to final 7.5 s, slowest return 15 s |
 | 13 nodes with a register, 27,227 calls | 418628861 | A stolen key, a restart of all, a storm, a fork | Clean. The slowest of 65 took 6 s |
+| The old rounds: 7 nodes with a register, 34,498 calls | 393578134 | A restart of all, a removal, clocks, a storm, a lost disk | Clean. The slowest of 63 took 10 s |
 
-No site was played. Followers, bridges at a node with interests, stepping down for a thin link, the forecast's ten minutes and the 429 at 1,024 pending were not examined.
+No site was played. Followers, real bridges at a node with interests, stepping down for a thin link, the forecast's ten minutes and the 429 at 1,024 pending were not examined.
 
-Of the six cases of `tests/cases/interests.py`, five held both before and after the cures.
+Of the six cases of `tests/cases/interests.py`, five held both before and after the cures. With the cures, all six end the same on the old rounds.
+There, an alarm that was written under a session stayed good at such a vessel while that was reported, and was stale 18 s after.
 
 ## interests-1: an alarm goes back when its author's key is retired
 
