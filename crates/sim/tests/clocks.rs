@@ -191,6 +191,20 @@ fn nor_what_was_asked_for_at_any_time_in_the_outage_at_a_node_that_stayed_up() -
     })
 }
 
+/// The liar's clock lies between a true one and the year that stands for an unset one.
+#[test]
+#[should_panic(expected = "agreed time leads")] // Open: review-3
+fn one_unset_clock_at_a_cold_start_does_not_let_one_liar_set_the_time() {
+    let mut fleet = running().unwrap();
+    lock_out(&mut fleet, "T1").unwrap();
+    ALL.iter().for_each(|&host| fleet.hosts[host].crash());
+    set_clocks(&mut fleet, &[2], -YEAR_S);
+    fleet.hosts[1].corrupt(Character::FalseClock);
+    restart(&mut fleet, &ALL[..3]);
+    run(&mut fleet, 90).unwrap();
+    assert!(lead(&fleet, 0) <= 2, "agreed time leads by {} s", lead(&fleet, 0));
+}
+
 /// Its time is a year ahead, but it does not stand still.
 #[test]
 fn after_a_cold_start_on_fast_clocks_deadlines_hold_though_they_are_put_right() -> Outcome {
