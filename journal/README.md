@@ -25,6 +25,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The rounds behind one face](design/the-rounds-behind-one-face.md)
 - [The rule of lists, read by someone who did not write it](design/the-rule-of-lists-under-review.md)
 - [The rule of lists, in code and under attack](design/the-rule-of-lists.md)
+- [The rounds of lists on 480 real processes: stop or go](design/lists-stop-or-go.md)
 
 ## The ledger
 
@@ -38,6 +39,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Stewards approve every change of roster](design/stewards-approve-every-change.md)
 - [The roster before all else](design/the-roster-before-all-else.md)
 - [What `live` means, at its two edges](design/what-live-means.md)
+- [A winner is judged by the time that its voters had reached](design/judged-by-the-voters-time.md)
+- [Voters that do not know the time say so](design/voters-that-do-not-know-the-time.md)
 - [Voters follow no step of their clocks](design/a-steady-clock.md)
 - [People speak for a turbine](design/people-speak-for-a-turbine.md)
 - [Setting the time](design/setting-the-time.md)
@@ -84,6 +87,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [An oracle for observed state](design/an-oracle-for-observed-state.md)
 - [Observed state records facts, and rewrites nothing](design/observed-state-records-facts.md)
 - [Old snapshots stay as they are](design/old-snapshots-stay-as-they-are.md)
+- [A shared register lends its rate](design/a-busy-register-lends-its-rate.md)
+- [Take only what you need](design/take-only-what-you-need.md)
 
 ## Liars
 
@@ -135,6 +140,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The figures before sums](design/figures-before-sums.md). *Superseded* by [the current figures](../docs/performance.md).
 - [What the fixes of 0.1.0 cost](design/what-the-fixes-of-0.1.0-cost.md)
 - [0.2.0 beside 0.1.0, at 480](design/0.2.0-beside-0.1.0.md)
+- [A price on computing](design/a-price-on-computing.md)
 
 ## Bugs
 
@@ -618,3 +624,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The check from outside, on 0.2.0](bugs/the-check-from-outside-of-0.2.0.md)
 - [An open log filled a small disk](bugs/an-open-log-filled-a-small-disk.md)
 - [A restored node that was not live (open)](bugs/a-restored-node-that-was-not-live.md)
+- [A dead bridge's value was good again after a cut](bugs/a-dead-bridges-value-was-good-after-a-cut.md)
+- [An alarm that went back, and the first outside check of lists and interests](bugs/interests-1-an-alarm-that-went-back.md)
+- [review-1 to review-3: the tests that changed with the rounds](bugs/review-1-the-tests-that-changed-with-the-rounds.md)
+- [starved-1: six digests after two minutes](bugs/starved-1-lag-or-divergence.md)
+- [tally-1: the simulator counted as saved a batch that never was](bugs/tally-1-a-receipt-of-another-start.md)

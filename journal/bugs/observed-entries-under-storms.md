@@ -12,7 +12,7 @@ None is a wrong value that was not shown in doubt.
 |---|---|---|---|
 | entries-1 | A batch that added to 17 counters, repeated with no ticket as a new disk's 81st, counted twice, in doubt. The documents said once. | Past a start's first 64, no receipt listed over 16 adds, however much room there was. | Mended: any receipt lists its adds while the author's facts take under 64 KiB. That can double the 64 kB that receipts took at most. Past it the doubt remains, and `limits.md` says so. |
 | entries-2 | A backup from 0.1.0 was put back after the upgrade and took a write in a cut. A counter that its node had added to since the upgrade was right, and in doubt until deleted. | Migrating signs a horizon for all buckets, and whatever that start has not yet heard of is late. | Mended: format 8 has a horizon of its own, with no buckets. It spares an entry that is known to be after all that it held. To spare every entry of format 9 would be wrong, since the old program may have run on the backup and deleted one. |
-| entries-3 | One member wrote `fleet/` keys in lots of 5,000 and another deleted each lot. At up to 10,000 a second, the writer got 409 `full` in the 45th lot, in one run of two. | Its room comes back with the sweep, which rests for ten seconds. 0.1.0 has the same rest, and held in its one run. | Mended: a write that has no room is tried again after a sweep. A sweep looks keys up only in snapshots that have some in that range, so a step covers 10,000 at any size of fleet. Keys that over ten members share still go more slowly, and 24 steps may not reach the deleted ones. |
+| entries-3 | One member wrote `fleet/` keys in lots of 5,000 and another deleted each lot. At up to 10,000 a second, the writer got 409 `full` in the 45th lot, in one run of two. | Its room comes back with the sweep, which rests for ten seconds. 0.1.0 has the same rest, and held in its one run. | Still open. A write that has no room is now tried again after a sweep. A sweep looks keys up only in snapshots that have some in that range, so a step covers 10,000 at any size of fleet. Keys that over ten members share still go more slowly, and 24 steps may not reach the deleted ones. The case joined CI on the strength of that, failed there in lot 44, and then in one run of six on a full machine, in lot 39. So it is on request again. Our guess is that the deletions had yet to reach the writer, since the case waits only the other way. |
 
 ## Held
 
