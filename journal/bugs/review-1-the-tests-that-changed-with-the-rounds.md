@@ -3,6 +3,8 @@
 A reader who wrote none of it compared the tests, oracles, liars and planted bugs with those of 0fbc2f04, and read the node against
 `docs/safety.md` §4 and §6 to §8. All times are simulated.
 
+It is of the branch `lists`. Only review-3, and the verdicts on the ledger, observed state and their oracles, hold for the old rounds too.
+
 ## Faults
 
 **review-1, mended: a copy of a known event was not checked.** A hash does not cover the signature, and `Gossip::open` checked only the
