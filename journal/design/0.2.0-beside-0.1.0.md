@@ -25,3 +25,15 @@ and d6f85152: real processes, geo links, seed 1, one 32-core machine, 16 codegen
 
 **One later run**, of 44ff62c2 alone on another 32-core machine with 25 cores busy, held every promise and settled in 10 s. Its p99 was 10.65 s, and 12.0 in the steady phase. It was allowed 240 s to settle, to tell lag
 from lasting difference, but the break did not recur. It too left 210 updates unsaved: none in the first 75 s, and then more and more, as a limit with a minute's allowance would. The refusals' code was not recorded.
+
+## Again, with interests built
+
+`steady` on 480 real processes, on one 32-core machine, in turn, built with 16 codegen units. Every promise that was tested held.
+
+| Seed | 0.1.0: p50 / p99 to final, s | Cores a node | c84842ea | Cores a node |
+|---|---|---|---|---|
+| 270108181 | 6.3 / 20.9 | 0.058 | 5.4 / 11.0 | 0.053 |
+| 270108182 | 5.6 / 13.3 | 0.055 | 5.2 / 11.4 | 0.052 |
+| 270108183 | 5.5 / 11.1 | 0.055 | 5.2 / 11.3 | 0.053 |
+
+Our median is within the range of 0.1.0, so this shows no loss and no sure gain. In its first run, 0.1.0 waited longer for its host than any other run did.
