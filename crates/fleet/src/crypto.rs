@@ -32,6 +32,7 @@ pub enum Purpose {
     List,
     Bid,
     Candidacy,
+    Addresses,
 }
 
 /// That `key` signed `digest` for `purpose`, as yet unchecked.

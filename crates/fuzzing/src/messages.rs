@@ -42,7 +42,11 @@ fn entries_ordered_after(disk: u8, frames: &[u8]) -> usize {
     };
     let (mut now, mut out) = (Duration::ZERO, Vec::new());
     for peer in [MemberId(1), MemberId(2), LIAR] {
-        node.step(clock(now), Input::Connected { peer, dialed: true }, &mut out);
+        node.step(
+            clock(now),
+            Input::Connected { peer, dialed: true, path: Default::default() },
+            &mut out,
+        );
         node.step(clock(now), Input::Received { peer, bytes: rehearsal.hello.clone() }, &mut out);
     }
     for bytes in split(frames).take(MESSAGES_MAX) {
@@ -52,13 +56,21 @@ fn entries_ordered_after(disk: u8, frames: &[u8]) -> usize {
         let bytes = packed(bytes).or_else(|| sealed(bytes)).unwrap_or_else(|| bytes.into());
         node.step(clock(now), Input::Received { peer: LIAR, bytes: bytes.clone() }, &mut out);
         node.step(clock(now), Input::Unrecognised(MemberId(1)), &mut out);
-        node.step(clock(now), Input::Connected { peer: BOOTSTRAP, dialed: true }, &mut out);
+        node.step(
+            clock(now),
+            Input::Connected { peer: BOOTSTRAP, dialed: true, path: Default::default() },
+            &mut out,
+        );
         node.step(clock(now), Input::Tick, &mut out);
         node.step(clock(now), Input::Received { peer: BOOTSTRAP, bytes }, &mut out);
         now += GAP;
     }
     for peer in [MemberId(1), MemberId(2)] {
-        node.step(clock(now), Input::Connected { peer, dialed: true }, &mut out);
+        node.step(
+            clock(now),
+            Input::Connected { peer, dialed: true, path: Default::default() },
+            &mut out,
+        );
         node.step(clock(now), Input::Received { peer, bytes: rehearsal.hello.clone() }, &mut out);
     }
     for bytes in rehearsal.sequel.iter().cloned() {

@@ -238,7 +238,7 @@ fn as_messages(record: &[u8], bodies: &[Beat]) -> Vec<Vec<u8>> {
 }
 
 fn connected(peer: u16) -> Input {
-    Input::Connected { peer: MemberId(peer), dialed: true }
+    Input::Connected { peer: MemberId(peer), dialed: true, path: Default::default() }
 }
 
 fn work(host: &mut Host, now: Now, step: u32, out: &mut Vec<Effect>) {

@@ -105,7 +105,7 @@ impl Lie for Connections {
         {
             stage.out.extend([
                 Effect::HangUp(peer),
-                Effect::Dial { peer, key: Some(member.key), address },
+                Effect::Dial { peer, key: Some(member.key), path: address.into() },
             ]);
         }
     }

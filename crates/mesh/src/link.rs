@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewatch_fleet::MemberId;
 
 use crate::message::{Reach, Terms};
+use crate::{Path, Via};
 
 /// A neighbour sends something every second, so this forgives one lost packet but not two.
 pub(crate) const SILENCE: Duration = Duration::from_millis(2200);
@@ -17,6 +18,7 @@ pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(600);
 pub(crate) struct Link {
     pub peer: MemberId,
     pub dialed: bool,
+    pub path: Path,
     pub connected_at: Duration,
     /// When this pair linked. The youngest link is the first to be shed.
     pub seniority: Duration,
@@ -35,10 +37,17 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(now: Duration, peer: MemberId, dialed: bool, seniority: Duration) -> Link {
+    pub fn new(
+        now: Duration,
+        peer: MemberId,
+        dialed: bool,
+        path: Path,
+        seniority: Duration,
+    ) -> Link {
         Link {
             peer,
             dialed,
+            path,
             connected_at: now,
             seniority,
             heard_at: now,
@@ -50,6 +59,10 @@ impl Link {
             told_terms: None,
             told_reach: Reach::default(),
         }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.path.via == Via::Lan
     }
 
     pub fn silence(&self, now: Duration) -> Duration {

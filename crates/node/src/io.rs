@@ -1,13 +1,12 @@
 //! All that passes between a node and the world.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, PublicKey};
 use tidewatch_ledger::{Chain, Entry};
-use tidewatch_mesh::{Lane, Owed, Reading};
+use tidewatch_mesh::{AddressList, Lane, Notice, Owed, Path, Reading};
 use tidewatch_observed::{Briefing, Report};
 
 use crate::archive;
@@ -28,8 +27,9 @@ pub enum Input {
     Connected {
         peer: MemberId,
         dialed: bool,
+        path: Path,
     },
-    /// Also the answer to a dial that failed.
+    /// Neither a link nor a dial to this member is left.
     Disconnected(MemberId),
     /// A dial failed because another key answered at this member's address.
     Unrecognised(MemberId),
@@ -41,6 +41,7 @@ pub enum Input {
         peer: MemberId,
         round_trip: Duration,
     },
+    Network(Notice),
     Archive(archive::Report),
     /// The whole link, before each tick.
     Gauged(Box<Reading>),
@@ -52,12 +53,17 @@ pub enum Input {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
-    /// With no `key`, whoever answers is taken for `peer`.
+    /// With no `key`, whoever answers is taken for `peer`. It goes beside any link, and any dials on
+    /// other paths. The first to finish replaces them all.
     Dial {
         peer: MemberId,
         key: Option<PublicKey>,
-        address: SocketAddr,
+        path: Path,
     },
+    /// A host name, to be answered by [`Notice::Resolved`].
+    Resolve(String),
+    /// To be kept with the node's key, and given back as [`Notice::Remembered`]. Losing them costs time.
+    SaveAddresses(Vec<AddressList>),
     HangUp(MemberId),
     Send {
         peer: MemberId,

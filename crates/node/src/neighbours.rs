@@ -138,7 +138,7 @@ mod tests {
     fn a_pause_is_not_taken_for_the_round_trip() {
         let (roster, peer) = (trial::genesis(&[1, 1]).roster().into(), MemberId(1));
         let mut mesh = Mesh::new(MemberId(0), roster, Default::default(), 0);
-        mesh.connected(Now::default(), peer, true);
+        mesh.connected(Now::default(), peer, true, Default::default());
         let typical = |measured| {
             let mut neighbours = Neighbours::default();
             neighbours.insert(peer);

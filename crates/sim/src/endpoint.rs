@@ -233,7 +233,7 @@ impl Endpoint {
         self.shaper.link(handshake.end, peer);
         let connection = Connection::new(round_trip);
         self.links.insert(peer, Link { id, host, confirmed: !dialed, connection });
-        inputs.push(Input::Connected { peer, dialed });
+        inputs.push(Input::Connected { peer, dialed, path: Default::default() });
         inputs.push(Input::Measured { peer, round_trip });
     }
 

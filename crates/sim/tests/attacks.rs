@@ -119,7 +119,7 @@ fn an_impostor_that_answers_a_dial_is_not_believed_and_is_told_nothing() -> Outc
         let mut out = Vec::new();
         for input in [
             Input::Unrecognised(MemberId(0)),
-            Input::Connected { peer: BOOTSTRAP, dialed: true },
+            Input::Connected { peer: BOOTSTRAP, dialed: true, path: Default::default() },
             says(Message::Request(vec![sync::Want::Certificate { above: Default::default() }])),
             Input::Tick,
             says(Message::Answer(

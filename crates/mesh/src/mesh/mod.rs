@@ -3,11 +3,11 @@
 //! Report what happens with `connected`, `disconnected`, `heard`, `measured` and `receive`, then
 //! call `tick`, which alone decides and acts.
 
+mod paths;
 mod places;
 mod telling;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::dialer::Dialer;
 use crate::link::{Link, SILENCE, SILENCE_IN_COMPANY};
 use crate::routes::Routes;
 use crate::tuning::RELAY_BITS_S;
-use crate::{Capacity, Grid, Message, Reading, Tuning};
+use crate::{AddressList, Capacity, Grid, Message, Path, Reading, Tuning};
 
 /// Ticks in between cost one comparison.
 const WORK_EVERY: Duration = Duration::from_millis(100);
@@ -34,11 +34,16 @@ const LEAVE_NOTICE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
-    Dial(MemberId, SocketAddr),
+    /// Beside any dials to it on other paths, and any link. The first to finish replaces them all.
+    Dial(MemberId, Path),
     /// Close the link, or give up the dial. The mesh has already forgotten it.
     HangUp(MemberId),
     /// Reliably and in order, and ahead of anything else sent on a new link.
     Send(MemberId, Message),
+    /// Look up a host name.
+    Resolve(String),
+    /// Keep these for the next start, in place of the last.
+    Save(Vec<AddressList>),
 }
 
 #[derive(Debug)]
@@ -172,7 +177,7 @@ impl Mesh {
     }
 
     /// A second link to one peer replaces the first, and both ends start afresh on it.
-    pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool) {
+    pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool, path: Path) {
         let now = now.uptime;
         self.dialer.connected(peer);
         let seniority = self.unlink(peer).map_or(now, |replaced| replaced.seniority);
@@ -184,7 +189,7 @@ impl Mesh {
         }
         self.hang_ups.remove(peer);
         let at = self.links.partition_point(|link| link.peer < peer);
-        self.links.insert(at, Link::new(now, peer, dialed, seniority));
+        self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
         self.work_at = now;
     }
 

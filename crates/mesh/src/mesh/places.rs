@@ -189,7 +189,7 @@ impl Mesh {
         };
         for peer in self.dialer.plan(now, &outlook, &mut self.rng) {
             let address = self.roster.get(peer).and_then(|member| member.address);
-            out.extend(address.map(|address| Action::Dial(peer, address)));
+            out.extend(address.map(|address| Action::Dial(peer, address.into())));
         }
     }
 }

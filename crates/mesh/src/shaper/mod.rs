@@ -19,6 +19,7 @@ mod estimator;
 mod peer;
 mod report;
 mod sample;
+mod several;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use self::credit::{Demand, Overcommitment};
 use self::estimator::{Delays, Estimator, NOMINAL};
 use self::peer::Peer;
 use self::report::{Credit, Inbound, Report};
+pub use self::several::Shapers;
 use self::trace::Trace;
 use crate::{ByClass, Capacity, Class, Lane, RELAY_BITS_S};
 

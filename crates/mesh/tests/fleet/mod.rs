@@ -145,6 +145,7 @@ impl Fleet {
                 self.dials += 1;
                 self.send(id, peer, self.dials, Packet::Call);
             }
+            Action::Resolve(_) | Action::Save(_) => {}
             Action::HangUp(peer) => {
                 if let Some(connection) = self.connections[id.index()].remove(&peer) {
                     self.send(id, peer, connection, Packet::Close);
@@ -169,7 +170,7 @@ impl Fleet {
             Packet::Call | Packet::Answer if open.get(&from) < Some(&connection) => {
                 let dialed = matches!(packet, Packet::Answer);
                 open.insert(from, connection);
-                mesh.connected(self.now, from, dialed);
+                mesh.connected(self.now, from, dialed, Default::default());
                 mesh.measured(from, 2 * ONE_WAY + STEP * u32::from((from.0 + to.0) % 3) / 3);
                 if !dialed {
                     self.send(to, from, connection, Packet::Answer);

@@ -31,7 +31,7 @@ impl Bootstrap {
     pub fn dial(&mut self, now: Duration, address: SocketAddr) -> Option<Effect> {
         self.deadline.is_none().then(|| {
             self.deadline = Some(now + PATIENCE);
-            Effect::Dial { peer: BOOTSTRAP, key: None, address }
+            Effect::Dial { peer: BOOTSTRAP, key: None, path: address.into() }
         })
     }
 

@@ -204,11 +204,12 @@ impl Host {
                 return;
             };
             match effect {
-                Effect::Dial { peer, key, address } => {
-                    if let Some(&host) = world.hosts_by_address.get(&address) {
+                Effect::Dial { peer, key, path } => {
+                    if let Some(&host) = world.hosts_by_address.get(&path.address) {
                         endpoint.dial(now, peer, key, *self.detours.get(&host).unwrap_or(&host));
                     }
                 }
+                Effect::Resolve(_) | Effect::SaveAddresses(_) => {}
                 Effect::HangUp(peer) => endpoint.hang_up(peer),
                 Effect::Send { peer, lane, bytes } => endpoint.send(peer, lane, bytes),
                 Effect::Expect(owed) => endpoint.shaper.expect(owed),

@@ -375,7 +375,8 @@ impl Transport {
         (link.stage, link.since) = (Stage::Linked(peer, lanes), now);
         self.linked.insert(peer, handle);
         self.shaper.link(self.uptime(now), peer);
-        self.inputs.push(Input::Connected { peer, dialed });
+        let path = self.link(handle).connection.remote_address().into();
+        self.inputs.push(Input::Connected { peer, dialed, path });
         // A caller finishes its handshake first, so the peer can't have chosen this dial of ours.
         if let Some(unfinished) = self.dial_to(peer) {
             self.link(unfinished).close(now);

@@ -68,8 +68,8 @@ impl End {
         };
         for input in self.transport.receive(now, admits) {
             self.seen.extend(match input {
-                Input::Connected { peer, dialed: true } => Some(Dialed(peer.index())),
-                Input::Connected { peer, dialed: false } => Some(Answered(peer.index())),
+                Input::Connected { peer, dialed: true, .. } => Some(Dialed(peer.index())),
+                Input::Connected { peer, dialed: false, .. } => Some(Answered(peer.index())),
                 Input::Disconnected(peer) => Some(Lost(peer.index())),
                 Input::Unrecognised(peer) => Some(Unrecognised(peer.index())),
                 Input::Received { peer, bytes } => Some(Heard(peer.index(), bytes)),

@@ -233,9 +233,9 @@ mod tests {
         fn link(&mut self, peer: MemberId, roster: Arc<Roster>) {
             let (now, mut actions) = (Now::default(), Vec::new());
             let mut theirs = Mesh::new(peer, roster, Default::default(), 0);
-            theirs.connected(now, ME, false);
+            theirs.connected(now, ME, false, Default::default());
             theirs.tick(now, &mut actions);
-            self.mesh.connected(now, peer, true);
+            self.mesh.connected(now, peer, true, Default::default());
             for action in actions {
                 if let Action::Send(ME, message) = action {
                     self.mesh.receive(now, peer, message);
