@@ -1,10 +1,13 @@
 //! What can be done to a fleet, and the situation that it leaves.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::net::wiring::Rewiring;
 use crate::net::{Direction, Weather};
+use crate::scenario::Network;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -14,6 +17,9 @@ pub enum Action {
     Heal,
     /// Replaces the weather on these nodes' links. They still count as connected.
     Fade(Weather),
+    Rewire(Rewiring),
+    /// The first uplinks of each group become one, for good.
+    ShareUplink,
     /// `kill -9`.
     Kill,
     Start,
@@ -66,6 +72,12 @@ impl Action {
             Self::Kill | Self::OldDisk | Self::LoseDisk | Self::Upgrade | Self::RollBack => {
                 Some(Self::Start)
             }
+            &Self::Rewire(Rewiring::Uplink { number, works }) => {
+                Some(Self::Rewire(Rewiring::Uplink { number, works: !works }))
+            }
+            &Self::Rewire(Rewiring::Lan { number, joined }) => {
+                Some(Self::Rewire(Rewiring::Lan { number, joined: !joined }))
+            }
             Self::Pause => Some(Self::Resume),
             Self::Skew(_) => Some(Self::Skew(0)),
             _ => None,
@@ -103,6 +115,15 @@ impl fmt::Display for Fault {
             Action::Cut(Direction::Deaf) => write!(f, "deafen {nodes}"),
             Action::Heal => write!(f, "heal"),
             Action::Fade(weather) => write!(f, "{nodes} links: {weather}"),
+            Action::Rewire(Rewiring::Uplink { number, works }) => {
+                write!(f, "uplink {number} of {nodes} {}", if *works { "returns" } else { "dies" })
+            }
+            Action::Rewire(Rewiring::Lan { number, joined }) => {
+                write!(f, "{nodes} {} LAN {number}", if *joined { "join" } else { "leave" })
+            }
+            Action::Rewire(Rewiring::Readdress) => write!(f, "new addresses for {nodes}"),
+            Action::Rewire(Rewiring::Nat(_)) => write!(f, "{nodes} go behind NAT"),
+            Action::ShareUplink => write!(f, "{nodes} share an uplink"),
             Action::Kill => write!(f, "kill {nodes}"),
             Action::Start => write!(f, "start {nodes}"),
             Action::Pause => write!(f, "pause {nodes}"),
@@ -137,8 +158,21 @@ pub struct Condition {
     pub lying: bool,
     pub faded: bool,
     /// Zero unless a cut names it.
+    pub named_side: usize,
+    /// The same, unless it has no path to the sky. It then shares a side with those on its LANs.
     pub side: usize,
     pub disks_lost: usize,
+    pub dead_uplinks: BTreeSet<usize>,
+    has_second_uplink: bool,
+    lans: BTreeSet<usize>,
+    /// Every path from it to the sky leads through a liar, if it has any.
+    is_at_liars_mercy: bool,
+}
+
+impl Condition {
+    pub fn has_sky(&self) -> bool {
+        !self.dead_uplinks.contains(&1) || self.has_second_uplink && !self.dead_uplinks.contains(&2)
+    }
 }
 
 /// How every node stands between two faults. All weigh the same.
@@ -153,16 +187,31 @@ impl Situation {
         Self { nodes: vec![Condition::default(); nodes], direction: Direction::Both }
     }
 
+    pub fn on(mut self, network: Option<&Network>) -> Self {
+        for &node in network.iter().flat_map(|network| &network.with_second_uplinks) {
+            self.nodes[node].has_second_uplink = true;
+        }
+        self
+    }
+
     pub fn apply(&mut self, fault: &Fault) {
         if matches!(fault.action, Action::Cut(_) | Action::Heal) {
-            self.nodes.iter_mut().for_each(|node| node.side = 0);
+            self.nodes.iter_mut().for_each(|node| node.named_side = 0);
         }
         for (group, side) in fault.groups.iter().zip(1..) {
             for &node in group {
                 let node = &mut self.nodes[node];
                 node.disks_lost += usize::from(fault.action.loses_disk());
                 match (&fault.action, node.life) {
-                    (&Action::Cut(direction), _) => (node.side, self.direction) = (side, direction),
+                    (&Action::Cut(direction), _) => {
+                        (node.named_side, self.direction) = (side, direction)
+                    }
+                    (&Action::Rewire(Rewiring::Uplink { number, works }), _) => {
+                        set_membership(&mut node.dead_uplinks, number, !works);
+                    }
+                    (&Action::Rewire(Rewiring::Lan { number, joined }), _) => {
+                        set_membership(&mut node.lans, number, joined);
+                    }
                     (Action::Fade(weather), _) => node.faded = *weather != Weather::CLEAR,
                     (Action::Destroy, _) | (_, Life::Destroyed) => node.life = Life::Destroyed,
                     (action, _) if action.kills() || *action == Action::Remove => {
@@ -177,6 +226,31 @@ impl Situation {
                 }
             }
         }
+        for node in 0..self.nodes.len() {
+            let has_sky = |among: &[usize]| among.iter().any(|&it| self.nodes[it].has_sky());
+            let island = self.by_lans(node, |other| self.nodes[other].life == Life::Running);
+            let side = match island.iter().min().filter(|_| !has_sky(&island)) {
+                Some(first) => self.nodes.len() + 1 + first,
+                None => self.nodes[node].named_side,
+            };
+            let is_at_liars_mercy = !has_sky(&self.by_lans(node, |other| self.serves(other)));
+            (self.nodes[node].side, self.nodes[node].is_at_liars_mercy) = (side, is_at_liars_mercy);
+        }
+    }
+
+    /// The node, and all that it reaches by LANs among those that `carry`.
+    fn by_lans(&self, node: usize, carry: impl Fn(usize) -> bool) -> Vec<usize> {
+        let (mut found, mut next) = (vec![node], 0);
+        while let Some(lans) = found.get(next).map(|&it| &self.nodes[it].lans) {
+            for other in (0..self.nodes.len()).take_while(|_| !lans.is_empty()) {
+                let is_near = !lans.is_disjoint(&self.nodes[other].lans);
+                if is_near && carry(other) && !found.contains(&other) {
+                    found.push(other);
+                }
+            }
+            next += 1;
+        }
+        found
     }
 
     /// Honest and running, so a client can use it.
@@ -191,9 +265,11 @@ impl Situation {
     /// It is part of a supermajority, even if no liar helps.
     pub fn connected(&self, node: usize) -> bool {
         let side = self.nodes[node].side;
-        let with_it = |&other: &usize| self.serves(other) && self.nodes[other].side == side;
-        self.serves(node)
-            && 3 * (0..self.nodes.len()).filter(with_it).count() > 2 * self.nodes.len()
+        let with_it = |&other: &usize| {
+            let condition = &self.nodes[other];
+            self.serves(other) && condition.side == side && !condition.is_at_liars_mercy
+        };
+        with_it(&node) && 3 * (0..self.nodes.len()).filter(with_it).count() > 2 * self.nodes.len()
     }
 
     /// Nothing that it proposes can reach a supermajority.
@@ -222,6 +298,10 @@ impl Situation {
     }
 }
 
+fn set_membership(set: &mut BTreeSet<usize>, element: usize, belongs: bool) {
+    _ = if belongs { set.insert(element) } else { set.remove(&element) };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -238,6 +318,24 @@ mod tests {
         assert!(spared.connected(99) && !spared.unheard(99) && !spared.connected(0));
         let stalled = after(100, Action::Kill, 34);
         assert!(!stalled.connected(99) && stalled.unheard(99) && stalled.unhearing(99));
+    }
+
+    #[test]
+    fn a_dead_dish_is_a_cut_unless_an_honest_neighbour_has_a_sky() {
+        let dies = Action::Rewire(Rewiring::Uplink { number: 1, works: false });
+        let join = |number| Action::Rewire(Rewiring::Lan { number, joined: true });
+        let mut situation = after(10, dies, 2);
+        let mut then = |action, nodes: &[usize]| {
+            situation.apply(&Fault::on(action, nodes.into()));
+            (situation.connected(0), situation.unheard(0))
+        };
+        assert_eq!(then(join(1), &[0, 1]), (false, true));
+        assert_eq!(then(join(2), &[1, 2]), (true, false));
+        assert_eq!(then(Action::Kill, &[1]), (false, true));
+        assert_eq!(
+            then(Action::Lie { manner: "fork".into(), provable: false }, &[1]),
+            (false, false)
+        );
     }
 
     #[test]

@@ -10,7 +10,9 @@ use serde::Deserialize;
 use serde_json::json;
 use tidewatch_ledger::trial;
 
-use crate::net::{Addressing, Link, Station};
+use crate::fault::Action;
+use crate::net::{Addressing, Station, wiring};
+use crate::scenario::{Plan, address_changes};
 
 const FIRST_PEER_PORT: u16 = 7400;
 const FIRST_API_PORT: u16 = 9400;
@@ -58,24 +60,27 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Founds a fleet with one node for each link, dealt out among `machines`. With no machines,
-    /// each node gets loopback addresses of its own.
+    /// Founds a fleet for the plan, dealt out among `machines`. With no machines, each node gets
+    /// addresses of its own.
     pub fn found(
         program: &Program,
         dir: &Path,
-        links: &[Link],
+        plan: &Plan,
         vessels: usize,
         register: bool,
         machines: &[Ipv4Addr],
     ) -> Result<Self> {
+        let links = &plan.links;
         let addresses = |node: usize| {
             let (peer, api, slot) = match node.checked_div(machines.len()) {
                 Some(slot) => {
                     (machines[node % machines.len()], machines[node % machines.len()], slot)
                 }
+                None if plan.network.is_some() => {
+                    (wiring::first_address(node, 0), wiring::api_address(node), 0)
+                }
                 None => {
-                    let own =
-                        |net| Ipv4Addr::new(127, net, (node / 250) as u8, (node % 250) as u8 + 1);
+                    let own = |net| wiring::numbered(Ipv4Addr::new(127, net, 0, 0), node);
                     (own(1), own(2), 0)
                 }
             };
@@ -100,7 +105,7 @@ impl Fleet {
         ensure!(output.status.success(), "`tidewatch fleet init` failed: {}", complaint.trim());
 
         let fleet = Self::read(dir)?;
-        fleet.nodes.iter().try_for_each(Node::configure)?;
+        fleet.nodes.iter().enumerate().try_for_each(|(index, node)| node.configure(index, plan))?;
         Ok(fleet)
     }
 
@@ -126,15 +131,29 @@ impl Fleet {
     }
 
     /// The nodes at `machine` are here; with no machine, all are.
-    pub fn stations(&self, links: &[Link], machine: Option<IpAddr>) -> (Vec<Station>, Addressing) {
-        let station = |(node, &link): (&Node, _)| Station {
-            address: node.peer,
-            link,
-            dials_only: node.vessel,
+    pub fn stations(&self, plan: &Plan, machine: Option<IpAddr>) -> (Vec<Station>, Addressing) {
+        let station = |(index, node): (usize, &Node)| Station {
             here: machine.is_none_or(|machine| machine == *node.peer.ip()),
+            ..Station::new(index, node.peer, plan.links[index], node.vessel)
         };
-        let addressing = if machine.is_some() { Addressing::IpAndPort } else { Addressing::Ip };
-        (self.nodes.iter().zip(links).map(station).collect(), addressing)
+        let mut stations: Vec<_> = self.nodes.iter().enumerate().map(station).collect();
+        let Some(network) = &plan.network else {
+            let addressing = if machine.is_some() { Addressing::IpAndPort } else { Addressing::Ip };
+            return (stations, addressing);
+        };
+        for first in stations.clone() {
+            let (node, at) = (first.node, |ip| SocketAddrV4::new(ip, first.address.port()));
+            for changes in 1..=address_changes(&plan.faults, node) {
+                let address = at(wiring::first_address(node, changes));
+                stations.push(Station { address, ..first });
+            }
+            if network.with_second_uplinks.contains(&node) {
+                let (address, modem) = (at(wiring::second_address(node)), stations.len());
+                let link = network.second_link.link(first.dials_only);
+                stations.push(Station { address, modem, link, ..first });
+            }
+        }
+        (stations, Addressing::Routed)
     }
 }
 
@@ -152,12 +171,24 @@ fn write_register(dir: &Path) -> Result<()> {
 }
 
 impl Node {
-    /// A node is told nothing about its link or the run.
-    fn configure(&self) -> Result<()> {
+    /// A node is told which uplinks it has, and nothing about their rates or the run.
+    fn configure(&self, index: usize, plan: &Plan) -> Result<()> {
         let path = self.dir.join("config.toml");
         let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
         if !self.api.ip().is_loopback() {
             config.insert("allow_plain_http".into(), true.into());
+        }
+        if let Some(network) = &plan.network {
+            config.insert("peer".into(), format!("0.0.0.0:{}", self.peer.port()).into());
+            let mut faults = plan.faults.iter().map(|(_, fault)| fault);
+            let shared = faults.any(|it| it.action == Action::ShareUplink && it.hits(index));
+            if network.with_second_uplinks.contains(&index) {
+                config.extend(toml::toml! {
+                    uplink = [{ interface = "up1", shared = shared }, { interface = "up2" }]
+                });
+            } else if shared {
+                config.insert("shared".into(), true.into());
+            }
         }
         Ok(fs::write(path, config.to_string())?)
     }

@@ -201,8 +201,7 @@ fn run(setup: &Setup, keep: bool, parent: &ParentPipe) -> Result<ExitCode> {
     if dir.join("fleet.json").exists() {
         fs::remove_dir_all(&dir)?;
     }
-    let fleet =
-        Fleet::found(&program, &dir, &plan.links, scenario.vessels(), scenario.register, &[])?;
+    let fleet = Fleet::found(&program, &dir, &plan, scenario.vessels(), scenario.register, &[])?;
     scenario.farms.iter().try_for_each(|farms| farms.configure(&fleet))?;
     plan.past.iter().try_for_each(|past| past.write(&dir, |_| true))?;
     let run =
@@ -232,8 +231,9 @@ fn found(setup: &Setup, dir: &Path, machines: &[Ipv4Addr]) -> Result<ExitCode> {
     let (scenario, program) = (setup.scenario()?, Program::find(setup.tidewatch.clone())?);
     let dealt: Vec<_> = (0..scenario.nodes).map(|node| node % machines.len()).collect();
     let plan = setup.plan(&scenario, &dealt, 0)?;
+    ensure!(plan.network.is_none(), "a scenario with a `[network]` runs on one machine");
     let fleet =
-        Fleet::found(&program, dir, &plan.links, scenario.vessels(), scenario.register, machines)?;
+        Fleet::found(&program, dir, &plan, scenario.vessels(), scenario.register, machines)?;
     scenario.farms.iter().try_for_each(|farms| farms.configure(&fleet))?;
     println!("Wrote {} nodes to {}. Copy it to every machine.", scenario.nodes, dir.display());
     Ok(ExitCode::SUCCESS)
@@ -324,6 +324,7 @@ impl Setup {
             budget_kbit: scenario.budget_kbit,
             farms: scenario.farms,
             past: plan.past.clone(),
+            network: plan.network.clone(),
             phases: plan.phases.clone(),
             ..Record::default()
         }

@@ -20,7 +20,7 @@ use crate::lag::Lag;
 use crate::meter::Meter;
 use crate::net::{EmulatorTally, Profile};
 use crate::past::Past;
-use crate::scenario::Phase;
+use crate::scenario::{Network, Phase};
 use crate::traffic::Kbit;
 
 /// A few rounds, and the time between two looks at a node.
@@ -43,6 +43,7 @@ pub struct Record {
     /// The traffic that no half minute may exceed.
     pub budget_kbit: Option<Kbit>,
     pub past: Option<Past>,
+    pub network: Option<Network>,
     pub phases: Vec<Phase>,
     pub changes: Vec<Change>,
     /// How long it took, from the first process's start, until every node was live.
@@ -50,6 +51,8 @@ pub struct Record {
     pub ended: Seconds,
 
     pub proposals: Vec<Proposal>,
+    #[serde(default)]
+    pub boardings: Vec<Boarding>,
     /// Every different thing that any node has shown at any position.
     pub entries: Vec<Entry>,
     pub readings: Vec<Reading>,
@@ -127,6 +130,35 @@ pub struct Proposal {
     pub answer: Option<(Seconds, Answer)>,
     /// When its own node told the waiting client its outcome, as an index into `entries`.
     pub settled: Option<(Seconds, usize)>,
+}
+
+/// One stage of a boarding at the platform `node`. Its lockout and dispatch are among the proposals.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Boarding {
+    pub node: usize,
+    pub stage: Stage,
+    pub begun: Seconds,
+    pub done: Option<Seconds>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Word,
+    Permit,
+    PermitElsewhere,
+}
+
+impl Stage {
+    pub const ALL: [Self; 3] = [Self::Word, Self::Permit, Self::PermitElsewhere];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Word => "the platform's word",
+            Self::Permit => "a permit",
+            Self::PermitElsewhere => "a permit at another node",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ pub const CP: Tool = Tool { name: "cp", debian_package: "coreutils" };
 pub const IP: Tool = Tool { name: "ip", debian_package: "iproute2" };
 pub const IPTABLES: Tool = Tool { name: "iptables", debian_package: "iptables" };
 pub const NFT: Tool = Tool { name: "nft", debian_package: "nftables" };
+pub const NSENTER: Tool = Tool { name: "nsenter", debian_package: "util-linux" };
 pub const UNSHARE: Tool = Tool { name: "unshare", debian_package: "util-linux" };
 
 impl Tool {
@@ -36,7 +37,13 @@ impl Tool {
     /// Runs it to its end, and returns what it printed.
     pub fn run(&self, arguments: &[&str], input: &str) -> Result<String> {
         let mut command = self.command();
-        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.args(arguments);
+        self.finish(command, input)
+    }
+
+    /// The same, for a command that leads to this tool.
+    pub fn finish(&self, mut command: Command, input: &str) -> Result<String> {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn().map_err(|error| self.cannot_start(error))?;
         child.stdin.take().context("no pipe")?.write_all(input.as_bytes())?;
         let output = child.wait_with_output()?;

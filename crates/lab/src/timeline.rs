@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::Seconds;
 use crate::fault::{Action, Situation};
-use crate::record::{Change, Record, State};
+use crate::record::{Change, Record, Sample, State, Status};
 
 /// A reconnected node must be live, at the fleet's order, within this time.
 pub const REJOIN_MAX: Seconds = 120.0;
@@ -160,15 +160,19 @@ impl<'a> Timeline<'a> {
             .filter(move |change| change.fault.action.kills() && change.fault.hits(node))
     }
 
+    /// Whether it shows a node that is live at the fleet's order, with all from before its return.
+    pub fn is_back(&self, sample: &Sample<Status>, returned: Seconds) -> bool {
+        let due = self.position_at(returned.max(sample.asked - REJOINED_WITHIN));
+        sample.answer.state == State::Live && sample.answer.position >= due
+    }
+
     fn time_the_rejoins(&mut self) {
-        for sample in self.record.statuses.iter().filter(|s| s.answer.state == State::Live) {
+        for sample in &self.record.statuses {
             let holds =
                 |stay: &Stay| stay.rejoined.is_none() && stay.during.contains(&sample.answered);
             let Some(stay) = self.stays[sample.node].iter().position(holds) else { continue };
             let returned = self.stays[sample.node][stay].during.start;
-            if sample.answer.position
-                >= self.position_at(returned.max(sample.asked - REJOINED_WITHIN))
-            {
+            if self.is_back(sample, returned) {
                 self.stays[sample.node][stay].rejoined = Some(sample.answered);
             }
         }
@@ -176,7 +180,7 @@ impl<'a> Timeline<'a> {
 }
 
 fn spans(record: &Record) -> Vec<Span> {
-    let mut situation = Situation::calm(record.names.len());
+    let mut situation = Situation::calm(record.names.len()).on(record.network.as_ref());
     let (mut spans, mut from) = (Vec::new(), f64::NEG_INFINITY);
     // None of these changes who can reach whom.
     let matters = |action: &Action| {

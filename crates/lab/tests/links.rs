@@ -33,11 +33,12 @@ impl Bench {
     /// The last station only dials out.
     fn new(count: u16, link: Link, addressing: Addressing) -> Self {
         let address = |n: u16| match addressing {
-            Addressing::Ip => SocketAddrV4::new(Ipv4Addr::from(0x7f01_0001 + u32::from(n)), 7400),
+            Addressing::Ip | Addressing::Routed => {
+                SocketAddrV4::new(Ipv4Addr::from(0x7f01_0001 + u32::from(n)), 7400)
+            }
             Addressing::IpAndPort => SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400 + n),
         };
-        let station =
-            |n| Station { address: address(n), link, dials_only: n == count - 1, here: true };
+        let station = |n: u16| Station::new(n.into(), address(n), link, n == count - 1);
         let stations: Vec<_> = (0..count).map(station).collect();
         let emulator = Emulator::start(&stations, addressing, 1).unwrap();
         emulator.measure_lag();

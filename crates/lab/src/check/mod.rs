@@ -6,6 +6,7 @@
 
 mod cuts;
 mod farms;
+pub(crate) mod goals;
 mod liars;
 mod lockouts;
 mod observed;
@@ -41,7 +42,7 @@ impl Verdict {
 
 type Check = fn(&Timeline, &mut Verdict);
 
-const PROMISES: [(&str, Check); 19] = [
+const PROMISES: [(&str, Check); 20] = [
     ("saved updates survive", observed::saved_updates_survive),
     ("one observed state", observed::one_state),
     ("the rest comes on its period", farms::the_rest_comes_on_its_period),
@@ -60,6 +61,7 @@ const PROMISES: [(&str, Check); 19] = [
     ("backlogs end once", past::backlogs_end_once),
     ("the past is shared", past::the_past_is_shared),
     ("traffic within its budget", traffic_is_within_budget),
+    ("goals are met", goals::goals_are_met),
     ("no crash or stray answer", no_surprises),
 ];
 

@@ -10,7 +10,7 @@ use crate::meter::{Meter, Usage};
 use crate::net::{Direction, Traffic};
 use crate::past::{Absence, Past};
 use crate::record::*;
-use crate::scenario::{Load, Phase};
+use crate::scenario::{CALM, Goal, Load, Phase};
 use crate::timeline::Timeline;
 use crate::traffic::Kbit;
 
@@ -99,7 +99,13 @@ pub fn good_record() -> Record {
     let observed = observed.map(|(key, value)| Observed { key: key.into(), value });
     Record {
         names: ["a", "b", "c", "d"].map(String::from).into(),
-        phases: vec![Phase { name: "all".into(), from: 0.0, to: 200.0, load: Load::default() }],
+        phases: vec![Phase {
+            name: "all".into(),
+            from: 0.0,
+            to: 200.0,
+            load: Load::default(),
+            goals: vec![],
+        }],
         changes: vec![
             change(50.0, Action::Cut(Direction::Both), 3),
             change(150.0, Action::Heal, 3),
@@ -177,6 +183,38 @@ fn order(record: &mut Record, entry: Entry) {
 #[test]
 fn the_good_record_keeps_every_promise_and_reads_back() {
     is_allowed(|record| *record = serde_json::from_value(json!(record)).unwrap());
+}
+
+#[test]
+fn a_goal_that_is_missed_or_has_no_evidence_is_caught() {
+    let with = |from, goal: Goal| {
+        move |record: &mut Record| {
+            let phase = record.phases.remove(0);
+            record.phases.push(Phase { name: CALM.into(), to: 50.0, ..phase.clone() });
+            record.phases.push(Phase { from, goals: vec![goal], ..phase });
+        }
+    };
+    let at = |node| Goal { nodes: vec![node], live_in: None, deciding_in: None, times_calm: None };
+    let promise = "goals are met";
+    is_allowed(with(150.0, Goal { live_in: Some(10.0), ..at(3) }));
+    breaks(promise, with(150.0, Goal { live_in: Some(9.0), ..at(3) }));
+    breaks(promise, with(150.0, Goal { live_in: Some(10.0), ..at(2) }));
+    breaks(promise, |record| {
+        with(150.0, Goal { live_in: Some(10.0), ..at(3) })(record);
+        record.statuses.push(sample(3, 170.0, status(State::Isolated, 4)));
+    });
+    is_allowed(with(50.0, Goal { deciding_in: Some(14.0), ..at(1) }));
+    breaks(promise, with(50.0, Goal { deciding_in: Some(13.0), ..at(1) }));
+    is_allowed(with(50.0, Goal { times_calm: Some(1.0), ..at(1) }));
+    breaks(promise, with(50.0, Goal { times_calm: Some(20.0), ..at(3) }));
+    breaks(promise, with(50.0, Goal { times_calm: Some(20.0), ..at(2) }));
+    breaks(promise, |record| {
+        with(50.0, Goal { times_calm: Some(2.0), ..at(1) })(record);
+        for (stage, begun) in Stage::ALL.into_iter().flat_map(|it| [(it, 10.0), (it, 60.0)]) {
+            let done = ((stage, begun) != (Stage::Permit, 60.0)).then_some(begun + 5.0);
+            record.boardings.push(Boarding { node: 1, stage, begun, done });
+        }
+    });
 }
 
 #[test]

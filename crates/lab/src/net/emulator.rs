@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::io;
 use std::net::SocketAddrV4;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -93,6 +93,11 @@ impl Emulator {
         self.shared.modem(station).fade(self.shared.now(), weather);
     }
 
+    /// From now on they all use the modem of the first, and reach each other without it.
+    pub fn share(&self, stations: &[usize]) {
+        stations.iter().for_each(|&it| self.shared.modem_of[it].store(stations[0], Relaxed));
+    }
+
     /// Lag counts from now on. Before the load begins it can spoil no figure.
     pub fn measure_lag(&self) {
         self.shared.measuring.store(true, Relaxed);
@@ -125,6 +130,7 @@ struct Shared {
     addressing: Addressing,
     by_address: HashMap<SocketAddrV4, usize>,
     modems: Vec<Mutex<Modem>>,
+    modem_of: Vec<AtomicUsize>,
     here: Vec<bool>,
     measuring: AtomicBool,
     late_packets: AtomicU64,
@@ -138,7 +144,8 @@ impl Shared {
         Self {
             started: Instant::now(),
             addressing,
-            by_address: stations.iter().map(|s| addressing.key(s.address)).zip(0..).collect(),
+            by_address: stations.iter().map(|s| (addressing.key(s.address), s.modem)).collect(),
+            modem_of: (0..stations.len()).map(AtomicUsize::new).collect(),
             modems: stations.iter().map(modem).collect(),
             here: stations.iter().map(|station| station.here).collect(),
             measuring: AtomicBool::new(false),
@@ -152,7 +159,7 @@ impl Shared {
     }
 
     fn modem(&self, station: usize) -> MutexGuard<'_, Modem> {
-        self.modems[station].lock().expect("a modem does not panic")
+        self.modems[self.modem_of[station].load(Relaxed)].lock().expect("a modem does not panic")
     }
 
     fn station(&self, address: SocketAddrV4) -> Option<usize> {
@@ -220,18 +227,21 @@ impl Forwarder {
         let to = self.shared.station(packet.to)?;
         let from = self.shared.station(packet.from)?;
         let mut due = now;
-        if self.shared.here[from] {
+        let flies =
+            self.shared.modem_of[from].load(Relaxed) != self.shared.modem_of[to].load(Relaxed);
+        if flies && self.shared.here[from] {
             let sent = self.shared.modem(from).send(now, packet.bytes.into());
             due = sent.map_err(|why| self.tally.note(why, |tally| &mut tally.up_full)).ok()?;
         }
-        if self.shared.here[to] {
+        let comes_down = flies && self.shared.here[to];
+        if comes_down {
             due +=
                 [from, to].map(|end| self.shared.modem(end).delay()).into_iter().sum::<Duration>();
         }
         Some(Held {
             due,
             ticket: packet.ticket,
-            flying_to: self.shared.here[to].then_some(to),
+            flying_to: comes_down.then_some(to),
             bytes: packet.bytes,
             unread: now - drained_at,
         })

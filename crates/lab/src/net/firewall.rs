@@ -41,16 +41,15 @@ pub struct Traffic {
 
 /// Its rules are removed when it is dropped.
 pub struct Firewall {
-    addresses: Vec<SocketAddrV4>,
+    stations: Vec<Station>,
     addressing: Addressing,
     queues: u16,
 }
 
 impl Firewall {
     pub fn install(stations: &[Station], addressing: Addressing, queues: u16) -> Result<Self> {
-        let addresses = stations.iter().map(|station| station.address).collect();
-        let firewall = Self { addresses, addressing, queues };
-        NFT.run(&["-f", "-"], &firewall.rules(stations))?;
+        let firewall = Self { stations: stations.to_vec(), addressing, queues };
+        NFT.run(&["-f", "-"], &firewall.rules())?;
         firewall.queue_rules("-A")?;
         Ok(firewall)
     }
@@ -60,7 +59,7 @@ impl Firewall {
         let (from, to) = (self.end("s"), self.end("d"));
         let mut rules = format!("flush chain {TABLE} cut\n");
         for side in sides.iter().filter(|side| !side.is_empty()) {
-            let side = self.elements(side.iter().copied());
+            let side = self.elements(|station| side.contains(&station.node));
             if direction != Direction::Deaf {
                 writeln!(rules, "add rule {TABLE} cut {from} {side} {to} != {side} drop")?;
             }
@@ -71,16 +70,21 @@ impl Firewall {
         NFT.run(&["-f", "-"], &rules).map(drop)
     }
 
-    /// One for each station; zero for those on other machines.
+    /// One for each node; zero for those on other machines.
     pub fn traffic(&self) -> Result<Vec<Traffic>> {
         let (sent, received) = (self.counters("sent")?, self.counters("received")?);
-        let traffic = |&address| {
+        let mut nodes = Vec::new();
+        for &Station { node, address, .. } in &self.stations {
             let key = self.addressing.key(address);
             let (bytes_out, packets_out) = sent.get(&key).copied().unwrap_or_default();
             let (bytes_in, packets_in) = received.get(&key).copied().unwrap_or_default();
-            Traffic { bytes_out, bytes_in, packets_out, packets_in }
-        };
-        Ok(self.addresses.iter().map(traffic).collect())
+            nodes.resize(nodes.len().max(node + 1), Traffic::default());
+            nodes[node].bytes_out += bytes_out;
+            nodes[node].bytes_in += bytes_in;
+            nodes[node].packets_out += packets_out;
+            nodes[node].packets_in += packets_in;
+        }
+        Ok(nodes)
     }
 
     fn counters(&self, set: &str) -> Result<HashMap<SocketAddrV4, (u64, u64)>> {
@@ -98,18 +102,21 @@ impl Firewall {
             .context("nft listed its counters in an unknown form")
     }
 
-    fn rules(&self, stations: &[Station]) -> String {
+    fn rules(&self) -> String {
         let (from, to) = (self.end("s"), self.end("d"));
         let key = match self.addressing {
-            Addressing::Ip => "ipv4_addr",
+            Addressing::Ip | Addressing::Routed => "ipv4_addr",
             Addressing::IpAndPort => "ipv4_addr . inet_service",
         };
+        let (leaving, arrived) = match self.addressing {
+            Addressing::Routed => ("prerouting", "forward"),
+            Addressing::Ip | Addressing::IpAndPort => ("output", "input"),
+        };
         let those = |wanted: fn(&Station) -> bool| {
-            let nodes: Vec<_> = (0..stations.len()).filter(|&n| wanted(&stations[n])).collect();
-            if nodes.is_empty() {
+            if !self.stations.iter().any(wanted) {
                 return String::new();
             }
-            format!("elements = {};", self.elements(nodes.into_iter()))
+            format!("elements = {};", self.elements(wanted))
         };
         let (here, elsewhere) = (those(|s| s.here), those(|s| !s.here));
         let dial_only = those(|s| s.here && s.dials_only);
@@ -125,7 +132,7 @@ impl Firewall {
                 set dialled {{ type {key} . {key}; size 262144; flags dynamic, timeout; timeout 2m; }}
                 chain cut {{ }}
                 chain leaving {{
-                    type filter hook output priority raw;
+                    type filter hook {leaving} priority raw;
                     {from} @dial_only update @dialled {{ {from} . {to} }}
                     {to} @elsewhere {from} @here meta mark set {MARK}
                 }}
@@ -145,7 +152,7 @@ impl Firewall {
                     meta mark set {MARK}
                 }}
                 chain arrived {{
-                    type filter hook input priority filter;
+                    type filter hook {arrived} priority filter;
                     {to} @received
                 }}
             }}
@@ -168,17 +175,18 @@ impl Firewall {
     /// The expression for a packet's source (`s`) or destination (`d`).
     fn end(&self, end: &str) -> String {
         match self.addressing {
-            Addressing::Ip => format!("ip {end}addr"),
+            Addressing::Ip | Addressing::Routed => format!("ip {end}addr"),
             Addressing::IpAndPort => format!("ip {end}addr . udp {end}port"),
         }
     }
 
-    fn elements(&self, nodes: impl Iterator<Item = usize>) -> String {
-        let element = |node: usize| match (self.addressing, self.addresses[node]) {
-            (Addressing::Ip, address) => address.ip().to_string(),
-            (Addressing::IpAndPort, address) => format!("{} . {}", address.ip(), address.port()),
+    fn elements(&self, wanted: impl Fn(&Station) -> bool) -> String {
+        let element = |Station { address, .. }: &Station| match self.addressing {
+            Addressing::Ip | Addressing::Routed => address.ip().to_string(),
+            Addressing::IpAndPort => format!("{} . {}", address.ip(), address.port()),
         };
-        format!("{{ {} }}", nodes.map(element).collect::<Vec<_>>().join(", "))
+        let stations = self.stations.iter().filter(|station| wanted(station));
+        format!("{{ {} }}", stations.map(element).collect::<Vec<_>>().join(", "))
     }
 }
 

@@ -30,13 +30,11 @@ pub fn emulate_alone(list: &Path, machine: Ipv4Addr) -> Result<()> {
     let read = || anyhow::Ok(serde_json::from_slice::<Vec<Listed>>(&fs::read(list)?)?);
     let listed = read().with_context(|| format!("cannot read {}", list.display()))?;
     ensure!(listed.iter().all(|n| n.up_kbit > 0 && n.down_kbit > 0), "a rate must be above zero");
-    let station = |Listed { peer, vessel, up_kbit, down_kbit }| Station {
-        address: peer,
-        link: Link { up_kbit, down_kbit, ..Profile::Geo.link(vessel) },
-        dials_only: vessel,
-        here: *peer.ip() == machine,
+    let station = |(node, Listed { peer, vessel, up_kbit, down_kbit })| {
+        let link = Link { up_kbit, down_kbit, ..Profile::Geo.link(vessel) };
+        Station { here: *peer.ip() == machine, ..Station::new(node, peer, link, vessel) }
     };
-    let stations: Vec<_> = listed.into_iter().map(station).collect();
+    let stations: Vec<_> = listed.into_iter().enumerate().map(station).collect();
     ensure!(stations.iter().any(|s| s.here), "the list has no node at this machine's address");
 
     let emulator = Emulator::start(&stations, Addressing::IpAndPort, rand::random())?;

@@ -14,6 +14,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::Seconds;
+use crate::check::goals::{self, Score};
 use crate::check::{self, Verdict};
 use crate::gateway::Gateway;
 use crate::lag::Lag;
@@ -40,6 +41,7 @@ pub struct Report {
     /// Why the figures cannot be trusted, if they cannot.
     pub invalid: Vec<String>,
     verdicts: Vec<Verdict>,
+    goals: Vec<Score>,
     founding_s: Option<Seconds>,
     settling_s: Option<Seconds>,
     aftermath: Option<AbsenceFigures>,
@@ -103,6 +105,7 @@ impl Report {
             seed: record.seed,
             invalid: invalid(record),
             verdicts: check::verdicts(&timeline),
+            goals: goals::scores(&timeline),
             founding_s: record.founding,
             settling_s: record.closing.settled_in,
             aftermath: AbsenceFigures::of(&timeline, &waits),

@@ -133,6 +133,7 @@ impl Display for Report {
         if let Some(aftermath) = &self.aftermath {
             aftermath.fmt(f)?;
         }
+        self.goals.iter().try_for_each(|score| writeln!(f, "{score}"))?;
         self.lab(f)?;
         for reason in &self.invalid {
             writeln!(f, "INVALID: {reason}")?;

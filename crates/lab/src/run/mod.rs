@@ -29,6 +29,7 @@ use crate::fault::{Action, Condition, Fault, Life, Situation};
 use crate::fleet::{Fleet, Program};
 use crate::net::Weather;
 use crate::net::namespace::ParentPipe;
+use crate::net::wiring::Rewiring;
 use crate::record::{Change, Record, State};
 use crate::scenario::Plan;
 use crate::system;
@@ -105,7 +106,7 @@ impl Run<'_> {
             Clients::start(api, clock, self.plan, std::mem::take(&mut record))
         });
 
-        let situation = Situation::calm(self.fleet.nodes.len());
+        let situation = Situation::calm(self.fleet.nodes.len()).on(self.plan.network.as_ref());
         let mut runner = Runner { run: self, runtime, clock, testbed, clients, situation, record };
         runner.direct(coordinator.as_mut())?;
         let mut record = runner.finish()?;
@@ -250,6 +251,7 @@ impl Runner<'_> {
             self.tell_clients();
         }
         let (begun, done) = match &mut self.testbed {
+            Some(_) if planned < 0.0 => (begun, begun),
             Some(testbed) => testbed.apply(fault).map(|()| (begun, self.clock.now()))?,
             None => (planned - HOST_SLACK, planned + HOST_SLACK),
         };
@@ -271,8 +273,11 @@ impl Runner<'_> {
             let hit: Vec<_> = (0..nodes.len()).filter(|&node| wanted(&nodes[node])).collect();
             (!hit.is_empty()).then(|| Fault::on(action, hit))
         };
+        let mend = |number| Action::Rewire(Rewiring::Uplink { number, works: true });
         let faults = [
-            those(Action::Heal, |node| node.side != 0),
+            those(Action::Heal, |node| node.named_side != 0),
+            those(mend(1), |node| node.dead_uplinks.contains(&1)),
+            those(mend(2), |node| node.dead_uplinks.contains(&2)),
             those(Action::Fade(Weather::CLEAR), |node| node.faded),
             those(Action::Kill, |node| node.lying),
             those(Action::Resume, |node| node.life == Life::Paused && !node.lying),

@@ -17,6 +17,7 @@ use crate::fault::{Action, Fault};
 use crate::fleet::{Fleet, Program};
 use crate::gateway::Quota;
 use crate::meter::{Meter, Usage};
+use crate::net::wiring::{Entrance, Wiring};
 use crate::net::{Direction, Emulator, Firewall};
 use crate::record::Machine;
 use crate::scenario::Plan;
@@ -28,6 +29,7 @@ pub struct Testbed {
     members: BTreeMap<usize, Member>,
     firewall: Firewall,
     emulator: Emulator,
+    wiring: Option<Wiring>,
     meters: Vec<Meter>,
     stewards: Stewards,
 }
@@ -37,6 +39,7 @@ struct Member {
     dir: PathBuf,
     log: PathBuf,
     process: Option<Child>,
+    entrance: Option<Entrance>,
     slow_flush: Option<PathBuf>,
     cores: Option<f64>,
     quota: Option<Quota>,
@@ -60,13 +63,15 @@ impl Testbed {
         machine: Option<IpAddr>,
         logs: &Path,
     ) -> Result<Self> {
-        let (stations, addressing) = fleet.stations(&plan.links, machine);
+        let (stations, addressing) = fleet.stations(plan, machine);
         ensure!(stations.iter().any(|s| s.here), "the fleet has no node at this machine's address");
         fs::create_dir_all(logs)?;
         let slow_flush = plan.gateway.slow_flush(logs)?;
         if plan.gateway.cores.is_some() {
             Quota::sweep()?;
         }
+        let second_uplinks = plan.network.as_ref().map(|network| &network.with_second_uplinks);
+        let wiring = second_uplinks.map(|it| Wiring::lay(fleet.nodes.len(), it)).transpose()?;
         let mut members = BTreeMap::new();
         for (index, node) in fleet.nodes.iter().enumerate().filter(|(n, _)| stations[*n].here) {
             let skews =
@@ -81,6 +86,7 @@ impl Testbed {
                 dir: node.dir.clone(),
                 log: logs.join(format!("{}.log", node.name)),
                 process: None,
+                entrance: wiring.as_ref().map(|wiring| wiring.entrance(index)),
                 slow_flush: slow_flush.clone(),
                 cores: plan.gateway.cores,
                 quota: None,
@@ -97,18 +103,19 @@ impl Testbed {
         }
         let emulator = Emulator::start(&stations, addressing, plan.seed)?;
         let firewall = Firewall::install(&stations, addressing, emulator.queues())?;
-        if let Some(past) = &plan.past {
-            firewall.cut(std::slice::from_ref(&past.dark), Direction::Both)?;
-        }
-        members.values_mut().try_for_each(|member| member.start(program))?;
-        Ok(Self {
+        let mut testbed = Self {
             program: program.clone(),
             members,
             firewall,
             emulator,
+            wiring,
             meters: Vec::new(),
             stewards: Stewards::of(program, fleet),
-        })
+        };
+        let mut at_first = plan.faults.iter().take_while(|(at, _)| *at < 0.0);
+        at_first.try_for_each(|(_, fault)| testbed.apply(fault))?;
+        testbed.members.values_mut().try_for_each(|member| member.start(program))?;
+        Ok(testbed)
     }
 
     pub fn apply(&mut self, fault: &Fault) -> Result<()> {
@@ -116,6 +123,11 @@ impl Testbed {
             Action::Cut(direction) => return self.firewall.cut(&fault.groups, direction),
             Action::Heal => return self.firewall.cut(&[], Direction::Both),
             Action::Fade(weather) => fault.nodes().for_each(|it| self.emulator.fade(it, weather)),
+            Action::Rewire(rewiring) => {
+                let wiring = self.wiring.as_mut().context("the scenario has no `[network]`")?;
+                return wiring.apply(rewiring, &fault.groups.concat());
+            }
+            Action::ShareUplink => fault.groups.iter().for_each(|it| self.emulator.share(it)),
             Action::Remove | Action::Readmit => return self.change_members(fault),
             // One machine proposes it, however many there are.
             Action::NewRules if let Some(first) = self.members.get(&0) => {
@@ -191,6 +203,8 @@ impl Member {
             Action::Cut(_)
             | Action::Heal
             | Action::Fade(_)
+            | Action::Rewire(_)
+            | Action::ShareUplink
             | Action::Remove
             | Action::Readmit
             | Action::NewRules => {}
@@ -261,6 +275,9 @@ impl Member {
                 command.args(["liar", "--as", manner]).args(awaits_cue.then_some("--on-cue"))
             }
         };
+        if let Some(entrance) = &self.entrance {
+            command = entrance.around(&command);
+        }
         let libraries = env::join_paths(self.libfaketime.iter().chain(&self.slow_flush))?;
         if !libraries.is_empty() {
             command.env("LD_PRELOAD", libraries);

@@ -12,7 +12,8 @@ use serde::Deserialize;
 pub enum Size {
     Count(usize),
     /// `"150/480"` of the fleet, rounded down; `"spare"`, the most that a supermajority can do
-    /// without; `"vessels 2"` or `"platforms 2"`; or `"machine 2"`, all the nodes on it.
+    /// without; `"vessels 2"`, `"platforms 2"` or `"platforms 2/3"`; or `"machine 2"`,
+    /// all the nodes on it.
     Rule(String),
 }
 
@@ -79,16 +80,24 @@ impl Size {
             None if rule == "spare" => ((nodes - 1) / 3, all),
             None => bail!("`{rule}` is no size; docs/lab.md lists them"),
             Some(("vessels", count)) => (count.parse()?, (nodes - vessels..nodes).collect()),
-            Some(("platforms", count)) => (count.parse()?, (0..nodes - vessels).collect()),
+            Some(("platforms", count)) => {
+                let platforms = nodes - vessels;
+                let count = match count.split_once('/') {
+                    Some((part, whole)) => share(platforms, part, whole)?,
+                    None => count.parse()?,
+                };
+                (count, (0..platforms).collect())
+            }
             Some(("machine", number)) => {
                 let number: usize = number.parse()?;
                 let there: Vec<_> = (0..nodes).filter(|&n| machines[n] + 1 == number).collect();
                 (there.len(), there)
             }
-            Some((part, whole)) => {
-                let share = (nodes * part.parse::<usize>()?).checked_div(whole.parse()?);
-                (share.context("a share of zero")?, all)
-            }
+            Some((part, whole)) => (share(nodes, part, whole)?, all),
         })
     }
+}
+
+fn share(among: usize, part: &str, whole: &str) -> Result<usize> {
+    (among * part.parse::<usize>()?).checked_div(whole.parse()?).context("a share of zero")
 }

@@ -1,6 +1,7 @@
 //! A scenario file, and the plan that it becomes once its size and seed are known.
 
 mod groups;
+mod network;
 mod random_faults;
 
 use std::collections::BTreeMap;
@@ -16,10 +17,18 @@ use tidewatch_workload::Mix;
 use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::gateway::Gateway;
+use crate::net::wiring::{Mapping, Rewiring};
 use crate::net::{Direction, Link, Profile, Weather};
 use crate::past::{Absence, Past};
 use crate::traffic::Kbit;
 use groups::{Groups, Size};
+use network::NetworkSpec;
+pub use network::{Goal, Network, address_changes};
+
+/// The name of the phase that goals are measured against.
+pub const CALM: &str = "calm";
+/// When faults are planned for that are done before any node starts.
+const AT_FIRST: Seconds = -1e6;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +53,9 @@ pub struct Scenario {
     links: Vec<OwnLink>,
     /// A group whose links are too thin to vote on.
     followers: Option<String>,
+    /// A group of platforms at which crews go through a whole boarding, again and again.
+    boarded: Option<String>,
+    network: Option<NetworkSpec>,
     /// The traffic that no half minute may exceed.
     pub budget_kbit: Option<Kbit>,
     pub farms: Option<crate::farms::Farms>,
@@ -125,6 +137,8 @@ struct PhaseSpec {
     load: toml::Table,
     #[serde(default)]
     faults: Vec<FaultSpec>,
+    #[serde(default)]
+    goals: Vec<Goal<String>>,
     random_fault_every: Option<Seconds>,
     random_fade_every: Option<Seconds>,
 }
@@ -151,6 +165,10 @@ struct FaultSpec {
     direction: Direction,
     to: Option<Weather>,
     by: Option<i64>,
+    /// Of an uplink or a LAN, if not the first.
+    number: Option<usize>,
+    #[serde(default)]
+    mapping: Mapping,
     #[serde(rename = "as")]
     manner: Option<String>,
     // Off, since most lies leave no proof. Turn it on for a fork, and the checker then demands the
@@ -165,6 +183,8 @@ pub struct Phase {
     pub from: Seconds,
     pub to: Seconds,
     pub load: Load,
+    #[serde(default)]
+    pub goals: Vec<Goal>,
 }
 
 /// All that a run will do. The same scenario, size and seed give the same plan on any machine.
@@ -175,9 +195,11 @@ pub struct Plan {
     pub links: Vec<Link>,
     pub gateway: Gateway,
     pub followers: Vec<usize>,
+    pub boarded: Vec<usize>,
+    pub network: Option<Network>,
     pub past: Option<Past>,
     pub phases: Vec<Phase>,
-    /// In order of time.
+    /// In order of time. Those before zero are done before any node starts.
     pub faults: Vec<(Seconds, Fault)>,
     pub settle_seconds: Seconds,
 }
@@ -224,7 +246,14 @@ impl Scenario {
             let load = self.load.clone().into_iter().chain(spec.load.clone());
             let load: Load = toml::Table::from_iter(load).try_into().with_context(context)?;
             ensure!(load.updates_per_batch > 0, "`updates_per_batch` must be above zero");
-            phases.push(Phase { name: spec.name.clone(), from, to, load });
+            let goals = spec.goals.iter().map(|goal| goal.plan(&groups));
+            let goals: Vec<_> = goals.collect::<Result<_>>().with_context(context)?;
+            ensure!(
+                goals.iter().all(|goal| goal.times_calm.is_none())
+                    || self.phases.iter().any(|phase| phase.name == CALM),
+                "`times_calm` needs a phase called `{CALM}`"
+            );
+            phases.push(Phase { name: spec.name.clone(), from, to, load, goals });
             from = to;
         }
         ensure!(!phases.is_empty(), "a scenario needs a phase");
@@ -240,13 +269,24 @@ impl Scenario {
             let cut = Fault::on(Action::Cut(Direction::Both), dark.clone());
             faults.insert(0, (absence.hours as Seconds * -3600.0, cut));
         }
-        let followers = self.followers.as_ref().map(|names| groups.named(names)).transpose()?;
-        let followers = followers.unwrap_or_default().concat();
+        for step in self.network.iter().flat_map(|network| &network.at_first).rev() {
+            let fault = Fault { action: step.action()?, groups: groups.named(&step.nodes)? };
+            let is_of_paths = matches!(fault.action, Action::Rewire(_) | Action::ShareUplink);
+            ensure!(is_of_paths, "`at_first` takes only changes of path, and no `{}`", step.verb);
+            faults.insert(0, (AT_FIRST, fault));
+        }
+        network::check(&faults, self.nodes, self.network.is_some())?;
+        let group = |names: &Option<String>| {
+            names.as_ref().map_or(Ok(Vec::new()), |it| groups.named(it).map(|sets| sets.concat()))
+        };
+        ensure!(self.boarded.is_none() || !self.register, "`boarded` works only with no register");
         Ok(Plan {
             seed,
             links,
             gateway: Gateway::default(),
-            followers,
+            followers: group(&self.followers)?,
+            boarded: group(&self.boarded)?,
+            network: self.network.as_ref().map(|it| it.plan(&groups, self.link)).transpose()?,
             past,
             phases,
             faults,
@@ -287,7 +327,19 @@ impl PastSpec {
 
 impl FaultSpec {
     fn action(&self) -> Result<Action> {
+        let number = self.number.unwrap_or(1);
         Ok(match self.verb.as_str() {
+            verb @ ("uplink_down" | "uplink_up") => {
+                ensure!((1..=2).contains(&number), "an uplink's `number` is 1 or 2");
+                Action::Rewire(Rewiring::Uplink { number, works: verb == "uplink_up" })
+            }
+            verb @ ("join_lan" | "leave_lan") => {
+                ensure!((1..=63).contains(&number), "a LAN's `number` is from 1 to 63");
+                Action::Rewire(Rewiring::Lan { number, joined: verb == "join_lan" })
+            }
+            "readdress" => Action::Rewire(Rewiring::Readdress),
+            "nat" => Action::Rewire(Rewiring::Nat(self.mapping)),
+            "share_uplink" => Action::ShareUplink,
             "cut" => Action::Cut(self.direction),
             "heal" => Action::Heal,
             "fade" => {

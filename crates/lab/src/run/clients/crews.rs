@@ -112,6 +112,18 @@ pub async fn work_on_a_thin_link(mut arrivals: Arrivals, follower: usize) {
     }
 }
 
+/// Proposes with a token, and gives the entry if it is granted.
+pub async fn decide(
+    clients: &Arc<Clients>,
+    node: usize,
+    decision: Decision,
+    scheduled: Seconds,
+) -> Option<Entry> {
+    let outcome = Proposer::new(clients, node, decision, scheduled).await_outcome("").await;
+    clients.notes().open[node] -= 1;
+    outcome.filter(|entry| entry.status == Outcome::Final)
+}
+
 /// One client with one proposal.
 struct Proposer {
     clients: Arc<Clients>,

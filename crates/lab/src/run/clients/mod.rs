@@ -1,5 +1,6 @@
 //! The fleet's clients. They use only the HTTP API, and write all that they see in the record.
 
+mod boarding;
 mod closing;
 mod crews;
 mod past;
@@ -108,7 +109,7 @@ impl Clients {
         let notes = Mutex::new(Notes {
             streamed: vec![record.base(); nodes],
             record,
-            situation: Situation::calm(nodes),
+            situation: Situation::calm(nodes).on(plan.network.as_ref()),
             latest: vec![None; nodes],
             at_position: HashMap::new(),
             open: vec![0; nodes],
@@ -122,6 +123,9 @@ impl Clients {
         tokio::spawn(telemetry::report(arrivals(2)));
         for (&follower, stream) in plan.followers.iter().zip(3..) {
             tokio::spawn(crews::work_on_a_thin_link(arrivals(stream), follower));
+        }
+        for (&platform, stream) in plan.boarded.iter().zip(3 + nodes as u64..) {
+            tokio::spawn(boarding::work(arrivals(stream), platform));
         }
         watchers::start(&clients);
         if let Some(past) = &plan.past {
