@@ -5,12 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, PublicKey};
-use tidewatch_mesh::{PACKET_OVERHEAD_BYTES, Release, Shaper};
+use tidewatch_mesh::{Notice, PACKET_OVERHEAD_BYTES, Path, Release, Shapers, Via};
 use tidewatch_node::{Input, Lane};
 
 use crate::connection::{Connection, Frames, PAYLOAD_BYTES_MAX};
+use crate::paths::{Header, host_at};
 
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// The node gives up every dial but one that was to move a link.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// When it was dialed, and by which host. Of two connections to one peer, both ends keep the later.
 type ConnectionId = (Duration, usize);
@@ -19,7 +22,22 @@ type ConnectionId = (Duration, usize);
 pub(crate) struct Packet {
     pub from: usize,
     pub to: usize,
+    pub header: Header,
     id: ConnectionId,
+    body: Body,
+}
+
+/// The other end of a connection.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct FarEnd {
+    host: usize,
+    id: ConnectionId,
+    pub path: Path,
+}
+
+/// A packet that has yet to leave its host.
+pub(crate) struct Outgoing {
+    pub far: FarEnd,
     body: Body,
 }
 
@@ -34,10 +52,10 @@ enum Body {
     Close,
 }
 
-impl Packet {
-    pub fn bytes(&self) -> usize {
+impl Body {
+    fn bytes(&self) -> usize {
         PACKET_OVERHEAD_BYTES
-            + match &self.body {
+            + match self {
                 Body::Call(_) | Body::Answer | Body::WrongKey => PAYLOAD_BYTES_MAX,
                 Body::Frames(frames, _) => frames.len,
                 Body::Close => 0,
@@ -45,17 +63,38 @@ impl Packet {
     }
 }
 
+impl Packet {
+    pub fn bytes(&self) -> usize {
+        self.body.bytes()
+    }
+}
+
+impl Outgoing {
+    pub fn bytes(&self) -> usize {
+        self.body.bytes()
+    }
+
+    pub fn sent_by(self, from: usize, header: Header) -> Packet {
+        Packet { from, to: self.far.host, header, id: self.far.id, body: self.body }
+    }
+}
+
+impl FarEnd {
+    /// By whatever path.
+    fn is(self, other: FarEnd) -> bool {
+        (self.host, self.id) == (other.host, other.id)
+    }
+}
+
 struct Dial {
-    id: ConnectionId,
-    host: usize,
+    far: FarEnd,
     key: Option<PublicKey>,
     called_at: Duration,
     again_at: Duration,
 }
 
 struct Link {
-    id: ConnectionId,
-    host: usize,
+    far: FarEnd,
     confirmed: bool,
     connection: Connection,
 }
@@ -63,85 +102,89 @@ struct Link {
 pub(crate) struct Endpoint {
     host: usize,
     key: PublicKey,
-    dials: BTreeMap<MemberId, Dial>,
-    /// The latest call that we answered from each host, and when.
-    answered: BTreeMap<usize, (ConnectionId, Duration)>,
+    /// It answers calls only on a LAN.
+    pub is_vessel: bool,
+    dials: BTreeMap<(MemberId, Path), Dial>,
+    /// The latest call that we answered from each host on each path, and when.
+    answered: BTreeMap<(usize, Path), (ConnectionId, Duration)>,
     links: BTreeMap<MemberId, Link>,
-    outbox: Vec<Packet>,
-    pub shaper: Shaper,
+    outbox: Vec<Outgoing>,
+    pub shapers: Shapers,
     /// Links take turns to send first.
     flushes: usize,
 }
 
 impl Endpoint {
-    pub fn new(host: usize, key: PublicKey, shaper: Shaper) -> Endpoint {
-        let (dials, answered, links) = Default::default();
-        Endpoint { host, key, dials, answered, links, outbox: Vec::new(), shaper, flushes: 0 }
+    pub fn new(host: usize, key: PublicKey, shapers: Shapers) -> Endpoint {
+        let (is_vessel, dials, answered, links, outbox, flushes) = Default::default();
+        Endpoint { host, key, is_vessel, dials, answered, links, outbox, shapers, flushes }
     }
 
-    pub fn dial(&mut self, now: Duration, peer: MemberId, key: Option<PublicKey>, host: usize) {
-        let dial = Dial { id: (now, self.host), host, key, called_at: now, again_at: now };
-        self.dials.insert(peer, dial);
+    pub fn dial(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        key: Option<PublicKey>,
+        (host, path): (usize, Path),
+    ) {
+        let far = FarEnd { host, id: (now, self.host), path };
+        self.dials.insert((peer, path), Dial { far, key, called_at: now, again_at: now });
     }
 
     pub fn hang_up(&mut self, peer: MemberId) {
-        self.dials.remove(&peer);
-        self.shaper.unlink(peer);
-        if let Some(link) = self.links.remove(&peer) {
-            self.post(link.host, link.id, Body::Close);
+        self.dials.retain(|(dialed, _), _| *dialed != peer);
+        if let Some(far) = self.unlink(peer) {
+            self.post(far, Body::Close);
         }
     }
 
     pub fn send(&mut self, peer: MemberId, lane: Lane, bytes: Vec<u8>) {
-        if let Some(link) = self.links.get_mut(&peer) {
-            self.shaper.queued(peer, lane, link.connection.send(lane, bytes));
+        if let Some(Link { far, connection, .. }) = self.links.get_mut(&peer) {
+            self.shapers.of(far.path.via).queued(peer, lane, connection.send(lane, bytes));
         }
     }
 
     pub fn measure(&mut self, inputs: &mut Vec<Input>) {
-        for (&peer, Link { connection: Connection { round_trip, .. }, .. }) in &self.links {
-            self.shaper.measured(peer, *round_trip);
+        for (&peer, Link { far, connection: Connection { round_trip, .. }, .. }) in &self.links {
+            self.shapers.of(far.path.via).measured(peer, *round_trip);
             inputs.push(Input::Measured { peer, round_trip: *round_trip });
         }
     }
 
     /// Hands over all that is due.
-    pub fn flush(&mut self, now: Duration, mut transmit: impl FnMut(Packet)) {
-        let from = self.host;
+    pub fn flush(&mut self, now: Duration, mut transmit: impl FnMut(Outgoing)) {
+        self.dials.retain(|(peer, _), dial| {
+            now < dial.far.id.0 + MOVE_TIMEOUT || !self.links.contains_key(peer)
+        });
         for dial in self.dials.values_mut().filter(|dial| now >= dial.again_at) {
-            (dial.called_at, dial.again_at) = (now, now + (now - dial.id.0) + CALL_AGAIN_AFTER);
-            self.outbox.push(Packet {
-                from,
-                to: dial.host,
-                id: dial.id,
-                body: Body::Call(dial.key),
-            });
+            (dial.called_at, dial.again_at) = (now, now + (now - dial.far.id.0) + CALL_AGAIN_AFTER);
+            self.outbox.push(Outgoing { far: dial.far, body: Body::Call(dial.key) });
         }
         for packet in self.outbox.drain(..) {
-            self.shaper.sent(now, None, packet.bytes());
+            self.shapers.of(packet.far.path.via).sent(now, None, packet.bytes());
             transmit(packet);
         }
-        for Release { peer, lane, bytes } in self.shaper.release(now) {
+        for Release { peer, lane, bytes } in self.shapers.release(now) {
             self.links.entry(peer).and_modify(|link| link.connection.release(lane, bytes));
         }
         let mut links: Vec<_> = self.links.iter_mut().collect();
         self.flushes += 1;
         let first = self.flushes % links.len().max(1);
         links.rotate_left(first);
-        for (&peer, Link { id, host, confirmed, connection }) in links {
-            if let Some(report) = self.shaper.report(now, peer) {
+        for (&peer, Link { far, confirmed, connection }) in links {
+            let shaper = self.shapers.of(far.path.via);
+            if let Some(report) = shaper.report(now, peer) {
                 connection.send(Lane::Express, report);
             }
             while now >= connection.due_at {
                 let Some(frames) = connection.next_packet(now) else {
-                    self.shaper.drained(peer);
+                    shaper.drained(peer);
                     break;
                 };
                 let body = Body::Frames(frames, (!*confirmed).then_some(self.key));
-                let packet = Packet { from, to: *host, id: *id, body };
-                self.shaper.sent(now, Some(peer), packet.bytes());
-                transmit(packet);
-                if !connection.has_datagrams() && !self.shaper.may_send(peer) {
+                shaper.sent(now, Some(peer), body.bytes());
+                transmit(Outgoing { far: *far, body });
+                if !connection.has_datagrams() && !shaper.may_send(peer) {
                     connection.hold();
                 }
             }
@@ -151,93 +194,122 @@ impl Endpoint {
     pub fn receive(
         &mut self,
         now: Duration,
-        (arrived_at, packet): (Duration, Packet),
+        (arrived_at, Packet { from, header, id, body, .. }): (Duration, Packet),
         admits: impl Fn(&PublicKey) -> Option<MemberId>,
         inputs: &mut Vec<Input>,
     ) {
-        let mut links = self.links.iter();
-        let link = links.find(|(_, it)| (it.host, it.id) == (packet.from, packet.id));
-        self.shaper.arrived(arrived_at, link.map(|(&peer, _)| peer), packet.bytes());
-        let Packet { from, id, body, .. } = packet;
+        let path = Path { via: header.via(), address: header.source };
+        let far = FarEnd { host: from, id, path };
+        let linked = self.links.iter().find(|(_, link)| link.far.is(far)).map(|(&peer, _)| peer);
+        self.shapers.of(path.via).arrived(arrived_at, linked, body.bytes());
         match body {
+            Body::Call(_) if self.is_vessel && path.via != Via::Lan => {}
             Body::Call(key) if key.is_none_or(|key| key == self.key) => {
-                self.answered.insert(from, (id, now));
-                self.post(from, id, Body::Answer);
+                self.answered.insert((from, path), (id, now));
+                self.post(far, Body::Answer);
             }
-            Body::Call(_) => self.post(from, id, Body::WrongKey),
+            Body::Call(_) => self.post(far, Body::WrongKey),
             Body::WrongKey => {
-                if let Some((peer, _)) = self.take_dial(from, id) {
+                if let Some((peer, _)) = self.take_dial(far) {
                     inputs.push(Input::Unrecognised(peer));
-                    inputs.extend(
-                        (!self.links.contains_key(&peer)).then_some(Input::Disconnected(peer)),
-                    );
+                    inputs.extend(self.disconnection(peer));
                 }
             }
             Body::Answer => {
-                if let Some((peer, dial)) = self.take_dial(from, id) {
-                    self.open(peer, from, id, dial.called_at..now, inputs);
+                if let Some((peer, dial)) = self.take_dial(far) {
+                    self.dials.retain(|(dialed, _), _| *dialed != peer);
+                    self.open(peer, dial.far, dial.called_at..now, inputs);
                 }
             }
-            Body::Frames(mut frames, caller) => {
+            Body::Frames(frames, caller) => {
                 if let Some(key) = caller
-                    && let Some(&(answered, at)) = self.answered.get(&from)
+                    && let Some(&(answered, at)) = self.answered.get(&(from, path))
                     && answered == id
                 {
-                    self.answered.remove(&from);
+                    self.answered.remove(&(from, path));
                     match admits(&key) {
-                        Some(peer) => self.open(peer, from, id, at..now, inputs),
-                        None => self.post(from, id, Body::Close),
+                        Some(peer) => self.open(peer, far, at..now, inputs),
+                        None => self.post(far, Body::Close),
                     }
                 }
-                let mut links = self.links.iter_mut();
-                if let Some((&peer, link)) = links.find(|(_, it)| (it.host, it.id) == (from, id)) {
-                    link.confirmed = true;
-                    for bytes in std::mem::take(&mut frames.datagrams) {
-                        if !self.shaper.hear(arrived_at, peer, &bytes) {
-                            inputs.push(Input::Received { peer, bytes });
-                        }
-                    }
-                    self.shaper.streamed(peer, frames.streamed_bytes());
-                    link.connection
-                        .receive(now, frames, |bytes| inputs.push(Input::Received { peer, bytes }));
-                }
+                self.deliver((now, arrived_at), far, frames, inputs);
             }
             Body::Close => {
-                let dialed = self.take_dial(from, id).map(|(peer, _)| peer);
-                let linked =
-                    self.links.extract_if(.., |_, it| (it.host, it.id) == (from, id)).next();
-                let peer = dialed.or(linked.map(|it| it.0).inspect(|&it| self.shaper.unlink(it)));
-                inputs.extend(
-                    peer.filter(|peer| !self.links.contains_key(peer)).map(Input::Disconnected),
-                );
+                let dialed = self.take_dial(far).map(|(peer, _)| peer);
+                let peer = dialed.or(linked.inspect(|&peer| _ = self.unlink(peer)));
+                inputs.extend(peer.and_then(|peer| self.disconnection(peer)));
             }
         }
     }
 
-    fn take_dial(&mut self, host: usize, id: ConnectionId) -> Option<(MemberId, Dial)> {
-        self.dials.extract_if(.., |_, dial| (dial.host, dial.id) == (host, id)).next()
+    fn deliver(
+        &mut self,
+        (now, arrived_at): (Duration, Duration),
+        far: FarEnd,
+        mut frames: Frames,
+        inputs: &mut Vec<Input>,
+    ) {
+        let Some((&peer, link)) = self.links.iter_mut().find(|(_, it)| it.far.is(far)) else {
+            return;
+        };
+        // One that was reached by a detour answers from another address in the roster.
+        if far.path != link.far.path && host_at(far.path.address).is_some() {
+            // As in QUIC, only the end that dialed can move.
+            if far.id.1 == self.host {
+                return;
+            }
+            link.far = far;
+            inputs.push(Input::Network(Notice::Moved(peer, far.path.address)));
+        }
+        link.confirmed = true;
+        let shaper = self.shapers.of(far.path.via);
+        for bytes in std::mem::take(&mut frames.datagrams) {
+            if !shaper.hear(arrived_at, peer, &bytes) {
+                inputs.push(Input::Received { peer, bytes });
+            }
+        }
+        shaper.streamed(peer, frames.streamed_bytes());
+        link.connection.receive(now, frames, |bytes| inputs.push(Input::Received { peer, bytes }));
+    }
+
+    /// If neither a link nor a dial to it is left.
+    fn disconnection(&self, peer: MemberId) -> Option<Input> {
+        let is_dialed = self.dials.keys().any(|(dialed, _)| *dialed == peer);
+        (!is_dialed && !self.links.contains_key(&peer)).then_some(Input::Disconnected(peer))
+    }
+
+    fn take_dial(&mut self, far: FarEnd) -> Option<(MemberId, Dial)> {
+        let ((peer, _), dial) = self.dials.extract_if(.., |_, dial| dial.far.is(far)).next()?;
+        Some((peer, dial))
+    }
+
+    fn unlink(&mut self, peer: MemberId) -> Option<FarEnd> {
+        let Link { far, .. } = self.links.remove(&peer)?;
+        self.shapers.of(far.path.via).unlink(peer);
+        Some(far)
     }
 
     fn open(
         &mut self,
         peer: MemberId,
-        host: usize,
-        id: ConnectionId,
+        far: FarEnd,
         handshake: Range<Duration>,
         inputs: &mut Vec<Input>,
     ) {
-        if self.links.get(&peer).is_some_and(|link| link.id >= id) {
-            return;
+        match self.links.get(&peer).map(|link| link.far) {
+            Some(old) if old.id >= far.id => return,
+            Some(old) if old.path.via != far.path.via => _ = self.unlink(peer),
+            _ => {}
         }
-        let (dialed, round_trip) = (id.1 == self.host, handshake.end - handshake.start);
-        self.shaper.link(handshake.end, peer);
+        let (dialed, round_trip) = (far.id.1 == self.host, handshake.end - handshake.start);
+        self.shapers.of(far.path.via).link(handshake.end, peer);
         let connection = Connection::new(round_trip);
-        self.links.insert(peer, Link { id, host, confirmed: !dialed, connection });
-        inputs.push(Input::Connected { peer, dialed, path: Default::default() });
+        self.links.insert(peer, Link { far, confirmed: !dialed, connection });
+        inputs.push(Input::Connected { peer, dialed, path: far.path });
         inputs.push(Input::Measured { peer, round_trip });
     }
 
-    fn post(&mut self, to: usize, id: ConnectionId, body: Body) {
-        self.outbox.push(Packet { from: self.host, to, id, body });
+    fn post(&mut self, far: FarEnd, body: Body) {
+        self.outbox.push(Outgoing { far, body });
     }
 }

@@ -18,6 +18,7 @@ use tidewatch_workload::Instruments;
 
 use crate::audit::Slack;
 use crate::host::World;
+use crate::paths::LAN_DELAY;
 use crate::{Audit, Backup, Host, Profile, Violation, Weather, tally};
 
 /// Faults and proposals fall between windows, so this is how finely they can be timed.
@@ -271,7 +272,10 @@ impl Fleet {
     /// Advances by one window.
     pub fn step(&mut self) -> Result<(), Violation> {
         // Where the flight is shorter than a tick, a packet may wait for the tick after next.
-        let window = (self.layout.profile.round_trip / 2).clamp(TICK, WINDOW_MAX);
+        let window = match self.survey_lans() {
+            true => LAN_DELAY,
+            false => (self.layout.profile.round_trip / 2).clamp(TICK, WINDOW_MAX),
+        };
         let (from, until, world) = (self.now, self.now + window, &self.world);
         match self.layout.parallel {
             true => self
@@ -322,6 +326,20 @@ impl Fleet {
     /// What keeps the fleet from being settled, asking nothing of the `dark` hosts.
     pub fn unsettled(&self, dark: &BTreeSet<usize>) -> Option<String> {
         self.audit.unsettled(self.now, &self.hosts, dark, &Slack::default())
+    }
+
+    /// Shows each host who runs on its LANs, and says whether there are any.
+    fn survey_lans(&mut self) -> bool {
+        let mut ports = Vec::new();
+        for host in self.hosts.iter().filter(|host| host.started_at().is_some()) {
+            let sighting = |lan| (host.member, host.paths.lan_address(lan));
+            ports.extend(host.paths.lans.iter().map(|&lan| (lan, sighting(lan))));
+        }
+        for Host { paths, .. } in &mut self.hosts {
+            let near = ports.iter().filter(|(lan, _)| paths.lans.contains(lan));
+            paths.nearby = near.map(|&(_, sighting)| sighting).collect();
+        }
+        !ports.is_empty()
     }
 
     fn gather_reports(&mut self) {

@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 use tidewatch_node::{Capacity, State, Tuning};
 use tidewatch_sim::figures::{kind_of_message, processor_time, rates, spread};
 use tidewatch_sim::{
-    Acknowledged, Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Spent, Traffic, Trouble,
-    Troubles, Violation, Weather,
+    Acknowledged, Crews, Fade, Fleet, Layout, Nat, PROMISED, Plants, Profile, Spent, Traffic,
+    Trouble, Troubles, Violation, Weather,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -39,6 +42,14 @@ struct Options {
     /// Each of those cut off proposes this many lockouts, two a second, early in the cut.
     #[arg(long, default_value_t = 0)]
     backlog: u64,
+    /// Put this many platforms behind NAT, and measure once they have had a phase to settle.
+    #[arg(long, default_value_t = 0)]
+    behind_nat: usize,
+    #[arg(long, value_enum, default_value = "cone")]
+    nat: Nat,
+    /// The same for so many platforms that lose their dishes, each with a vessel alongside.
+    #[arg(long, default_value_t = 0)]
+    carried: u8,
     /// A phase of so many decisions a second, and half a phase after it.
     #[arg(long, default_value_t = 0)]
     rush: u32,
@@ -169,6 +180,7 @@ fn main() -> Result<(), Violation> {
     if options.cut > 0 {
         run.cut(&options)?;
     }
+    let moved = run.change_paths(&options)?;
     if options.burst > 0 {
         (0..options.burst).for_each(|it| drop(run.fleet.lock_out(nodes - 1, &format!("V{it}"))));
         run.phase("burst", 1)?;
@@ -192,6 +204,9 @@ fn main() -> Result<(), Violation> {
     for marks in run.marks.windows(2) {
         run.report(marks[1].phase, &marks[0], &marks[1], |_| true);
         report_by_kind(&marks[0], &marks[1]);
+        if marks[1].phase == "on new paths" {
+            run.report("those who moved", &marks[0], &marks[1], |it| moved.contains(&it));
+        }
         if marks[1].phase == "faded" {
             run.report("those on faded links", &marks[0], &marks[1], |it| faded.contains(&it));
         }
@@ -224,6 +239,25 @@ impl Run {
         self.phase("cut", 0)?;
         self.troubles.end(&mut self.fleet, Trouble::Cut, &island);
         self.phase("rejoining", seconds)
+    }
+
+    /// Gives the platforms whose paths it changed.
+    fn change_paths(&mut self, options: &Options) -> Result<Vec<usize>, Violation> {
+        let Options { nodes, behind_nat, nat, carried, seconds, seed, .. } = *options;
+        let (platforms, hosts) = (nodes - options.layout().vessels, &mut self.fleet.hosts);
+        let mut moved = Vec::from_iter(0..platforms);
+        moved.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        moved.truncate(behind_nat + usize::from(carried));
+        moved.iter().take(behind_nat).for_each(|&host| hosts[host].paths.readdress(Some(nat)));
+        for ((&host, vessel), lan) in moved.iter().skip(behind_nat).zip(platforms..nodes).zip(0..) {
+            hosts[host].paths.is_dish_dead = true;
+            [host, vessel].into_iter().for_each(|it| _ = hosts[it].paths.lans.insert(lan));
+        }
+        if !moved.is_empty() {
+            self.phase("moving", seconds)?;
+            self.phase("on new paths", seconds)?;
+        }
+        Ok(moved)
     }
 
     /// Each lockout is at another host, since the step is a prime.
@@ -322,6 +356,14 @@ impl Run {
         let slowest = proposals.iter().rev().take(5);
         let slowest = slowest.map(|it| format!("host {} at {:.0?}", it.host, it.proposed_at));
         println!("  slowest: {}", Vec::from_iter(slowest).join(", "));
+        if let Some(Plants { probes, .. }) = &self.plants {
+            let probes = probes.iter().filter(|it| {
+                (counted(it.author) || counted(it.observer))
+                    && (from.at..to.at).contains(&it.written_at)
+            });
+            let ages = probes.map(|it| it.seen_at.unwrap_or(now) - it.written_at);
+            println!("  updates arrive in {}", spread(ages));
+        }
         let hosts = (0..to.traffic.len()).filter(|&host| counted(host));
         let hosts =
             hosts.filter(|&it| to.phase != "cut" || !self.troubles.was_absent(it, from.at..to.at));

@@ -6,16 +6,19 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::{Hash, codec};
 use tidewatch_ledger::{Decision, Request};
+use tidewatch_mesh::Notice;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
+use tidewatch_weather::Modem;
 
 use super::{Host, Past, Process, Report, World};
 use crate::disk::Write;
 use crate::endpoint::Packet;
 use crate::own_events::own_events;
+use crate::paths::LAN_DELAY;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// What the kernel keeps for a paused process.
@@ -71,7 +74,8 @@ impl Host {
 
     pub(crate) fn post(&mut self, halfway_at: Duration, packet: Packet) {
         self.posted += 1;
-        let arrives_at = halfway_at + self.modem.delay();
+        let modem = self.paths.modem(packet.header.via(), &mut self.modem);
+        let arrives_at = halfway_at + modem.map_or(LAN_DELAY, Modem::delay);
         self.in_flight.insert((arrives_at, self.posted), packet);
     }
 
@@ -96,7 +100,21 @@ impl Host {
 
     fn read(&mut self, now: Duration) -> Vec<Input> {
         let mut inputs = Vec::new();
-        if let Some(Process { node, endpoint, .. }) = &mut self.process {
+        if let Some(Process { node, endpoint, noticed, remembered, .. }) = &mut self.process {
+            let mut notices = Vec::new();
+            if !remembered.is_empty() {
+                notices.push(Notice::Remembered(std::mem::take(remembered)));
+            }
+            match (std::mem::replace(noticed, self.paths.notices()), &*noticed) {
+                (old, Some(new)) => {
+                    let is_news = |it: &&Notice| old.as_ref().is_none_or(|old| !old.contains(it));
+                    notices.extend(new.iter().filter(is_news).cloned());
+                }
+                (old, None) => notices.extend(old.map(|_| Notice::Nearby(Vec::new()))),
+            }
+            inputs.extend(notices.into_iter().map(Input::Network));
+            let own = node.latest_roster().get(self.member);
+            endpoint.is_vessel = own.is_some_and(|own| own.address.is_none());
             while let Some(packet) = self.socket.pop_front_if(|(through_at, _)| *through_at <= now)
             {
                 self.processor.charge_packet(now, packet.1.bytes());
@@ -110,13 +128,19 @@ impl Host {
     fn come_down(&mut self, now: Duration) {
         while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
             let ((arrived_at, _), packet) = first.remove_entry();
-            let has_room =
-                |process: &Process| !process.paused || self.socket.len() < SOCKET_PACKETS_MAX;
+            let (via, is_full) = (packet.header.via(), self.socket.len() >= SOCKET_PACKETS_MAX);
+            let receive = |modem: &mut Modem| modem.receive(arrived_at, packet.bytes());
             if !self.deaf_to.contains(&packet.from)
-                && let Ok(through_at) = self.modem.receive(arrived_at, packet.bytes())
-                && self.process.as_ref().is_some_and(has_room)
+                && self.paths.lets_in(arrived_at, packet.header)
+                && let Ok(through_at) =
+                    self.paths.modem(via, &mut self.modem).map_or(Ok(arrived_at), receive)
+                && self.process.as_ref().is_some_and(|process| !process.paused || !is_full)
             {
-                self.socket.push_back((through_at, packet));
+                // It passes only those that are still in the queue of another modem.
+                let is_ahead =
+                    |(at, other): &(_, Packet)| *at <= through_at || other.header.via() == via;
+                let place = self.socket.iter().rposition(is_ahead).map_or(0, |ahead| ahead + 1);
+                self.socket.insert(place, (through_at, packet));
             }
         }
     }
@@ -125,7 +149,15 @@ impl Host {
     fn wake(&mut self, now: Duration, world: &World) {
         let (clock, mut inputs, mut outputs) = (self.clock(now), self.read(now), Vec::new());
         let Some(Process {
-            archive, archived, replica, report, endpoint, tick_at, measure_at, ..
+            node,
+            archive,
+            archived,
+            replica,
+            report,
+            endpoint,
+            tick_at,
+            measure_at,
+            ..
         }) = &mut self.process
         else {
             return;
@@ -153,7 +185,8 @@ impl Host {
             endpoint.measure(&mut inputs);
         }
         *tick_at = now + self.tick;
-        inputs.extend([Input::Gauged(endpoint.shaper.reading().into()), Input::Tick]);
+        let reading = endpoint.shapers.reading(node.mesh().way_out());
+        inputs.extend([Input::Gauged(reading.into()), Input::Tick]);
         self.serve_replica(now, outputs, world);
         self.feed(now, inputs, world);
     }
@@ -205,14 +238,17 @@ impl Host {
             };
             match effect {
                 Effect::Dial { peer, key, path } => {
-                    if let Some(&host) = world.hosts_by_address.get(&path.address) {
-                        endpoint.dial(now, peer, key, *self.detours.get(&host).unwrap_or(&host));
+                    if let Some(host) = world.host_at(path.address) {
+                        let host = *self.detours.get(&host).unwrap_or(&host);
+                        endpoint.dial(now, peer, key, (host, path));
                     }
                 }
-                Effect::Resolve(_) | Effect::SaveAddresses(_) => {}
+                // No simulated host has a name.
+                Effect::Resolve(_) => {}
+                Effect::SaveAddresses(lists) => self.addresses = lists,
                 Effect::HangUp(peer) => endpoint.hang_up(peer),
                 Effect::Send { peer, lane, bytes } => endpoint.send(peer, lane, bytes),
-                Effect::Expect(owed) => endpoint.shaper.expect(owed),
+                Effect::Expect(owed) => endpoint.shapers.expect(owed),
                 Effect::Append(record) => self.log.write(Write::Append(record)),
                 Effect::Rewrite(records) => {
                     self.store.flush();
@@ -311,12 +347,16 @@ impl Host {
         let Some(Process { endpoint, transmit_at, tick_at, .. }) = &mut self.process else {
             return;
         };
-        endpoint.flush(now, |packet| {
-            self.processor.charge_packet(now, packet.bytes());
-            if let Ok(sent_at) = self.modem.send(now, packet.bytes())
+        endpoint.flush(now, |outgoing| {
+            self.processor.charge_packet(now, outgoing.bytes());
+            let Some(header) = self.paths.let_out(now, outgoing.far.path) else { return };
+            let modem = self.paths.modem(outgoing.far.path.via, &mut self.modem);
+            let packet = outgoing.sent_by(self.index, header);
+            let Some(modem) = modem else { return self.sent.push((now, packet)) };
+            if let Ok(sent_at) = modem.send(now, packet.bytes())
                 && !self.rng.random_bool(self.loss)
             {
-                self.sent.push((sent_at + self.modem.delay() + self.delay, packet));
+                self.sent.push((sent_at + modem.delay() + self.delay, packet));
             }
         });
         *transmit_at = None;

@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::Capacity;
 
+use super::paths::PathFault;
 use super::{Trial, draw_frail};
 use crate::{Host, Profile, Weather};
 
@@ -44,6 +45,7 @@ pub(super) enum Fault {
     Glitch,
     /// It is drawn only where computing takes time.
     ShortProcessor,
+    Path(PathFault),
 }
 
 pub(super) const FAULTS: [Fault; 16] = {
@@ -73,6 +75,8 @@ pub(super) enum Remedy {
     ClearSky(usize),
     SetClocks,
     FreeProcessor(usize),
+    MendDish(usize),
+    LeaveLan(usize, u8),
 }
 
 impl Trial {
@@ -97,7 +101,9 @@ impl Trial {
         let hosts = self.fleet.hosts.len();
         let victims: BTreeSet<usize> = match fault {
             Fault::CrashAll => (0..hosts).collect(),
-            Fault::ShortProcessor if self.rng.random_ratio(1, 3) => (0..hosts).collect(),
+            Fault::ShortProcessor | Fault::Path(_) if self.rng.random_ratio(1, 3) => {
+                (0..hosts).collect()
+            }
             _ if fault.loses_data() => {
                 self.frail.choose(&mut self.rng).copied().into_iter().collect()
             }
@@ -143,6 +149,7 @@ impl Trial {
                 host.pause(true);
                 Remedy::Resume(index)
             }
+            Fault::Path(fault) => return self.change_path(fault, index),
             Fault::Cut => Remedy::Heal,
             Fault::Glitch => Remedy::SetClocks,
             Fault::OneWayCut => {
@@ -235,6 +242,8 @@ impl Trial {
             Remedy::Start(host) => self.start(host),
             Remedy::Resume(host) => hosts[host].pause(false),
             Remedy::SetClocks => hosts.iter_mut().for_each(|host| host.clock_skew_ms = 0),
+            Remedy::MendDish(host) => hosts[host].paths.is_dish_dead = false,
+            Remedy::LeaveLan(host, lan) => _ = hosts[host].paths.lans.remove(&lan),
             Remedy::Heal => self.fleet.heal(),
             Remedy::MendLink(host) => (hosts[host].loss, hosts[host].delay) = Default::default(),
             Remedy::SpeedUpDisk(host) => hosts[host].disk_lag = Duration::ZERO,

@@ -8,6 +8,7 @@
 mod chase;
 mod examination;
 mod faults;
+mod paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +32,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 /// From here up, every third seed runs on gateways' processors. Lower seeds are pinned by tests and
 /// cited by the journal, and must go on drawing what they did.
 const PRICED_SEEDS_FROM: u64 = 10_000_000_000;
+/// From here up, every second seed changes paths too.
+const PATH_SEEDS_FROM: u64 = 100_000_000_000;
 
 pub struct Trial {
     pub fleet: Fleet,
@@ -44,6 +47,8 @@ pub struct Trial {
     stewards: Stewards,
     faults: Vec<Fault>,
     frail: Vec<usize>,
+    /// The first host that is not frail at the start.
+    anchor: usize,
     /// What a link returns to after a fade.
     climate: Weather,
     backups: BTreeMap<usize, Backup>,
@@ -104,7 +109,8 @@ impl Trial {
             |choices: &[u64]| Duration::from_secs(choices[rng.random_range(0..choices.len())]);
         let (between_faults, longest_fault) =
             (seconds(&[1, 3, 3, 8]), seconds(&[1, 4, 4, 12, 12, 40, 90]));
-        Trial {
+        let trial = Trial {
+            anchor: (0..).find(|host| !frail.contains(host)).expect("most are not frail"),
             fleet,
             was_outrun: false,
             readers: None,
@@ -120,7 +126,8 @@ impl Trial {
             between_faults,
             longest_fault,
             rng,
-        }
+        };
+        if seed >= PATH_SEEDS_FROM && seed.is_multiple_of(2) { trial.with_paths() } else { trial }
     }
 
     /// Gives the time from the heal until the fleet had settled.
