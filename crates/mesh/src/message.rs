@@ -11,7 +11,7 @@ use crate::Capacity;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) terms: Option<Terms>,
-    pub(crate) reach: Option<Reach>,
+    pub(crate) reach: Option<Box<Reach>>,
 }
 
 /// Where the sender stands on this link.
@@ -24,10 +24,20 @@ pub(crate) struct Terms {
     pub relaying: bool,
     /// It is about to hang up, and both ends should move their feeds first.
     pub leaving: bool,
+    /// Between it and the sky, if it knows a way there. Over nought, it is carried.
+    pub lan_hops: Option<u8>,
+    /// With the members on its LANs.
+    pub shares_uplink: bool,
     /// Of the last roster that it knows,
     pub known: Epoch,
     /// and of the last that it can prove.
     pub proven: Epoch,
+}
+
+impl Terms {
+    pub fn is_carried(self) -> bool {
+        self.lan_hops > Some(0)
+    }
 }
 
 /// Whom the sender can pass on.
@@ -36,4 +46,6 @@ pub(crate) struct Reach {
     pub neighbours: MemberSet,
     /// With the neighbours, so that it is nearly always everyone, and short to write.
     pub within_two: MemberSet,
+    /// Those that reach the sky through it, by any number of LAN hops.
+    pub carried: MemberSet,
 }

@@ -6,7 +6,10 @@
 //! member dies out after two tellings.
 //!
 //! A neighbour that is *unfit* to relay counts as a hop further off, so a poor route beats none.
+//! That does not go for those whom it carries, nor for a node's own carriers, since there is no other way.
 //! Nothing here remembers how a neighbour has behaved: whoever uses a route must notice if it fails.
+
+use std::borrow::Cow;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
@@ -24,6 +27,32 @@ struct Offer {
     peer: MemberId,
 }
 
+/// What a neighbour's routes are worth.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Fit,
+    Unfit,
+    /// It is nearer to the sky than this node, which takes its routes for its own.
+    Carrier,
+    /// Its routes are its carriers', and may lead back here.
+    Carried,
+}
+
+impl Standing {
+    /// Whom it brings within so many hops. One on a LAN counts for nothing.
+    fn offers(self, reach: &Reach, hops: usize) -> Option<Cow<'_, MemberSet>> {
+        Some(Cow::Borrowed(match (self, hops) {
+            (Standing::Fit, 2) if !reach.carried.is_empty() => {
+                return Some(Cow::Owned(reach.neighbours.union(&reach.carried)));
+            }
+            (Standing::Carried, 1) | (Standing::Unfit, 2) => &reach.carried,
+            (Standing::Fit, 2) | (Standing::Unfit, 3) => &reach.neighbours,
+            (Standing::Carrier, 2) | (Standing::Fit, 3) | (Standing::Unfit, 4) => &reach.within_two,
+            _ => return None,
+        }))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Routes {
     /// By author.
@@ -35,7 +64,7 @@ pub(crate) struct Routes {
 impl Routes {
     /// `authors` are the other active members, and `platforms` those of them that take calls.
     pub fn new(
-        me: MemberId,
+        (me, lan_hops): (MemberId, Option<u8>),
         (authors, platforms): (&MemberSet, &MemberSet),
         grid: &Grid,
         links: &[Link],
@@ -44,7 +73,17 @@ impl Routes {
         let responsive: Vec<_> = responsive.filter_map(|it| Some((it, it.terms?))).collect();
         let is_fit = fitness(&responsive);
         let relays = responsive.iter().map(|&(link, terms)| {
-            (link, !is_fit(terms) || link.is_leaving() || !platforms.contains(link.peer))
+            let is_carrier =
+                link.is_local() && terms.lan_hops.is_some() && terms.lan_hops < lan_hops;
+            let standing = match () {
+                () if is_carrier => Standing::Carrier,
+                () if terms.is_carried() => Standing::Carried,
+                () if is_fit(terms) && !link.is_leaving() && platforms.contains(link.peer) => {
+                    Standing::Fit
+                }
+                () => Standing::Unfit,
+            };
+            (link, standing)
         });
         let relays: Vec<_> = relays.collect();
 
@@ -54,16 +93,19 @@ impl Routes {
             routes.reached.insert(link.peer);
         }
         routes.reach.neighbours = routes.reached.clone();
+        for (link, terms) in responsive.iter().filter(|_| lan_hops.is_some()) {
+            if link.is_local() && terms.lan_hops > lan_hops {
+                routes.reach.carried.extend(link.reach.carried.iter().chain([link.peer]));
+            }
+        }
         // Breadth first, so the longer routes are looked at only for the few that need them.
         let mut best: Vec<Option<Offer>> = vec![None; authors.span()];
-        for hops in 2..=4 {
+        for hops in 1..=4 {
             let unreached = authors.difference(&routes.reached);
-            for &(link, is_unfit) in &relays {
-                let offered = match hops - usize::from(is_unfit) {
-                    2 => link.reach.neighbours.intersection(&unreached),
-                    3 => link.reach.within_two.intersection(&unreached),
-                    _ => continue,
-                };
+            for &(link, standing) in &relays {
+                let Some(offered) = standing.offers(&link.reach, hops) else { continue };
+                let (offered, is_unfit) =
+                    (offered.intersection(&unreached), standing != Standing::Fit);
                 // A relay's load grows with the square of its links, so the draw is weighted against it.
                 let (peer, crowd) = (link.peer, (link.reach.neighbours.len() as u64 + 1).pow(2));
                 let lines: Vec<_> = grid.lines_of(peer).map(|line| grid.members(line)).collect();

@@ -16,6 +16,8 @@ use crate::link::Link;
 
 /// Members that have all lost the sky count each other's hops upwards, and this ends it.
 const LAN_HOPS_MAX: u8 = 8;
+/// More than a farm. A claim to carry a member beats other routes to it, so a liar gets no more.
+pub(super) const CARRIED_MAX: usize = 64;
 /// A node that starves behind a gateway uses the uplink itself for so long.
 const SELF_RELIANT_FOR: Duration = Duration::from_secs(600);
 
@@ -43,9 +45,12 @@ impl Mesh {
         self.review_deferring(now);
         let is_own_sky = |link: &Link| link.is_responsive && !link.is_local();
         // A fleet that is all on one LAN needs no sky.
-        let partners = || self.grid.partners(self.me);
-        let has_sky = !self.carrying.defers && self.links.iter().any(is_own_sky)
-            || !self.carrying.defers && partners().overlap(&self.responsive) * 3 > partners().len() * 2;
+        let has_partners = || {
+            let partners = self.grid.partners(self.me);
+            partners.overlap(&self.responsive) * 3 > partners.len() * 2
+        };
+        let has_sky =
+            !self.carrying.defers && (self.links.iter().any(is_own_sky) || has_partners());
         let hops_by = |link: &Link| {
             let theirs = link.terms.filter(|_| link.is_responsive && link.is_local())?.lan_hops?;
             (theirs < LAN_HOPS_MAX).then(|| theirs + 1)

@@ -3,6 +3,7 @@
 //! Report what happens with `connected`, `disconnected`, `heard`, `measured` and `receive`, then
 //! call `tick`, which alone decides and acts.
 
+mod carrying;
 mod paths;
 mod places;
 mod telling;
@@ -15,6 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Epoch, MemberId, MemberSet, Now, Roster};
 
+use self::carrying::{CARRIED_MAX, Carrying};
 use self::places::REPLACE_AFTER;
 use crate::dialer::Dialer;
 use crate::link::{Link, SILENCE, SILENCE_IN_COMPANY};
@@ -68,6 +70,7 @@ pub struct Mesh {
     is_short: bool,
     /// The relays that lines are taken from. Those that stand in for partners need links too.
     feeds: MemberSet,
+    carrying: Carrying,
 
     /// Sorted by peer, and at most `links_max`.
     links: Vec<Link>,
@@ -107,6 +110,7 @@ impl Mesh {
             lean_peers: MemberSet::new(),
             is_short: false,
             feeds: MemberSet::new(),
+            carrying: Carrying::default(),
             links: Vec::new(),
             neighbours: MemberSet::new(),
             responsive: MemberSet::new(),
@@ -154,7 +158,7 @@ impl Mesh {
     /// A lean node can't afford all its partners, and would shed them as often as they called.
     fn choose_partners(&mut self) {
         let partners = self.grid.partners(self.me);
-        self.is_lean = self.capacity.is_lean(partners.len());
+        self.is_lean = self.is_carried() || self.capacity.is_lean(partners.len());
         self.was_lean |= self.is_lean;
         let affordable =
             partners.iter().filter(|peer| !self.is_lean && !self.lean_peers.contains(*peer));
@@ -215,15 +219,16 @@ impl Mesh {
         let Some(at) = self.position(peer) else { return };
         let link = &mut self.links[at];
         link.heard_at = now.uptime;
-        let stated = link.terms.map(|terms| terms.capacity);
+        let stated = link.terms.map(|terms| (terms.capacity, terms.is_carried()));
         link.terms = message.terms.or(link.terms);
         let Some(terms) = link.terms else { return };
         if let Some(reach) = message.reach {
-            link.reach = reach;
+            link.reach = *reach;
+            link.reach.carried = link.reach.carried.iter().take(CARRIED_MAX).collect();
         }
         self.are_routes_stale = true;
-        if stated != Some(terms.capacity) {
-            match terms.capacity.is_lean(self.grid.partners(self.me).len()) {
+        if stated != Some((terms.capacity, terms.is_carried())) {
+            match terms.is_carried() || terms.capacity.is_lean(self.grid.partners(self.me).len()) {
                 true => self.lean_peers.insert(peer),
                 false => self.lean_peers.remove(peer),
             };
@@ -242,6 +247,7 @@ impl Mesh {
         if now >= self.work_at {
             self.work_at = now + WORK_EVERY;
             self.watch_links(now);
+            self.review_carrying(now);
             self.shed(now);
             let stated = self.links.iter().filter_map(|link| Some(link.terms?.capacity));
             self.is_short = self.capacity.is_short(stated, self.is_short);
@@ -267,7 +273,7 @@ impl Mesh {
 
     /// Whether this node's link is too thin for its partners, in a fleet too large to link to all.
     pub fn is_lean(&self) -> bool {
-        self.others > self.tuning.degree && self.is_lean
+        self.is_carried() || self.others > self.tuning.degree && self.is_lean
     }
 
     /// Whether its link is too slow to relay, and not just by a vessel's narrow uplink.
@@ -354,7 +360,8 @@ impl Mesh {
         if std::mem::take(&mut self.are_routes_stale) {
             let others = self.roster.all_active().map(|(id, _)| id).filter(|&id| id != self.me);
             let members = (&others.collect(), &self.dialable);
-            let routes = Routes::new(self.me, members, &self.grid, &self.links);
+            let routes =
+                Routes::new((self.me, self.carrying.lan_hops), members, &self.grid, &self.links);
             self.dialer.reset_back_off(&routes.reached().difference(self.routes.reached()));
             self.routes = routes;
         }

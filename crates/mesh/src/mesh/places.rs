@@ -12,6 +12,7 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
 use super::{Action, LEAVE_NOTICE, Mesh};
+use crate::Via;
 use crate::dialer::Outlook;
 use crate::link::Link;
 
@@ -54,7 +55,9 @@ impl Mesh {
     }
 
     fn is_needed(&self, peer: MemberId) -> bool {
-        self.partners.contains(peer) || self.feeds.contains(peer)
+        self.partners.contains(peer)
+            || self.feeds.contains(peer)
+            || self.path(peer).is_some_and(|path| path.via == Via::Lan)
     }
 
     /// A third of its partners may return at once, and must find room beside the links that stood

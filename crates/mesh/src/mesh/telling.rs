@@ -48,6 +48,8 @@ impl Mesh {
                 surplus: self.surplus(link, count).map(|it| it.try_into().unwrap_or(u8::MAX)),
                 relaying: self.relaying,
                 leaving: link.leave_at.is_some(),
+                lan_hops: self.carrying.lan_hops,
+                shares_uplink: self.carrying.shares_uplink,
                 known: self.roster.epoch,
                 proven: self.proven,
             };
@@ -59,7 +61,7 @@ impl Mesh {
             let is_due = if is_only_shorter { turns >= SHORTER_ROUTE_TURNS } else { advertising };
             if (is_new || is_due) && link.told_reach != *reach {
                 link.told_reach.clone_from(reach);
-                message.reach = Some(reach.clone());
+                message.reach = Some(reach.clone().into());
             }
             let is_news = link.told_terms.is_none_or(|told| told.known != terms.known);
             if is_news || advertising && link.told_terms != Some(terms) {
