@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp, codec};
 
 use crate::format8;
 use crate::idempotency::{Entry, Head};
@@ -62,6 +62,8 @@ pub enum Record {
     /// Writes of our own that had idempotency keys, each with its number.
     Keyed(Vec<(Entry, u64)>),
     Memory(Head),
+    /// From here on, the log may be a period behind these authors, even in their urgent keys.
+    Delayed(MemberSet, Duration),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -119,6 +121,10 @@ pub(crate) fn keyed(entries: Vec<(Entry, u64)>) -> Vec<u8> {
 
 pub(crate) fn memory(head: &Head) -> Vec<u8> {
     frame(None, &Record::Memory(head.clone()))
+}
+
+pub(crate) fn delayed(authors: &MemberSet, period: Duration) -> Vec<u8> {
+    frame(None, &Record::Delayed(authors.clone(), period))
 }
 
 /// Whose record it is, without reading the rest.

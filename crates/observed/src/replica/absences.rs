@@ -84,7 +84,7 @@ impl Replica {
     ) -> Vec<Query> {
         let gap = |author: MemberId| {
             let contact = self.absences.0.get(author.index());
-            if !self.tiers.delayed.contains(author)
+            if !self.store.delayed.0.contains(author)
                 && contact
                     .is_some_and(|it| it.is_level && (it.is_linked || in_reach.contains(author)))
             {

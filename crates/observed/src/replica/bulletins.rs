@@ -104,7 +104,7 @@ impl Replica {
                 self.store.admit_excerpt(
                     now,
                     Arc::new(excerpt),
-                    self.tiers.delayed.contains(author),
+                    self.store.delayed.0.contains(author),
                 );
                 self.bulletins.heard_at.insert(author, now);
                 self.readers.changed(author, now + self.cadence.linger);
@@ -160,20 +160,11 @@ impl Replica {
         self.feeds.missed(author, peer);
     }
 
-    /// The batch of this author's up to which readers here are shown its urgent keys.
-    pub(super) fn urgent_reach(&self, author: MemberId) -> u64 {
-        self.store
-            .urgent_snapshots(Some(author))
-            .map(|it| it.seal.place.sequence)
-            .max()
-            .unwrap_or(0)
-    }
-
     pub(super) fn audit(&mut self, now: Duration, outbox: &mut Outbox) {
         let wait = self.cadence.release + self.cadence.settle;
         let ripe = self.bulletins.suspicions.extract_if(.., |_, it| now >= it.since + wait);
         for ((author, peer), Suspicion { sequence, mark, .. }) in Vec::from_iter(ripe) {
-            if self.urgent_reach(author) < sequence {
+            if self.store.urgent_reach(author) < sequence {
                 self.note_claim((author, vec![mark]), peer, None);
             }
         }
@@ -190,7 +181,7 @@ impl Replica {
         let mut authors = heard.into_iter().choose_multiple(&mut self.rng, AUDITED_MAX / 16);
         authors
             .extend(silent.into_iter().choose_multiple(&mut self.rng, AUDITED_MAX - authors.len()));
-        let reached = authors.into_iter().map(|it| (it, self.urgent_reach(it))).collect();
+        let reached = authors.into_iter().map(|it| (it, self.store.urgent_reach(it))).collect();
         outbox.send(peer, Class::Observed, &Message::Request(Request::Audit(reached)));
         self.bulletins.audited.insert(peer);
         self.bulletins.audit_at = now + wait;

@@ -26,7 +26,7 @@ pub struct Claims {
     /// time, so it would be asked for again and again, and hide those behind it.
     useless: BTreeMap<MemberId, VecDeque<Hash>>,
     /// The authors of which some of those lack only a vouch, which may be on its way.
-    shut_out: MemberSet,
+    pub shut_out: MemberSet,
 }
 
 impl Claims {

@@ -230,7 +230,7 @@ impl Replica {
         let (was_quiet, is_empty) = (self.is_quiet(now, author), deltas.is_empty());
         let deltas = deltas.into_iter().filter(|delta| delta.author() == author);
         let arrivals = deltas.map(|delta| Arrival { peer, delta, was_pushed: false });
-        let urgent_reach = self.urgent_reach(author);
+        let urgent_reach = self.store.urgent_reach(author);
         let is_good = self.take_deltas(now.uptime, arrivals) > 0;
         let was_withheld = match self.tiers.periodic.contains(author) {
             true => {

@@ -61,11 +61,14 @@ pub struct Tiers {
     refreshed_at: BTreeMap<MemberId, Duration>,
     /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
     waking: BTreeMap<MemberId, Option<Duration>>,
-    /// Both kinds, and any others that may be a period old, as readers are told.
-    pub delayed: MemberSet,
 }
 
 impl Tiers {
+    /// `period` is that of the last start.
+    pub fn new(period: Duration) -> Tiers {
+        Tiers { period, ..Tiers::default() }
+    }
+
     /// Its feed has said what it holds.
     pub fn heard_from_feed(&mut self, author: MemberId) {
         self.waking.entry(author).and_modify(|since| *since = None);
@@ -116,7 +119,7 @@ impl Replica {
 
     /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date.
     pub fn attend(&mut self, now: Duration, query: &Query) {
-        for author in self.tiers.delayed.iter().filter(|&it| query.wants(it)) {
+        for author in self.store.delayed.0.iter().filter(|&it| query.wants(it)) {
             if self.store.snapshots(Some(author)).all(|it| it.contribution.time <= query.to) {
                 self.tiers.attended_until.insert(author, now + ATTENTION);
             }
@@ -139,7 +142,7 @@ impl Replica {
         self.tiers.choose_period(members);
         self.tiers.attended_until.retain(|_, until| now < *until);
 
-        let (mut periodic, mut recovered) = (MemberSet::new(), MemberSet::new());
+        let mut periodic = MemberSet::new();
         if self.tiers.restraint.is_some() {
             let live = self.tiers.named.0.union(&self.subscribers.authors());
             periodic.extend(self.roster.iter().map(|(id, _)| id).filter(|&author| {
@@ -150,16 +153,11 @@ impl Replica {
                     // On a link that can't carry it all, the node might otherwise never catch up.
                     && (has_caught_up || self.tiers.strain.period().is_some())
             }));
-            // Until then it has only its disk, where these may be a period old.
-            if !has_caught_up {
-                let others = self.roster.iter().map(|(id, _)| id).filter(|&it| it != self.me);
-                recovered.extend(others.filter(|&it| !self.tiers.named.0.contains(it)));
-            }
         }
         let has_spread = self.has_spread(now);
-        self.store.review_withdrawn(now, |author, at| {
-            has_spread(at) && self.claims.get(author).is_none()
-        });
+        // Nobody vouches for an excerpt, so it is shown only until its snapshot should have come.
+        let stranded = self.store.review_stranded(now, &has_spread);
+        self.review_set_back(now, routes);
         let tiers = &mut self.tiers;
         let before = mem::replace(&mut tiers.periodic, periodic);
         for author in before.difference(&tiers.periodic).iter() {
@@ -175,13 +173,28 @@ impl Replica {
                 // What others hold under a retired key is shut out until it is vouched for.
                 || self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
         });
-        let mut delayed = tiers.periodic.union(&recovered);
-        delayed.extend(tiers.waking.keys().chain(self.store.withdrawn.keys()).copied());
-        for author in delayed.symmetric_difference(&tiers.delayed).iter() {
-            self.store.note_keys_of(now, author);
-        }
-        tiers.delayed = delayed;
+        let mut delayed = tiers.periodic.union(&stranded).union(&self.store.set_back);
+        delayed.extend(tiers.waking.keys().copied());
+        self.store.set_delayed(now, delayed, tiers.period);
         self.ask_for_refreshes(now);
+    }
+
+    /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.
+    fn review_set_back(&mut self, now: Duration, routes: &Routes) {
+        if self.store.set_back.is_empty() || !self.readiness.has_caught_up() {
+            return;
+        }
+        let (incomplete, is_settled) =
+            (self.readiness.incomplete(), self.has_spread(now)(Duration::ZERO));
+        for author in self.store.set_back.difference(&incomplete).iter() {
+            let is_unheard = routes.feed(author).is_none() && !is_settled;
+            let is_owed = self.claims.shut_out.contains(author)
+                || self.plain_branch(author).is_none() && self.claims.get(author).is_some();
+            if !is_unheard && !is_owed {
+                self.store.set_back.remove(author);
+                self.store.note_keys_of(now, author);
+            }
+        }
     }
 
     fn ask_for_refreshes(&mut self, now: Duration) {

@@ -35,6 +35,15 @@ struct Kept {
     excerpt: Option<Arc<Snapshot>>,
     /// The last that came while the author was taken on a period, for as long as it is ahead of that branch.
     ahead: Option<Arc<Snapshot>>,
+    /// One that was ahead when the author's key was retired or its branches changed. Readers join it with those.
+    stranded: Option<Arc<Snapshot>>,
+}
+
+impl Kept {
+    fn urgent_snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        let branches = self.ahead.as_ref().map_or(self.holding.branches(), std::slice::from_ref);
+        branches.iter().chain(&self.stranded)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -56,8 +65,12 @@ pub struct Store {
     pub memory: Memory,
     /// The authors whose branches have changed in a way that no bulletin can tell of.
     pub realigned: MemberSet,
-    /// By author, an excerpt that readers were shown and that was dropped ahead of its snapshot, and when.
-    pub withdrawn: BTreeMap<MemberId, (Arc<Snapshot>, Duration)>,
+    /// By author, since when it has had a stranded excerpt.
+    stranded_at: BTreeMap<MemberId, Duration>,
+    /// The authors whose urgent keys may be older than readers were once shown, since an excerpt has been lost.
+    pub set_back: MemberSet,
+    /// As the log last said: the authors that it may be behind, and by how long.
+    pub delayed: (MemberSet, Duration),
     /// Another disk has been used, and the memory is yet to be told when.
     pub suspects_a_loss: bool,
     segment: Segment,
@@ -85,6 +98,7 @@ impl Store {
             bytes: later.map(Vec::len).sum(),
         };
         let (mut authors, mut keyed, mut head) = (Vec::new(), Vec::new(), None::<Head>);
+        let mut delayed = (MemberSet::new(), Duration::ZERO);
         for bytes in records {
             let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
             match (record::decode(&bytes), author) {
@@ -98,6 +112,7 @@ impl Store {
                     }
                     head = Some(next);
                 }
+                (Some((Record::Delayed(authors, period), _)), _) => delayed = (authors, period),
                 (Some((Record::Discard(content), _)), Some(author)) => {
                     kept_mut(&mut authors, author).holding.discard(content);
                 }
@@ -119,7 +134,9 @@ impl Store {
             authors,
             nobody: Kept::default(),
             realigned: MemberSet::new(),
-            withdrawn: BTreeMap::new(),
+            stranded_at: BTreeMap::new(),
+            set_back: delayed.0.clone(),
+            delayed,
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
@@ -162,14 +179,22 @@ impl Store {
         kept.iter().flat_map(|it| it.holding.branches()).map(|snapshot| &**snapshot)
     }
 
-    /// The same, as far as urgent keys go.
-    pub fn urgent_snapshots(
-        &self,
-        author: Option<MemberId>,
-    ) -> impl Iterator<Item = &Arc<Snapshot>> {
-        let kept = author.map_or(&self.authors[..], |it| std::slice::from_ref(self.kept(it)));
-        kept.iter()
-            .flat_map(|it| it.ahead.as_ref().map_or(it.holding.branches(), std::slice::from_ref))
+    /// Every author's, as far as urgent keys go.
+    pub fn urgent_snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.authors.iter().flat_map(Kept::urgent_snapshots)
+    }
+
+    /// What an author's urgent keys are read from, unless that is just its branches.
+    pub fn excerpts_shown(&self, author: MemberId) -> Option<Vec<Arc<Snapshot>>> {
+        let kept = Some(self.kept(author)).filter(|it| it.ahead.is_some() || it.stranded.is_some());
+        Some(kept?.urgent_snapshots().cloned().collect())
+    }
+
+    /// The batch of an author's sole branch up to which readers are shown its urgent keys.
+    pub fn urgent_reach(&self, author: MemberId) -> u64 {
+        let ahead = self.kept(author).ahead.as_deref().into_iter();
+        let shown = ahead.chain(self.snapshots(Some(author)));
+        shown.map(|it| it.seal.place.sequence).max().unwrap_or(0)
     }
 
     pub fn sole_branch(&self, author: MemberId) -> Option<&Snapshot> {
@@ -195,6 +220,16 @@ impl Store {
             kept.ahead = Some(excerpt.clone());
         }
         kept.excerpt = Some(excerpt);
+    }
+
+    /// Excerpts are not logged, so the next start must know whose urgent keys it may have forgotten.
+    pub fn set_delayed(&mut self, now: Duration, authors: MemberSet, period: Duration) {
+        let changed = authors.symmetric_difference(&self.delayed.0);
+        changed.iter().for_each(|author| self.note_keys_of(now, author));
+        if !changed.is_empty() || !authors.is_empty() && period != self.delayed.1 {
+            self.log(record::delayed(&authors, period));
+        }
+        self.delayed = (authors, period);
     }
 
     /// For when readers are to be told something else of an author's age.
@@ -327,6 +362,8 @@ impl Store {
             opening.push(record::memory(self.memory.head()));
             opening
                 .extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
+            let (delayed, period) = &self.delayed;
+            opening.extend((!delayed.is_empty()).then(|| record::delayed(delayed, *period)));
             out.push(Output::Disk(Chore::Roll { closed, opening }));
         }
     }
@@ -382,24 +419,31 @@ impl Store {
         if let Some(shown) = self.kept_mut(author).ahead.take() {
             self.note_all_keys(now, &shown, &[]);
             if !self.holding(author).covers(shown.seal.place) {
-                self.withdrawn.insert(author, (shown, now));
+                let earlier = self.kept_mut(author).stranded.replace(shown);
+                self.set_back.extend(earlier.map(|_| author));
+                self.stranded_at.insert(author, now);
             }
         }
     }
 
-    /// Forgets each withdrawn excerpt whose snapshot has come, or `is_lost` given its author and its time.
-    pub fn review_withdrawn(
+    /// Forgets each stranded excerpt whose snapshot has come, or that `has_expired`, given since when it has been
+    /// stranded. Gives the authors of the rest.
+    pub fn review_stranded(
         &mut self,
         now: Duration,
-        is_lost: impl Fn(MemberId, Duration) -> bool,
-    ) {
-        for (author, (shown, at)) in mem::take(&mut self.withdrawn) {
-            if self.holding(author).covers(shown.seal.place) || is_lost(author, at) {
+        has_expired: impl Fn(Duration) -> bool,
+    ) -> MemberSet {
+        for (author, at) in mem::take(&mut self.stranded_at) {
+            let Kept { holding, stranded, .. } = self.kept_mut(author);
+            let has_come = stranded.as_ref().is_some_and(|it| holding.covers(it.seal.place));
+            if let Some(shown) = stranded.take_if(|_| has_come || has_expired(at)) {
                 self.note_all_keys(now, &shown, &[]);
+                self.set_back.extend((!has_come).then_some(author));
             } else {
-                self.withdrawn.insert(author, (shown, at));
+                self.stranded_at.insert(author, at);
             }
         }
+        self.stranded_at.keys().copied().collect()
     }
 
     /// A branch that comes or goes changes the keys of those beside it too: it may have deleted

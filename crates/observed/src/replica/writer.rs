@@ -412,6 +412,6 @@ fn leaves_a_trace(step: &Step) -> bool {
 
 /// The other members' snapshots that may have a cell for `key`.
 fn sharers<'a>(me: MemberId, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
-    let all = key.starts_with(SHARED).then(|| store.urgent_snapshots(None));
+    let all = key.starts_with(SHARED).then(|| store.urgent_snapshots());
     all.into_iter().flatten().filter(|it| it.author != me).map(|it| &**it).collect()
 }

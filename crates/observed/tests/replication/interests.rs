@@ -299,3 +299,62 @@ fn what_was_taken_on_a_period_is_still_delayed_after_a_start_in_a_cut() {
     assert_current_or_delayed(&mut network, &[SPEED], 60);
     assert_eq!(reading(&network, READER, "p002/WROT/s0").delay, None);
 }
+
+/// The reader's disk has 0 in each of these, and only a bulletin has shown it 1.
+fn ahead_of_its_disk() -> (Network, [&'static str; 2]) {
+    let (mut network, keys) = (diamond(), ["p001/alarm", "fleet/swell"]);
+    network.write(0, &keys.map(|key| set(key, 0)));
+    network.settle(all, PERIOD_S as u32 + 5);
+    network.write(0, &keys.map(|key| set(key, 1)));
+    network.run(5.0);
+    (network, keys)
+}
+
+#[test]
+fn an_alarm_that_a_start_has_forgotten_is_delayed_whatever_the_interests_are_now() {
+    let (mut network, keys) = ahead_of_its_disk();
+    let links = network.links();
+    network.cut_off(|node| node == READER);
+    for _ in 0..2 {
+        network.restart(READER);
+        for shown in keys.map(|key| reading(&network, READER, key)) {
+            assert_eq!(Some(shown.content), register(0));
+            assert_eq!(shown.delay.map(|it| it.period.as_secs_f64()), Some(PERIOD_S));
+        }
+        assert_current_or_delayed(&mut network, &keys, 30);
+    }
+    network.link(links);
+    assert_current_or_delayed(&mut network, &keys, 60);
+    assert_eq!(keys.map(|key| reading(&network, READER, key).delay), [None; 2]);
+}
+
+#[test]
+fn an_alarm_does_not_go_back_when_its_authors_key_is_retired_or_its_disk_is_lost() {
+    for loses_its_disk in [false, true] {
+        let (mut network, keys) = ahead_of_its_disk();
+        if loses_its_disk {
+            network.restart_on(0, Disk::default());
+            network.write(0, &[set(SPEED, 1)]);
+        } else {
+            crate::rotation::give_a_new_key(&mut network);
+            Arc::make_mut(&mut network.roster).epoch += 1;
+        }
+        for tick in 0..5000 {
+            network.vouches_at_once = tick > 500;
+            network.tick();
+            for shown in keys.map(|key| reading(&network, READER, key)) {
+                assert_eq!((Some(shown.content), shown.delay), (register(1), None));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_retired_keys_alarm_that_nobody_vouches_for_is_given_up_and_said_to_be() {
+    let (mut network, keys) = ahead_of_its_disk();
+    crate::rotation::give_a_new_key(&mut network);
+    Arc::make_mut(&mut network.roster).epoch += 1;
+    network.cut_off(|node| node == 0);
+    assert_current_or_delayed(&mut network, &keys, 200);
+    assert_eq!(keys.map(|key| network.read(READER, key)), [register(0), register(0)]);
+}
