@@ -1,9 +1,10 @@
 //! What a node saves by taking only its own farm, under virtual time and the lab's uneven load.
 //!
-//! `cargo bench -p tidewatch-observed --bench interests -- [nodes=480] [farm=30] [lean=1] [urgent=100] [seed=N]`
+//! `cargo bench -p tidewatch-observed --bench interests -- [nodes=480] [farm=30] [lean=1] [urgent=100] [links=4] [seconds=40] [seed=N]`
 //!
 //! With `lean` 0 all take everything, with 1 vessels take their own farm, and with 2 all do. `urgent` is the
 //! percentage that is kept of the lab's alarms and writes to `fleet/`, of which it has 200 a second at 480.
+//! A vessel keeps so many `links`, or with 0 all that the grid gives it.
 //! Bytes are those of the encoded messages, without the transport's. CPU is real, but signatures are not checked.
 
 #[path = "../tests/replication/network.rs"]
@@ -17,11 +18,15 @@ use std::time::Duration;
 
 use network::{Network, Node, TICK, id};
 use rand::Rng;
-use rand::seq::SliceRandom;
-use tidewatch_fleet::{Crypto, Hash};
+use rand::seq::{IteratorRandom, SliceRandom};
+use tidewatch_fleet::{Crypto, Hash, MemberSet};
 use tidewatch_mesh::Grid;
-use tidewatch_observed::{Action, Interests, Update, Value, is_urgent};
+use tidewatch_observed::{Action, Interests, Update, Value, View, is_urgent};
 use tidewatch_workload::{Change, Instruments, Mix};
+
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const UPDATES_S_EACH: f64 = 5000.0 / 480.0;
 const BATCHES_S: f64 = 3.0;
@@ -72,7 +77,9 @@ impl Load {
                 (0..2000).map(|_| self.instruments.draw(plant, own, "fleet", Mix::READINGS, rng));
             let readings = drawn.filter(|it| matches!(it.1, Change::Reading { .. }));
             let zero = |(key, _)| Update { key, action: Action::Set(Value::Float(0.0)) };
-            let updates = Vec::from_iter(readings.map(zero));
+            let counters = (0..8).map(|it| format!("fleet/transfers/{it}"));
+            let counters = counters.map(|key| Update { key, action: Action::Add(1) });
+            let updates = Vec::from_iter(readings.map(zero).chain(counters));
             network.try_write(plant, &updates).expect("the load is valid");
             network.tick();
         }
@@ -98,8 +105,19 @@ fn main() {
     roster.epoch += 1;
     let grid = Grid::of(roster);
     let relays = |node| grid.lines_of(id(node)).flat_map(|line| grid.relays(line));
-    let links = (0..nodes).flat_map(|node| relays(node).map(move |it| (node, it.index())));
-    network.link(links.filter(|(a, b)| a != b).collect());
+    let mut links = Vec::new();
+    for node in 0..nodes {
+        let mut peers = Vec::from_iter(relays(node).map(|it| it.index()).filter(|&it| it != node));
+        if let kept @ 1.. = option("links").unwrap_or(4)
+            && node >= platforms
+        {
+            peers.shuffle(&mut network.rng);
+            peers.truncate(kept);
+        }
+        links.extend(peers.into_iter().map(|it| (node, it)));
+    }
+    network.link(links);
+    route_by_lot(&mut network, platforms);
 
     let mut weights =
         Vec::from_iter((1..=platforms).map(|it| (it as f64).powf(-Mix::READINGS.skew)));
@@ -117,58 +135,97 @@ fn main() {
         let prefixes = Some(names.map(|it| format!("{}/", it.name)).collect());
         network.nodes[node].replica.set_interests(Interests { prefixes, period: None });
     }
-    run(&mut network, &mut load, 40);
+    let seconds = option("seconds").unwrap_or(40);
+    run(&mut network, &mut load, seconds);
 
-    let (before, seconds) = (Vec::from_iter(network.nodes.iter().map(totals)), 40);
+    let before = Vec::from_iter(network.nodes.iter().map(totals));
+    println!(
+        "          GB a month in, out, bulletins  packets/s in, out  GB a day logged  signatures/s   ms/s"
+    );
     let ages = run(&mut network, &mut load, seconds);
-    println!("          GB a month in, out   GB a day logged   signatures/s   ms/s");
     let report = |name: &str, group: Range<usize>| {
         let grown = |node: usize, at: usize| totals(&network.nodes[node])[at] - before[node][at];
         let mean = |at| {
             group.clone().map(|it: usize| grown(it, at)).sum::<f64>()
                 / (group.len() * seconds) as f64
         };
-        let [received, sent, disk, signatures, busy] = [0, 1, 2, 3, 4].map(mean);
-        let [received, sent, disk] = [received, sent, disk / 30.0].map(|it| it * GB_A_MONTH);
-        println!("{name:<10}{received:>13.1}{sent:>6.1}{disk:>17.2}{signatures:>15.0}{busy:>7.2}");
+        let [received, sent, bulletins, disk] = [0, 1, 2, 3].map(|it| mean(it) * GB_A_MONTH);
+        let [signatures, busy, packets_out, packets_in] = [4, 5, 6, 7].map(mean);
+        print!("{name:<10}{received:>13.1}{sent:>6.1}{bulletins:>10.1}");
+        println!(
+            "{packets_in:>14.1}{packets_out:>5.1}{:>17.2}{signatures:>14.0}{busy:>7.2}",
+            disk / 30.0
+        );
     };
     report("platform", 1..platforms);
     report("vessel", platforms..nodes);
-    let [p50, p99] = [50, 99].map(|it| ages[ages.len() * it / 100]);
-    println!("an alarm reaches a vessel in {p50:.1?}, and {p99:.1?} at the 99th percentile");
+    for (name, ages) in ["platform", "vessel"].into_iter().zip(ages) {
+        let [p50, p99] = [50, 99].map(|it| ages[ages.len() * it / 100]);
+        println!("an alarm reaches a {name} in {p50:.1?}, and {p99:.1?} at the 99th percentile");
+    }
 }
 
-fn totals(node: &Node) -> [f64; 5] {
+/// As the mesh does: by shortest paths through platforms.
+fn route_by_lot(network: &mut Network, platforms: usize) {
+    for author in (0..network.nodes.len()).map(id) {
+        let (mut edge, mut reached) =
+            (MemberSet::from_iter([author]), MemberSet::from_iter([author]));
+        while !edge.is_empty() {
+            let mut next = MemberSet::new();
+            for (index, Node { paths, .. }) in network.nodes.iter_mut().enumerate() {
+                if let Some(feed) =
+                    paths.neighbours.intersection(&edge).iter().choose(&mut network.rng)
+                    && reached.insert(id(index))
+                {
+                    paths.feeds[author.index()] = Some(feed);
+                    next.extend((index < platforms).then(|| id(index)));
+                }
+            }
+            edge = next;
+        }
+    }
+}
+
+fn totals(node: &Node) -> [f64; 8] {
     let it = node.replica.progress();
-    let signatures = it.runs + it.patches + it.bulletins;
-    let (disk, busy_ms) = (node.disk.written_bytes as f64, node.busy.as_secs_f64() * 1e3);
-    [it.received_bytes as f64, it.sent_bytes as f64, disk, signatures as f64, busy_ms]
+    let [received, sent, signatures] =
+        [it.received_bytes, it.sent_bytes, it.runs + it.patches + it.bulletins].map(|it| it as f64);
+    let [bulletins, disk, packets_out, packets_in] =
+        [node.bulletin_bytes, node.disk.written_bytes, node.packets[0], node.packets[1]]
+            .map(|it| it as f64);
+    let busy_ms = node.busy.as_secs_f64() * 1e3;
+    [received, sent, bulletins, disk, signatures, busy_ms, packets_out, packets_in]
 }
 
-/// Raises an alarm each second, and gives the times that those took to reach each vessel, in order.
-fn run(network: &mut Network, load: &mut Load, seconds: usize) -> Vec<Duration> {
-    let (platforms, mut unseen, mut ages) = (load.rates.len(), Vec::new(), Vec::new());
-    for second in 0..seconds {
-        if second + 10 < seconds {
+/// Raises five alarms a second, and gives the times that those took to reach some platforms and some vessels, in order.
+fn run(network: &mut Network, load: &mut Load, seconds: usize) -> [Vec<Duration>; 2] {
+    let (platforms, mut unseen, mut ages) =
+        (load.rates.len(), Vec::new(), [Vec::new(), Vec::new()]);
+    for step in 0..seconds * 5 {
+        if step / 5 + 7 < seconds {
             let plant = network.rng.random_range(0..platforms);
             let key = format!("{}/alarm", network.roster.members[plant].name);
             let alarm = Update { key: key.clone(), action: Action::Set(Value::Bool(true)) };
             network.try_write(plant, &[alarm]).expect("the load is valid");
-            unseen.extend(
-                (platforms..network.nodes.len()).map(|it| (it, key.clone(), network.now().wall)),
-            );
+            for group in [0..platforms, platforms..network.nodes.len()] {
+                let readers = group.choose_multiple(&mut network.rng, 30).into_iter();
+                unseen.extend(readers.map(|it| (it, key.clone(), network.now().wall)));
+            }
         }
-        for _ in 0..5 {
-            (0..5).for_each(|_| load.tick(network));
-            unseen.retain(|(vessel, key, raised)| {
-                let shown = network.nodes[*vessel].replica.view().get(key);
-                let is_seen = shown.is_some_and(|it| it.time >= *raised);
-                ages.extend(is_seen.then(|| network.now().wall.since(*raised)));
-                !is_seen
-            });
-        }
+        (0..5).for_each(|_| load.tick(network));
+        unseen.sort_unstable();
+        let mut last = None::<(usize, View)>;
+        unseen.retain(|(reader, key, raised)| {
+            last.take_if(|it| it.0 != *reader);
+            let (_, view) =
+                last.get_or_insert_with(|| (*reader, network.nodes[*reader].replica.view()));
+            let is_seen = view.get(key).is_some_and(|it| it.time >= *raised);
+            ages[usize::from(*reader >= platforms)]
+                .extend(is_seen.then(|| network.now().wall.since(*raised)));
+            !is_seen
+        });
     }
-    ages.extend(unseen.iter().map(|_| Duration::MAX));
-    ages.sort();
+    unseen.iter().for_each(|it| ages[usize::from(it.0 >= platforms)].push(Duration::MAX));
+    ages.iter_mut().for_each(|it| it.sort());
     ages
 }

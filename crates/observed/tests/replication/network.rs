@@ -71,6 +71,9 @@ pub struct Node {
     pub arrived: BTreeMap<u64, usize>,
     /// Of the pushes that arrived.
     pub pushed_bytes: usize,
+    pub bulletin_bytes: usize,
+    /// Those that it sent, and those that it was sent.
+    pub packets: [usize; 2],
     /// It passes on no push.
     pub withholds: bool,
     /// It sends pages only just before they would be given up on.
@@ -353,8 +356,10 @@ impl Network {
         while let Some((_, from, to, mail)) = self.in_flight.pop_front_if(|it| it.0 <= now.uptime) {
             let node = &mut self.nodes[to];
             *node.arrived.entry(now.uptime.as_secs()).or_default() += mail.bytes();
-            if matches!(mail.open(), Some(Message::Push { .. })) {
-                node.pushed_bytes += mail.bytes();
+            match mail.open() {
+                Some(Message::Push { .. }) => node.pushed_bytes += mail.bytes(),
+                Some(Message::Bulletins(_)) => node.bulletin_bytes += mail.bytes(),
+                _ => {}
             }
             node.port.receive(id(from), mail);
         }
@@ -473,6 +478,8 @@ impl Network {
         node.lanes.extend(has_more.then_some(((class, to), lane)));
         node.sent_bytes_s[class as usize] += bytes as f64;
         node.room_bytes[0] -= (bytes + OVERHEAD_BYTES) as f64;
+        node.packets[0] += 1;
+        self.nodes[to].packets[1] += 1;
         self.nodes[to].room_bytes[1] -= (bytes + OVERHEAD_BYTES) as f64;
         if let Some((envelope, _)) = whole {
             self.inject(from, to, &envelope.open().unwrap());
@@ -511,6 +518,8 @@ impl Network {
             sharing: None,
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
+            bulletin_bytes: 0,
+            packets: [0; 2],
             withholds: false,
             dribbles: false,
             answers_only_probes: false,
