@@ -65,6 +65,8 @@ pub struct Store {
     pub memory: Memory,
     /// The authors whose branches have changed in a way that no bulletin can tell of.
     pub realigned: MemberSet,
+    /// Those that may have changed since a view was last brought up to date.
+    pub touched: MemberSet,
     /// By author, since when it has had a stranded excerpt.
     stranded_at: BTreeMap<MemberId, Duration>,
     /// The authors whose urgent keys may be older than readers were once shown, since an excerpt has been lost.
@@ -134,6 +136,7 @@ impl Store {
             authors,
             nobody: Kept::default(),
             realigned: MemberSet::new(),
+            touched: MemberSet::new(),
             stranded_at: BTreeMap::new(),
             set_back: delayed.0.clone(),
             delayed,
@@ -207,6 +210,7 @@ impl Store {
 
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.
     pub fn admit_excerpt(&mut self, now: Duration, excerpt: Arc<Snapshot>, is_for_readers: bool) {
+        self.touched.insert(excerpt.author);
         let kept = kept_mut(&mut self.authors, excerpt.author);
         let shown = kept.ahead.as_ref().or(kept.holding.branches().first());
         if let Some(old) = shown.filter(|it| is_for_readers && it.seal.place < excerpt.seal.place) {
@@ -462,6 +466,7 @@ impl Store {
     }
 
     fn kept_mut(&mut self, author: MemberId) -> &mut Kept {
+        self.touched.insert(author);
         kept_mut(&mut self.authors, author)
     }
 }

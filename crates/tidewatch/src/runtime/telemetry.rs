@@ -49,7 +49,7 @@ enum Message {
 pub struct Glance {
     pub progress: Progress,
     /// None until the log has been read.
-    pub view: Option<View>,
+    pub view: Option<Arc<View>>,
     pub ticket: Option<Ticket>,
     pub disk_failure: Option<String>,
     /// The authors of whom a neighbour claimed something that was given up on.
@@ -310,19 +310,24 @@ impl Worker {
         self.log.finish();
     }
 
-    fn publish(&self, now: Now) {
-        let progress = self.replica.progress();
-        let last = self.glance.send_replace(Glance {
-            progress,
-            ticket: Some(self.replica.ticket()),
-            incomplete: self.replica.incomplete(),
-            unheard: self.replica.unheard(),
-            late_arrivals: self.replica.late_arrivals(now.uptime),
-            takes_keyed_writes: !self.replica.awaits_receipts(now.uptime),
-            view: Some(self.replica.view()),
-            disk_failure: self.replica.disk_failure().cloned(),
+    fn publish(&mut self, now: Now) {
+        let (replica, had_twin) = (&mut self.replica, self.glance.borrow().progress.has_twin);
+        let progress = replica.progress();
+        self.glance.send_modify(|glance| {
+            let mut view = glance.view.take().unwrap_or_else(|| replica.view().into());
+            replica.update(Arc::make_mut(&mut view));
+            *glance = Glance {
+                progress,
+                ticket: Some(replica.ticket()),
+                incomplete: replica.incomplete(),
+                unheard: replica.unheard(),
+                late_arrivals: replica.late_arrivals(now.uptime),
+                takes_keyed_writes: !replica.awaits_receipts(now.uptime),
+                view: Some(view),
+                disk_failure: replica.disk_failure().cloned(),
+            };
         });
-        if progress.has_twin && !last.progress.has_twin {
+        if progress.has_twin && !had_twin {
             error!(
                 "another machine is writing observed state with this node's key, and what the two \
                  write is shown in doubt. Stop one of them. If the other is not yours, change the key"
