@@ -56,6 +56,7 @@ pub struct Patch {
     pub chain: Hash,
     pub time: Timestamp,
     pub rewound_ms: u64,
+    #[serde(with = "serde_bytes")]
     pub changes: Vec<u8>,
     pub signature: Signature,
 }

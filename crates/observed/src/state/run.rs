@@ -28,6 +28,7 @@ pub struct Run {
     pub count: u32,
     /// The snapshot that it follows, if that is of another stream: as after a restart.
     pub parent: Option<Place>,
+    #[serde(with = "serde_bytes")]
     pub batches: Vec<u8>,
     pub signature: Signature,
 }
