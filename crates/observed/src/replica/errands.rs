@@ -13,6 +13,8 @@ use super::copies::{Label, Parcel, Part};
 use super::{Output, Replica};
 
 const LIST_EVERY: Duration = Duration::from_millis(500);
+/// Each listing wakes three threads. So while no segment is closed and none is found, they slow down to this.
+const IDLE_LIST_EVERY: Duration = Duration::from_secs(15);
 /// A folder may hold months of segments, and listing it takes no more than this part of the time.
 const LISTING_ONE_IN: u32 = 200;
 /// Nor does one slow listing put off the next for longer than this.
@@ -62,6 +64,8 @@ pub struct Errands {
     /// When the errand of sharing that is under way was asked for.
     asked_at: Option<Duration>,
     list_at: Duration,
+    /// When a segment was last closed, or found.
+    busy_at: Duration,
     unshared: VecDeque<Timestamp>,
     sending: Option<Sending>,
     /// The doubted segment that was last sent again, and when.
@@ -79,6 +83,12 @@ struct Sending {
     is_doubted: bool,
 }
 
+impl Errands {
+    pub fn segment_closed(&mut self, now: Duration) {
+        (self.busy_at, self.list_at) = (now, self.list_at.min(now + LIST_EVERY));
+    }
+}
+
 impl Replica {
     pub fn done(&mut self, now: Duration, done: Done, out: &mut Vec<Output>) {
         let errands = &mut self.errands;
@@ -86,7 +96,11 @@ impl Replica {
         let took = errands.asked_at.take_if(|_| is_of_sharing).map(|it| now.saturating_sub(it));
         match done {
             Done::Listed { unshared, doubted } => {
-                let rest = took.unwrap_or_default() * LISTING_ONE_IN;
+                if !unshared.is_empty() || doubted.is_some() {
+                    errands.busy_at = now;
+                }
+                let idle = (now.saturating_sub(errands.busy_at) / 2).min(IDLE_LIST_EVERY);
+                let rest = idle.max(took.unwrap_or_default() * LISTING_ONE_IN);
                 errands.list_at = now + rest.clamp(LIST_EVERY, LISTING_REST_MAX);
                 errands.unshared = unshared.into();
                 let is_due = |it: &Timestamp| {

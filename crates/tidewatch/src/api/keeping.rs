@@ -15,7 +15,7 @@ use super::{Api, Problem, history};
 use crate::disk::{DiskError, Keeper, Retention, Segments};
 
 /// The keeper must see for how long the disk has been short, even while nothing is sent to it.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct Runner {
