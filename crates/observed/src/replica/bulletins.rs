@@ -10,20 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{HalfAggregate, MemberId, MemberSet, Signature, Statement};
 use tidewatch_mesh::Class;
 
 use super::Replica;
 use super::intake::{EFFORT_MAX, SIGNATURE_EFFORT, WASTED_EFFORT_MAX};
 use super::message::{Message, Reply, Request};
 use super::outbox::Outbox;
+use super::sequels::{Context, Sequel, Sequels, Signatures};
 use super::store::Store;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
-use crate::state::excerpt::Bulletin;
+use crate::state::excerpt::{Bulletin, UNSIGNED};
 use crate::state::patch;
 use crate::state::snapshot::{Mark, Snapshot};
+use crate::state::vector::Place;
 
 /// In one audit: about a packet of them.
 pub const AUDITED_MAX: usize = 240;
@@ -39,7 +41,32 @@ pub struct Bulletins {
     audited: MemberSet,
     /// By author and claimant.
     suspicions: BTreeMap<(MemberId, MemberId), Suspicion>,
+    /// By feed.
+    contexts: BTreeMap<MemberId, Context>,
 }
+
+impl Bulletins {
+    pub fn forget(&mut self, peer: MemberId) {
+        self.contexts.remove(&peer);
+    }
+}
+
+enum Arrival {
+    Afresh(Bulletin),
+    Further(Sequel, Signature),
+}
+
+impl Arrival {
+    fn author(&self) -> MemberId {
+        match self {
+            Arrival::Afresh(it) => it.author,
+            Arrival::Further(it, _) => it.author,
+        }
+    }
+}
+
+/// An excerpt whose signature is yet to be checked, and the effort that its author is to answer for.
+type Applied = (Snapshot, usize);
 
 #[derive(Debug)]
 struct Suspicion {
@@ -74,79 +101,160 @@ impl Replica {
         {
             self.store.admit_excerpt(now, Arc::new(self.writer.sign_excerpt(excerpt)), false);
             self.bulletins.release_at = now + self.cadence.release;
-            self.readers.changed(self.me, now);
+            self.readers.excerpted(self.me, now);
         }
     }
 
-    pub(super) fn take_bulletins(&mut self, now: Duration, mut mail: Vec<(MemberId, Bulletin)>) {
+    pub(super) fn take_bulletins(&mut self, now: Duration, mail: Vec<(MemberId, Message)>) {
+        let mut signed = Vec::new();
+        for (peer, message) in mail {
+            match message {
+                Message::Bulletins(all) => {
+                    signed.extend(all.into_iter().map(|it| (peer, Arrival::Afresh(it))));
+                }
+                Message::Sequels(message) => {
+                    match (self.unpack(peer, &message), message.signatures) {
+                        (sequels, Signatures::Each(signatures)) => {
+                            let all = sequels.into_iter().zip(signatures);
+                            signed.extend(all.map(|it| (peer, Arrival::Further(it.0, it.1))));
+                        }
+                        (sequels, Signatures::Together(all)) => {
+                            self.take_each(now, std::mem::take(&mut signed));
+                            self.take_together(now, peer, sequels, &all);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.take_each(now, signed);
+    }
+
+    fn unpack(&mut self, peer: MemberId, message: &Sequels) -> Vec<Sequel> {
+        self.bulletins.contexts.entry(peer).or_default().unpack(message).unwrap_or_else(|_| {
+            self.feeds.lost_step(peer, self.roster.iter().map(|it| it.0));
+            Vec::new()
+        })
+    }
+
+    fn take_each(&mut self, now: Duration, mut mail: Vec<(MemberId, Arrival)>) {
         // One of each author at a time, so that their signatures can be checked as one batch.
-        mail.sort_by_key(|(_, it)| it.author);
-        let chains = mail.chunk_by(|a, b| a.1.author == b.1.author);
+        mail.sort_by_key(|(_, it)| it.author());
+        let chains = mail.chunk_by(|a, b| a.1.author() == b.1.author());
         let mut ranked = Vec::from_iter(chains.flat_map(|chain| chain.iter().zip(0usize..)));
         ranked.sort_by_key(|&(_, rank)| rank);
         for batch in ranked.chunk_by(|a, b| a.1 == b.1) {
-            let (mut applied, mut statements) = (Vec::new(), Vec::new());
-            for &(&(peer, ref bulletin), _) in batch {
-                if let Some((excerpt, effort)) = self.apply_bulletin(now, peer, bulletin) {
-                    let key = self.roster.members[excerpt.author.index()].key;
-                    statements.push(excerpt.excerpt_statement(key));
-                    applied.push((peer, excerpt, effort));
+            let mut applied = Vec::new();
+            for &(&(peer, ref arrival), _) in batch {
+                if self.feeds.feed(arrival.author()) == Some(peer) {
+                    applied.extend(self.apply(now, peer, arrival).map(|it| (peer, it)));
                 }
             }
-            let verdicts = self.crypto.verify_each(&statements);
-            for ((peer, excerpt, effort), holds) in applied.into_iter().zip(verdicts) {
-                let author = excerpt.author;
-                if !holds {
-                    self.refuse_bulletin(now, peer, author);
-                    continue;
+            let statements = Vec::from_iter(applied.iter().map(|it| self.statement(&it.1)));
+            for ((peer, it), holds) in applied.into_iter().zip(self.crypto.verify_each(&statements))
+            {
+                match holds {
+                    true => self.admit_excerpt(now, it),
+                    false => self.refuse_bulletin(now, peer, it.0.author),
                 }
-                self.charge_effort(now, author, effort + SIGNATURE_EFFORT);
-                self.store.admit_excerpt(
-                    now,
-                    Arc::new(excerpt),
-                    self.store.delayed.0.contains(author),
-                );
-                self.bulletins.heard_at.insert(author, now);
-                self.readers.changed(author, now + self.cadence.linger);
-                self.progress.bulletins += 1;
             }
         }
     }
 
-    /// Also gives the effort that its author is to answer for.
-    fn apply_bulletin(
+    /// All or none, so it takes even those of an author whose feed has just changed.
+    fn take_together(
         &mut self,
         now: Duration,
         peer: MemberId,
-        bulletin @ &Bulletin { author, after, sequence, .. }: &Bulletin,
-    ) -> Option<(Snapshot, usize)> {
-        let branch = self.plain_branch(author).filter(|_| self.feeds.feed(author) == Some(peer))?;
-        let (held, reached) = (self.store.excerpt(author), |it: &Snapshot| it.seal.place.sequence);
+        sequels: Vec<Sequel>,
+        all: &HalfAggregate,
+    ) {
+        let members =
+            sequels.iter().map(|it| it.author).filter(|&it| self.roster.get(it).is_some());
+        let authors = MemberSet::from_iter(members);
+        let are_distinct = authors.len() == sequels.len() && !authors.is_empty();
+        let apply = |it| self.apply(now, peer, &Arrival::Further(it, UNSIGNED));
+        let applied =
+            are_distinct.then(|| sequels.into_iter().map(apply).collect::<Option<Vec<_>>>());
+        let Some(applied) = applied.flatten() else {
+            return self.feeds.lost_step(peer, authors.iter());
+        };
+        let statements = Vec::from_iter(applied.iter().map(|it| self.statement(it)));
+        if self.crypto.verify_half_aggregate(&statements, all) {
+            applied.into_iter().for_each(|it| self.admit_excerpt(now, it));
+        } else {
+            self.progress.refused_runs += 1;
+            self.shun(now, peer);
+            self.feeds.lost_step(peer, authors.iter());
+        }
+    }
+
+    fn statement(&self, (excerpt, _): &Applied) -> Statement {
+        excerpt.excerpt_statement(self.roster.members[excerpt.author.index()].key)
+    }
+
+    fn admit_excerpt(&mut self, now: Duration, (excerpt, effort): Applied) {
+        let author = excerpt.author;
+        self.charge_effort(now, author, effort + SIGNATURE_EFFORT);
+        self.store.admit_excerpt(now, Arc::new(excerpt), self.store.delayed.0.contains(author));
+        self.bulletins.heard_at.insert(author, now);
+        self.readers.excerpted(author, now + self.cadence.linger);
+        self.progress.bulletins += 1;
+    }
+
+    fn apply(&mut self, now: Duration, peer: MemberId, arrival: &Arrival) -> Option<Applied> {
+        let (&Arrival::Afresh(Bulletin { author, after, sequence, .. })
+        | &Arrival::Further(Sequel { author, after, sequence, .. }, _)) = arrival;
+        let (branch, held) = (self.plain_branch(author)?, self.store.excerpt(author));
+        let reached = |it: &Snapshot| it.seal.place.sequence;
+        let fits = |it: &Snapshot| match arrival {
+            Arrival::Afresh(_) => (after..sequence).contains(&reached(it)),
+            Arrival::Further(..) => after == reached(it) && after < sequence,
+        };
+        let made;
         let base = match held {
-            Some(held) if reached(held) >= sequence => return None,
+            // One that came with no signature of its own can't be passed on until it has come again.
+            Some(it) if (reached(it), it.seal.signature != UNSIGNED) > (sequence, false) => {
+                return None;
+            }
             _ if !self.may_take(now, author) || self.shuns(now, peer) => None,
-            _ if after == 0 => Some(Contribution::default()),
-            Some(held) if reached(held) >= after => Some(held.contribution.clone()),
+            _ if after == 0 && matches!(arrival, Arrival::Afresh(_)) => {
+                made = Some(Contribution::default());
+                made.as_ref()
+            }
+            Some(held) if reached(held) == sequence => return None,
+            Some(held) if fits(held) => Some(&held.contribution),
             _ if reached(branch) >= sequence && self.tiers.periodic.contains(author) => {
                 return None;
             }
-            _ if (after..sequence).contains(&reached(branch)) => {
-                branch.excerpt().map(|it| it.contribution)
+            _ if fits(branch) => {
+                made = branch.excerpt().map(|it| it.contribution);
+                made.as_ref()
             }
-            _ => None,
+            _ => {
+                self.feeds.lost_step(peer, [author]);
+                return None;
+            }
         };
         let Some(base) = base else {
             self.feeds.missed(author, peer);
             return None;
         };
         let owner = Owner::Named(&self.roster.members[author.index()].name);
-        let effort = &mut Effort::up_to(EFFORT_MAX);
-        let Ok(excerpt) = bulletin.clone().apply(owner, (branch, &base), effort) else {
+        let (effort, start) = (&mut Effort::up_to(EFFORT_MAX), branch.seal.place.start);
+        let excerpt = match arrival {
+            Arrival::Afresh(it) => it.clone().apply(owner, (branch, base), effort),
+            Arrival::Further(it, signature) => {
+                let next = it.edits.apply(owner, (base, Place { start, sequence }), effort);
+                next.map(|it| Snapshot::unchecked(author, start, it, *signature))
+            }
+        };
+        let Ok(excerpt) = excerpt else {
             self.refuse_bulletin(now, peer, author);
             return None;
         };
         // As with a patch, its sender may have padded it.
-        let authors = effort.spent().min(patch::worth(&base, &excerpt.contribution));
+        let authors = effort.spent().min(patch::worth(base, &excerpt.contribution));
         if effort.spent() - authors > WASTED_EFFORT_MAX {
             self.shun(now, peer);
         }

@@ -90,6 +90,15 @@ impl Feeds {
         feed.wants_refresh |= feed.peer == Some(peer);
     }
 
+    /// We lack what `peer` takes us to hold of these authors' excerpts.
+    pub fn lost_step(&mut self, peer: MemberId, authors: impl IntoIterator<Item = MemberId>) {
+        for author in authors {
+            if let Some(feed) = self.by_author.get_mut(author.index()) {
+                feed.is_out_of_step |= feed.peer == Some(peer) && feed.pace != Pace::Live;
+            }
+        }
+    }
+
     pub fn detour(
         &mut self,
         now: Duration,

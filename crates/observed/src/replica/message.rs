@@ -5,6 +5,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
 use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
+use super::sequels::Sequels;
 use crate::state::delta::Delta;
 use crate::state::excerpt::Bulletin;
 use crate::state::patch::Footing;
@@ -43,6 +44,7 @@ pub enum Message {
     /// As `Subscribe`, for authors that are not simply taken live.
     SubscribeAt(Vec<(MemberId, Pace, Vec<Footing>)>),
     Bulletins(Vec<Bulletin>),
+    Sequels(Sequels),
 }
 
 /// What a subscriber wants of an author.

@@ -4,24 +4,34 @@
 //! out whole instead. So an author that signs no excerpts, or too large ones, costs bytes and hides no alarm.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{Crypto, MemberId, MemberSet, Roster};
 use tidewatch_mesh::Class;
 
 use super::cadence::Cadence;
 use super::message::{Message, Pace};
 use super::outbox::Outbox;
+use super::sequels::{Context, Sequel, Signatures};
 use super::store::Store;
-use crate::state::excerpt::Bulletin;
+use crate::state::edits::Edits;
+use crate::state::excerpt::{Bulletin, UNSIGNED};
 use crate::state::patch::Footing;
+use crate::state::snapshot::Snapshot;
 
 const BULLETIN_BYTES_MAX: usize = 16 << 10;
+/// So many usual ones fill a packet.
+const SEQUELS_A_PACKET: usize = 11;
+/// Signatures go whole for so long after a reader subscribes, since one sequel that it can't take would spoil the rest.
+const SETTLING: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 struct Cursor {
     /// The excerpt that the reader holds or can make.
     footing: Option<Footing>,
+    /// That excerpt, if we sent it.
+    sent: Option<Arc<Snapshot>>,
     /// It is pushed whole snapshots too, and wants bulletins only to pass them on.
     is_relay: bool,
     /// Since when an urgent change has been held here that it has not been told of.
@@ -31,18 +41,43 @@ struct Cursor {
 #[derive(Debug, Default)]
 struct Reader {
     cursors: BTreeMap<MemberId, Cursor>,
-    /// The authors that may have something for it, and when each is due.
-    pending: BTreeMap<MemberId, Duration>,
+    /// The authors that have a later excerpt for it, and when the first of those is due.
+    news: (MemberSet, Option<Duration>),
+    /// The authors whose snapshots may have an urgent change that no excerpt has, and when to look.
+    checks: BTreeMap<MemberId, Duration>,
+    /// The last author that it was told of, so that on a short link they take turns.
+    last_told: Option<MemberId>,
+    context: Context,
+    subscribed_at: Duration,
 }
 
 #[derive(Debug, Default)]
-pub struct Readers(BTreeMap<MemberId, Reader>);
+pub struct Readers {
+    by_peer: BTreeMap<MemberId, Reader>,
+    /// All that anybody reads.
+    pub authors: MemberSet,
+}
+
+/// What a push goes by.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub now: Duration,
+    pub store: &'a Store,
+    pub cadence: &'a Cadence,
+    pub roster: &'a Roster,
+    pub crypto: &'a Crypto,
+}
+
+enum Told {
+    Afresh(Bulletin),
+    Further(Sequel),
+}
 
 impl Readers {
     /// `footings` are of the whole snapshots that `peer` holds.
     pub fn subscribe(
         &mut self,
-        peer: MemberId,
+        (now, peer): (Duration, MemberId),
         (author, pace, footings): (MemberId, Pace, &[Footing]),
         store: &Store,
     ) {
@@ -52,105 +87,172 @@ impl Readers {
             let held = footings.iter().find(|it| it.place.start == branch.seal.place.start);
             held.map(|&it| branch.excerpt_footing(it))
         });
-        let reader = self.0.entry(peer).or_default();
-        reader.cursors.insert(author, Cursor { footing, is_relay, untold_since: None });
-        reader.pending.insert(author, Duration::ZERO);
+        let reader = self.by_peer.entry(peer).or_default();
+        reader.cursors.insert(author, Cursor { footing, sent: None, is_relay, untold_since: None });
+        reader.note(author, now);
+        reader.checks.insert(author, now);
+        (reader.context, reader.subscribed_at) = (Context::default(), now);
+        self.authors.insert(author);
     }
 
     pub fn cancel(&mut self, peer: MemberId, authors: impl Iterator<Item = MemberId>) {
-        if let Some(reader) = self.0.get_mut(&peer) {
-            for author in authors {
-                reader.cursors.remove(&author);
-                reader.pending.remove(&author);
-            }
+        if let Some(reader) = self.by_peer.get_mut(&peer)
+            && authors.filter_map(|it| reader.cursors.remove(&it)).count() > 0
+        {
+            self.recount();
         }
     }
 
     pub fn forget(&mut self, peer: MemberId) {
-        self.0.remove(&peer);
+        self.by_peer.remove(&peer);
+        self.recount();
     }
 
-    pub fn authors(&self) -> MemberSet {
-        self.0.values().flat_map(|it| it.cursors.keys().copied()).collect()
+    fn recount(&mut self) {
+        self.by_peer.retain(|_, it| !it.cursors.is_empty());
+        self.authors = self.by_peer.values().flat_map(|it| it.cursors.keys().copied()).collect();
     }
 
-    /// A later snapshot or excerpt of this author is held, and should be told of by `due`.
+    /// A later excerpt of this author is held, and should be told of by `due`.
+    pub fn excerpted(&mut self, author: MemberId, due: Duration) {
+        self.of(author).for_each(|reader| reader.note(author, due));
+    }
+
+    /// A later snapshot is, whose excerpt should have come by `due`.
     pub fn changed(&mut self, author: MemberId, due: Duration) {
-        for reader in self.0.values_mut().filter(|it| it.cursors.contains_key(&author)) {
-            reader.pending.entry(author).and_modify(|it| *it = due.min(*it)).or_insert(due);
+        for reader in self.of(author).filter(|it| !it.cursors[&author].is_relay) {
+            reader.checks.entry(author).or_insert(due);
         }
     }
 
-    /// Gives the readers that must be pushed an author whole, each with that author.
+    fn of(&mut self, author: MemberId) -> impl Iterator<Item = &mut Reader> {
+        let all = self.authors.contains(author).then(|| self.by_peer.values_mut());
+        all.into_iter().flatten().filter(move |it| it.cursors.contains_key(&author))
+    }
+
+    /// Those that are to be sent something now.
+    pub fn due(&self, now: Duration) -> MemberSet {
+        let is_due = |(authors, due): &(MemberSet, Option<Duration>)| {
+            due.is_some_and(|it| now >= it || authors.len() >= SEQUELS_A_PACKET)
+        };
+        self.by_peer.iter().filter(|it| is_due(&it.1.news)).map(|it| *it.0).collect()
+    }
+
+    /// Tells `peers` their news. Gives the readers that must be pushed an author whole, each with that author.
     pub fn push(
         &mut self,
-        now: Duration,
-        store: &Store,
-        cadence: &Cadence,
+        peers: &MemberSet,
+        scene: Scene,
         outbox: &mut Outbox,
     ) -> Vec<(MemberId, MemberId)> {
         let mut owed_whole = Vec::new();
-        for (&peer, Reader { cursors, pending }) in &mut self.0 {
-            if pending.values().all(|&due| now < due) || !outbox.may_send(peer, Class::Observed) {
-                continue;
-            }
-            let mut waiting = Vec::from_iter(pending.iter().map(|(&author, &due)| (due, author)));
-            waiting.sort_unstable();
-            let (mut bulletins, mut bytes) = (Vec::new(), 0);
-            for (_, author) in waiting {
-                let Some(cursor) = cursors.get_mut(&author) else { continue };
-                if bytes >= outbox.turn_bytes(peer) {
-                    break;
-                }
-                // The whole snapshot that it is in line with must go first.
-                if store.realigned.contains(author) {
-                    continue;
-                }
-                pending.remove(&author);
-                if let Some(bulletin) = cursor.advance(author, store, outbox) {
-                    bytes += bulletin.bytes();
-                    bulletins.push(bulletin);
-                }
-                let Some(branch) = store.sole_branch(author).filter(|_| !cursor.is_relay) else {
-                    continue;
-                };
-                let told = cursor.footing.filter(|it| it.place.start == branch.seal.place.start);
-                if branch.urgent_sequence() <= told.map_or(0, |it| it.place.sequence) {
-                    continue;
-                }
-                let deadline =
-                    *cursor.untold_since.get_or_insert(now) + cadence.release + cadence.settle;
-                if now < deadline {
-                    pending.insert(author, deadline);
-                } else {
-                    cursor.footing = Some(branch.excerpt_footing(branch.footing()));
-                    cursor.untold_since = None;
-                    owed_whole.push((peer, author));
-                }
-            }
-            if !bulletins.is_empty() {
-                outbox.send(peer, Class::Observed, &Message::Bulletins(bulletins));
+        for (&peer, reader) in &mut self.by_peer {
+            if outbox.may_send(peer, Class::Observed) {
+                peers.contains(peer).then(|| reader.tell(peer, scene, outbox));
+                owed_whole.extend(reader.untold(scene).into_iter().map(|author| (peer, author)));
             }
         }
         owed_whole
     }
 }
 
+impl Reader {
+    fn note(&mut self, author: MemberId, due: Duration) {
+        self.news.0.insert(author);
+        self.news.1 = Some(self.news.1.map_or(due, |it| it.min(due)));
+    }
+
+    fn tell(&mut self, peer: MemberId, scene: Scene, outbox: &mut Outbox) {
+        let Scene { now, store, roster, crypto, .. } = scene;
+        // The whole snapshot that an excerpt is in line with must go first.
+        let mut waiting = Vec::from_iter(self.news.0.difference(&store.realigned).iter());
+        waiting.sort_by_key(|&author| Some(author) <= self.last_told);
+        let (mut bulletins, mut sequels, mut statements) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut room, mut may_halve) =
+            (outbox.turn_bytes(peer), now >= self.subscribed_at + SETTLING);
+        for author in waiting {
+            if room == 0 {
+                break;
+            }
+            self.news.0.remove(author);
+            self.last_told = Some(author);
+            let Some((cursor, excerpt)) = self.cursors.get_mut(&author).zip(store.excerpt(author))
+            else {
+                continue;
+            };
+            match cursor.advance(excerpt, outbox) {
+                Some(Told::Afresh(bulletin)) => {
+                    room = room.saturating_sub(bulletin.bytes());
+                    bulletins.push(bulletin);
+                }
+                Some(Told::Further(sequel)) => {
+                    room = room.saturating_sub(sequel.bytes());
+                    may_halve &= !cursor.is_relay;
+                    sequels.push(sequel);
+                    statements.push(excerpt.excerpt_statement(roster.members[author.index()].key));
+                }
+                None => {}
+            }
+        }
+        self.news.1.take_if(|_| self.news.0.is_empty());
+        if !bulletins.is_empty() {
+            outbox.send(peer, Class::Observed, &Message::Bulletins(bulletins));
+        }
+        if !sequels.is_empty() {
+            let signatures = match may_halve && sequels.len() > 1 {
+                true => Signatures::Together(crypto.half_aggregate(&statements)),
+                false => Signatures::Each(statements.iter().map(|it| it.signature).collect()),
+            };
+            let sequels = self.context.pack(&sequels, signatures);
+            outbox.send(peer, Class::Observed, &Message::Sequels(sequels));
+        }
+    }
+
+    /// The authors with an urgent change that no excerpt has brought in time.
+    fn untold(&mut self, Scene { now, store, cadence, .. }: Scene) -> Vec<MemberId> {
+        let due = self.checks.extract_if(.., |&it, &mut at| now >= at && !self.news.0.contains(it));
+        let mut untold = Vec::new();
+        for (author, _) in Vec::from_iter(due) {
+            let cursor = self.cursors.get_mut(&author).filter(|it| !it.is_relay);
+            let Some((cursor, branch)) = cursor.zip(store.sole_branch(author)) else { continue };
+            let told = cursor.footing.filter(|it| it.place.start == branch.seal.place.start);
+            let told = told.map_or(0, |it| it.place.sequence);
+            if branch.seal.place.sequence <= told || branch.urgent_sequence() <= told {
+                continue;
+            }
+            let deadline =
+                *cursor.untold_since.get_or_insert(now) + cadence.release + cadence.settle;
+            if now < deadline {
+                self.checks.insert(author, deadline);
+            } else {
+                cursor.footing = Some(branch.excerpt_footing(branch.footing()));
+                (cursor.sent, cursor.untold_since) = (None, None);
+                untold.push(author);
+            }
+        }
+        untold
+    }
+}
+
 impl Cursor {
-    fn advance(
-        &mut self,
-        author: MemberId,
-        store: &Store,
-        outbox: &mut Outbox,
-    ) -> Option<Bulletin> {
-        let excerpt = store.excerpt(author)?;
-        let footing = self.footing.filter(|it| it.place.start == excerpt.seal.place.start);
-        let told = footing.map_or(0, |it| it.place.sequence);
-        (excerpt.urgent_sequence() > told).then_some(())?;
+    fn advance(&mut self, excerpt: &Arc<Snapshot>, outbox: &mut Outbox) -> Option<Told> {
+        let (author, end) = (excerpt.author, excerpt.seal.place);
+        let footing = self.footing.filter(|it| it.place.start == end.start);
+        let after = footing.map_or(0, |it| it.place.sequence);
+        (excerpt.seal.signature != UNSIGNED && excerpt.urgent_sequence() > after).then_some(())?;
         outbox.charge_reading(Class::Observed, excerpt.contribution.cell_bytes());
-        let bulletin =
-            Bulletin::to(excerpt, footing).filter(|it| it.bytes() <= BULLETIN_BYTES_MAX)?;
+        let sent = self.sent.as_ref().filter(|it| it.is_in_line_with(excerpt));
+        let edits =
+            sent.and_then(|it| Edits::between(&it.contribution, &excerpt.contribution, end));
+        let told = match edits.map(|edits| Sequel { author, after, sequence: end.sequence, edits })
+        {
+            Some(it) => (it.bytes() <= BULLETIN_BYTES_MAX).then_some(Told::Further(it))?,
+            None => Told::Afresh(
+                Bulletin::to(excerpt, footing).filter(|it| it.bytes() <= BULLETIN_BYTES_MAX)?,
+            ),
+        };
         (self.footing, self.untold_since) = (Some(excerpt.footing()), None);
-        Some(bulletin)
+        self.sent = Some(excerpt.clone());
+        Some(told)
     }
 }

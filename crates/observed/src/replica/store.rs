@@ -204,8 +204,8 @@ impl Store {
         if let [only] = self.holding(author).branches() { Some(only) } else { None }
     }
 
-    pub fn excerpt(&self, author: MemberId) -> Option<&Snapshot> {
-        self.kept(author).excerpt.as_deref()
+    pub fn excerpt(&self, author: MemberId) -> Option<&Arc<Snapshot>> {
+        self.kept(author).excerpt.as_ref()
     }
 
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.

@@ -170,18 +170,27 @@ impl Subscribers {
         }
     }
 
-    /// Subscribers take turns. Each is sent something once a packet is full or anything is due.
-    pub fn push(&mut self, now: Duration, store: &Store, cadence: &Cadence, outbox: &mut Outbox) {
+    /// Those for which a packet is full or anything is due.
+    pub fn due(&self, now: Duration) -> MemberSet {
+        let is_due = |it: &Subscriber| {
+            it.pending_bytes >= PACKET_BYTES || it.pending.values().any(|&at| now >= at)
+        };
+        self.by_peer.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// The subscribers that are `due` take turns.
+    pub fn push(
+        &mut self,
+        (now, due): (Duration, &MemberSet),
+        store: &Store,
+        cadence: &Cadence,
+        outbox: &mut Outbox,
+    ) {
         self.choose_lifelines(now, outbox.routes);
         for (&peer, subscriber) in self.by_peer.iter_mut().filter(|it| now < it.1.lifeline_until) {
             subscriber.push_lifeline(now, (self.me, peer), store, outbox);
         }
-        let is_due = |(&peer, it): (&MemberId, &Subscriber)| {
-            let is_due =
-                it.pending_bytes >= PACKET_BYTES || it.pending.values().any(|&at| now >= at);
-            (is_due && outbox.may_send(peer, Class::Observed)).then_some(peer)
-        };
-        let mut due: Vec<_> = self.by_peer.iter().filter_map(is_due).collect();
+        let mut due = Vec::from_iter(due.iter().filter(|&it| outbox.may_send(it, Class::Observed)));
         due.sort_by_key(|&peer| peer <= self.last_served);
         for (served, &peer) in due.iter().enumerate() {
             let share = match outbox.room(Class::Observed) {

@@ -87,6 +87,8 @@ pub struct Takes(u8);
 impl Takes {
     /// It only says that its own write is the later, whatever the clocks say.
     pub const NOTHING: Takes = Takes(0);
+    /// A value, a mark, an element or a total.
+    pub const USUAL: Takes = Takes(1);
     pub const ALL: Takes = Takes(7);
     /// Also all that came before in the same stream, for as long as the write that it names is held.
     pub const EARLIER: Takes = Takes(8);
@@ -95,7 +97,7 @@ impl Takes {
         match body {
             Body::Unit(_) => Takes(2),
             Body::AgeLimit(_) => Takes(4),
-            _ => Takes(1),
+            _ => Takes::USUAL,
         }
     }
 
@@ -108,11 +110,11 @@ impl Takes {
         self == Takes::NOTHING || self.0 & left.0 != 0
     }
 
-    pub(super) fn pack(self, to: &mut Vec<u8>) {
+    pub(crate) fn pack(self, to: &mut Vec<u8>) {
         to.push(self.0);
     }
 
-    pub(super) fn unpack(from: &mut Unpack) -> Result<Takes, Flaw> {
+    pub(crate) fn unpack(from: &mut Unpack) -> Result<Takes, Flaw> {
         Some(Takes(from.byte()?)).filter(|it| it.0 < 16).ok_or(Flaw::Malformed)
     }
 }

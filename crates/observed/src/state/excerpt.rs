@@ -20,6 +20,9 @@ use super::snapshot::Snapshot;
 /// In any case. `WALM` is the alarm node of IEC 61400-25, and `$sessions` says which sources are still heard.
 const URGENT_WORDS: [&str; 4] = ["alarm", "walm", "isolat", "$sessions"];
 
+/// In the place of a signature that is yet to be made, or that came only as part of an aggregate.
+pub const UNSIGNED: Signature = Signature([0; 64]);
+
 /// Whether every node takes this key live. Authors and readers must agree, so it is part of the wire format.
 pub fn is_urgent(key: &str) -> bool {
     let path = key.split_once('/').map_or(&[][..], |(_, path)| path.as_bytes());
@@ -36,6 +39,7 @@ pub struct Bulletin {
     /// With nought, it has every urgent cell.
     pub after: u64,
     pub sequence: u64,
+    #[serde(with = "serde_bytes")]
     pub changes: Vec<u8>,
     pub signature: Signature,
 }
@@ -48,7 +52,7 @@ impl Snapshot {
         (bytes <= PATCHABLE_BYTES_MAX).then_some(())?;
         let bare = Contribution { vector: whole.vector.clone(), ..Contribution::default() };
         let urgent = bare.holding_only(whole.urgent_cells()).ok()?;
-        Some(Snapshot::unchecked(self.author, self.seal.place.start, urgent, Signature([0; 64])))
+        Some(Snapshot::unchecked(self.author, self.seal.place.start, urgent, UNSIGNED))
     }
 
     /// What must hold for `key` to have signed this excerpt. It can never pass for a snapshot's.

@@ -15,6 +15,7 @@ mod column;
 pub mod contribution;
 pub mod delta;
 pub mod dictionary;
+pub mod edits;
 pub mod effort;
 pub mod entry;
 pub mod excerpt;

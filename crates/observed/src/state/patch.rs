@@ -246,9 +246,10 @@ fn unpack_count(from: &mut Unpack, effort: &mut Effort) -> Result<usize, Flaw> {
 }
 
 /// Each cell as it lies in a page, end to end in the order of their slots.
-struct Cells {
-    bytes: Vec<u8>,
-    slots: Vec<(usize, Range<usize>)>,
+#[derive(Default)]
+pub(super) struct Cells {
+    pub bytes: Vec<u8>,
+    pub slots: Vec<(usize, Range<usize>)>,
 }
 
 fn unpack_cells(mut from: Unpack, effort: &mut Effort) -> Result<Cells, Flaw> {
@@ -276,7 +277,7 @@ fn unpack_cells(mut from: Unpack, effort: &mut Effort) -> Result<Cells, Flaw> {
     Ok(Cells { slots: slots.filter(|_| from.is_empty()).ok_or(Flaw::Malformed)?, bytes })
 }
 
-fn replace_cells(
+pub(super) fn replace_cells(
     next: &mut Contribution,
     Cells { bytes, slots }: Cells,
     effort: &mut Effort,

@@ -358,7 +358,9 @@ impl Network {
             *node.arrived.entry(now.uptime.as_secs()).or_default() += mail.bytes();
             match mail.open() {
                 Some(Message::Push { .. }) => node.pushed_bytes += mail.bytes(),
-                Some(Message::Bulletins(_)) => node.bulletin_bytes += mail.bytes(),
+                Some(Message::Bulletins(_) | Message::Sequels(_)) => {
+                    node.bulletin_bytes += mail.bytes()
+                }
                 _ => {}
             }
             node.port.receive(id(from), mail);
@@ -611,7 +613,7 @@ impl Node {
 
     fn post(&mut self, since: Duration, (peer, class, envelope): (MemberId, Class, Envelope)) {
         let is_withheld = match envelope.open().unwrap() {
-            Message::Push { .. } | Message::Bulletins(_) => self.withholds,
+            Message::Push { .. } | Message::Bulletins(_) | Message::Sequels(_) => self.withholds,
             Message::Reply(Reply::Differences(..) | Reply::Seals(_)) => false,
             Message::Reply(_) => self.answers_only_probes,
             _ => false,
