@@ -13,13 +13,16 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp, codec};
 
 use crate::format8;
 use crate::idempotency::{Entry, Head};
+use crate::state::delta::Delta;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
 use crate::state::pack::{Pack, Unpack};
 use crate::state::page::{Page, PageId};
+use crate::state::patch::Patch;
 use crate::state::run::Run;
 use crate::state::snapshot::{Manifest, Snapshot};
+use crate::state::vector::Place;
 
 /// Retention goes by whole segments, so even a slow one must end.
 pub const SEGMENT_AGE_MAX: Duration = Duration::from_secs(6 * 3600);
@@ -64,6 +67,8 @@ pub enum Record {
     Memory(Head),
     /// From here on, the log may be a period behind these authors, even in their urgent keys.
     Delayed(MemberSet, Duration),
+    /// Another member's. To history it is as the snapshot that it leads to, which has these places.
+    Patch(Arc<Patch>, Vec<Place>, Check),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -101,6 +106,11 @@ pub fn thin(segment: Vec<Vec<u8>>, keeping: MemberId) -> Vec<Vec<u8>> {
 
 pub fn run(run: &Arc<Run>, led_to: &Snapshot) -> Vec<u8> {
     frame(Some(run.author), &Record::Run(run.clone(), check(led_to)))
+}
+
+pub fn patch(patch: &Arc<Patch>, led_to: &Snapshot) -> Vec<u8> {
+    let places = led_to.vector().places().into();
+    frame(Some(patch.author), &Record::Patch(patch.clone(), places, check(led_to)))
 }
 
 pub fn snapshot(snapshot: &Snapshot, held: &BTreeMap<PageId, Page>) -> Vec<u8> {
@@ -166,6 +176,10 @@ impl Record {
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?
+            }
+            Record::Patch(patch, _, expected) => {
+                let base = holding.base_for(&Delta::Patch(patch.clone()))?;
+                patch.apply(owner, base, effort).ok().filter(|it| check(it) == *expected)?
             }
             Record::Snapshot(manifest) => {
                 let mut held = holding.pages();

@@ -290,6 +290,7 @@ fn following(place: Place) -> Place {
 fn places(record: &Record) -> Vec<Place> {
     match record {
         Record::Run(run, _) | Record::Run8(run, _) => vec![run.end()],
+        Record::Patch(_, places, _) => places.clone(),
         Record::Snapshot(manifest) => manifest.vector.places().into(),
         _ => Vec::new(),
     }

@@ -69,6 +69,10 @@ impl Tiers {
         Tiers { period, ..Tiers::default() }
     }
 
+    pub fn has_interests(&self) -> bool {
+        self.interests.prefixes.is_some() && !self.periodic.is_empty()
+    }
+
     /// Its feed has said what it holds.
     pub fn heard_from_feed(&mut self, author: MemberId) {
         self.waking.entry(author).and_modify(|since| *since = None);
@@ -117,8 +121,9 @@ impl Replica {
         self.tiers.is_over_budget = is_over;
     }
 
-    /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date.
+    /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date, and flushed.
     pub fn attend(&mut self, now: Duration, query: &Query) {
+        self.store.hurry(|it| query.wants(it));
         for author in self.store.delayed.0.iter().filter(|&it| query.wants(it)) {
             if self.store.snapshots(Some(author)).all(|it| it.contribution.time <= query.to) {
                 self.tiers.attended_until.insert(author, now + ATTENTION);

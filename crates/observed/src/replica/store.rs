@@ -15,6 +15,7 @@ use crate::changes::Changes;
 use crate::idempotency::{Entry, Head, Memory};
 use crate::record::{self, Opening, Record};
 use crate::state::contribution::Contribution;
+use crate::state::delta::Delta;
 use crate::state::facts;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
@@ -22,10 +23,15 @@ use crate::state::snapshot::{Mark, Snapshot};
 
 /// What was received can be had again, so it waits this long for a flush to share.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
+/// Each flush writes a block again. So a node with interests waits this long for what a relay pushed, and has flushed.
+const RELAYED_FLUSH_EVERY: Duration = Duration::from_secs(10);
 /// With this much waiting for a slow disk, the node takes in no more.
 const UNSAVED_BYTES_MAX: usize = 4 << 20;
 /// What start-up may have to replay, unless the state itself is larger: about half a second.
 const SEGMENT_BYTES: usize = 8 << 20;
+/// Each segment opens with the whole state. It goes on for so many times that, but for no more bytes than these.
+const SEGMENT_STATES: usize = 4;
+const SEGMENT_BYTES_MAX: usize = 24 << 20;
 
 #[derive(Debug, Default)]
 struct Kept {
@@ -77,13 +83,18 @@ pub struct Store {
     pub suspects_a_loss: bool,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
-    segment_bytes: usize,
+    early_bytes: usize,
+    /// Of all pages held.
+    state_bytes: usize,
     unsaved: Vec<Vec<u8>>,
     unsaved_bytes: usize,
     unsaved_authors: MemberSet,
+    /// How many of the unsaved records may wait for longer.
+    pub unsaved_relayed: usize,
     /// What may be claimed once the flush under way is done.
     saving: Option<Vec<(MemberId, Vec<Mark>)>>,
     saved_at: Duration,
+    is_awaited: bool,
     pub flushes: u64,
 }
 
@@ -144,14 +155,18 @@ impl Store {
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
             segment,
-            segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
+            early_bytes: start.0 as usize % (SEGMENT_BYTES / 2),
+            state_bytes: 0,
             unsaved: Vec::new(),
             unsaved_bytes: 0,
+            unsaved_relayed: 0,
             unsaved_authors: MemberSet::new(),
             saving: None,
             saved_at: Duration::ZERO,
+            is_awaited: false,
             flushes: 0,
         };
+        store.state_bytes = store.snapshots(None).map(page_bytes).sum();
         store.log(record::memory(store.memory.head()));
         store
     }
@@ -265,10 +280,20 @@ impl Store {
         self.unsaved_authors.contains(author)
     }
 
+    /// Makes the next flush due at once, if it has something of an author that `is_wanted`.
+    pub fn hurry(&mut self, is_wanted: impl FnMut(MemberId) -> bool) {
+        self.is_awaited |= self.unsaved_authors.iter().any(is_wanted);
+    }
+
     /// The first is due at once, since until then a crash would pass for a lost disk.
     pub fn is_flush_due(&self, now: Duration) -> bool {
-        let is_urgent = self.flushes == 0 || self.is_overloaded();
-        !self.unsaved.is_empty() && (now >= self.saved_at + FLUSH_EVERY || is_urgent)
+        let is_urgent = self.flushes == 0 || self.is_overloaded() || self.is_awaited;
+        let wait = if self.unsaved.len() > self.unsaved_relayed {
+            FLUSH_EVERY
+        } else {
+            RELAYED_FLUSH_EVERY
+        };
+        !self.unsaved.is_empty() && (now >= self.saved_at + wait || is_urgent)
     }
 
     /// Takes in and logs a snapshot from a neighbour, if it adds anything.
@@ -279,18 +304,23 @@ impl Store {
         &mut self,
         now: Duration,
         snapshot: &Arc<Snapshot>,
-        run: Option<&Arc<Run>>,
+        delta: Option<&Delta>,
         self_contained: bool,
     ) -> bool {
         let holding = self.holding(snapshot.author);
-        let held = if run.is_none() && !self_contained { holding.pages() } else { BTreeMap::new() };
-        if !self.show(now, snapshot, run) {
+        let held =
+            if delta.is_none() && !self_contained { holding.pages() } else { BTreeMap::new() };
+        if !self.show(now, snapshot, delta.and_then(Delta::as_run)) {
             return false;
         }
-        if let Some(run) = run {
-            self.log(record::run(run, snapshot));
+        match delta {
+            Some(Delta::Run(run)) => self.log(record::run(run, snapshot)),
+            Some(Delta::Patch(patch)) if !self_contained => {
+                self.log(record::patch(patch, snapshot))
+            }
+            _ => {}
         }
-        if run.is_none() || self_contained {
+        if delta.is_none() || self_contained {
             self.log(record::snapshot(snapshot, &held));
         }
         self.unsaved_authors.insert(snapshot.author);
@@ -308,6 +338,7 @@ impl Store {
 
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
         if let Some(old) = self.kept_mut(author).holding.discard(content) {
+            self.state_bytes -= page_bytes(&old);
             self.note_all_keys(now, &old, &[]);
             self.drop_excerpts(now, author);
             self.log(record::discard(author, content));
@@ -338,7 +369,7 @@ impl Store {
     pub fn save(&mut self, now: Now, unadmitted: Option<&Arc<Snapshot>>, out: &mut Vec<Output>) {
         let authors = mem::take(&mut self.unsaved_authors);
         self.saving = Some(authors.iter().map(|id| (id, self.holding(id).marks())).collect());
-        self.saved_at = now.uptime;
+        (self.saved_at, self.unsaved_relayed, self.is_awaited) = (now.uptime, 0, false);
         self.segment.bytes += mem::take(&mut self.unsaved_bytes);
         out.push(Output::Disk(Chore::Save(mem::take(&mut self.unsaved))));
 
@@ -380,17 +411,11 @@ impl Store {
     }
 
     fn is_segment_full(&self, wall: Timestamp, lasted: Duration) -> bool {
-        let state_bytes = || -> usize {
-            let pages = self
-                .holdings()
-                .flat_map(Holding::branches)
-                .flat_map(|snapshot| snapshot.contribution.pages());
-            pages.map(|page| page.bytes().len()).sum()
-        };
         // A node that restarts often has only its clock to go by.
         let age = self.segment.opening.map_or(lasted, |it| lasted.max(wall.since(it.wall)));
+        let usual = (self.state_bytes * SEGMENT_STATES).clamp(SEGMENT_BYTES, SEGMENT_BYTES_MAX);
         age > record::SEGMENT_AGE_MAX
-            || self.segment.bytes > self.segment_bytes && self.segment.bytes > state_bytes()
+            || self.segment.bytes > self.state_bytes.max(usual - self.early_bytes)
     }
 
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
@@ -402,6 +427,8 @@ impl Store {
         } else {
             self.drop_excerpts(now, snapshot.author);
         }
+        self.state_bytes += page_bytes(snapshot);
+        self.state_bytes -= replaced.iter().map(|it| page_bytes(it)).sum::<usize>();
         // New facts can settle a doubt, or raise one, in any key. A run brings none that do so in its own branch.
         let is_plain = |old: &Snapshot| match (is_alone, run) {
             (true, Some(_)) => true,
@@ -469,6 +496,10 @@ impl Store {
         self.touched.insert(author);
         kept_mut(&mut self.authors, author)
     }
+}
+
+fn page_bytes(snapshot: &Snapshot) -> usize {
+    snapshot.contribution.pages().map(|page| page.bytes().len()).sum()
 }
 
 fn kept_mut(authors: &mut Vec<Kept>, author: MemberId) -> &mut Kept {
