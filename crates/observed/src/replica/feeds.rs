@@ -33,7 +33,6 @@ struct Feed {
     pushed_at: Option<Duration>,
     /// When the author last moved on here, by any means.
     admitted_at: Duration,
-    detour: Option<Detour>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -48,6 +47,8 @@ struct Detour {
 #[derive(Debug, Default)]
 pub struct Feeds {
     by_author: Vec<Feed>,
+    /// The last of each author.
+    detours: BTreeMap<MemberId, Detour>,
     /// What former feeds have yet to be told.
     cancelled: BTreeMap<MemberId, MemberSet>,
 }
@@ -106,11 +107,10 @@ impl Feeds {
         (by, around): (MemberId, Option<MemberId>),
         cadence: &Cadence,
     ) {
-        let feed = self.of(author);
-        let again = feed.detour.filter(|last| last.around == around);
+        let again = self.detours.get(&author).filter(|last| last.around == around);
         let doublings = again.map_or(1, |last| DOUBLINGS_MAX.min(last.doublings + 1));
         let until = now + cadence.quiet * (1 << doublings);
-        feed.detour = Some(Detour { by, around, until, doublings });
+        self.detours.insert(author, Detour { by, around, until, doublings });
     }
 
     pub fn forget(&mut self, peer: MemberId) {
@@ -120,11 +120,11 @@ impl Feeds {
         }
     }
 
-    /// Tells each neighbour what has changed, for the authors that may be taken now, which have a `pace`.
+    /// Tells each neighbour what has changed, for the authors that may be taken now, each at its `pace`.
     pub fn subscribe(
         &mut self,
         now: Duration,
-        pace: impl Fn(MemberId) -> Option<Pace>,
+        (pace, may_take): (impl Fn(MemberId) -> Pace, impl Fn(MemberId) -> bool),
         store: &Store,
         cadence: &Cadence,
         outbox: &mut Outbox,
@@ -132,21 +132,21 @@ impl Feeds {
         let routes = outbox.routes;
         self.by_author.resize(self.by_author.len().max(routes.feeds.len()), Feed::default());
         let mut wanted = BTreeMap::<MemberId, Vec<_>>::new();
+        let mut detours = self.detours.iter().peekable();
         for ((author, feed), &routed) in (0..).map(MemberId).zip(&self.by_author).zip(&routes.feeds)
         {
             let holds =
                 |it: &Detour| now < it.until && it.around == routed && routes.ready.contains(it.by);
+            let detour = detours.next_if(|it| *it.0 == author).map(|it| *it.1);
             // With no route, the last feed is as good a guess as any.
-            let Some(peer) = feed.detour.filter(holds).map(|it| it.by).or(routed).or(feed.peer)
-            else {
+            let Some(peer) = detour.filter(holds).map(|it| it.by).or(routed).or(feed.peer) else {
                 continue;
             };
             // What was pushed before it last heard from us says nothing of its cursor.
             let is_due = (feed.is_out_of_step || feed.wants_refresh && feed.pace == Pace::Urgent)
                 && now >= feed.subscribed_at + cadence.round_trip;
-            if let Some(pace) = pace(author)
-                && (feed.peer != Some(peer) || feed.pace != pace || is_due)
-            {
+            let pace = pace(author);
+            if (feed.peer != Some(peer) || feed.pace != pace || is_due) && may_take(author) {
                 wanted.entry(peer).or_default().push((feed.admitted_at, author, pace));
             }
         }

@@ -26,6 +26,7 @@ const PERIOD_PER_MEMBER: Duration = Duration::from_millis(1250);
 const PERIOD_MIN: Duration = Duration::from_secs(60);
 /// It is so many times longer while the node is over its budget.
 const THRIFT_TIMES: u32 = 4;
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// An author whose history is asked for is taken live for so long.
 const ATTENTION: Duration = Duration::from_secs(60);
 
@@ -57,8 +58,9 @@ pub struct Tiers {
     pub restraint: Option<Restraint>,
     pub period: Duration,
     pub periodic: MemberSet,
-    /// When each of those was last asked for whole.
+    /// When each of those was last asked for whole, and when to look through them again.
     refreshed_at: BTreeMap<MemberId, Duration>,
+    review_at: Duration,
     /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
     waking: BTreeMap<MemberId, Option<Duration>>,
 }
@@ -149,12 +151,13 @@ impl Replica {
 
         let mut periodic = MemberSet::new();
         if self.tiers.restraint.is_some() {
-            let live = self.tiers.named.0.union(&self.subscribers.authors());
+            let live = self.tiers.named.0.union(&self.subscribers.authors);
+            let were_plain = self.tiers.periodic.difference(&self.store.realigned);
             periodic.extend(self.roster.iter().map(|(id, _)| id).filter(|&author| {
                 author != self.me
                     && !live.contains(author)
                     && !self.tiers.attended_until.contains_key(&author)
-                    && self.plain_branch(author).is_some()
+                    && (were_plain.contains(author) || self.plain_branch(author).is_some())
                     // On a link that can't carry it all, the node might otherwise never catch up.
                     && (has_caught_up || self.tiers.strain.period().is_some())
             }));
@@ -203,14 +206,18 @@ impl Replica {
     }
 
     fn ask_for_refreshes(&mut self, now: Duration) {
-        let Tiers { periodic, refreshed_at, period, .. } = &mut self.tiers;
+        let Tiers { periodic, refreshed_at, review_at, period, .. } = &mut self.tiers;
         // Uptime may be less than a period, so these times are counted from well before it.
         let now = now + Duration::from_secs(u32::MAX.into());
+        if now < *review_at {
+            return;
+        }
+        *review_at = now + (*period / periodic.len().max(16) as u32).min(REVIEW_EVERY);
         for author in periodic.iter() {
             // The first is at a random time, which spreads them evenly.
             let first = || now.saturating_sub(period.mul_f64(self.rng.random()));
             let last = refreshed_at.entry(author).or_insert_with(first);
-            if now >= *last + *period {
+            if *review_at >= *last + *period {
                 *last = now;
                 self.feeds.refresh(author);
             }

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Roster};
+use tidewatch_fleet::{Epoch, MemberId, MemberSet, Roster};
 use tidewatch_mesh::Class;
 
 use super::cadence::Cadence;
@@ -51,15 +51,16 @@ struct Cursor {
     /// that took of an equal share of the link, so that a flood delays no modest author (Zhang,
     /// "VirtualClock").
     turn: Duration,
-    /// It asked for bulletins alone.
-    is_periodic: bool,
-    /// It no longer is, and is to be told what we hold even if nothing has changed.
+    /// It had asked for bulletins alone, and is to be told what we hold even if nothing has changed.
     has_woken: bool,
 }
 
 #[derive(Debug, Default)]
 struct Subscriber {
     cursors: BTreeMap<MemberId, Cursor>,
+    /// Their authors, and those of them that it takes live.
+    taken: MemberSet,
+    live: MemberSet,
     /// The authors that have changed since their cursors, and when each is due to be pushed.
     pending: BTreeMap<MemberId, Duration>,
     /// About what those will take.
@@ -80,11 +81,21 @@ pub struct Subscribers {
     me: MemberId,
     by_peer: BTreeMap<MemberId, Subscriber>,
     last_served: MemberId,
+    /// All that anybody takes from us.
+    pub authors: MemberSet,
+    /// The neighbours that were ready at the last draft, and its epoch, unless the subscribers have changed since.
+    drafted_among: Option<(MemberSet, Epoch)>,
 }
 
 impl Subscribers {
     pub fn new(me: MemberId) -> Subscribers {
-        Subscribers { me, by_peer: BTreeMap::new(), last_served: me }
+        Subscribers {
+            me,
+            by_peer: BTreeMap::new(),
+            last_served: me,
+            authors: MemberSet::new(),
+            drafted_among: None,
+        }
     }
 
     /// `cursors` must be of members.
@@ -97,6 +108,8 @@ impl Subscribers {
         let subscriber = self.by_peer.entry(peer).or_default();
         subscriber.cursors.retain(|&author, _| !cancel.contains(author));
         subscriber.pending.retain(|&author, _| !cancel.contains(author));
+        subscriber.taken = subscriber.taken.difference(cancel);
+        subscriber.live = subscriber.live.difference(cancel);
         for ((author, pace, mut footings), rank) in cursors.zip(0..) {
             footings.truncate(MARKS_MAX);
             if author == self.me {
@@ -104,25 +117,33 @@ impl Subscribers {
             }
             let old = subscriber.cursors.get(&author);
             let turn = old.map_or(Duration::from_nanos(rank), |it| it.turn);
-            let is_periodic = matches!(pace, Pace::Urgent | Pace::Once);
-            let has_woken = !is_periodic && old.is_some_and(|it| it.is_periodic);
-            subscriber.cursors.insert(author, Cursor { footings, turn, is_periodic, has_woken });
+            let has_woken = match pace {
+                Pace::Live | Pace::Relayed => subscriber.live.insert(author) && old.is_some(),
+                Pace::Urgent | Pace::Once => {
+                    subscriber.live.remove(author);
+                    false
+                }
+            };
+            subscriber.taken.insert(author);
+            subscriber.cursors.insert(author, Cursor { footings, turn, has_woken });
             if pace == Pace::Once || subscriber.is_live(author, self.me) {
                 subscriber.pending.insert(author, Duration::ZERO);
             }
         }
+        self.recount();
     }
 
-    /// All that anybody takes from us.
-    pub fn authors(&self) -> MemberSet {
-        self.by_peer.values().flat_map(|it| it.cursors.keys().copied()).collect()
+    fn recount(&mut self) {
+        self.authors = self.by_peer.values().fold(MemberSet::new(), |all, it| all.union(&it.taken));
+        self.drafted_among = None;
     }
 
     /// Pushes an author whole, however it is taken, to one subscriber or to all.
     pub fn push_whole(&mut self, peer: Option<MemberId>, author: MemberId) {
         for (&to, it) in &mut self.by_peer {
             if peer.is_none_or(|peer| peer == to)
-                && it.cursors.get(&author).is_some_and(|it| it.is_periodic)
+                && it.taken.contains(author)
+                && !it.live.contains(author)
             {
                 it.pending.insert(author, Duration::ZERO);
             }
@@ -131,10 +152,14 @@ impl Subscribers {
 
     /// Those that say they take us live count for no more than the rest, since they may all be liars.
     pub fn draft(&mut self, roster: &Roster, routes: &Routes) {
+        let among = (routes.ready.clone(), roster.epoch);
+        if self.drafted_among.replace(among) == self.drafted_among {
+            return;
+        }
         let (me, members) = (self.me, roster.members.len());
         let is_platform = |peer| roster.get(peer).is_some_and(|it| it.address.is_some());
         let mut takers =
-            Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.cursors.contains_key(&me)));
+            Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.taken.contains(me)));
         // The next in the roster are likely to be of the same farm, and to want it anyway.
         takers.sort_by_cached_key(|&(&peer, _)| {
             let after_us = (peer.index() + members - me.index()) % members;
@@ -152,14 +177,18 @@ impl Subscribers {
 
     pub fn forget(&mut self, peer: MemberId) {
         self.by_peer.remove(&peer);
+        self.recount();
     }
 
     pub fn takes(&self, peer: MemberId, author: MemberId) -> bool {
-        self.by_peer.get(&peer).is_some_and(|it| it.cursors.contains_key(&author))
+        self.by_peer.get(&peer).is_some_and(|it| it.taken.contains(author))
     }
 
     /// We hold about so many `bytes` more of this author.
     pub fn changed(&mut self, now: Duration, author: MemberId, bytes: usize, cadence: &Cadence) {
+        if !self.authors.contains(author) {
+            return;
+        }
         for it in self.by_peer.values_mut().filter(|it| it.is_live(author, self.me)) {
             if author == self.me {
                 it.pending.entry(author).or_insert(it.release_at.max(now));
@@ -235,9 +264,7 @@ impl Subscribers {
 
 impl Subscriber {
     fn is_live(&self, author: MemberId, me: MemberId) -> bool {
-        self.cursors
-            .get(&author)
-            .is_some_and(|it| !it.is_periodic || self.is_drafted && author == me)
+        self.live.contains(author) || self.is_drafted && author == me && self.taken.contains(me)
     }
 
     fn push_lifeline(
