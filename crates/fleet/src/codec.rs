@@ -18,8 +18,11 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
-        .expect("every protocol type has a binary form")
+    encode_onto(value, Vec::with_capacity(USUAL_BYTES))
+}
+
+pub fn encode_onto<T: Serialize + ?Sized, B: Extend<u8>>(value: &T, bytes: B) -> B {
+    postcard::to_extend(value, bytes).expect("every protocol type has a binary form")
 }
 
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {

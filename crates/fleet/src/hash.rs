@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::bytes::byte_string;
 use crate::codec;
@@ -22,7 +23,7 @@ impl Hash {
 
     /// Hashes a value under a label, so that values of two kinds never share a hash.
     pub fn of<T: Serialize + ?Sized>(label: &str, value: &T) -> Hash {
-        Hash::of_bytes(&codec::encode(&(label, value)))
+        Hash::of_bytes(&codec::encode_onto(&(label, value), SmallVec::<[u8; 256]>::new()))
     }
 
     /// The ids that it could stand for, if only 8 digits or more were known and the rest are zeros.

@@ -204,11 +204,11 @@ impl Record {
 }
 
 fn frame(author: Option<MemberId>, record: &Record) -> Vec<u8> {
-    let body = codec::encode(record);
-    let mut bytes = Vec::with_capacity(body.len() + 8);
+    let body_bytes = codec::encoded_len(record);
+    let mut bytes = Vec::with_capacity(body_bytes + 8);
     bytes.uint(author.map_or(0, |author| u64::from(author.0) + 1));
-    bytes.chunk(&body);
-    bytes
+    bytes.uint(body_bytes as u64);
+    codec::encode_onto(record, bytes)
 }
 
 fn check(snapshot: &Snapshot) -> Check {

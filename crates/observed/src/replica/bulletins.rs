@@ -14,7 +14,7 @@ use tidewatch_fleet::{HalfAggregate, MemberId, MemberSet, Signature, Statement};
 use tidewatch_mesh::Class;
 
 use super::Replica;
-use super::intake::{EFFORT_MAX, SIGNATURE_EFFORT, WASTED_EFFORT_MAX};
+use super::intake::{EFFORT_MAX, SIGNATURE_EFFORT, WASTED_EFFORT_MAX, in_waves};
 use super::message::{Message, Reply, Request};
 use super::outbox::Outbox;
 use super::sequels::{Context, Sequel, Sequels, Signatures};
@@ -140,12 +140,9 @@ impl Replica {
     fn take_each(&mut self, now: Duration, mut mail: Vec<(MemberId, Arrival)>) {
         // One of each author at a time, so that their signatures can be checked as one batch.
         mail.sort_by_key(|(_, it)| it.author());
-        let chains = mail.chunk_by(|a, b| a.1.author() == b.1.author());
-        let mut ranked = Vec::from_iter(chains.flat_map(|chain| chain.iter().zip(0usize..)));
-        ranked.sort_by_key(|&(_, rank)| rank);
-        for batch in ranked.chunk_by(|a, b| a.1 == b.1) {
+        for batch in in_waves(&mail, |(_, it)| it.author()) {
             let mut applied = Vec::new();
-            for &(&(peer, ref arrival), _) in batch {
+            for &(peer, ref arrival) in batch {
                 if self.feeds.feed(arrival.author()) == Some(peer) {
                     applied.extend(self.apply(now, peer, arrival).map(|it| (peer, it)));
                 }

@@ -65,6 +65,7 @@ impl<'a> Cell<'a> {
         let mut entries = Vec::new();
         if let [ENTRIES, rest @ ..] = from.0 {
             from.0 = rest;
+            entries.reserve_exact((rest.len() / 8 + 2).min(64));
             while !from.is_empty() {
                 entries.push(Entry::unpack(last, vector, &mut from)?);
             }

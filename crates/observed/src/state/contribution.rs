@@ -12,7 +12,7 @@ use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
 use super::Flaw;
 use super::batch::{Batch, Op, Step};
 use super::cell::{self, CELL_BYTES_MAX, Cell, Draft, Misfit, Occasion};
-use super::dictionary::{Dictionary, Owner, SHARED, Slot};
+use super::dictionary::{Dictionary, Owner, Slot};
 use super::effort::Effort;
 use super::entry::{self, Entry};
 use super::facts::{Adds, Fact};
@@ -302,8 +302,8 @@ impl Contribution {
         to: &mut Vec<u8>,
     ) -> Result<(), Flaw> {
         let Write { slot, op, occasion: Occasion { dot, time, .. } } = &writes[writes.len() - 1];
-        let (key, place, time) = (self.keys.key(*slot), dot.place, *time);
-        let is_shared = key.starts_with(SHARED);
+        let (is_shared, place, time) = (self.keys.is_shared(*slot), dot.place, *time);
+        let key = || self.keys.key(*slot).into();
         let is_plain = |it: &Write| it.op.as_plain().is_some() && it.occasion.session.is_none();
         if let Some(value) = op.as_plain()
             && !is_shared
@@ -324,13 +324,13 @@ impl Contribution {
             let mut occasion = *occasion;
             occasion.dot.nonce *= u32::from(is_shared);
             draft.apply(op, occasion).map_err(|misfit| match misfit {
-                Misfit::TypeClash => Flaw::TypeClash(key.into()),
-                Misfit::Overflow => Flaw::Overflow(key.into()),
+                Misfit::TypeClash => Flaw::TypeClash(key()),
+                Misfit::Overflow => Flaw::Overflow(key()),
                 Misfit::NotGiven => Flaw::Malformed,
             })?;
         }
         Cell { place, time, entries: draft.entries() }.pack(&self.vector, to);
-        if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key.into())) } else { Ok(()) }
+        if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key())) } else { Ok(()) }
     }
 
     pub(crate) fn within_bounds(self) -> Result<Contribution, Flaw> {

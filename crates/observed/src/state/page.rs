@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidewatch_fleet::Hash;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,12 +41,11 @@ pub fn root(
     keys: impl ExactSizeIterator<Item = PageId>,
     cells: impl Iterator<Item = PageId>,
 ) -> Hash {
-    let mut bytes = Vec::with_capacity(1024);
-    bytes.extend(b"observed pages");
+    let mut bytes = SmallVec::<[u8; 512]>::from_slice(b"observed pages");
     bytes.extend((keys.len() as u32).to_le_bytes());
     for id in keys.chain(cells) {
-        bytes.extend(id.hash.0);
-        bytes.extend(id.len.to_le_bytes());
+        bytes.extend_from_slice(&id.hash.0);
+        bytes.extend_from_slice(&id.len.to_le_bytes());
     }
     Hash::of_bytes(&bytes)
 }
