@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::VerificationKey;
 use serde::{Deserialize, Serialize};
 
 use crate::bls::Scheme;
@@ -149,16 +149,6 @@ impl Crypto {
         VerificationKey::try_from(statement.key.0)
             .and_then(|key| key.verify(&statement.signature.0.into(), &message))
             .is_ok()
-    }
-
-    fn verify_together(&self, statements: &[Statement]) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for &Statement { key, purpose, digest, signature } in statements {
-            let key = VerificationKeyBytes::from(key.0);
-            verifier.queue((key, signature.0.into(), &self.message(purpose, digest)));
-        }
-        // The randomness only weights the equation. Under ZIP-215 every node gets the same verdict.
-        verifier.verify(rand::rng()).is_ok()
     }
 
     /// The bytes that are signed, for a key that is kept where only they can be sent.
