@@ -9,10 +9,11 @@
 //! m times that on B. Any number of messages then take the same pairings, and one multiplication each.
 //! No library has that scheme, so `sign` and `pairings_agree` put it together from `blst`'s calls.
 
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock, Mutex};
 
 use blst::min_sig::{AggregateSignature, PublicKey as Point, Signature};
-use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint};
+use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 
 use crate::{Hash, MemberId, PublicKey, SecretKey, SumKey, SumSignature};
 
@@ -21,6 +22,20 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// Of a message's hash, as a number. Each bit costs the same, and a collision takes half as many.
 const FACTOR_BYTES: usize = 24;
+/// The rounds whose sums are still being checked.
+const BASES_KEPT: usize = 8;
+/// Of a packed point's first byte.
+const SIGN_BIT: u8 = 0x20;
+
+static ONE: LazyLock<blst::min_sig::SecretKey> = LazyLock::new(|| {
+    let big_endian: [u8; 32] = std::array::from_fn(|at| (at == 31).into());
+    blst::min_sig::SecretKey::from_bytes(&big_endian).expect("1 is a key")
+});
+static MINUS_GENERATOR: LazyLock<Point> = LazyLock::new(|| {
+    let mut packed = ONE.sk_to_pk().compress();
+    packed[0] ^= SIGN_BIT;
+    Point::uncompress(&packed).expect("a point's negative is a point")
+});
 
 /// Whoever signs two messages on the same bases can be forged there by anyone. No sum on them may
 /// list a member under two: the messages could be chosen to average to the one that it did sign.
@@ -73,11 +88,8 @@ impl Scheme {
         let sign = |message: Hash| key.bls.0.sign(&message.0, SIGNING_SUITE, &[]);
         match (self, bases) {
             (Scheme::Bls(_), None) => SumSignature(sign(message).compress()),
-            (Scheme::Bls(_), Some([first, second])) => {
-                // The factor is public, so it does no harm that the time taken depends on it.
-                let mut total = [sign(second)].mult(&message.0[..FACTOR_BYTES], FACTOR_BYTES * 8);
-                total.add_aggregate(&AggregateSignature::from_signature(&sign(first)));
-                SumSignature(total.to_signature().compress())
+            (Scheme::Bls(_), Some(bases)) => {
+                SumSignature(combine(bases.map(sign), message).compress())
             }
             (Scheme::StandIn, _) => {
                 stand_in::write(stand_in::sign(&key.publics().sum_key, message))
@@ -126,32 +138,68 @@ fn pairings_agree(
     signed: &[Signed],
 ) -> Option<bool> {
     let signature = Signature::uncompress(&signature.0).ok()?;
-    let key_of = |signers| keyring.lock().expect("no holder of this lock panics").add(signers);
-    let pairs = signed.iter().map(|(message, signers)| Some((*message, key_of(signers)?)));
+    let mut keyring = keyring.lock().expect("no holder of this lock panics");
+    let pairs = signed.iter().map(|(message, signers)| Some((*message, keyring.add(signers)?)));
     // The library refuses a key of zero. But liars whose keys cancel could then have an honest
     // member add two sums that hold, and be blamed for a total that does not.
     let is_nonzero = |(_, key): &(Hash, Point)| *key != Point::default();
     let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
     pairs.retain(is_nonzero);
-    if let Some([first, second]) = bases.filter(|_| !pairs.is_empty()) {
-        let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
-        let (factors, keys) =
-            (Vec::from_iter(factors.copied()), Vec::from_iter(pairs.iter().map(|it| it.1)));
-        let keys = [keys.add(), keys.mult(&factors, FACTOR_BYTES * 8)].map(|it| it.to_public_key());
-        pairs = [first, second].into_iter().zip(keys).filter(is_nonzero).collect();
-    }
-    if pairs.is_empty() {
-        return Some(signature == blst::blst_p1_affine::default().into());
-    }
-    let (messages, keys): (Vec<_>, Vec<_>) = pairs.iter().map(|(it, key)| (&it.0[..], key)).unzip();
-    Some(signature.aggregate_verify(true, &messages, SIGNING_SUITE, &keys, false) == BLST_SUCCESS)
+    let mut pairs = match (bases.map(|it| keyring.points_of(it)), &pairs[..]) {
+        (None, _) | (_, []) => Vec::from_iter(pairs.iter().map(|&(it, key)| (point_of(it), key))),
+        // One body is cheaper to put together on this side, and saves a pairing.
+        (Some(bases), &[(message, key)]) => vec![(combine(bases, message), key)],
+        (Some(bases), _) => {
+            let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
+            let (factors, keys) =
+                (Vec::from_iter(factors.copied()), Vec::from_iter(pairs.iter().map(|it| it.1)));
+            let keys = [keys.add(), keys.mult(&factors, FACTOR_BYTES * 8)];
+            bases.into_iter().zip(keys.map(|it| it.to_public_key())).collect()
+        }
+    };
+    signature.validate(false).ok()?;
+    pairs.push((signature, *MINUS_GENERATOR));
+    // A pairing with zero is one, and the library's loop can't take it.
+    let (points, keys): (Vec<_>, Vec<_>) = pairs
+        .into_iter()
+        .map(|(point, key)| (blst_p1_affine::from(point), blst_p2_affine::from(key)))
+        .filter(|(point, key)| *point != Default::default() && *key != Default::default())
+        .unzip();
+    let one = blst_fp12::default();
+    Some(points.is_empty() || blst_fp12::miller_loop_n(&keys, &points).final_exp() == one)
 }
 
-/// Each member's key as last used, unpacked. Unpacking one costs as much as fifty additions.
+/// The first, plus the message times the second.
+fn combine([first, second]: [Signature; 2], message: Hash) -> Signature {
+    // The factor is public, so it does no harm that the time taken depends on it.
+    let mut total = [second].mult(&message.0[..FACTOR_BYTES], FACTOR_BYTES * 8);
+    total.add_aggregate(&AggregateSignature::from_signature(&first));
+    total.to_signature()
+}
+
+/// A message's hash on the curve. The library has no safe call for that, but to sign with the key 1.
+fn point_of(message: Hash) -> Signature {
+    ONE.sign(&message.0, SIGNING_SUITE, &[])
+}
+
 #[derive(Debug, Default)]
-pub(crate) struct Keyring(Vec<Option<(SumKey, Point)>>);
+pub(crate) struct Keyring {
+    /// Each member's key as last used, unpacked. Unpacking one costs as much as fifty additions.
+    keys: Vec<Option<(SumKey, Point)>>,
+    bases: VecDeque<(Bases, [Signature; 2])>,
+}
 
 impl Keyring {
+    fn points_of(&mut self, bases: Bases) -> [Signature; 2] {
+        if let Some(&(_, points)) = self.bases.iter().find(|it| it.0 == bases) {
+            return points;
+        }
+        let points = bases.map(point_of);
+        self.bases.truncate(BASES_KEPT - 1);
+        self.bases.push_front((bases, points));
+        points
+    }
+
     fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
         let points = signers.iter().map(|&(id, key)| self.unpack(id, key));
         match &points.collect::<Option<Vec<_>>>()?[..] {
@@ -162,8 +210,8 @@ impl Keyring {
     }
 
     fn unpack(&mut self, id: MemberId, key: &SumKey) -> Option<Point> {
-        self.0.resize(self.0.len().max(id.index() + 1), None);
-        match &mut self.0[id.index()] {
+        self.keys.resize(self.keys.len().max(id.index() + 1), None);
+        match &mut self.keys[id.index()] {
             Some((packed, point)) if packed == key => Some(*point),
             place => Some(place.insert((*key, Point::uncompress(&key.0).ok()?)).1),
         }
@@ -199,8 +247,7 @@ mod tests {
     #[test]
     fn keys_that_cancel_spoil_no_total_and_frame_nobody_else() {
         let (crypto, mut roster) = (Crypto::new(Hash::ZERO), trial::genesis(&[1; 3]).roster());
-        // This bit of a packed point is its sign.
-        let negate = |bytes: &mut [u8]| bytes[0] ^= 0x20;
+        let negate = |bytes: &mut [u8]| bytes[0] ^= SIGN_BIT;
         roster.members[1] = Member { name: "mirror".into(), ..roster.members[0].clone() };
         negate(&mut roster.members[1].sum_key.0);
         let sign = |key, id, content| {
