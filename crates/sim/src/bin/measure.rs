@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_node::{Capacity, State, Tuning};
 use tidewatch_sim::figures::{kind_of_message, processor_time, rates, spread};
@@ -16,6 +16,8 @@ use tidewatch_sim::{
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+
+const DISK_LAG_MAX: Duration = Duration::from_millis(250);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -79,6 +81,9 @@ struct Options {
     // measure. See journal/design/mending-the-torn-round.md.
     #[arg(long)]
     watch: bool,
+    /// Flushes take as long as on the disk that a lab of 480 shares: half under 8 ms, a tenth over 150.
+    #[arg(long)]
+    uneven_disks: bool,
     #[arg(long)]
     degree: Option<usize>,
     #[arg(long)]
@@ -132,6 +137,7 @@ struct Run {
     plants: Option<Plants>,
     troubles: Troubles,
     watches: bool,
+    uneven_disks: Option<ChaCha8Rng>,
     /// Each second since the last mark, the most bodies that any node had in its last whole round.
     bodies: Vec<usize>,
     marks: Vec<Mark>,
@@ -165,6 +171,7 @@ fn main() -> Result<(), Violation> {
         plants: (options.updates_per_second > 0.0).then_some(plants),
         troubles: Troubles::new(seed),
         watches: options.watch,
+        uneven_disks: options.uneven_disks.then(|| ChaCha8Rng::seed_from_u64(seed)),
         bodies: Vec::new(),
         marks: Vec::new(),
     };
@@ -307,10 +314,18 @@ impl Run {
             while self.fleet.now() < until {
                 self.crews.work(&mut self.fleet, Duration::from_millis(1))?;
                 self.plants.iter_mut().for_each(|plants| plants.report(&mut self.fleet));
+                self.draw_disk_lags();
             }
             self.look();
         }
         Ok(())
+    }
+
+    fn draw_disk_lags(&mut self) {
+        let Some(rng) = &mut self.uneven_disks else { return };
+        for host in &mut self.fleet.hosts {
+            host.disk_lag = DISK_LAG_MAX.mul_f64(rng.random::<f64>().powi(5));
+        }
     }
 
     fn look(&mut self) {
