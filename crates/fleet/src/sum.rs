@@ -170,6 +170,14 @@ impl Crypto {
         holds.then_some(CheckedSum(total))
     }
 
+    /// None if they differ in purpose or height, or a signature is malformed.
+    pub fn add_unchecked_sums(&self, sums: &[&Sum]) -> Option<Sum> {
+        let (purpose, height) = common_subject(sums)?;
+        self.meter.sums_added(sums.len());
+        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature))?;
+        Some(Sum { purpose, height, parts: Contents::of(sums).into_parts(), signature })
+    }
+
     /// Adds checked sums, with no pairing. The total holds, but others will refuse it if the
     /// caller has let it grow beyond the limits of a [`Sum`].
     ///

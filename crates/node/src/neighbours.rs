@@ -42,8 +42,8 @@ pub(crate) struct Typical {
 struct Link {
     summary: Option<Summary>,
     summary_due: Duration,
-    /// The lines and the willingness to relay that it was last told of.
-    told: ([bool; 2], bool),
+    /// The lines, the willingness to relay and the wariness that it was last told of.
+    told: ([bool; 2], bool, bool),
 }
 
 impl Neighbours {
@@ -105,8 +105,9 @@ impl Neighbours {
         for (&peer, link) in &mut self.links {
             let lines = feeds.each_ref().map(|feeds| feeds.contains(peer));
             let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };
-            if now + early >= link.summary_due || link.told != (lines, summary.relays) {
-                (link.summary_due, link.told) = (now + SUMMARY_INTERVAL, (lines, summary.relays));
+            let told = (lines, summary.relays, summary.is_wary);
+            if now + early >= link.summary_due || link.told != told {
+                (link.summary_due, link.told) = (now + SUMMARY_INTERVAL, told);
                 post.send(peer, Lane::Express, &Message::Summary(Summary { lines, ..summary }));
             }
         }

@@ -18,7 +18,7 @@ use crate::{Effect, Events, Lane, MESSAGE_BYTES_MAX, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender's own beat, a line's sum or a total. Each holds as it is.
+    /// The sender's own beat, a line's sum or a total. Each holds as it is, unless it is on trust.
     Beats(Beats),
     Want(Want),
     /// The answer to a want. Each sum in it holds as it is.
@@ -60,6 +60,8 @@ pub struct Summary {
     pub relays: bool,
     /// Whether it takes the receiver's row, and its column.
     pub lines: [bool; 2],
+    /// It wants them checked.
+    pub is_wary: bool,
     /// Of its wall clock, so that an alarm can say whose clock is wrong.
     pub skew: Skew,
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewatch_fleet::{
     CheckedSum, Equivocation, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, Timestamp,
+    Weight,
 };
 
 use crate::events::fits;
@@ -245,6 +246,15 @@ impl<P> View<P> {
     /// The round above the highest that has a quorum of beats here.
     pub fn frontier(&self) -> Round {
         self.frontier
+    }
+
+    /// As the roster gives it, in a few word operations.
+    pub fn weight_of(&self, members: &MemberSet) -> Weight {
+        self.weights.weigh(members)
+    }
+
+    pub fn quorum(&self) -> Weight {
+        self.table.quorum()
     }
 
     pub fn is_quorum(&self, members: &MemberSet) -> bool {

@@ -48,7 +48,7 @@ impl Node {
             Message::Observed(_) => {}
             _ if !self.neighbours.members().contains(peer) => {}
             Message::Summary(summary) => {
-                self.rounds.subscribe(peer, summary.lines);
+                self.rounds.subscribe(peer, &summary);
                 self.neighbours.heard(peer, summary);
             }
             Message::Note(note) => {

@@ -30,6 +30,7 @@ use tidewatch_mesh::{Budget, Mesh};
 pub use self::events::Events;
 use self::forks::Forks;
 pub(crate) use self::forks::{RUMOUR_FAN_OUT, Unplaced};
+pub(crate) use self::gossip::DIRECT_MEMBERS_MAX;
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
@@ -40,7 +41,7 @@ use crate::agreement::Agreement;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
-use crate::wire::{Message, Post};
+use crate::wire::{Message, Post, Summary};
 use crate::{Effect, Tuning};
 
 pub(crate) struct Rounds {
@@ -93,8 +94,13 @@ impl Rounds {
     }
 
     /// Whether a neighbour takes this node's row, and its column.
-    pub fn subscribe(&mut self, peer: MemberId, lines: [bool; 2]) {
-        self.gossip.set_subscribed(peer, lines);
+    pub fn subscribe(&mut self, peer: MemberId, summary: &Summary) {
+        self.gossip.set_subscribed(peer, summary.lines, summary.is_wary);
+    }
+
+    /// Whether this node wants only lines that their relays have checked.
+    pub fn is_wary(&self, now: Duration) -> bool {
+        self.gossip.is_wary(now)
     }
 
     /// The relays whose rows this node takes, and those whose columns.
@@ -126,7 +132,7 @@ impl Rounds {
             Message::Round(round) => gossip.receive_round((now, peer), round, view),
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
             Message::Want(want) => gossip.receive_want(now, peer, want),
-            Message::Marker(mark) => self.receive_marker(peer, mark, mesh),
+            Message::Marker(mark) => self.receive_marker(peer, mark, view, mesh),
             other => return self.receive_about_forks(now, (peer, other), view, mesh),
         }
         None
@@ -182,6 +188,11 @@ impl Rounds {
         let pushed = self.gossip.send((agreement, pool), &around, peers, rng, post);
         self.send_about_forks(agreement, &around, rng, post);
         pushed
+    }
+
+    /// Whether the next few packets may complete a line or a quorum.
+    pub fn is_on_the_verge(&self, now: Duration, agreement: &Agreement) -> bool {
+        self.gossip.is_on_the_verge(now, &agreement.view)
     }
 
     /// The bytes that each peer is expected to send.

@@ -8,10 +8,10 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
-use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
+use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role, View};
 
 use super::gossip::DIRECT_MEMBERS_MAX;
-use super::voter::{Held, Loading, Mark, Pace, is_headless};
+use super::voter::{Audience, Held, Loading, Mark, Pace, carriers, is_headless};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
 use crate::agreement::payload::Marker;
@@ -319,8 +319,8 @@ impl Rounds {
     }
 
     fn has_begun(&self, height: Height, agreement: &Agreement) -> bool {
-        let roster = agreement.roster();
-        roster.weight_of(&self.gossip.claimed(height)) * 3 > roster.total_weight()
+        let view = &agreement.view;
+        view.weight_of(&self.gossip.claimed(height)) * 3 > view.weight_of(view.voters())
     }
 
     /// The first round that cargo would reach, with a `margin` in crossings, if it were signed now.
@@ -386,9 +386,27 @@ impl Rounds {
         }
     }
 
-    pub(super) fn receive_marker(&mut self, from: MemberId, mark: Mark, mesh: &Mesh) {
-        if mark.author != self.me && self.voter.markers.take(from, mark) {
-            self.pass_on(from, mark, mesh);
+    pub(super) fn receive_marker(
+        &mut self,
+        from: MemberId,
+        mark: Mark,
+        view: &View<Payload>,
+        mesh: &Mesh,
+    ) {
+        if mark.author == self.me {
+            return;
+        }
+        match self.voter.markers.take(from, mark) {
+            Audience::Nobody => {}
+            // A remote member's has yet to reach the relays.
+            Audience::Carriers
+                if view.roster().members.len() > DIRECT_MEMBERS_MAX
+                    && !(mark.is_remote && self.gossip.is_first_hop(mark.author, from)) =>
+            {
+                self.pass_on(from, mark, mesh);
+                self.gossip.narrow_last_push(|| carriers(view));
+            }
+            _ => self.pass_on(from, mark, mesh),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
+use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberSet, Round, Sum, codec};
 use tidewatch_order::{Beat, CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
 
 use super::receiving::SUMS_MAX;
@@ -66,11 +66,19 @@ impl Held<'_> {
 
     /// An event is named by its author alone if this node can serve it, and knows of no other variant.
     pub fn pack(&self, sum: &CheckedSum) -> Option<Beats> {
+        self.pack_with(sum, |hash| self.sums.body(hash))
+    }
+
+    pub fn pack_with<'b>(
+        &self,
+        sum: &Sum,
+        body: impl Fn(&Hash) -> Option<&'b Beat>,
+    ) -> Option<Beats> {
         let is_known = |place: Place, hash| {
             !self.view.forkers().contains(place.author())
                 && place.below(sum.height).is_some_and(|it| place.is_in(self.view, it.round, hash))
         };
-        Beats::pack(sum, |hash| self.sums.body(hash), is_known)
+        Beats::pack(sum, body, is_known)
     }
 
     fn is_fanciful(&self, beat: &Beat) -> bool {

@@ -10,11 +10,24 @@ pub(super) struct Verdicts {
 
 /// Checks them all in as few totals as forks allow, and then by halves where that fails.
 pub(super) fn check(crypto: &Crypto, roster: &Roster, sums: &[&Sum]) -> Verdicts {
+    check_unless(crypto, roster, sums, |_| false)
+}
+
+/// The same, but a total that fails is put down to any sum in it that `is_suspect`. The rest then have no verdict.
+pub(super) fn check_unless(
+    crypto: &Crypto,
+    roster: &Roster,
+    sums: &[&Sum],
+    is_suspect: impl Fn(usize) -> bool,
+) -> Verdicts {
     let mut verdicts = Verdicts { totals: Vec::new(), false_at: Vec::new() };
     let mut groups = Sum::agreeing(sums);
     while let Some(mut group) = groups.pop() {
         match crypto.check_sums(roster, &Vec::from_iter(group.iter().map(|&at| sums[at]))) {
             Some(total) => verdicts.totals.push(total),
+            None if let Some(&at) = group.iter().find(|&&at| is_suspect(at)) => {
+                verdicts.false_at.push(at)
+            }
             None if group.len() == 1 => verdicts.false_at.push(group[0]),
             None => groups.extend([group.split_off(group.len() / 2), group]),
         }

@@ -34,6 +34,7 @@ mod surroundings;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod wariness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -58,10 +59,11 @@ use self::hosting::Hosting;
 use self::parcels::Passing;
 use self::receiving::Delivery;
 use self::relay::Relay;
-pub(super) use self::sending::DIRECT_MEMBERS_MAX;
+pub(crate) use self::sending::DIRECT_MEMBERS_MAX;
 use self::serve::Server;
 use self::solos::Solos;
 use self::sums::Sums;
+use self::wariness::Wariness;
 use super::message::{Place, Want, Wanted};
 use crate::agreement::Agreement;
 use crate::wire::Message;
@@ -109,10 +111,14 @@ pub(super) struct Gossip {
     hosting: Hosting,
     server: Server,
     forgers: Forgers,
+    wariness: Wariness,
+
     /// The forkers, unless there may be no quorum without them. Their events are had only if cited.
     shunned: MemberSet,
     /// The neighbours whose downlinks have no room for a copy that they may not need.
     narrow: MemberSet,
+    /// Those are few, and rounds wait for relays. Time is then worth more than bytes.
+    has_room: bool,
 
     /// The frontier, and when it was reached.
     reached: (Height, Duration),
@@ -178,8 +184,10 @@ impl Gossip {
             hosting: Hosting::default(),
             server: Server::default(),
             forgers: Forgers::default(),
+            wariness: Wariness::default(),
             shunned: MemberSet::new(),
             narrow: MemberSet::new(),
+            has_room: false,
             reached: Default::default(),
             took: Duration::ZERO,
             widened_at: Duration::ZERO,
@@ -191,13 +199,18 @@ impl Gossip {
     }
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
-        self.set_subscribed(peer, [false; 2]);
+        self.set_subscribed(peer, [false; 2], false);
         self.catch_up.unlink(peer, peers);
         self.hosting.unlink(peer);
         self.server.unlink(peer);
     }
 
-    pub fn set_subscribed(&mut self, peer: MemberId, lines: [bool; 2]) {
+    pub fn is_wary(&self, now: Duration) -> bool {
+        self.wariness.is_wary(now)
+    }
+
+    pub fn set_subscribed(&mut self, peer: MemberId, lines: [bool; 2], is_wary: bool) {
+        self.wariness.hear(peer, is_wary);
         for (relay, is_subscribed) in self.relays.iter_mut().zip(lines) {
             match is_subscribed {
                 true => relay.subscribers.insert(peer),

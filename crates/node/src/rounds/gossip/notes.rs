@@ -83,6 +83,17 @@ impl Gossip {
         self.outbox.push((peers, message));
     }
 
+    pub fn is_first_hop(&self, author: MemberId, from: MemberId) -> bool {
+        from == author
+    }
+
+    /// What has just been spread is to go only to some.
+    pub fn narrow_last_push(&mut self, audience: impl FnOnce() -> MemberSet) {
+        if let Some((peers, _)) = self.outbox.last_mut().filter(|it| !it.0.is_empty()) {
+            *peers = peers.intersection(&audience());
+        }
+    }
+
     fn spread(
         &mut self,
         (author, from): (MemberId, MemberId),

@@ -54,8 +54,13 @@ impl Gossip {
         view: &View<Payload>,
         grid: &Grid,
     ) {
-        let way = if beats.is_only_by(peer) { Way::Own } else { Way::Vouched };
-        if way == Way::Vouched && beats.height >= view.at(view.frontier().saturating_sub(1)) {
+        let way = match beats.is_on_trust {
+            _ if beats.is_only_by(peer) => Way::Own,
+            true if self.wariness.takes_on_trust(now) => Way::OnTrust,
+            true => return,
+            false => Way::Vouched,
+        };
+        if way != Way::Own && beats.height >= view.at(view.frontier().saturating_sub(1)) {
             self.feeds.credit(peer, (beats.height, &beats.signers()), grid);
         }
         if !self.shunned.contains(peer) {
@@ -119,7 +124,7 @@ impl Gossip {
         }
     }
 
-    fn hold_sum(
+    pub(super) fn hold_sum(
         &mut self,
         (now, source): (Duration, Source),
         sum: Sum,
@@ -330,6 +335,9 @@ impl Gossip {
 
     pub(super) fn catch_forger(&mut self, now: Duration, Source { peer, way }: Source) {
         if way != Way::Attached {
+            self.wariness.arouse(now);
+        }
+        if matches!(way, Way::Own | Way::Vouched) {
             self.forgers.catch(now, peer, way == Way::Own);
             let is_relayed = |it: Source| it.peer == peer && it.way != Way::Own;
             self.rounds.values_mut().for_each(|inbox| inbox.sums.discard(is_relayed));

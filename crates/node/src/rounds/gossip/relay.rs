@@ -1,6 +1,6 @@
 //! The second hop: a relay adds up the beats of its line, and sends the sum to those it feeds.
 //!
-//! It checks the sum first, so a false one is always its sender's fault. Latecomers follow with the
+//! If anyone is wary it checks the sum first, and so vouches for it. Latecomers follow with the
 //! next round's sum, unless their own round may be waiting for them. Each sum has all of the line that
 //! has come, which mends a lost one for nothing.
 
@@ -22,6 +22,8 @@ const GATHERINGS_MAX: usize = 11 + (EARLY_ROUNDS + NEXT_EPOCH_ROUNDS) as usize;
 /// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
 /// are seldom spread over two, and liars can't all be in each of three.
 const CHECKPOINTS_MAX: usize = 3;
+/// The slowest of a line are far behind the rest, who are still more than a quorum's share.
+const LEFT_BEHIND_ONE_IN: usize = 4;
 
 /// This node's work for one of its two lines.
 #[derive(Default)]
@@ -43,6 +45,8 @@ struct Gathering {
     unsent: Vec<(MemberId, Sum)>,
     unsent_bodies: BTreeMap<Hash, Beat>,
     unsent_since: Duration,
+    /// So many of the unsent have gone on trust, and are kept in case they must be checked.
+    trusted: usize,
     sent: Option<CheckedSum>,
     /// A sum has gone since the peak, so whoever comes now is a latecomer.
     has_left: bool,
@@ -55,15 +59,19 @@ pub(super) enum Haste {
     None,
     /// It may be waiting for them.
     Some,
+    /// The same, but links have room for a second sum of every line. So the first leaves without the slowest.
+    Early,
     /// The fleet has hardly a vote to spare.
     Full,
 }
 
-/// What a relay has checked, and is to send.
+/// What a relay is to send.
 #[derive(Default)]
 pub(super) struct Summed {
     /// Each with those of its bodies that were in no earlier one.
     pub beats: Vec<(CheckedSum, Vec<(Hash, Beat)>)>,
+    /// Lines that nobody has checked, with all their bodies.
+    pub on_trust: Vec<(Sum, Vec<(Hash, Beat)>)>,
     /// What was added to those, by author.
     pub terms: Vec<(MemberId, Sum)>,
     pub attestations: Vec<CheckedSum>,
@@ -81,7 +89,8 @@ impl Relay {
     ) -> bool {
         let height = sum.height;
         if !self.rounds.contains_key(&height) {
-            let below = self.rounds.range(..height).rfind(|(_, it)| it.sent.is_some());
+            let below =
+                self.rounds.range(..height).rfind(|(_, it)| it.sent.is_some() || it.trusted > 0);
             let expected = below.map_or_else(|| line.clone(), |(_, it)| it.heard());
             self.rounds.insert(height, Gathering { expected, ..Gathering::default() });
             if self.rounds.len() > GATHERINGS_MAX {
@@ -93,13 +102,20 @@ impl Relay {
             return *first == sum.signature;
         }
         round.signatures.insert(author, sum.signature);
-        if round.unsent.is_empty() {
+        if round.unsent.len() <= round.trusted {
             round.unsent_since = now;
         }
         round.unsent.push((author, sum.clone()));
         round.unsent_bodies.entry(sum.parts[0].0).or_insert_with(|| beat.clone());
         round.burst.note_news(now, round.signatures.len() * 2 > round.expected.len());
         true
+    }
+
+    /// Whether a line's beats are pouring in, and it has yet to leave.
+    pub fn is_filling(&self, now: Duration) -> bool {
+        self.rounds.values().any(|it| {
+            !it.has_left && it.signatures.len() * 4 > it.expected.len() && it.burst.is_on(now)
+        })
     }
 
     pub fn gather_attestation(&mut self, attester: MemberId, attestation: Sum) {
@@ -110,11 +126,21 @@ impl Relay {
         self.attestations.retain(|&attester, sum| may_attest(attester, sum.height));
     }
 
+    /// Forgets what has gone on trust in the rounds whose every term `is_done` with.
+    pub fn settle(&mut self, is_done: impl Fn(&Sum) -> bool) {
+        for round in self.rounds.values_mut() {
+            if round.unsent[..round.trusted].iter().all(|(_, term)| is_done(term)) {
+                round.unsent.drain(..std::mem::take(&mut round.trusted));
+            }
+        }
+    }
+
     /// Sums all that is due, and the latecomers of the rounds below it.
     pub fn sum(
         &mut self,
         (now, timing): (Duration, Timing),
         (haste, is_lull): (impl Fn(Height) -> Haste, Option<bool>),
+        may_trust: bool,
         crypto: &Crypto,
         roster: &Roster,
     ) -> Summed {
@@ -122,13 +148,20 @@ impl Relay {
         // The keys of an epoch that has not begun here are not known yet.
         let begun = self.rounds.iter_mut().filter(|(height, _)| height.epoch <= roster.epoch);
         for (&height, round) in begun.rev().filter(|(_, round)| !round.unsent.is_empty()) {
-            is_due |= now >= round.due_at(haste(height), timing);
+            if may_trust && round.unsent.len() == round.trusted {
+                continue;
+            }
+            is_due |= now >= round.due_at(haste(height), timing) || !may_trust && round.trusted > 0;
             if !is_due {
                 continue;
             }
+            round.has_left = round.burst.ends_at(Duration::ZERO, timing).is_some();
+            if may_trust && round.pass_on_trust(crypto, &mut summed) {
+                continue;
+            }
+            round.trusted = 0;
             let (mut signed, bodies) =
                 (std::mem::take(&mut round.unsent), std::mem::take(&mut round.unsent_bodies));
-            round.has_left = round.burst.ends_at(Duration::ZERO, timing).is_some();
             if let Some(more) = add(crypto, roster, &signed, &mut summed.forgers) {
                 signed.retain(|(author, _)| !summed.forgers.contains(*author));
                 summed.terms.extend(signed);
@@ -160,16 +193,33 @@ impl Relay {
 }
 
 impl Gathering {
+    /// Not if part of the line has been checked, or a signature is malformed.
+    fn pass_on_trust(&mut self, crypto: &Crypto, summed: &mut Summed) -> bool {
+        let terms = Vec::from_iter(self.unsent.iter().map(|(_, sum)| sum));
+        let total = self.sent.is_none().then(|| crypto.add_unchecked_sums(&terms));
+        let Some(total) = total.flatten() else { return false };
+        summed.on_trust.insert(0, (total, Vec::from_iter(self.unsent_bodies.clone())));
+        summed.terms.extend_from_slice(&self.unsent[self.trusted..]);
+        self.trusted = self.unsent.len();
+        true
+    }
+
     fn heard(&self) -> MemberSet {
         self.signatures.keys().copied().collect()
+    }
+
+    fn has_enough(&self, haste: Haste) -> bool {
+        let left_behind =
+            if haste == Haste::Early { self.expected.len() / LEFT_BEHIND_ONE_IN } else { 0 };
+        self.expected.difference(&self.heard()).len() <= left_behind
     }
 
     fn due_at(&self, haste: Haste, timing: Timing) -> Duration {
         let since = self.unsent_since;
         match (self.burst.ends_at(timing.hold(), timing), haste) {
-            (Some(_), _) if !self.has_left && self.expected.is_subset(&self.heard()) => since,
+            (Some(_), _) if !self.has_left && self.has_enough(haste) => since,
             (Some(silent_at), _) if !self.has_left => silent_at,
-            (None, _) | (_, Haste::Some) => since + timing.round_trip(),
+            (None, _) | (_, Haste::Some | Haste::Early) => since + timing.round_trip(),
             (_, Haste::Full) => since + timing.hold(),
             (_, Haste::None) => since + timing.answer() * 4,
         }
@@ -203,6 +253,7 @@ mod tests {
         crypto: Crypto,
         roster: Roster,
         haste: Haste,
+        may_trust: bool,
         now: Duration,
     }
 
@@ -217,6 +268,7 @@ mod tests {
                 crypto: Crypto::simulated(Hash::ZERO),
                 roster: trial::genesis(&[1; LINE as usize]).roster(),
                 haste: Haste::None,
+                may_trust: false,
                 now: Duration::ZERO,
             }
         }
@@ -247,7 +299,13 @@ mod tests {
         fn sum(&mut self, after: Duration) -> Summed {
             self.now += after;
             let at = (self.now, Timing::of(Duration::from_millis(600)));
-            let summed = self.relay.sum(at, (|_| self.haste, None), &self.crypto, &self.roster);
+            let summed = self.relay.sum(
+                at,
+                (|_| self.haste, None),
+                self.may_trust,
+                &self.crypto,
+                &self.roster,
+            );
             for sum in summed.beats.iter().map(|(sum, _)| sum).chain(&summed.attestations) {
                 assert!(self.crypto.check_sums(&self.roster, &[sum]).is_some());
             }
@@ -298,6 +356,18 @@ mod tests {
     }
 
     #[test]
+    fn with_room_to_spare_a_line_leaves_without_its_slowest_who_follow_with_the_next() {
+        let mut rig = Rig { haste: Haste::Early, ..Rig::new() };
+        rig.hear(0..6, at(0));
+        assert_eq!(sizes(&rig.sum(Duration::ZERO)), []);
+        rig.hear([6], at(0));
+        assert_eq!(sizes(&rig.sum(Duration::ZERO)), [(0, 7)]);
+        rig.hear(7..LINE, at(0));
+        rig.hear(0..7, at(1));
+        assert_eq!(sizes(&rig.sum(Duration::ZERO)), [(0, 9), (1, 7)]);
+    }
+
+    #[test]
     fn a_member_that_missed_a_round_is_not_waited_for_in_the_next() {
         let mut rig = Rig::new();
         rig.hear(1..LINE, at(0));
@@ -316,6 +386,33 @@ mod tests {
         let summed = rig.sum(LATER);
         assert!(summed.forgers.iter().eq([MemberId(0)]));
         assert_eq!(sizes(&summed), [(0, 8)]);
+    }
+
+    #[test]
+    fn a_line_that_went_on_trust_goes_again_without_its_forger_once_anyone_is_wary() {
+        let mut rig = Rig { may_trust: true, ..Rig::new() };
+        let mut forged = rig.beat(0, at(0), 1);
+        forged.0.signature = rig.beat(0, at(0), 2).0.signature;
+        rig.take(0, &forged);
+        rig.hear(1..LINE, at(0));
+        let summed = rig.sum(Duration::ZERO);
+        assert!(summed.beats.is_empty() && summed.on_trust[0].0.signers().len() == 9);
+        assert!(rig.sum(LATER).on_trust.is_empty());
+        rig.may_trust = false;
+        let summed = rig.sum(Duration::ZERO);
+        assert!(summed.forgers.iter().eq([MemberId(0)]));
+        assert_eq!(sizes(&summed), [(0, 8)]);
+    }
+
+    #[test]
+    fn a_line_on_trust_holds_with_its_latecomers_too() {
+        let mut rig = Rig { may_trust: true, ..Rig::new() };
+        for heard in [5, LINE] {
+            rig.hear(0..heard, at(0));
+            let (total, bodies) = &rig.sum(LATER).on_trust[0];
+            let total = rig.crypto.check_sums(&rig.roster, &[total]).unwrap();
+            assert_eq!((total.signers().len(), bodies.len()), (heard.into(), 1));
+        }
     }
 
     #[test]

@@ -8,12 +8,13 @@ use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Grid, Mesh};
 use tidewatch_order::{Beat, View};
 
+use super::admitting::ELECTION_ROUNDS;
 use super::asking::Question;
 use super::needs::Why;
 use super::parcels::{PUSHED_BYTES_MAX, abridge};
 use super::relay::{Haste, Summed};
 use super::sums::{Source, Way};
-use super::{Admitted, Gossip, Surroundings, held};
+use super::{Admitted, Gossip, Inbox, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
@@ -24,6 +25,10 @@ use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
 const SHORT_ONE_IN: Weight = 8;
+/// With so much to spare, a round can do without the slowest quarter of each line.
+const AMPLE_TENTHS: Weight = 3;
+/// If more neighbours than one in so many have narrow links, bytes cost more time than they save.
+const NARROW_ONE_IN: usize = 16;
 /// In a stall, after which the forkers' votes may be what it lacks.
 const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
@@ -137,6 +142,16 @@ impl Gossip {
         may_wait.then(|| (TICK * 2..TICK * 6).contains(&since))
     }
 
+    /// Whether the next few packets may complete a line or a quorum.
+    pub fn is_on_the_verge(&self, now: Duration, view: &View<Payload>) -> bool {
+        let is_filling = |it: &Inbox| {
+            it.sums.claimed.len() * 6 > view.voters().len() && it.sums.burst.is_on(now)
+        };
+        self.has_room
+            && (self.relays.iter().any(|it| it.is_filling(now))
+                || self.rounds.get(&view.at(view.frontier())).is_some_and(is_filling))
+    }
+
     /// The second hop.
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
         let (Agreement { crypto, view, .. }, is_stuck) =
@@ -144,11 +159,13 @@ impl Gossip {
         let roster = view.roster();
         let signing =
             self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
-        let spare =
-            roster.weight_of(&signing.intersection(view.voters())).saturating_sub(roster.quorum());
+        let spare = view.weight_of(&signing).saturating_sub(view.quorum());
+        let total = view.weight_of(view.voters());
+        let is_ample = self.has_room && spare * 10 >= total * AMPLE_TENTHS;
         let haste = |height: Height| match height >= agreement.frontier() {
             _ if is_stuck => Haste::Full,
-            true if spare * SHORT_ONE_IN < roster.total_weight() => Haste::Full,
+            true if spare * SHORT_ONE_IN < total => Haste::Full,
+            true if is_ample => Haste::Early,
             true => Haste::Some,
             false => Haste::None,
         };
@@ -158,13 +175,36 @@ impl Gossip {
             at.epoch > roster.epoch
                 || agreement.view_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
         };
+        if !view.forkers().is_empty() {
+            self.wariness.arouse(now);
+        }
         for line in 0..self.relays.len() {
             let relay = &mut self.relays[line];
+            // A small fleet's rounds don't wait for relays.
+            let may_trust = roster.members.len() > DIRECT_MEMBERS_MAX
+                && self.wariness.may_send_on_trust(now, &relay.subscribers);
+            if !may_trust {
+                relay.settle(|term| {
+                    let is_held = |it: &Inbox| it.sums.signatures.news_in(term).is_empty();
+                    leads(agreement.frontier(), term.height, ELECTION_ROUNDS)
+                        && self.rounds.get(&term.height).is_none_or(is_held)
+                });
+            }
             relay.keep_attestations(may_attest);
-            let Summed { beats, terms, attestations, forgers } =
-                relay.sum((now, self.timing), (haste, is_lull), crypto, roster);
+            let Summed { beats, on_trust, terms, attestations, forgers } =
+                relay.sum((now, self.timing), (haste, is_lull), may_trust, crypto, roster);
             let subscribers = relay.subscribers.clone();
             news.relayed.extend(terms);
+            for (sum, bodies) in on_trust {
+                let source = Source { peer: self.me, way: Way::OnTrust };
+                self.hold_sum((now, source), sum.clone(), bodies.as_slice().into(), view);
+                let body = |hash: &_| bodies.iter().find(|it| it.0 == *hash).map(|it| &it.1);
+                let held = held(sum.height, &self.rounds, agreement);
+                if let Some(mut line) = held.and_then(|it| it.pack_with(&sum, body)) {
+                    line.is_on_trust = true;
+                    self.outbox.push((subscribers.clone(), Message::Beats(line)));
+                }
+            }
             for (sum, bodies) in beats {
                 let sums = &mut self.rounds.entry(sum.height).or_default().sums;
                 sums.claim(now, &sum.signers(), view);
@@ -335,6 +375,8 @@ impl Gossip {
         self.narrow = around.narrow();
         let fleet = around.neighbours.typical().frontier;
         let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
+        self.has_room = false &&
+            !is_direct && self.narrow.len() * NARROW_ONE_IN < around.neighbours.members().len();
         if around.is_lean || around.following || is_far_behind(frontier, fleet) && !is_direct {
             return self.feeds.clear();
         }

@@ -33,6 +33,8 @@ pub(super) struct Sums {
     pub checked_at: Duration,
     pub unread: Vec<Unread>,
     pub untaken: BTreeMap<Hash, Untaken>,
+    /// A total with lines on trust has failed, so no more of those are taken.
+    pub is_spoilt: bool,
     unchecked: Vec<Arrival>,
     /// Those that checked sums list.
     bodies: BTreeMap<Hash, Beat>,
@@ -52,6 +54,8 @@ pub(super) enum Way {
     Own,
     /// The peer has checked it, if it is honest.
     Vouched,
+    /// The peer has added it up, and not checked it.
+    OnTrust,
     /// It came with a list.
     Attached,
 }
@@ -90,6 +94,9 @@ impl Sums {
         bodies: Arc<[(Hash, Beat)]>,
         view: &View<Payload>,
     ) {
+        if self.is_spoilt && source.way == Way::OnTrust {
+            return;
+        }
         let signers = sum.signers();
         self.claim(now, &signers, view);
         if !self.signatures.news_in(&sum).is_empty() {
@@ -176,10 +183,18 @@ impl Sums {
                 break;
             }
             let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
-            let Verdicts { totals, false_at } = checking::check(crypto, view.roster(), &sums);
+            // Each line may have a forger in it, and to find out which would take dozens of checks.
+            let is_on_trust = |at: usize| chosen[at].source.way == Way::OnTrust;
+            let Verdicts { totals, false_at } =
+                checking::check_unless(crypto, view.roster(), &sums, is_on_trust);
+            self.is_spoilt |= false_at.iter().any(|&at| is_on_trust(at));
             totals.into_iter().for_each(|total| self.add_checked(total, news));
             chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
             culprits.extend(false_at.into_iter().map(|at| chosen[at].source));
+            if self.is_spoilt {
+                self.unchecked.extend(chosen);
+                self.unchecked.retain(|arrival| arrival.source.way != Way::OnTrust);
+            }
             self.unchecked.retain(|arrival| !culprits.contains(&arrival.source));
         }
         self.claimed = self.signatures.authors().clone();

@@ -13,6 +13,8 @@ pub struct Beats {
     /// Who signed which of the bodies.
     pub parts: Vec<(Index, MemberSet)>,
     pub signature: SumSignature,
+    /// It is a line that its relay has not checked.
+    pub is_on_trust: bool,
     /// Tells a reader that has filled in a forker's other variant, who would else take the sender for
     /// a forger. It covers the signature, so that no forker can choose two variants which share it.
     seal: [u8; 6],
@@ -38,7 +40,14 @@ impl Beats {
             beats.push(body(&alike[0].0)?);
         }
         let bodies = Bodies::pack(&beats, is_known);
-        Some(Beats { height: sum.height, bodies, parts, signature: sum.signature, seal: seal(sum) })
+        Some(Beats {
+            height: sum.height,
+            bodies,
+            parts,
+            signature: sum.signature,
+            is_on_trust: false,
+            seal: seal(sum),
+        })
     }
 
     /// The sum, and its bodies with their hashes.

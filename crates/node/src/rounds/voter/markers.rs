@@ -1,6 +1,7 @@
 //! The markers that are waiting to be carried, this node's and others'.
 //!
-//! A marker takes the two hops of the grid, so that whoever next lists or stands has it. It is not
+//! A marker takes the two hops of the grid, so that whoever next lists or stands has it. While proposals
+//! keep a large fleet busy, its second hop is only to those, unless it has had to be sent again. It is not
 //! signed, since a false one proves nothing to anyone. Each neighbour has its own places for those that
 //! it brings, and neighbours take turns in a load. So a liar can crowd out only what it passes on itself.
 
@@ -8,8 +9,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, MemberSet, Round};
+use tidewatch_order::{LISTERS, View};
 
+use crate::Payload;
 use crate::agreement::payload::Marker;
 
 /// A whole line may be back from a cut.
@@ -23,6 +26,18 @@ const AGAIN_ROUNDS: u32 = 5;
 /// Nor does it wait longer for rounds that it may not be seeing, or four times that if it has seen one.
 const AGAIN_AFTER: Duration = Duration::from_secs(4);
 
+/// One author's repeats go to everyone no more often than this.
+const REPEAT_GAP: Duration = Duration::from_secs(20);
+
+/// To whom a marker is to be passed on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    Nobody,
+    /// Those who are soon to list or stand.
+    Carriers,
+    Everyone,
+}
+
 /// A marker, as it travels.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -34,6 +49,8 @@ pub struct Mark {
 
 #[derive(Default)]
 pub(crate) struct Markers {
+    /// Proposals are waiting, so no marker need wake the fleet.
+    pub is_fleet_busy: bool,
     now: Duration,
     own: Option<Own>,
     sent_at: Option<Duration>,
@@ -51,6 +68,7 @@ struct Own {
 struct Waiting {
     mark: Mark,
     came_at: Duration,
+    may_repeat_at: Duration,
     rounds: u8,
 }
 
@@ -74,16 +92,22 @@ impl Markers {
         })
     }
 
-    /// Says whether it was taken, and so is to be passed on. It replaces its author's last.
-    pub fn take(&mut self, from: MemberId, mark: Mark) -> bool {
-        let (held, new) =
-            (self.held.entry(from).or_default(), Waiting { mark, came_at: self.now, rounds: 0 });
+    /// It replaces its author's last.
+    pub fn take(&mut self, from: MemberId, mark: Mark) -> Audience {
+        let (held, now) = (self.held.entry(from).or_default(), self.now);
+        let mut new = Waiting { mark, came_at: now, may_repeat_at: now, rounds: 0 };
+        let mut is_repeat = false;
         match held.iter().position(|it| it.mark.author == mark.author) {
-            Some(at) if self.now >= held[at].came_at + GAP / 2 => held[at] = new,
+            Some(at) if now >= held[at].came_at + GAP / 2 => {
+                is_repeat = held[at].mark == mark && now >= held[at].may_repeat_at;
+                new.may_repeat_at =
+                    if is_repeat { now + REPEAT_GAP } else { held[at].may_repeat_at };
+                held[at] = new;
+            }
             None if held.len() < PER_NEIGHBOUR_MAX => held.push(new),
-            _ => return false,
+            _ => return Audience::Nobody,
         }
-        true
+        if self.is_fleet_busy && !is_repeat { Audience::Carriers } else { Audience::Everyone }
     }
 
     pub fn next_round(&mut self, carried: &[Marker]) {
@@ -118,6 +142,18 @@ impl Markers {
     }
 }
 
+/// Those who are likely to sign the next few lists and candidacies.
+pub(crate) fn carriers(view: &View<Payload>) -> MemberSet {
+    let last = view.frontier().saturating_sub(1);
+    let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
+    let is_heard = |it: &MemberId| heard.contains(*it) && !view.forkers().contains(*it);
+    let of_round = |round| {
+        let standing = view.candidates(round).into_iter().filter(is_heard).take(LISTERS);
+        view.listers(round).filter(is_heard).take(LISTERS).chain(standing)
+    };
+    (view.frontier()..view.frontier() + Round::from(AGAIN_ROUNDS)).flat_map(of_round).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -129,10 +165,22 @@ mod tests {
     #[test]
     fn a_neighbour_that_makes_up_markers_can_neither_replace_nor_crowd_out_anothers() {
         let (mut markers, honest) = (Markers::default(), mark(7, 255));
-        let taken = (0..200).filter(|&it| markers.take(MemberId(1), mark(it.into(), it))).count();
+        let taken = (0..200)
+            .filter(|&it| markers.take(MemberId(1), mark(it.into(), it)) != Audience::Nobody)
+            .count();
         assert_eq!(taken, PER_NEIGHBOUR_MAX);
-        assert!(markers.take(MemberId(2), honest));
+        assert_eq!(markers.take(MemberId(2), honest), Audience::Everyone);
         assert!(markers.to_carry(2).contains(&honest.marker));
+    }
+
+    #[test]
+    fn in_a_busy_fleet_only_a_repeat_goes_to_everyone_and_that_seldom() {
+        let mut markers = Markers { is_fleet_busy: true, ..Markers::default() };
+        let audiences = [(0, 1), (1, 2), (2, 2), (3, 3), (4, 3), (22, 3)].map(|(second, byte)| {
+            markers.due(Duration::from_secs(second), true);
+            markers.take(MemberId(7), mark(7, byte)) == Audience::Everyone
+        });
+        assert_eq!(audiences, [false, false, true, false, false, true]);
     }
 
     #[test]

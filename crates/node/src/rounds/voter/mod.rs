@@ -26,6 +26,7 @@ pub(crate) use self::loading::has_burst;
 pub(super) use self::loading::{Loading, is_headless};
 pub use self::markers::Mark;
 use self::markers::Markers;
+pub(super) use self::markers::{Audience, carriers};
 use self::underway::Underway;
 use super::Events;
 use crate::Ticket;
@@ -79,6 +80,7 @@ impl Voter {
         }
         self.bidding.forget(|origin| pool.proposal(origin).is_none());
         self.underway.follow(view, order, pool);
+        self.markers.is_fleet_busy = pool.proposals().any(|(it, _)| !pool.is_surplus(it.origin()));
         self.markers.next_round(&underway::markers(view));
         let oldest = Loading::oldest(
             (now, self.oldest.map(|(origin, _)| origin)),
