@@ -375,7 +375,7 @@ impl Gossip {
         self.narrow = around.narrow();
         let fleet = around.neighbours.typical().frontier;
         let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
-        self.has_room = false &&
+        self.has_room =
             !is_direct && self.narrow.len() * NARROW_ONE_IN < around.neighbours.members().len();
         if around.is_lean || around.following || is_far_behind(frontier, fleet) && !is_direct {
             return self.feeds.clear();
