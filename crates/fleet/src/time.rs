@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// What a voter signs that does not know the time: the start of 2100, which misses every deadline.
+    pub const UNKNOWN: Timestamp = Timestamp(4_102_444_800_000);
+
     pub fn after(self, span: Duration) -> Timestamp {
         Timestamp(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
     }

@@ -46,7 +46,6 @@ pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
 pub use ledger::deadlines::{deadlines, judging_time};
 pub use ledger::rules5::Recall;
-pub use ledger::time::UNKNOWN_TIME;
 pub use ledger::{CLOCK_ERROR_MAX, LEAD_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, UNKNOWN_TIME};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
 
 use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
@@ -58,7 +58,7 @@ impl FleetClock {
 
     /// To be called with each new proof that the node is current.
     pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
-        let is_known = median < UNKNOWN_TIME;
+        let is_known = median < Timestamp::UNKNOWN;
         (self.median, self.upper) = if is_known { (median, upper) } else { Default::default() };
     }
 
@@ -85,7 +85,7 @@ impl FleetClock {
     pub fn has_caught_up(&mut self, now: Duration, median: Timestamp, agreed: Timestamp) -> bool {
         // Slow rounds keep agreed time far behind the latest, and the first may have been of wrong clocks.
         let earliest = *self.awaited.insert(self.awaited.map_or(median, |it| it.min(median)));
-        earliest >= UNKNOWN_TIME || earliest <= self.read(now).max(agreed).after(LAG_MAX)
+        earliest >= Timestamp::UNKNOWN || earliest <= self.read(now).max(agreed).after(LAG_MAX)
     }
 
     /// The wall clock, unless that can be seen to be wrong.

@@ -7,12 +7,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Round, Timestamp};
 
 use crate::flaws::{Flaw, one_if, planted};
 use crate::layer::Listed;
 use crate::{CARGO_REACH, Cargo, Checked, Citation, Count, List, Role, Slot, Timing, View};
+
+/// How far past the time of its list a winner's author is believed, in choosing what a recount asks.
+const AUTHOR_LEAD_MAX: Duration = Duration::from_secs(120);
 
 /// The lowest round that matters to the heads after this one.
 ///
@@ -132,7 +136,7 @@ impl Order {
             ascending.sort_unstable();
             ascending
         });
-        match last_missed(view, cargo, deadlines) {
+        match last_missed(view, (cargo, winner.time), deadlines) {
             Ok(missed) => winner.missed = missed,
             Err(recount) => {
                 self.is_put_off = view.is_against_in_row_2(recount, slot);
@@ -228,15 +232,17 @@ impl<P> View<P> {
 ///
 /// A recount elects two rounds sooner than it passes over. So each asks for what is likely, going by
 /// the clock of the winner's author. Either answer to either question is borne out by an honest clock.
+/// But those far ahead are all asked alike. So if only unknown times have passed one of them, the
+/// later ones have the same votes, and a liar can't pick the date at which the search ends.
 fn last_missed<P>(
     view: &View<P>,
-    winner: &Checked<Cargo<P>>,
+    (winner, time): (&Checked<Cargo<P>>, Timestamp),
     mut open: &[Timestamp],
 ) -> Result<Option<Timestamp>, Count> {
     let (round, mut missed) = (winner.height.round, None);
     let cargo = (winner.slot, winner.hash());
     while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
-        let expects_miss = middle < winner.time;
+        let expects_miss = middle < winner.time.min(time.after(AUTHOR_LEAD_MAX));
         let timing = if expects_miss { Timing::After(middle) } else { Timing::By(middle) };
         let recount = Count { round, timing: Some(timing) };
         // If every list here agrees, a recount would only repeat the first count.

@@ -17,10 +17,11 @@ use tidewatch_fleet::{
     Weight,
 };
 
+use crate::clocks::median;
 use crate::events::fits;
 use crate::flaws::{Flaw, planted};
 use crate::layer::{self, Layer, Listed};
-use crate::weights::{WeightTable, median};
+use crate::weights::WeightTable;
 use crate::{
     BIDS_MAX, BULK_BYTES_MAX, Beat, CARGO_REACH, Cargo, Checked, Citation, HEAVY_BYTES_MAX,
     HEAVY_RANKS, LIGHT_BYTES_MAX, List, Parents, Role, Slot, Table,
@@ -339,7 +340,11 @@ impl<P> View<P> {
     /// The weighted median of the clocks of beats that are here.
     pub(crate) fn time_of(&self, round: Round, parents: &Parents) -> Option<Timestamp> {
         let beats = self.layers.get(&round)?.beats(parents);
-        median(beats.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+        self.median_of(beats.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+    }
+
+    pub(crate) fn median_of(&self, clocks: Vec<(Timestamp, Weight)>) -> Option<Timestamp> {
+        median(clocks, self.roster.honest_minimum())
     }
 
     pub(crate) fn listed(&self, round: Round, list: Citation) -> Option<&Listed<P>> {

@@ -11,7 +11,6 @@ use tidewatch_fleet::{Hash, MemberSet, Round, Timestamp, Weight};
 
 use crate::flaws::{Flaw, planted};
 use crate::layer::Listed;
-use crate::weights::median;
 use crate::{Beat, Citation, Parents, Slot, Table, View};
 
 /// For a variant of a slot, or for nothing.
@@ -210,7 +209,7 @@ impl<P> View<P> {
     pub(crate) fn is_cited(&self, listed: &Listed<P>, cargo: (Slot, Hash), timing: Timing) -> bool {
         let cites = |beat: &Beat| beat.cargo.contains(&cargo) || planted(Flaw::LateByAllParents);
         let citers = self.parents(listed).filter(|(beat, _)| cites(beat));
-        median(citers.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+        self.median_of(citers.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
             .is_none_or(|time| timing.allows(time))
     }
 

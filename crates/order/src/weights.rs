@@ -1,6 +1,6 @@
 //! Weighing sets of members, which is done for every event, in a few word operations.
 
-use tidewatch_fleet::{MemberSet, Roster, Timestamp, Weight};
+use tidewatch_fleet::{MemberSet, Roster, Weight};
 
 #[derive(Clone)]
 pub(crate) struct WeightTable {
@@ -23,15 +23,4 @@ impl WeightTable {
         let part = |(bit, having): &(Weight, MemberSet)| bit * members.overlap(having) as Weight;
         self.bits.iter().map(part).sum()
     }
-}
-
-/// Liars weigh under half of any quorum, so they can't reach the middle of its clocks from either end.
-pub(crate) fn median(mut clocks: Vec<(Timestamp, Weight)>) -> Option<Timestamp> {
-    clocks.sort_unstable_by_key(|&(time, _)| time);
-    let (total, mut below) = (clocks.iter().map(|(_, weight)| weight).sum::<Weight>(), 0);
-    let middle = clocks.into_iter().find(|(_, weight)| {
-        below += weight;
-        below * 2 > total
-    });
-    middle.map(|(time, _)| time)
 }

@@ -193,7 +193,6 @@ fn nor_what_was_asked_for_at_any_time_in_the_outage_at_a_node_that_stayed_up() -
 
 /// The liar's clock lies between a true one and the year that stands for an unset one.
 #[test]
-#[should_panic(expected = "agreed time leads")] // Open: review-3
 fn one_unset_clock_at_a_cold_start_does_not_let_one_liar_set_the_time() {
     let mut fleet = running().unwrap();
     lock_out(&mut fleet, "T1").unwrap();
@@ -203,6 +202,36 @@ fn one_unset_clock_at_a_cold_start_does_not_let_one_liar_set_the_time() {
     restart(&mut fleet, &ALL[..3]);
     run(&mut fleet, 90).unwrap();
     assert!(lead(&fleet, 0) <= 2, "agreed time leads by {} s", lead(&fleet, 0));
+}
+
+#[test]
+fn no_mix_of_unset_clocks_lets_fast_ones_under_a_third_set_the_time_or_free_what_was_pending()
+-> Outcome {
+    let mixes = (5..=7).flat_map(|up| (1..=up - 2).map(move |unset| (up, unset)));
+    let mixes = mixes.flat_map(|mix| [(mix, YEAR_S), (mix, 600)]);
+    Vec::from_iter(mixes).into_par_iter().try_for_each(|mix @ ((up, unset), fast_s)| {
+        let (mut fleet, all) =
+            (Fleet::started(Layout::new(7, Profile::GEO), 1), [0, 1, 2, 3, 4, 5, 6]);
+        settle(&mut fleet)?;
+        let lockout = lock_out(&mut fleet, "T1")?;
+        fleet.cut(&BTreeSet::from([0]));
+        let release = ask(&mut fleet, Decision::Release { lockout });
+        run(&mut fleet, 1)?;
+        fleet.hosts.iter_mut().for_each(|host| host.crash());
+        run(&mut fleet, 300)?;
+        fleet.heal();
+        set_clocks(&mut fleet, &all[..unset], -YEAR_S);
+        set_clocks(&mut fleet, &all[unset..unset + 2], fast_s);
+        restart(&mut fleet, &all[..up]);
+        for _ in 0..90 {
+            run(&mut fleet, 1)?;
+            assert!(lead(&fleet, 0) <= 2, "{mix:?}: agreed time leads by {} s", lead(&fleet, 0));
+        }
+        assert!(refusal(&fleet, release).is_some(), "{mix:?}");
+        restart(&mut fleet, &all[up..]);
+        settle(&mut fleet)?;
+        assert_deadlines_hold(&mut fleet)
+    })
 }
 
 /// Its time is a year ahead, but it does not stand still.

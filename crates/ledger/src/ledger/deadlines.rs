@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewatch_fleet::Timestamp;
 
 use super::LEAD_MAX;
-use crate::{Proposal, UNKNOWN_TIME, UnverifiedProposal};
+use crate::{Proposal, UnverifiedProposal};
 
 const INSTANT: Duration = Duration::from_millis(1);
 /// No expiry is counted sooner after a winner's time, or a liar's short ones would have every
@@ -28,7 +28,7 @@ pub fn deadlines<'a>(
     let mut all = Vec::from_iter(proposals.into_iter().flat_map(|it| it.deadlines(time)));
     // Voters that do not know the time miss every deadline. This tells them from those that are late.
     if !all.is_empty() {
-        all.push(UNKNOWN_TIME.before(INSTANT));
+        all.push(Timestamp::UNKNOWN.before(INSTANT));
     }
     all.sort_unstable();
     all.dedup();

@@ -9,7 +9,7 @@ use crate::membership::Membership;
 use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore, UNKNOWN_TIME,
+    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore,
     UnverifiedProposal, Vouch,
 };
 
@@ -45,7 +45,7 @@ impl Ledger {
             use Decision::*;
             !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_) | Restore(_))
         });
-        let time = if time < UNKNOWN_TIME {
+        let time = if time < Timestamp::UNKNOWN {
             let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
             dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max)
         } else {

@@ -6,7 +6,7 @@
 //! it names the setting's *receipt*, which nobody knew before. No date is trusted for that.
 //!
 //! A fleet that starts with its clocks unset can't tell how long it was down. Its voters say so, by
-//! signing [`UNKNOWN_TIME`]. That sets the time to where it stood, and so voids the same things.
+//! signing [`Timestamp::UNKNOWN`]. That sets the time to where it stood, and so voids the same things.
 
 use std::time::Duration;
 
@@ -15,9 +15,6 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::Ledger;
 use crate::Decision;
-
-/// What a voter signs that does not know the time: the start of 2100, which misses every deadline.
-pub const UNKNOWN_TIME: Timestamp = Timestamp(4_102_444_800_000);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {

@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{
-    Act, Decision, Refusal, Request, UNKNOWN_TIME, UnverifiedProposal, deadlines, judging_time,
+    Act, Decision, Refusal, Request, UnverifiedProposal, deadlines, judging_time,
 };
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
@@ -133,7 +133,7 @@ fn voters_that_do_not_know_the_time_void_what_frees_and_end_a_proving_and_move_n
         let on = fleet.signed(2, &["bo"], Decision::LockOn { lockout: id, person: "bo".into() });
         let load = [off, on].map(|it| UnverifiedProposal::from(&fleet.sign_request(2, it)));
         let stood = fleet.ledger.agreed_time();
-        let time = if is_from_before { stood } else { UNKNOWN_TIME };
+        let time = if is_from_before { stood } else { Timestamp::UNKNOWN };
         let time = judging_time(time, deadlines(time, &load).pop());
         let entries = fleet.ledger.apply(&fleet.crypto, time, load);
         let verdicts = Vec::from_iter(entries.into_iter().map(|it| (it.refusal, it.agreed_time)));

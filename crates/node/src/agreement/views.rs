@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Height, MemberSet, Round, Timestamp, Weight};
-use tidewatch_order::View;
+use tidewatch_order::{View, median};
 
 use super::Agreement;
 use super::payload::Payload;
@@ -68,14 +68,10 @@ fn clocks(view: &View<Payload>, round: Round) -> Option<(Timestamp, Timestamp)> 
         *weights.entry(beat.time).or_default() +=
             one_each.get(&hash).map_or(0, |signers| roster.weight_of(signers));
     }
-    let reached_by = |needed: Weight| {
-        let mut above = 0;
-        let mut latest_first = weights.iter().rev();
-        latest_first.find_map(|(&time, weight)| {
-            above += weight;
-            (above >= needed).then_some(time)
-        })
-    };
-    let half = weights.values().sum::<Weight>().div_ceil(2);
-    reached_by(half).zip(reached_by(roster.honest_minimum()))
+    let (needed, mut above) = (roster.honest_minimum(), 0);
+    let upper = weights.iter().rev().find_map(|(&time, weight)| {
+        above += weight;
+        (above >= needed).then_some(time)
+    });
+    median(weights.into_iter().collect(), needed).zip(upper)
 }

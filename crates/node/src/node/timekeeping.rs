@@ -3,7 +3,7 @@
 use std::fmt;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::{Decision, UNKNOWN_TIME};
+use tidewatch_ledger::Decision;
 
 use super::Node;
 use crate::Skew;
@@ -58,7 +58,7 @@ impl Node {
     /// With the time that this node signs into its events in place of its wall clock's.
     pub(super) fn voting_time(&self, now: Now) -> Now {
         let is_unset = self.clock.steady.is_unset();
-        if is_unset { Now { wall: UNKNOWN_TIME, ..now } } else { self.steadied(now) }
+        if is_unset { Now { wall: Timestamp::UNKNOWN, ..now } } else { self.steadied(now) }
     }
 
     /// The same, but with the least that the time can be where it is not known.
