@@ -40,7 +40,8 @@ Urgent keys are not, though excerpts are never saved, and nor is anything after 
 
 n012's rotation was entry 2239, which began epoch 16. From 253.2 s its status had `epoch` 16 and `voting` true, under the replaced key. It restarted itself at about 256 s, and answered one proposal with
 503 `not_current`, as a node may after a start. The check had taken that status for the end of the key change, and so excused no later restart.
-`epoch` is of the ledger's roster, and `voting` of the agreement's, which lags it as an epoch ends. The cure is likely to ask both in `node/status.rs`. Neither the node nor the check has been changed.
+`epoch` is of the ledger's roster, and `voting` of the agreement's, which lags it as an epoch ends. `voting` now asks both. The check has not been changed.
+Test: `no_status_gives_an_epoch_with_the_vote_of_the_one_before`.
 
 ## Settings
 

@@ -67,6 +67,9 @@ impl Node {
             )
         };
         let me = self.latest_roster().get(self.me);
+        // As an epoch ends, the rounds still go by its roster, and `epoch` is already the next.
+        let has_vote =
+            roster.get(self.me).is_some_and(|it| it.weight > 0 && it.key == self.key.public());
         Status {
             name: me.map(|me| me.name.clone()).unwrap_or_default(),
             standing: me.map(|me| me.standing).unwrap_or_default(),
@@ -89,7 +92,7 @@ impl Node {
             signing_weight: roster.weight_of(whole.signers),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
-            voting: self.is_voting(now) && self.missing_rules().is_none(),
+            voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
             following: self.following.is_on(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),
