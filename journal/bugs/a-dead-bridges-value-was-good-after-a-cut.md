@@ -13,4 +13,4 @@ That time now counts from when each session last went on.
 
 **Cost.** A living bridge's values stay stale for one patience after a cut, about 15 s among 480 by the formula. A reader that is always behind shows them as stale throughout.
 
-**What is left.** Level means that no neighbour claims more. If none has the update yet, the old list is believed. Only a sign from every platform would close that, which was [weighed](../design/silence-is-unknown.md) at 50 kbit/s for each node.
+**What was left.** Level means that no neighbour claims more. If none had the update, the old list was believed. [Signs now date the list](../design/signs-date-the-list-of-sessions.md).

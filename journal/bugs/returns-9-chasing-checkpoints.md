@@ -22,3 +22,5 @@ on the fleet, it does not give up and follow.
 of traffic moved their slowest return between 88 s and over 120. With it, seed 8 took 74 to 87 s under six draws of the traffic, and four other seeds 86 to 105 s. A liar that gives rounds slowly might have held a node in pursuit. It does not: `liars_that_dribble_rounds_do_not_hold_a_node_in_pursuit`.
 
 **Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again. While a node is behind, liars can have it hold three times as many rounds of their drafts.
+
+**It is not wholly cured.** The first of those tests fails at 8216058c (branch `faded-returns-fail`), with two nodes 18 and 29 s behind, and holds four commits before. By reading, only the length of a sign of life differs for it, by one byte.

@@ -1,36 +1,65 @@
 //! The list of a node's sessions that still go on, and when a reader believes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::MemberSet;
+use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use crate::{Action, Content, Replica, Update, Value, View};
 
 /// After the node's name.
 pub const SESSIONS_KEY: &str = "/$sessions";
 
+#[derive(Debug, Clone, Default)]
+pub struct List {
+    pub sessions: BTreeSet<u32>,
+    /// By its author's clock. None if it never was.
+    pub written: Option<Timestamp>,
+}
+
+/// What a reader knows of the authors of lists, by other ways than observed state.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Heard {
+    pub members: MemberSet,
+    /// Each has signed that it wrote a list then.
+    pub lists_written: BTreeMap<MemberId, Timestamp>,
+    /// The reader keeps up by certificates.
+    pub is_following: bool,
+}
+
 pub fn listing(node: &str, sessions: &BTreeSet<u32>) -> Update {
     let list = Vec::from_iter(sessions.iter().map(u32::to_string)).join(" ");
     Update { key: format!("{node}{SESSIONS_KEY}"), action: Action::Set(Value::Text(list)) }
 }
 
-pub fn listed(view: &View, node: &str) -> BTreeSet<u32> {
-    match view.get(&format!("{node}{SESSIONS_KEY}")).filter(|it| !it.in_doubt).map(|it| it.content)
-    {
+pub fn listed(view: &View, node: &str) -> List {
+    let reading = view.get(&format!("{node}{SESSIONS_KEY}")).filter(|it| !it.in_doubt);
+    let sessions = match reading.as_ref().map(|it| &it.content) {
         Some(Content::Register(Value::Text(list))) => {
             list.split(' ').filter_map(|it| it.parse().ok()).collect()
         }
         _ => BTreeSet::new(),
+    };
+    List { sessions, written: reading.map(|it| it.time) }
+}
+
+impl Heard {
+    /// Those of a member's sessions that are known to go on.
+    pub fn sessions(&self, view: &View, id: MemberId) -> BTreeSet<u32> {
+        let member = view.roster.get(id).filter(|_| self.members.contains(id));
+        let list = member.map(|it| listed(view, &it.name)).unwrap_or_default();
+        let is_latest = list.written.as_ref() >= self.lists_written.get(&id);
+        if is_latest { list.sessions } else { BTreeSet::new() }
     }
 }
 
 impl Replica {
-    /// Of the members that are `heard`, those whose lists are known here as they stand.
-    pub fn believed(&self, now: Duration, heard: &MemberSet, is_following: bool) -> MemberSet {
+    /// Of the members that are `heard`, those whose updates this node keeps up with.
+    pub fn believed(&self, now: Duration, heard: Heard) -> Heard {
         // Until then, another's list may be as old as this node's last run. A follower may never catch up.
-        let has_caught_up = self.progress().has_caught_up || is_following;
-        let known = heard.difference(&self.incomplete()).difference(&self.lagging(now));
-        known.iter().filter(|&it| it == self.me() || has_caught_up).collect()
+        let has_caught_up = self.progress().has_caught_up || heard.is_following;
+        let known = heard.members.difference(&self.incomplete()).difference(&self.lagging(now));
+        let members = known.iter().filter(|&it| it == self.me() || has_caught_up).collect();
+        Heard { members, ..heard }
     }
 }

@@ -22,7 +22,7 @@ pub struct Sessions {
 
 impl Sessions {
     /// The one that a source's bridge now reports.
-    pub(crate) fn of(
+    pub fn of(
         &mut self,
         now: Duration,
         (host, source): (usize, &str),
@@ -40,18 +40,18 @@ impl Sessions {
         Some(session)
     }
 
-    pub(crate) fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
+    pub fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
         let now = fleet.now();
         (0..fleet.hosts.len()).for_each(|host| _ = keep_list(fleet, host));
         for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
             let Some((node, replica)) = host.node().zip(host.replica()) else { continue };
             let (clock, view) = (host.clock(now), replica.view());
-            let believed =
-                replica.believed(clock.uptime, &node.sources_heard(clock), node.is_following());
+            let believed = replica.believed(clock.uptime, node.sources_heard(clock));
             for (author, member) in view.roster.iter() {
-                for session in listed(&view, &member.name) {
+                let good = believed.sessions(&view, author);
+                for session in listed(&view, &member.name).sessions {
                     let (source, since) = self.all[session as usize];
-                    let (is_good, is_over) = (believed.contains(author), now > since + MINUTE);
+                    let (is_good, is_over) = (good.contains(&session), now > since + MINUTE);
                     if is_good && is_over {
                         return Err(Violation::GoodOnSilence {
                             host: host.index,
@@ -75,5 +75,5 @@ fn keep_list(fleet: &mut Fleet, index: usize) -> Option<bool> {
     let name = &view.roster.get(host.member)?.name;
     let saved = listed(&view, name);
     let current = host.node_mut()?.sessions(clock, &saved);
-    (current != saved).then(|| fleet.write_uncounted(index, &[listing(name, &current)]))
+    (current != saved.sessions).then(|| fleet.write_uncounted(index, &[listing(name, &current)]))
 }

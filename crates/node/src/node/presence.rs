@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Timestamp};
 use tidewatch_ledger::{Basis, Decision, Lockout, Proposal, ProvedDead};
 use tidewatch_mesh::Class;
+use tidewatch_observed::sessions::{Heard, List};
 
 use super::{Node, State};
 use crate::archive::{Key, Task};
@@ -125,12 +126,12 @@ impl Node {
     }
 
     /// The members whose lists of sessions may be believed.
-    pub fn sources_heard(&self, now: Now) -> MemberSet {
+    pub fn sources_heard(&self, now: Now) -> Heard {
         self.presence.sources_heard(&self.world(now))
     }
 
     /// The sessions that this node should list as current, given those that it does.
-    pub fn sessions(&mut self, now: Now, listed: &BTreeSet<u32>) -> BTreeSet<u32> {
+    pub fn sessions(&mut self, now: Now, listed: &List) -> BTreeSet<u32> {
         self.presence.sessions(now.uptime, listed)
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement,
+    Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement, Timestamp,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct Body {
     pub words: Vec<Word>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,
+    /// By its clock, when the author wrote a list of sessions that readers should have by now.
+    pub list_written: Option<Timestamp>,
     /// The author is linked to too few of its relays, as on a thin link.
     pub is_remote: bool,
 }

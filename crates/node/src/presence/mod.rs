@@ -17,6 +17,7 @@ mod bridges;
 mod contacts;
 mod duties;
 mod following;
+mod listing;
 pub mod message;
 mod pace;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, SecretKey, Timestamp};
 use tidewatch_ledger::{Ledger, Lockout};
+use tidewatch_observed::sessions::{Heard, List};
 
 pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge, Ties};
 pub(crate) use self::bridges::{Bridges, Given};
@@ -40,6 +42,7 @@ pub use self::contacts::DARK_AFTER;
 pub use self::duties::vessels_of;
 use self::duties::{Duties, Duty};
 use self::following::Following;
+use self::listing::{Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
 use self::message::{Body, Hearsay, Message, Sign, Word};
 use self::pace::Pace;
@@ -66,8 +69,6 @@ const WORDS_MAX: usize = 2048;
 const WORDS_PENDING_MAX: usize = 16;
 /// A follower is never live, but it stops following unless certificates come twice as often as this.
 const FOLLOWED: Duration = Duration::from_secs(120);
-/// A flush, and the chore that asks for it.
-const LISTING_WAIT: Duration = Duration::from_secs(3);
 
 /// What the rest of the node knows, for one step.
 pub(crate) struct World<'a> {
@@ -134,9 +135,7 @@ pub(crate) struct Presence {
     silent_since: BTreeMap<Hash, Duration>,
     /// They are saved even if there are none, so that a disk without them is known to have lost them.
     kept: Option<Ties>,
-    /// The saved list of sessions, once it is known, and when those that have gone on lately last did.
-    listed: Option<BTreeSet<u32>>,
-    current_at: BTreeMap<u32, Duration>,
+    listing: Listing,
     words: Vec<Word>,
     /// Secret, since hails' nonces are drawn from it.
     seed: [u8; 32],
@@ -179,8 +178,8 @@ impl Presence {
     }
 
     /// The sessions that this node should list, given those that it does.
-    pub fn sessions(&mut self, now: Duration, listed: &BTreeSet<u32>) -> BTreeSet<u32> {
-        self.listed = Some(listed.clone());
+    pub fn sessions(&mut self, now: Duration, listed: &List) -> BTreeSet<u32> {
+        self.listing.saved = Some(listed.clone());
         self.bridges.sessions(now)
     }
 
@@ -196,8 +195,10 @@ impl Presence {
         self.duties.follow(world.ledger);
         self.signs.date_early(now);
         self.review_words(world, pending, &mut out);
-        self.sign(world, rng, &mut out);
         let heard = self.heard(world);
+        let audience = if world.is_live { &heard } else { &MemberSet::new() };
+        self.listing.look(now, self.bridges.sessions(now), audience);
+        self.sign(world, rng, &mut out);
         // In a stall a vessel that keeps signing is not called dark, though that is no longer sure.
         let unsure = if world.is_live { MemberSet::new() } else { self.signs.signing(now) };
         self.contacts.note(now, heard.union(&unsure));
@@ -244,24 +245,19 @@ impl Presence {
         }
         let was_outdated = self.signer.said_list_is_outdated();
         let has_values = || is_missed && !self.bridges.sessions(world.now).is_empty();
-        (!self.words.is_empty() || is_list_outdated || was_outdated || has_values())
+        let has_news = is_list_outdated || was_outdated || self.listing.is_telling(world.now);
+        (!self.words.is_empty() || has_news || has_values())
             .then(|| source_interval(world))
+            .or(self.listing.written.and(Some(RETOLD_EVERY)))
     }
 
     fn sign(&mut self, world: &World, rng: &mut impl Rng, out: &mut Vec<Output>) {
-        let now = world.now;
-        self.current_at.retain(|_, at| now < *at + LISTING_WAIT);
-        self.current_at.extend(self.bridges.sessions(now).into_iter().map(|it| (it, now)));
-        let is_list_outdated = self.is_list_outdated(now);
+        let is_list_outdated = self.listing.is_outdated(world.now);
         let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
-        let say = Say { words: &self.words, is_list_outdated, head, every };
+        let list_written = self.listing.written;
+        let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
         let sign = self.signer.sign(world, say, rng, out);
         out.extend(sign.map(|it| Output::Spread(world.me, it)));
-    }
-
-    fn is_list_outdated(&self, now: Duration) -> bool {
-        let is_over = |it| self.current_at.get(it).is_none_or(|&at| now >= at + LISTING_WAIT);
-        self.listed.iter().flatten().any(is_over)
     }
 
     fn note_silences(&mut self, world: &World) {
@@ -391,16 +387,20 @@ impl Presence {
     }
 
     /// Those whose lists of sessions may be believed.
-    pub fn sources_heard(&self, world: &World) -> MemberSet {
+    pub fn sources_heard(&self, world: &World) -> Heard {
         let (now, mut heard) = (world.now, self.contacts.heard_within(world.now, SOURCE_SPAN));
         if !world.is_live {
             let unsure = self.signs.signing(now).difference(&self.signs.heard(now, SOURCE_SPAN));
             heard = heard.difference(&unsure.difference(world.linked));
         }
-        if self.listed.is_none() || self.is_list_outdated(now) {
+        if self.listing.saved.is_none() || self.listing.is_outdated(now) {
             heard.remove(world.me);
         }
-        heard.difference(&self.signs.with_outdated_lists(now))
+        Heard {
+            members: heard.difference(&self.signs.with_outdated_lists(now)),
+            lists_written: self.signs.lists_written().collect(),
+            is_following: world.is_following,
+        }
     }
 
     pub fn contacts(&self) -> &Contacts {

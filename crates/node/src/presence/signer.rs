@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::message::{Body, Message, Sign, Tag, Word};
 use super::pace::Pace;
@@ -35,6 +35,7 @@ pub(super) struct Signer {
 pub(super) struct Say<'a> {
     pub words: &'a [Word],
     pub is_list_outdated: bool,
+    pub list_written: Option<Timestamp>,
     pub head: Option<Tag>,
     pub every: Option<Duration>,
 }
@@ -58,7 +59,7 @@ impl Signer {
     pub fn sign(
         &mut self,
         world: &World,
-        Say { words, is_list_outdated, head, every }: Say,
+        Say { words, is_list_outdated, list_written, head, every }: Say,
         rng: &mut impl Rng,
         out: &mut Vec<Output>,
     ) -> Option<Sign> {
@@ -67,6 +68,7 @@ impl Signer {
         let verdict = |(lockout, quiet_s): &Word| (*lockout, quiet_s.err());
         let is_unchanged = |last: &Body| {
             last.is_list_outdated == is_list_outdated
+                && last.list_written == list_written
                 && last.words.iter().map(verdict).eq(words.iter().map(verdict))
         };
         let due_at = self.last.as_ref().filter(|it| is_unchanged(&it.0)).map(|it| it.1 + every);
@@ -91,6 +93,7 @@ impl Signer {
             serial: self.serial,
             words: words.to_vec(),
             is_list_outdated,
+            list_written,
             is_remote: world.is_remote,
         };
         self.last = Some((body.clone(), now));

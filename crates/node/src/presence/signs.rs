@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use super::beacons::{Beacons, Date};
 use super::message::{Doubt, Sign, Tag};
@@ -97,6 +97,11 @@ impl Signs {
         self.held.values().filter(says_so).map(|it| it.sign.body.author).collect()
     }
 
+    /// That a list was written stays true, however old the sign.
+    pub fn lists_written(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
+        self.held.iter().filter_map(|(&author, it)| Some((author, it.sign.body.list_written?)))
+    }
+
     /// The time for which the plant had been quiet comes out of the same minute.
     pub fn said(&self, now: Duration, platform: MemberId, lockout: Tag) -> Said {
         let held = self.held.get(&platform).filter(|it| self.seems_within(now, it, SOURCE_SPAN));
@@ -137,8 +142,16 @@ mod tests {
 
     fn sign(cites: u64, serial: u64, word: Result<u8, Doubt>) -> Sign {
         let (beacons, words) = (vec![head(cites)], vec![(head(1000), word)]);
-        let (is_list_outdated, is_remote) = (false, false);
-        let body = Body { author: PLATFORM, beacons, serial, words, is_list_outdated, is_remote };
+        let (is_list_outdated, list_written, is_remote) = (false, None, false);
+        let body = Body {
+            author: PLATFORM,
+            beacons,
+            serial,
+            words,
+            is_list_outdated,
+            list_written,
+            is_remote,
+        };
         Sign { body, signature: Signature([0; 64]) }
     }
 

@@ -16,6 +16,7 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use tidewatch_fleet::{MemberSet, Roster, StartId};
+use tidewatch_observed::sessions::Heard;
 use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, Ticket, View, WriteError};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -199,7 +200,7 @@ async fn aside<T: Send + 'static>(read: impl FnOnce() -> T + Send + 'static) -> 
     answered.await.map_err(|_| Problem::unavailable("overloaded", "no thread could read it"))
 }
 
-fn page(view: &View, heard: &MemberSet, key: Option<&str>, prefix: &str, after: &str) -> Readings {
+fn page(view: &View, heard: &Heard, key: Option<&str>, prefix: &str, after: &str) -> Readings {
     let sources = &Sources::of(view, heard, key.unwrap_or(prefix));
     let keys = match key {
         Some(key) => [key].into(),
@@ -326,7 +327,7 @@ struct Told {
     digest: Option<u32>,
     sources: Option<Sources>,
     /// With when the voting thread was asked.
-    heard: Option<(MemberSet, Instant)>,
+    heard: Option<(Heard, Instant)>,
 }
 
 async fn changes(api: &Api, prefix: &str, told: &mut Told) -> Result<Vec<Event>, Problem> {

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
-use tidewatch_observed::sessions::{listed, listing};
+use tidewatch_fleet::MemberId;
+use tidewatch_observed::sessions::{Heard, listed, listing};
 use tidewatch_observed::state::dictionary::SHARED;
 use tidewatch_observed::{Reading, View};
 use tokio::task::JoinHandle;
@@ -29,11 +29,11 @@ const WRITER: &str = "node";
 pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>);
 
 impl Sources {
-    pub fn of(view: &View, heard: &MemberSet, keys: &str) -> Sources {
+    pub fn of(view: &View, heard: &Heard, keys: &str) -> Sources {
         let owner = keys.split_once('/').map(|it| it.0).filter(|_| !keys.starts_with(SHARED));
-        let named = heard.iter().map(|it| (it, name(&view.roster, it)));
+        let named = heard.members.iter().map(|it| (it, name(&view.roster, it)));
         let writers = named.filter(|(_, name)| owner.is_none_or(|owner| owner == name));
-        let lists = writers.map(|(member, name)| (member, listed(view, &name)));
+        let lists = writers.map(|(member, _)| (member, heard.sessions(view, member)));
         Sources(lists.filter(|(_, list)| !list.is_empty()).collect())
     }
 
@@ -77,12 +77,9 @@ impl Sources {
 
 impl Api {
     /// The members whose lists may be believed.
-    pub(super) async fn sources_heard(&self) -> Result<MemberSet, Problem> {
-        let look = self.node.with(|it, now, _| (it.is_following(), it.sources_heard(now)));
-        let (follows, heard) = look.await?;
-        let look =
-            self.node.telemetry().with(move |it, now, _| it.believed(now.uptime, &heard, follows));
-        Ok(look.await?)
+    pub(super) async fn sources_heard(&self) -> Result<Heard, Problem> {
+        let heard = self.node.with(|it, now, _| it.sources_heard(now)).await?;
+        Ok(self.node.telemetry().with(move |it, now, _| it.believed(now.uptime, heard)).await?)
     }
 }
 
@@ -96,7 +93,7 @@ pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
         let Some(saved) = view.map(|view| listed(&view, &own)) else { continue };
         let shown = saved.clone();
         let current = api.node.with(move |node, now, _| node.sessions(now, &shown)).await?;
-        if current != saved && writing.as_ref().is_none_or(JoinHandle::is_finished) {
+        if current != saved.sessions && writing.as_ref().is_none_or(JoinHandle::is_finished) {
             let update = listing(&own, &current);
             let (api, batch) = (api.clone(), || Ok::<_, Problem>((vec![update], None)));
             // A task of its own, since the disk may hang.
