@@ -13,13 +13,13 @@ use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder};
 
-use crate::api::{Draft, HEARTBEAT, Problem, Record, Saved, TICKET_HEADER};
+use crate::api::{Draft, HEARTBEAT, Problem, Record, Saved, TICKET_HEADER, WAIT_MAX};
 use crate::files;
 use crate::folder::Folder;
 use crate::folder::trial::Manifest;
 
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
-/// each heartbeat, and only a plain read of lockouts has it wait longer than one.
+/// each heartbeat, and only a read that needs proof has it wait longer than one.
 const SILENCE_MAX: Duration = HEARTBEAT.saturating_mul(4);
 /// The largest answer is a checkpoint, which a busy fleet or its liars take to tens of megabytes.
 const ANSWER_BYTES_MAX: u64 = 1 << 30;
@@ -222,7 +222,11 @@ impl Client {
 
     fn open(&self, path: &str) -> Result<Response<Body>, ClientError> {
         let awaits_proof = path.starts_with("/v1/lockouts") && !path.contains("stale=true");
-        let silence = if awaits_proof { PROOF_WAIT + SILENCE_MAX } else { SILENCE_MAX };
+        let asked = path.split(['?', '&']).find_map(|it| it.strip_prefix("proof_wait="));
+        let asked = asked.and_then(|seconds| seconds.parse().ok());
+        let wait =
+            asked.map(|it| Duration::try_from_secs_f64(it).unwrap_or(WAIT_MAX).min(WAIT_MAX));
+        let silence = wait.or(awaits_proof.then_some(PROOF_WAIT)).unwrap_or_default() + SILENCE_MAX;
         let request = self.agent.get(format!("{}{path}", self.url));
         let request = request.config().timeout_per_read(Some(silence)).build();
         self.accept(request.header("Authorization", &self.authorization).call())

@@ -24,7 +24,7 @@ use crate::runtime::WriteError;
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
 /// A longer wait is cut to this, and the client asks again.
-const WAIT_MAX: Duration = Duration::from_secs(300);
+pub const WAIT_MAX: Duration = Duration::from_secs(300);
 /// About as long as a node takes to notice a cut.
 const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use tidewatch_fleet::Now;
 use tidewatch_node::{Node, PROOF_WAIT, State, Status, TICK};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::{Api, Problem};
@@ -38,6 +38,27 @@ pub struct Staleness {
     pub stale: bool,
 }
 
+#[derive(Debug, Clone, Copy, Default, Deserialize, IntoParams, clap::Args)]
+#[into_params(parameter_in = Query)]
+pub struct Patience {
+    /// Wait up to this many seconds (300 at most) for the proof, even at a node that is not live.
+    #[arg(long, value_name = "SECONDS")]
+    pub proof_wait: Option<f64>,
+}
+
+impl Patience {
+    pub(super) fn deadline(self) -> Result<Option<Instant>, Problem> {
+        let wait = self.proof_wait.map(super::decisions::time_to_wait).transpose()?;
+        Ok(wait.map(|it| Instant::now() + it))
+    }
+
+    /// A client's `path`, with this in its query.
+    pub fn on(self, path: &str) -> String {
+        let joint = if path.contains('?') { '&' } else { '?' };
+        self.proof_wait.map_or(path.into(), |seconds| format!("{path}{joint}proof_wait={seconds}"))
+    }
+}
+
 /// Between looks at a proof that a node which is not live is waiting for.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -59,21 +80,7 @@ impl Api {
         answer.await?
     }
 
-    /// As `read`, of the present, with all that any node had called final before this call.
-    pub async fn read_latest<T: Send + 'static>(
-        &self,
-        bearer: &Bearer,
-        staleness: Staleness,
-        read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
-    ) -> Result<T, Problem> {
-        if staleness.stale {
-            return self.read(Tense::Present, staleness, read).await;
-        }
-        self.prove_latest().await?;
-        // One proof wakes all the reads that wait for it, and they must not all come at once.
-        self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
-    }
-
+    /// Returns once this node has all that any had called final before this call.
     pub(super) async fn prove_latest(&self) -> Result<(), Problem> {
         timeout(PROOF_WAIT, self.await_proof()).await.map_err(|_| unproven())?
     }
@@ -97,11 +104,7 @@ impl Api {
 
     /// As `prove_latest`, for as long as the client asks and in any state. A proof holds however long
     /// it has taken.
-    pub(super) async fn prove_within(
-        &self,
-        bearer: &Bearer,
-        wait: Duration,
-    ) -> Result<(), Problem> {
+    pub(super) async fn prove_by(&self, bearer: &Bearer, deadline: Instant) -> Result<(), Problem> {
         let proof = async {
             let asked_at = self.node.with(|_, now, _| now.uptime).await?;
             let look = move |node: &mut Node, now, _: &mut _| node.await_proof(now, asked_at);
@@ -110,12 +113,28 @@ impl Api {
             }
             Ok(())
         };
-        timeout(wait, proof).await.map_err(|_| unproven())?
+        timeout_at(deadline, proof).await.map_err(|_| unproven())?
     }
 
     /// For a read that is answered on another thread. Gives the position that it may go up to.
     pub async fn admit(&self, tense: Tense, staleness: Staleness) -> Result<u64, Problem> {
         self.read(tense, staleness, |_, status, _| Ok(status.position)).await
+    }
+}
+
+/// Makes an `attempt` again while it lacks only a proof, until the client's deadline if it gave one.
+pub(super) async fn persist<T, F: Future<Output = Result<T, Problem>>>(
+    patience: Option<Instant>,
+    attempt: impl Fn() -> F,
+) -> Result<T, Problem> {
+    let is_unproven = |it: &Problem| it.code == "not_current" || it.code == "not_certified";
+    loop {
+        match attempt().await {
+            Err(it) if is_unproven(&it) && Some(Instant::now()) < patience => {
+                sleep(LOOK_EVERY).await
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -140,25 +140,32 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
 }
 
 impl Api {
-    /// As [`Api::read_latest`]. A plain read also waits for the signs that are on their way, for the
-    /// lockouts that are `of_interest` and have a crew.
+    /// A plain read waits for all that any node had called final, and then for the signs that are on their
+    /// way, for the lockouts that are `of_interest` and have a crew. With the client's own deadline,
+    /// `patience`, the node need not be live.
     pub(super) async fn read_isolation<T: Send + 'static>(
         &self,
-        (bearer, staleness): (&Bearer, Staleness),
+        (bearer, staleness, patience): (&Bearer, Staleness, Option<Instant>),
         of_interest: impl FnOnce(&Node) -> BTreeSet<Hash> + Send + 'static,
         read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         if staleness.stale {
             return self.read(Tense::Present, staleness, read).await;
         }
-        let deadline = Instant::now() + PROOF_WAIT;
-        let first = move |node: &mut Node, _: &_, now| Ok(awaited(node, now, of_interest(node)));
-        let mut ids = self.read_latest(bearer, staleness, first).await?;
+        let deadline = patience.unwrap_or_else(|| Instant::now() + PROOF_WAIT);
+        match patience {
+            Some(_) => self.prove_by(bearer, deadline).await?,
+            None => self.prove_latest().await?,
+        }
+        // One proof wakes all the reads that wait for it, and they must not all come at once.
+        let first = self.node.with(move |node, now, _| awaited(node, now, of_interest(node)));
+        let mut ids = self.limits.in_turn(Some(&bearer.name), first).await?;
         while !ids.is_empty() && Instant::now() + LOOK_EVERY < deadline {
             sleep(LOOK_EVERY).await;
             let again = self.node.with(move |node, now, _| awaited(node, now, ids));
             ids = self.limits.in_turn(Some(&bearer.name), again).await?;
         }
+        let staleness = Staleness { stale: patience.is_some() };
         self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
     }
 }

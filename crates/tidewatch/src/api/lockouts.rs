@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::alarms::Contact;
 use super::extract::{Json, Path, Query};
-use super::freshness::Staleness;
+use super::freshness::{Patience, Staleness};
 use super::record::name;
 use super::register::explain;
 use super::short_id::ShortId;
@@ -48,14 +48,6 @@ pub struct Names {
     /// Also list the register's turbines. A name that it lacks has no lockout, and is not free.
     #[serde(default)]
     registered: bool,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Patience {
-    /// Wait up to this many seconds (300 at most) for the proof, even at a node that is not live.
-    /// `as_of` is then no earlier than the request, though `current` may be false.
-    proof_wait: Option<f64>,
 }
 
 /// The same on every node at one position.
@@ -252,7 +244,8 @@ impl Lockout {
 /// The live lockouts, by turbine, with their crews and locks.
 ///
 /// A plain read shows all that any node had called final when it was sent. It waits until the node
-/// can prove that, and is `not_current` if that takes over 25 s.
+/// can prove that, and is `not_current` if that takes over 25 s. With `proof_wait`, `as_of` is no
+/// earlier than the request, though `current` may be false.
 #[utoipa::path(
     get, path = "/v1/lockouts", tag = "fleet", params(Names, Patience, Staleness),
     responses((status = OK, body = Lockouts)),
@@ -261,15 +254,11 @@ pub async fn lockouts(
     State(api): State<Api>,
     Extension(bearer): Extension<Bearer>,
     Query(Names { registered }): Query<Names>,
-    Query(Patience { proof_wait }): Query<Patience>,
-    Query(mut staleness): Query<Staleness>,
+    Query(patience): Query<Patience>,
+    Query(staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
-    if let Some(seconds) = proof_wait.filter(|_| !staleness.stale) {
-        api.prove_within(&bearer, super::decisions::time_to_wait(seconds)?).await?;
-        staleness.stale = true;
-    }
     let all = |node: &Node| node.ledger().lockouts().map(|it| it.id).collect();
-    api.read_isolation((&bearer, staleness), all, move |node, status, now| {
+    api.read_isolation((&bearer, staleness, patience.deadline()?), all, move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let (is_safe, isolation) = (node.boardable(now), node.isolation(now));
         let state = |it: &ledger::Lockout| {
@@ -319,10 +308,11 @@ pub(super) fn only(given: String) -> impl FnOnce(&Node) -> BTreeSet<Hash> + use<
 
 /// One live lockout: who is recorded aboard, and when each was last heard.
 ///
-/// It waits as a read of all lockouts does. Only a current node says that there is none.
+/// It waits as a read of all lockouts does. Only a node that is current, or has that proof, says that
+/// there is none.
 #[utoipa::path(
     get, path = "/v1/lockouts/{id}", tag = "fleet",
-    params(("id" = String, Path, description = "Its turbine, or the id of it, its dispatch or a lock."), Staleness),
+    params(("id" = String, Path, description = "Its turbine, or the id of it, its dispatch or a lock."), Patience, Staleness),
     responses((status = OK, body = Situation)),
 )]
 pub async fn situation(
@@ -330,10 +320,12 @@ pub async fn situation(
     Extension(bearer): Extension<Bearer>,
     Path(given): Path<String>,
     Query(staleness): Query<Staleness>,
+    Query(patience): Query<Patience>,
 ) -> Result<Json<Situation>, Problem> {
-    api.read_isolation((&bearer, staleness), only(given.clone()), move |node, status, now| {
+    let asked = (&bearer, staleness, patience.deadline()?);
+    api.read_isolation(asked, only(given.clone()), move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
-        let lockout = find(node, &given).map_err(|absent| match current {
+        let lockout = find(node, &given).map_err(|absent| match current || !staleness.stale {
             true => absent,
             false => Problem::unavailable(
                 "not_current",

@@ -61,6 +61,7 @@ use utoipa_axum::routes;
 pub use self::alarms::{Alarm, AlarmKind, Alarms, Contact};
 pub use self::answers::*;
 pub use self::asked::Asked;
+pub use self::decisions::WAIT_MAX;
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
 pub use self::listen::{Listener, security};

@@ -7,10 +7,11 @@ use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, SumKey};
 use tidewatch_ledger::{self as ledger, Proof};
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
-use super::freshness::{Staleness, Tense};
+use super::freshness::{Patience, Staleness, Tense, persist};
 use super::{Api, IsolationState, Problem, Time, lockouts, proofs};
 use crate::folder::tokens::Bearer;
 use crate::permit;
@@ -47,9 +48,10 @@ pub struct Permit {
 ///
 /// It is given only by a live node, for a turbine that is safe to board. The answer is held back
 /// as a read of lockouts is, and while the lockout's last change awaits its certificate.
+/// `proof_wait` is for all of that, and for the node to be live.
 #[utoipa::path(
     get, path = "/v1/lockouts/{id}/permit", tag = "proofs",
-    params(("id" = String, Path, description = "Its turbine, or its id."), Staleness),
+    params(("id" = String, Path, description = "Its turbine, or its id."), Patience, Staleness),
     responses((status = OK, body = Permit)),
 )]
 pub async fn permit(
@@ -57,17 +59,25 @@ pub async fn permit(
     Extension(bearer): Extension<Bearer>,
     Path(given): Path<String>,
     Query(staleness): Query<Staleness>,
+    Query(patience): Query<Patience>,
 ) -> Result<Json<Permit>, Problem> {
-    let only = lockouts::only(given.clone());
-    api.read_isolation((&bearer, staleness), only, |_, _, _| Ok(())).await?;
+    let (only, patience) = (lockouts::only(given.clone()), patience.deadline()?);
+    api.read_isolation((&bearer, staleness, patience), only, |_, _, _| Ok(())).await?;
+    persist(patience, || issue(&api, &given, patience)).await
+}
+
+async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json<Permit>, Problem> {
     let current = Staleness { stale: false };
     let last_change = || {
-        let given = given.clone();
+        let given = given.to_owned();
         api.read(Tense::Present, current, move |node, _, now| {
             let lockout = lockouts::find(node, &given)?;
             match node.isolation(now)(lockout) {
                 _ if node.boardable(now)(lockout) => Ok((lockout.changed_at, node.alarm_time(now))),
                 known if known.allows_boarding() => Err(not_safe()),
+                other if other.is_awaited() && Some(Instant::now()) < patience => {
+                    Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
+                }
                 other => Err(refusal(IsolationState::of(node.ledger(), lockout, other).detail)),
             }
         })
@@ -75,7 +85,7 @@ pub async fn permit(
     let (position, _) = last_change().await?;
     let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
     let id = entries.await??.first().ok_or_else(not_safe)?.proposal.id();
-    let Proof::Finality(proof) = proofs::prove(&api, id, current).await? else {
+    let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
     let (latest, checked) = last_change().await?;

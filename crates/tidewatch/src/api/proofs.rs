@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
-use super::freshness::{Staleness, Tense};
+use super::freshness::{Patience, Staleness, Tense, persist};
 use super::short_id::ShortId;
 use super::{Api, Problem, RECHECK};
 
@@ -41,7 +41,7 @@ pub struct Conviction {
 /// decision awaits its certificate, and is 503 `not_certified` if that takes long.
 #[utoipa::path(
     get, path = "/v1/decisions/{id}/proof", tag = "proofs",
-    params(("id" = String, Path), Staleness),
+    params(("id" = String, Path), Patience, Staleness),
     responses(
         (status = OK, body = Object),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
@@ -52,14 +52,21 @@ pub async fn finality(
     State(api): State<Api>,
     Path(id): Path<ShortId>,
     Query(staleness): Query<Staleness>,
+    Query(patience): Query<Patience>,
 ) -> Result<Json<Proof>, Problem> {
-    api.admit(Tense::Past, staleness).await?;
+    let patience = patience.deadline()?;
+    persist(patience, || api.admit(Tense::Past, staleness)).await?;
     let id = id.any(&api).await?;
-    prove(&api, id, staleness).await.map(Json)
+    prove(&api, id, staleness, patience).await.map(Json)
 }
 
-pub(super) async fn prove(api: &Api, id: Hash, staleness: Staleness) -> Result<Proof, Problem> {
-    let deadline = Instant::now() + CERTIFICATE_WAIT;
+pub(super) async fn prove(
+    api: &Api,
+    id: Hash,
+    staleness: Staleness,
+    patience: Option<Instant>,
+) -> Result<Proof, Problem> {
+    let deadline = patience.unwrap_or_else(|| Instant::now() + CERTIFICATE_WAIT);
     loop {
         let is_pending = api
             .read(Tense::Past, staleness, move |node, _, _| {

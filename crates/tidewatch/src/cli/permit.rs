@@ -11,6 +11,7 @@ use tidewatch_ledger::{Basis, Boarding, Leaf, ProvedDead, Succession};
 
 use super::{Common, print};
 use crate::api::Permit;
+use crate::api::freshness::Patience;
 use crate::{files, folder, permit};
 
 #[derive(Debug, clap::Subcommand)]
@@ -22,6 +23,8 @@ pub enum Command {
         /// Write the QR code to this SVG file, and not to the terminal.
         #[arg(long, value_name = "FILE")]
         svg: Option<PathBuf>,
+        #[command(flatten)]
+        patience: Patience,
         #[command(flatten)]
         common: Common,
     },
@@ -40,9 +43,9 @@ pub enum Command {
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Print { lockout, svg, common } => {
+        Command::Print { lockout, svg, patience, common } => {
             let path = format!("/v1/lockouts/{}/permit", print::segment(lockout));
-            let answer: Permit = common.connection.client()?.get(&path)?;
+            let answer: Permit = common.connection.client()?.get(&patience.on(&path))?;
             svg.iter().try_for_each(|file| files::write(file, &answer.svg))?;
             if common.json {
                 print::json(&answer);

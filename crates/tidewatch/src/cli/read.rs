@@ -10,6 +10,7 @@ use serde_json::Value;
 use tidewatch_fleet::Standing;
 
 use super::{Common, RETRY_PAUSE, lockouts, print};
+use crate::api::freshness::Patience;
 use crate::api::{
     Behind, Filter, Members, NodeState, OrderPage, PendingPage, Periodic, Record, Restraint,
     Status, Time, Traffic, csv_header, csv_row,
@@ -29,6 +30,8 @@ pub enum Command {
         // was not measured. See journal/design/following-the-guide.md.
         #[arg(long)]
         whole_ids: bool,
+        #[command(flatten)]
+        patience: Patience,
         #[command(flatten)]
         view: View,
     },
@@ -102,11 +105,12 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Status(common) => {
             View { stale: true, common: common.clone() }.show("/v1/status", status)?;
         }
-        Command::Lockouts { turbine: None, whole_ids, view } => {
-            view.show("/v1/lockouts", |answer| lockouts::list(answer, *whole_ids))?;
+        Command::Lockouts { turbine: None, whole_ids, patience, view } => {
+            view.show(&patience.on("/v1/lockouts"), |answer| lockouts::list(answer, *whole_ids))?;
         }
-        Command::Lockouts { turbine: Some(turbine), view, .. } => {
-            view.show(&format!("/v1/lockouts/{}", print::segment(turbine)), lockouts::one)?;
+        Command::Lockouts { turbine: Some(turbine), patience, view, .. } => {
+            let path = format!("/v1/lockouts/{}", print::segment(turbine));
+            view.show(&patience.on(&path), lockouts::one)?;
         }
         Command::Alarms(view) => view.show("/v1/alarms", lockouts::alarms)?,
         Command::Members(view) => view.show("/v1/members", members)?,

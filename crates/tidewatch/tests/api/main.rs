@@ -14,6 +14,7 @@ mod interests;
 mod monitoring;
 mod order;
 mod outcomes;
+mod patience;
 mod pauses;
 mod root;
 #[path = "../support/mod.rs"]

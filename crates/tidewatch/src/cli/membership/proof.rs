@@ -8,6 +8,7 @@ use tidewatch_fleet::{Evidence, Hash, Purpose, Roster};
 use tidewatch_ledger::{Decision, EquivocationProof, FinalityProof, Proof};
 
 use super::motion::in_words;
+use crate::api::freshness::Patience;
 use crate::api::{Equivocations, Record};
 use crate::cli::print;
 use crate::client::Connection;
@@ -22,6 +23,8 @@ pub enum Command {
         subject: String,
         file: PathBuf,
         #[command(flatten)]
+        patience: Patience,
+        #[command(flatten)]
         connection: Connection,
     },
     /// Check a proof, with no node and no network. Exit 0 if it holds, 1 if not.
@@ -35,8 +38,8 @@ pub enum Command {
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Save { subject, file, connection } => {
-            files::write_json(file, &fetch(subject, connection)?)?;
+        Command::Save { subject, file, patience, connection } => {
+            files::write_json(file, &fetch(subject, *patience, connection)?)?;
             let file = file.display();
             print::line(format!("Check it with: tidewatch proof verify {file} --genesis GENESIS"));
         }
@@ -47,7 +50,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn fetch(subject: &str, connection: &Connection) -> Result<Proof> {
+fn fetch(subject: &str, patience: Patience, connection: &Connection) -> Result<Proof> {
     let client = connection.client()?;
     let Equivocations { equivocations } = match subject.parse::<Hash>() {
         Ok(_) => Equivocations { equivocations: Vec::new() },
@@ -56,7 +59,10 @@ fn fetch(subject: &str, connection: &Connection) -> Result<Proof> {
     match equivocations.into_iter().rfind(|convicted| convicted.member == subject) {
         Some(latest) => Ok(latest.proof),
         None => client
-            .get(&format!("/v1/decisions/{}/proof?stale=true", print::segment(subject)))
+            .get(
+                &patience
+                    .on(&format!("/v1/decisions/{}/proof?stale=true", print::segment(subject))),
+            )
             .with_context(|| {
                 format!("{subject} is no expelled member, and no id that can be proved")
             }),
