@@ -1,5 +1,6 @@
 //! The stewards set a wrong agreed time right, and nothing that had expired comes back.
 
+use tidewatch_fleet::Timestamp;
 use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{
     Act, Decision, Refusal, Request, UnverifiedProposal, deadlines, judging_time,
