@@ -40,7 +40,7 @@ pub fn run(input: &[u8]) {
         (Folder::new(dir.path()), dir.path().join(name), &REHEARSAL.genesis);
     fs::write(&path, bytes).unwrap();
     match name {
-        "config.toml" => drop(folder.config().map(|config| config.caps())),
+        "config.toml" => drop(folder.config().map(|config| config.uplinks())),
         "genesis.json" => drop(folder.genesis().map(|it| decide(&it, lockout()))),
         "successions.json" => drop(folder.chain(genesis)),
         "node.key" => drop((folder.key(), files::read(&path).map(|text| member_keys("p1", &text)))),

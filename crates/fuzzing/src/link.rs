@@ -38,11 +38,11 @@ fn socket() -> UdpSocket {
 
 fn transport(member: usize) -> Transport {
     let station = Station {
-        address: (Ipv4Addr::LOCALHOST, 0).into(),
+        plan: std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into(),
         answers: true,
         fleet: Hash::ZERO,
         key: &trial::member_key(member),
-        caps: Default::default(),
+        caps: vec![Default::default()],
     };
     Transport::bind(&station, Default::default()).unwrap()
 }
@@ -50,7 +50,7 @@ fn transport(member: usize) -> Transport {
 /// The first datagram of a real call.
 fn call() -> Vec<u8> {
     let (mut caller, ear, now) = (transport(1), socket(), Instant::now());
-    caller.dial(now, MemberId(0), None, ear.local_addr().unwrap());
+    caller.dial(now, MemberId(0), None, ear.local_addr().unwrap().into());
     caller.transmit(now);
     let mut datagram = vec![0; 1 << 16];
     ear.set_read_timeout(Some(Duration::from_secs(120))).unwrap();

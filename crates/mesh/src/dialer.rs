@@ -15,8 +15,6 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{MemberId, MemberSet, Roster};
 
-/// Time for a handshake over a geostationary hop to lose two packets.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A dial this old has probably failed, so another may start beside it.
 const DIAL_HOPE: Duration = Duration::from_secs(2);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(250);
@@ -50,8 +48,7 @@ pub(crate) struct Outlook<'a> {
 
 #[derive(Debug, Default)]
 pub(crate) struct Dialer {
-    /// When each dial under way began.
-    dials: BTreeMap<MemberId, Duration>,
+    dials: MemberSet,
     /// When each recent dial for filling began. Probes mostly fail, so they don't count.
     fills: BTreeMap<MemberId, Duration>,
     /// Failures in a row, and when to try again.
@@ -61,11 +58,11 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub fn connected(&mut self, peer: MemberId) {
-        self.dials.remove(&peer);
+        self.dials.remove(peer);
     }
 
     pub fn failed(&mut self, now: Duration, peer: MemberId, rng: &mut ChaCha8Rng) {
-        self.dials.remove(&peer);
+        self.dials.remove(peer);
         let (failures, retry_at) = self.back_off.entry(peer).or_default();
         let wait = BACK_OFF_FIRST * (1 << *failures);
         *retry_at = now + wait.mul_f64(rng.random_range(0.5..1.0));
@@ -77,11 +74,6 @@ impl Dialer {
         self.back_off.retain(|&peer, _| !members.contains(peer));
     }
 
-    pub fn overdue(&self, now: Duration) -> Vec<MemberId> {
-        let overdue = self.dials.iter().filter(|&(_, &began)| now >= began + DIAL_TIMEOUT);
-        overdue.map(|(&peer, _)| peer).collect()
-    }
-
     /// The members to dial now.
     pub fn plan(
         &mut self,
@@ -89,7 +81,7 @@ impl Dialer {
         outlook: &Outlook,
         rng: &mut ChaCha8Rng,
     ) -> Vec<MemberId> {
-        self.fills.retain(|peer, began| self.dials.contains_key(peer) && now < *began + DIAL_HOPE);
+        self.fills.retain(|peer, began| self.dials.contains(*peer) && now < *began + DIAL_HOPE);
         let filling = outlook.wanted.saturating_sub(self.fills.len());
         let partners = outlook.partners.intersection(outlook.reached);
         let needed = if outlook.is_full { partners } else { partners.union(outlook.stand_ins) };
@@ -101,8 +93,8 @@ impl Dialer {
         }
         let mut free = outlook.dialable.difference(outlook.linked);
         let waiting = self.back_off.iter().filter(|(_, (_, retry_at))| now < *retry_at);
-        for peer in self.dials.keys().chain(waiting.map(|(peer, _)| peer)) {
-            free.remove(*peer);
+        for peer in self.dials.iter().chain(waiting.map(|(&peer, _)| peer)) {
+            free.remove(peer);
         }
 
         let mut chosen = Vec::new();
@@ -131,7 +123,7 @@ impl Dialer {
             chosen.push(peer);
         }
         chosen.truncate(allowed);
-        self.dials.extend(chosen.iter().map(|&peer| (peer, now)));
+        chosen.iter().for_each(|&peer| _ = self.dials.insert(peer));
         chosen
     }
 }

@@ -1,10 +1,12 @@
 //! All that we know about one neighbour, and all that we have told it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidewatch_fleet::MemberId;
 
-use crate::message::{Reach, Terms};
+use crate::message::{Reach, Remark, Terms};
+use crate::paths::{Allowance, Exchange};
 use crate::{Path, Via};
 
 /// A neighbour sends something every second, so this forgives one lost packet but not two.
@@ -34,6 +36,18 @@ pub(crate) struct Link {
 
     pub told_terms: Option<Terms>,
     pub told_reach: Reach,
+    /// For its next message.
+    pub remarks: Vec<Remark>,
+
+    pub sees_us_at: Option<SocketAddr>,
+    /// Its path loses full packets.
+    pub is_black_hole: bool,
+    /// When it last changed its list of addresses.
+    pub peer_moved_at: Option<Duration>,
+    /// It is not dialed again before then.
+    pub redial_at: Duration,
+    pub introductions: Allowance,
+    pub exchange: Box<Exchange>,
 }
 
 impl Link {
@@ -58,6 +72,13 @@ impl Link {
             reach: Reach::default(),
             told_terms: None,
             told_reach: Reach::default(),
+            remarks: Vec::new(),
+            sees_us_at: None,
+            is_black_hole: false,
+            peer_moved_at: None,
+            redial_at: now,
+            introductions: Allowance::default(),
+            exchange: Box::default(),
         }
     }
 

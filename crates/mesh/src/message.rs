@@ -1,9 +1,12 @@
 //! What neighbours tell each other: changes only, so a steady mesh says nothing at all.
 
-use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Epoch, MemberSet};
+use std::net::SocketAddr;
 
-use crate::Capacity;
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Epoch, MemberId, MemberSet};
+
+use crate::paths::{DIGEST_PARTS, Version};
+use crate::{AddressList, Capacity};
 
 /// It must travel reliably and in order. The first one on a link accepts that link.
 ///
@@ -12,6 +15,23 @@ use crate::Capacity;
 pub struct Message {
     pub(crate) terms: Option<Terms>,
     pub(crate) reach: Option<Box<Reach>>,
+    pub(crate) remarks: Vec<Remark>,
+}
+
+/// Of addresses and calls.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Remark {
+    /// Where the receiver's packets come from.
+    SeenAt(SocketAddr),
+    /// Of the sender's lists of addresses, if it has any.
+    Digest(Option<Box<[u32; DIGEST_PARTS]>>),
+    Offers(Vec<(MemberId, Version)>),
+    Wants(MemberSet),
+    Lists(Vec<AddressList>),
+    /// Tell this neighbour of yours to call me.
+    Introduce(MemberId),
+    /// Call this member, whom I see at this address.
+    Call(MemberId, Option<SocketAddr>),
 }
 
 /// Where the sender stands on this link.

@@ -63,15 +63,15 @@ fn node(index: usize, sky: &Sky) -> Totals {
     let id = |index: usize| MemberId(index as u16);
     let (key, meters) = (&trial::member_key(index), Arc::<Meters>::default());
     let station = Station {
-        address: address(index),
+        plan: address(index).into(),
         answers: true,
         fleet: Hash::ZERO,
         key,
-        caps: Default::default(),
+        caps: vec![Default::default()],
     };
     let mut transport = Transport::bind(&station, meters.clone()).unwrap();
     for (peer, &key) in keys.iter().enumerate().take(index) {
-        transport.dial(Instant::now(), id(peer), Some(key), sky.dish(peer).unwrap());
+        transport.dial(Instant::now(), id(peer), Some(key), sky.dish(peer).unwrap().into());
     }
     let mut messages = 0;
     let [before, after] = [WARM_UP, RUN].map(|span| {

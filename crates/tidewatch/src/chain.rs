@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use tidewatch_fleet::{Crypto, PublicKey, SecretKey, codec};
 use tidewatch_ledger::{Chain, Succession};
+use tidewatch_mesh::{Path, Via};
 use tidewatch_node::sync::{Answer, BOOTSTRAP, Want};
 use tidewatch_node::wire::Message;
 use tidewatch_node::{Input, Lane, TICK};
 
 use crate::folder::Config;
-use crate::transport::{Station, Transport};
+use crate::transport::{Station, Surveyor, Transport};
 
 /// A member that has just been told of the admission may need a moment to certify it.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -36,8 +37,10 @@ pub fn fetch(
     patience: Duration,
 ) -> Result<()> {
     let bind = |port| {
-        let (address, fleet) = (SocketAddr::new(config.peer.ip(), port), crypto.fleet());
-        let station = Station { address, answers: false, fleet, key, caps: config.caps() };
+        let (peer, lans) = (SocketAddr::new(config.peer.ip(), port), Some(Vec::new()));
+        let surveyor = Surveyor::new(&Config { peer, lans, ..config.clone() }, chain.roster());
+        let (plan, fleet) = (surveyor.look().plan, crypto.fleet());
+        let station = Station { plan, answers: false, fleet, key, caps: config.caps() };
         Transport::bind(&station, Default::default())
     };
     // A filter may let answers through only to the node's own port, which is free unless it runs.
@@ -48,7 +51,9 @@ pub fn fetch(
     loop {
         let now = Instant::now();
         if try_at.take_if(|at| now >= *at).is_some() {
-            transport.dial(now, BOOTSTRAP, None, via);
+            for uplink in (0..).map(Via::Uplink).take(config.uplinks().len()) {
+                transport.dial(now, BOOTSTRAP, None, Path { via: uplink, address: via });
+            }
         }
         for input in transport.receive(now, |_| None) {
             match heard(input) {

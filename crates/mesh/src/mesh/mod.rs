@@ -4,11 +4,13 @@
 //! call `tick`, which alone decides and acts.
 
 mod carrying;
+mod calling;
 mod paths;
 mod places;
 mod telling;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +22,8 @@ use self::carrying::{CARRIED_MAX, Carrying};
 use self::places::REPLACE_AFTER;
 use crate::dialer::Dialer;
 use crate::link::{Link, SILENCE, SILENCE_IN_COMPANY};
+use crate::message::Remark;
+use crate::paths::{Book, Calls, Uplinks};
 use crate::routes::Routes;
 use crate::tuning::RELAY_BITS_S;
 use crate::{AddressList, Capacity, Grid, Message, Path, Reading, Tuning};
@@ -83,7 +87,17 @@ pub struct Mesh {
     displaced_for: BTreeMap<MemberId, Duration>,
     banished_until: BTreeMap<MemberId, Duration>,
 
+    book: Book,
+    uplinks: Uplinks,
+    calls: Calls,
+    /// Those whose last call was not for a link of our own choosing.
+    undrawn: MemberSet,
+    /// Where members are said to be on our LANs, and when to dial each there.
+    nearby: BTreeMap<MemberId, Vec<SocketAddr>>,
+    lan_dial_at: BTreeMap<MemberId, Duration>,
+
     work_at: Duration,
+    move_at: Duration,
     advertised_at: Duration,
     shed_at: Duration,
     displace_at: Duration,
@@ -120,7 +134,14 @@ impl Mesh {
             hang_ups: MemberSet::new(),
             displaced_for: BTreeMap::new(),
             banished_until: BTreeMap::new(),
+            book: Book::default(),
+            uplinks: Uplinks::default(),
+            calls: Calls::default(),
+            undrawn: MemberSet::new(),
+            nearby: BTreeMap::new(),
+            lan_dial_at: BTreeMap::new(),
             work_at: Duration::ZERO,
+            move_at: Duration::ZERO,
             advertised_at: Duration::ZERO,
             shed_at: Duration::ZERO,
             displace_at: Duration::ZERO,
@@ -143,6 +164,7 @@ impl Mesh {
         self.grid = Grid::of(&roster);
         self.are_routes_stale = true;
         self.dialer.reset_back_off(&self.dialable);
+        self.book.follow_roster(&self.roster, &roster);
         self.roster = roster;
         self.lean_peers = self.lean_peers.intersection(&self.neighbours);
         self.choose_partners();
@@ -184,6 +206,7 @@ impl Mesh {
     pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool, path: Path) {
         let now = now.uptime;
         self.dialer.connected(peer);
+        let dialed = self.end_call(now, peer, dialed, path);
         let seniority = self.unlink(peer).map_or(now, |replaced| replaced.seniority);
         // A way out must not be shed in favour of the links that starved us.
         let seniority = if dialed && self.doubts_routes() { Duration::ZERO } else { seniority };
@@ -194,11 +217,19 @@ impl Mesh {
         self.hang_ups.remove(peer);
         let at = self.links.partition_point(|link| link.peer < peer);
         self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
+        let seen_at = (!self.links[at].is_local()).then_some(Remark::SeenAt(path.address));
+        self.links[at].remarks.extend(seen_at.into_iter().chain([self.book.digest()]));
         self.work_at = now;
     }
 
-    /// The link closed, or the dial failed.
+    /// The link closed, or every dial so far has failed.
     pub fn disconnected(&mut self, now: Now, peer: MemberId) {
+        if self.position(peer).is_none() {
+            if self.calls.try_next(now.uptime, peer) {
+                return;
+            }
+            self.calls.end(peer);
+        }
         self.lose(now.uptime, peer);
     }
 
@@ -222,11 +253,12 @@ impl Mesh {
         let stated = link.terms.map(|terms| (terms.capacity, terms.is_carried()));
         link.terms = message.terms.or(link.terms);
         let Some(terms) = link.terms else { return };
+        self.are_routes_stale |= message.terms.is_some() || message.reach.is_some();
         if let Some(reach) = message.reach {
             link.reach = *reach;
             link.reach.carried = link.reach.carried.iter().take(CARRIED_MAX).collect();
         }
-        self.are_routes_stale = true;
+        self.hear_remarks(now.uptime, at, message.remarks);
         if stated != Some((terms.capacity, terms.is_carried())) {
             match terms.is_carried() || terms.capacity.is_lean(self.grid.partners(self.me).len()) {
                 true => self.lean_peers.insert(peer),
@@ -253,8 +285,10 @@ impl Mesh {
             self.is_short = self.capacity.is_short(stated, self.is_short);
             self.choose_routes();
             out.extend(std::mem::take(&mut self.hang_ups).iter().map(Action::HangUp));
+            self.tend_addresses(now, out);
+            self.dial(now);
+            self.tend_calls(now, out);
             self.tell_neighbours(now, out);
-            self.dial(now, out);
         }
     }
 
@@ -334,12 +368,14 @@ impl Mesh {
 
     fn hang_up(&mut self, now: Duration, peer: MemberId) {
         self.lose(now, peer);
+        self.calls.end(peer);
         self.hang_ups.insert(peer);
         self.work_at = now;
     }
 
     fn lose(&mut self, now: Duration, peer: MemberId) {
         if let Some(link) = self.unlink(peer) {
+            self.calls.note_sent(now, peer);
             if now >= link.connected_at + HANG_UP_AFTER {
                 self.dialer.reset_back_off(&MemberSet::from_iter([peer]));
             }
@@ -368,7 +404,8 @@ impl Mesh {
     }
 
     fn watch_links(&mut self, now: Duration) {
-        let mut over = self.dialer.overdue(now);
+        let mut over = self.calls.take_overdue(now);
+        over.retain(|&peer| self.position(peer).is_none());
         let lately = SILENCE_IN_COMPANY..REPLACE_AFTER;
         let silent = self.links.iter().filter(|link| lately.contains(&link.silence(now))).count();
         // If nearly all are silent, the trouble is at our end and there is nowhere better to go.

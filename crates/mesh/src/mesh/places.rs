@@ -11,10 +11,11 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
-use super::{Action, LEAVE_NOTICE, Mesh};
 use crate::Via;
+use super::{LEAVE_NOTICE, Mesh};
 use crate::dialer::Outlook;
 use crate::link::Link;
+use crate::paths::Goal;
 
 /// After this much silence we look for a replacement.
 pub(super) const REPLACE_AFTER: Duration = Duration::from_secs(4);
@@ -38,7 +39,7 @@ impl Mesh {
         self.hang_up(now.uptime, peer);
     }
 
-    fn banished(&self, now: Duration) -> MemberSet {
+    pub(super) fn banished(&self, now: Duration) -> MemberSet {
         let in_force = self.banished_until.iter().filter(|it| !self.subscribing && now < *it.1);
         in_force.map(|(&peer, _)| peer).collect()
     }
@@ -71,16 +72,17 @@ impl Mesh {
     }
 
     /// Between two platforms the calls are shared out by parity, so that they don't cross. But the
-    /// partners of a node that was lean have stopped calling it.
+    /// partners of a node that was lean have stopped calling it, and one behind a NAT calls them all.
     fn partners_to_call(&self) -> MemberSet {
-        let is_callable = self.roster.get(self.me).is_some_and(|me| me.address.is_some());
-        let is_ours = |peer: &MemberId| {
-            !is_callable || self.was_lean || (self.me < *peer) == ((self.me.0 ^ peer.0) & 1 == 0)
-        };
-        self.partners.iter().filter(is_ours).collect()
+        let behind_nat = self.behind_nat();
+        if self.enrolled_address().is_none() || self.was_lean || behind_nat.contains(self.me) {
+            return self.partners.clone();
+        }
+        let is_ours = |peer: &MemberId| (self.me < *peer) == ((self.me.0 ^ peer.0) & 1 == 0);
+        self.partners.difference(behind_nat).iter().filter(is_ours).collect()
     }
 
-    fn reaches_quorum(&self) -> bool {
+    pub(super) fn reaches_quorum(&self) -> bool {
         let reachable = self.roster.weight_of(self.routes.reached()) + self.roster.weight(self.me);
         reachable >= self.roster.quorum()
     }
@@ -137,7 +139,8 @@ impl Mesh {
         let idle = if self.relaying { idle.count() } else { 0 };
         let is_needed =
             self.is_needed(link.peer) || (self.is_drawn(link) && drawn <= self.drawn_min());
-        links.checked_sub(self.target() + idle).filter(|_| !is_needed)
+        let is_on_trial = link.path.via < self.uplinks.in_use();
+        links.checked_sub(self.target() + idle).filter(|_| !is_on_trial && !is_needed)
     }
 
     /// Gives notice on the youngest link that both ends can spare. A lean node can't wait for that,
@@ -161,7 +164,7 @@ impl Mesh {
         }
     }
 
-    pub(super) fn dial(&mut self, now: Duration, out: &mut Vec<Action>) {
+    pub(super) fn dial(&mut self, now: Duration) {
         let (links, drawn) = self.count(now);
         // Dark partners are not replaced one for one: each line that loses its feed finds its own.
         let short = self.usual_target().saturating_sub(links);
@@ -170,7 +173,8 @@ impl Mesh {
             self.roster.get(self.me).is_some_and(|me| me.address.is_some() && me.weight > 0);
         let short =
             if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
-        let partners = self.partners_to_call();
+        let out_of_reach = self.out_of_reach();
+        let partners = self.partners_to_call().difference(&out_of_reach);
         // A lean node finds its own links. But one that is in need may call on anyone.
         let is_at_ease = self.others > self.tuning.degree
             && !self.is_lean
@@ -179,10 +183,17 @@ impl Mesh {
         let outlook = Outlook {
             roster: &self.roster,
             dialable: &self.dialable.difference(&self.banished(now)),
-            linked: &self.linked(),
+            linked: &self.linked().union(&self.calls.members()),
             reached: self.routes.reached(),
-            stand_ins: &self.feeds.difference(&self.grid.partners(self.me)),
-            spared: if is_at_ease { &self.lean_peers } else { &MemberSet::new() },
+            stand_ins: &self
+                .feeds
+                .difference(&self.grid.partners(self.me))
+                .difference(&out_of_reach),
+            spared: if is_at_ease {
+                &self.lean_peers.union(&out_of_reach)
+            } else {
+                &MemberSet::new()
+            },
             has_quorum: self.reaches_quorum(),
             doubts_routes: self.doubts_routes(),
             wanted: short.max(self.drawn_min().saturating_sub(drawn)),
@@ -191,8 +202,8 @@ impl Mesh {
             dials_max: self.target() + 2,
         };
         for peer in self.dialer.plan(now, &outlook, &mut self.rng) {
-            let address = self.roster.get(peer).and_then(|member| member.address);
-            out.extend(address.map(|address| Action::Dial(peer, address.into())));
+            self.calls.begin(now, peer, Goal::Any);
+            self.undrawn.remove(peer);
         }
     }
 }

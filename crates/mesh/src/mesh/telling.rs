@@ -71,6 +71,7 @@ impl Mesh {
             if !is_new && message != Message::default() {
                 self.advertised_at = now;
             }
+            message.remarks = std::mem::take(&mut link.remarks);
             if message != Message::default() {
                 out.push(Action::Send(link.peer, message));
             }

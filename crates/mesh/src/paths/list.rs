@@ -79,6 +79,13 @@ impl Whereabouts {
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {
         self.in_use.iter().chain(&self.standby)
     }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.addresses().filter_map(|address| match address {
+            Address::Name(name, _) => Some(&name[..]),
+            Address::Ip(_) => None,
+        })
+    }
 }
 
 /// Of two lists by one member, the higher wins. No clock has a part in it.

@@ -1,13 +1,31 @@
 //! The ways from this node to another.
+//!
+//! The roster has one address for each platform, which is only where to look first. Each member signs
+//! its own `list`, and the `book` spreads those. `uplinks` says how this node's packets should leave,
+//! and `calls` tries the paths that follow from both, within what the `guard` allows.
+//!
+//! All of it is hearsay that steers dials. Whoever answers must still prove its key.
 
-#[expect(dead_code)]
+mod allowance;
+mod book;
+mod calls;
+mod guard;
 mod list;
+mod uplinks;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tidewatch_fleet::MemberId;
 
-pub use self::list::{Address, AddressList};
+pub(crate) use self::allowance::{Allowance, Pace};
+pub(crate) use self::book::{Book, DIGEST_PARTS, Exchange};
+pub use self::calls::is_on_one_machine;
+pub(crate) use self::calls::{Calls, Directory, Goal, HOLE_LASTS};
+pub(crate) use self::guard::is_remote_host;
+pub use self::list::{ADDRESSES_MAX, Address, AddressList};
+pub(crate) use self::list::{Version, Whereabouts};
+pub use self::uplinks::UplinkStatus;
+pub(crate) use self::uplinks::{MOVE_TAKES, Uplinks};
 
 /// How packets leave this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -81,7 +81,7 @@ impl Node {
             clock: Default::default(),
             alarm_clock: AlarmClock::load(&archive, now),
             roll_call: RollCall::new(me, rng.random(), first_serial(now.wall, &mut rng)),
-            mesh: Mesh::new(me, roster, tuning.mesh, rng.random()),
+            mesh: Mesh::new(me, roster, tuning.mesh, rng.random()).with_key(crypto, key.clone()),
             budget: Budget::default(),
             neighbours: Default::default(),
             me,

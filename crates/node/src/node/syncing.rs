@@ -60,9 +60,9 @@ impl Node {
     pub(super) fn bootstrap(&mut self, now: Now, expected: MemberId, out: &mut Vec<Effect>) {
         // A node that is current will have the new key from its own ledger in a moment.
         if !self.freshness.is_current(now.uptime)
-            && let Some(address) = self.latest_roster().get(expected).and_then(|it| it.address)
+            && let Some(path) = self.mesh.best_path(expected)
         {
-            out.extend(self.sync.bootstrap.dial(now.uptime, address));
+            out.extend(self.sync.bootstrap.dial(now.uptime, path));
         }
     }
 

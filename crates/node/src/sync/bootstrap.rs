@@ -5,10 +5,10 @@
 //! else, and each is checked from the one before. So an impostor learns this node's public key, and
 //! can waste its turn.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidewatch_fleet::MemberId;
+use tidewatch_mesh::Path;
 use tidewatch_mesh::fetch::Verdict;
 
 use crate::Effect;
@@ -28,10 +28,10 @@ pub(crate) struct Bootstrap {
 
 impl Bootstrap {
     /// `None` if another address is being tried.
-    pub fn dial(&mut self, now: Duration, address: SocketAddr) -> Option<Effect> {
+    pub fn dial(&mut self, now: Duration, path: Path) -> Option<Effect> {
         self.deadline.is_none().then(|| {
             self.deadline = Some(now + PATIENCE);
-            Effect::Dial { peer: BOOTSTRAP, key: None, path: address.into() }
+            Effect::Dial { peer: BOOTSTRAP, key: None, path }
         })
     }
 

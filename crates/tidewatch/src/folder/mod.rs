@@ -5,6 +5,7 @@
 //! card.json         what the fleet needed to take this node in
 //! genesis.json      the fleet's founding roster
 //! successions.json  every roster since, which the running node keeps up to date
+//! addresses.json    where members last said that they can be called
 //! node.key          this member's secret key
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
@@ -15,6 +16,7 @@
 
 mod interests;
 mod lock;
+mod networks;
 mod owner;
 pub mod register;
 mod sheet;
@@ -34,6 +36,7 @@ use tidewatch_mesh::Caps;
 
 pub use self::interests::{Farms, Interests};
 pub use self::lock::Lock;
+pub use self::networks::UplinkConfig;
 pub use self::owner::become_owner;
 use crate::disk::{DECISION_LOG, Log, Retention, Room};
 use crate::files::{self, flush_folder_of};
@@ -44,7 +47,7 @@ const PACKAGED: &str = "/var/lib/tidewatch";
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where peers reach this node. All its peer traffic leaves from this address.
+    /// Where peers reach this node. While the machine lacks this address, any will do.
     pub peer: SocketAddr,
     /// Where clients reach it.
     pub api: SocketAddr,
@@ -54,6 +57,17 @@ pub struct Config {
     // journal/design/two-hops-by-design.md.
     #[serde(default)]
     pub vessel: bool,
+    /// Where it takes calls, beside the addresses that it finds out. They may be host names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<String>,
+    /// Its uplink is paid for by the byte.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub metered: bool,
+    /// The members on its LANs use the same uplink.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shared: bool,
+    /// The interfaces on which to look for members. By default, all that don't lead to the fleet.
+    pub lans: Option<Vec<String>>,
     /// The node measures its link. These only keep it from using more.
     // Off, since a cap wastes a link that improves. Set them on a link that is shared, or of about
     // 100 kbit/s: uncapped, a simulated node that started there overflowed it for 10 to 20 s, and a
@@ -82,6 +96,9 @@ pub struct Config {
     pub interests: Option<Interests>,
     #[serde(default, skip_serializing_if = "Farms::is_empty")]
     pub farms: Farms,
+    /// In order of preference, where there are several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uplink: Vec<UplinkConfig>,
 }
 
 /// The API's PEM files, relative to the node's folder.
@@ -101,10 +118,16 @@ impl Config {
         down_kbit: Option<u64>,
     ) -> Config {
         let (allow_plain_http, tls, history, monthly_gb, interests, farms) = Default::default();
+        let (addresses, metered, shared, lans, uplink) = Default::default();
         Config {
             peer,
             api,
             vessel,
+            addresses,
+            metered,
+            shared,
+            lans,
+            uplink,
             up_kbit,
             down_kbit,
             allow_plain_http,
@@ -120,9 +143,9 @@ impl Config {
         self.interests.as_ref().map_or(Ok(Default::default()), |it| it.resolve(&self.farms))
     }
 
-    pub fn caps(&self) -> Caps {
-        let bits = |kbit: u64| kbit.saturating_mul(1000);
-        Caps { up_bits_s: self.up_kbit.map(bits), down_bits_s: self.down_kbit.map(bits) }
+    /// Of each uplink.
+    pub fn caps(&self) -> Vec<Caps> {
+        self.uplinks().iter().map(UplinkConfig::caps).collect()
     }
 }
 
@@ -182,6 +205,10 @@ impl Folder {
         self.path.join("successions.json")
     }
 
+    pub fn addresses_path(&self) -> PathBuf {
+        self.path.join("addresses.json")
+    }
+
     pub fn traffic_path(&self) -> PathBuf {
         self.path.join("traffic.json")
     }
@@ -228,11 +255,7 @@ impl Folder {
                 error.message()
             )
         })?;
-        ensure!(
-            config.up_kbit != Some(0) && config.down_kbit != Some(0),
-            "{}: up_kbit and down_kbit are caps, so set them above zero or leave them out",
-            path.display()
-        );
+        config.check_networks().with_context(|| path.display().to_string())?;
         ensure!(
             config.monthly_gb.is_none_or(|it| it > 0.0 && it.is_finite()),
             "{}: monthly_gb is a budget, so set it above zero or leave it out",

@@ -64,7 +64,8 @@ fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
         return Vec::new();
     }
     let others = roster.all_active().filter(|&(id, _)| id != node.me());
-    others.filter_map(|(_, member)| member.address).collect()
+    let paths = others.filter_map(|(id, _)| node.mesh().best_path(id));
+    paths.map(|path| path.address).collect()
 }
 
 /// Finishes a switch whose chain was saved by `join`, or before a kill or a power cut. Until then no

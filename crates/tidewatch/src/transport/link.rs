@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::{Connection, ConnectionEvent, VarInt};
 use tidewatch_fleet::MemberId;
-use tidewatch_mesh::Shaper;
+use tidewatch_mesh::{Path, Shapers};
 use tidewatch_node::TICK;
 
 use super::lanes::Lanes;
-use super::settings::{ACK_DELAY_MAX, DATAGRAM_BUFFER_BYTES};
-use super::socket::{Socket, bytes_on_link};
+use super::settings::{ACK_DELAY_MAX, DATAGRAM_BUFFER_BYTES, NoWindow};
+use super::socket::bytes_on_link;
+use super::sockets::Sockets;
 use crate::release::{self, Format};
 
 /// Several tries over a lossy satellite hop.
@@ -32,6 +33,11 @@ pub enum Stage {
 pub struct Link {
     pub connection: Box<Connection>,
     pub stage: Stage,
+    /// As the node was last told.
+    pub path: Path,
+    is_black_hole: bool,
+    /// Packets have been lost since that was last looked into.
+    has_lost: bool,
     /// Settled by the handshake.
     pub wire: &'static Format,
     /// When the stage began.
@@ -48,11 +54,14 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, connection: Connection, stage: Stage) -> Link {
+    pub fn new(now: Instant, connection: Connection, path: Path, stage: Stage) -> Link {
         Link {
             connection: connection.into(),
             stranger: matches!(stage, Stage::Answering),
             stage,
+            path,
+            is_black_hole: false,
+            has_lost: false,
             wire: &release::running().wire[0],
             since: now,
             stirred: true,
@@ -86,10 +95,21 @@ impl Link {
             || !matches!(self.stage, Stage::Linked(..))
             || lost_packets > self.lost_packets
             || self.unacknowledged_packets >= UNACKNOWLEDGED_PACKETS_MAX;
+        self.has_lost |= lost_packets > self.lost_packets;
         self.lost_packets = lost_packets;
         // The peer allows us the shorter of these two, and each end's tick takes a share.
         let patience = ACK_DELAY_MAX.min(self.connection.rtt()).saturating_sub(2 * TICK);
         self.send_by(if pressing { now } else { now + patience });
+    }
+
+    /// Whether its path is a black hole, if that has changed.
+    pub fn review_path(&mut self) -> Option<bool> {
+        if !std::mem::take(&mut self.has_lost) && !self.is_black_hole {
+            return None;
+        }
+        let state = self.connection.congestion_state().clone_box().into_any();
+        let is_one = state.downcast_ref::<NoWindow>()?.0.is_black_hole();
+        (std::mem::replace(&mut self.is_black_hole, is_one) != is_one).then_some(is_one)
     }
 
     pub fn run_timer(&mut self, now: Instant) {
@@ -118,11 +138,11 @@ impl Link {
     pub fn transmit(
         &mut self,
         (now, uptime): (Instant, Duration),
-        shaper: &mut Shaper,
-        socket: &Socket,
+        shapers: &mut Shapers,
+        sockets: &Sockets,
         buffer: &mut Vec<u8>,
     ) {
-        let peer = self.peer();
+        let (peer, shaper) = (self.peer(), shapers.of(self.path.via));
         if let Some(report) = peer.and_then(|peer| shaper.report(uptime, peer)) {
             let _ = self.connection.datagrams().send(report.into(), true);
             self.send_by(now);
@@ -130,15 +150,16 @@ impl Link {
         if self.send_by.take_if(|time| *time <= now).is_none() {
             return;
         }
-        buffer.clear();
+        let socket = sockets.on(self.path);
         // The first packet has the acknowledgements, and datagrams are packed ahead of streams.
         loop {
+            buffer.clear();
             let Some(transmit) = self.connection.poll_transmit(now, 1, buffer) else {
                 peer.inspect(|&peer| shaper.drained(peer));
                 break;
             };
             shaper.sent(uptime, peer, bytes_on_link(transmit.destination, transmit.size));
-            socket.send(&transmit, buffer);
+            socket.inspect(|socket| socket.send(&transmit, buffer));
             let has_datagrams =
                 self.connection.datagrams().send_buffer_space() < DATAGRAM_BUFFER_BYTES;
             if !has_datagrams && peer.is_some_and(|peer| !shaper.may_send(peer)) {

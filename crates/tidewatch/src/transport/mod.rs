@@ -2,17 +2,22 @@
 //!
 //! There are no tasks and no wake-ups. Each tick reads every waiting packet, the node answers,
 //! and all that it has for a peer leaves in as few packets as will hold it. Every packet is
-//! shown to the [`Shaper`], which measures the link and says when all but decisions may leave.
+//! shown to the shaper of its uplink, which measures that and says when all but decisions may leave.
 //!
 //! The node sees at most one link to each member. Between a `Connected` and its `Disconnected`
 //! an ordered lane loses nothing, and nothing from an earlier link is delivered. A non-member is
 //! sent nothing but the handshake, and nothing that it sends is delivered.
 
+mod black_hole;
 pub mod lanes;
 mod link;
+mod mdns;
+mod network;
 mod settings;
 mod socket;
+mod sockets;
 mod strangers;
+mod survey;
 mod tls;
 mod wire;
 
@@ -29,14 +34,18 @@ use quinn_proto::{
     Transmit, TransportConfig,
 };
 use tidewatch_fleet::{Hash, MemberId, PublicKey, SecretKey};
-use tidewatch_mesh::{Caps, Owed, Release, Shaper};
+use tidewatch_mesh::{Caps, Notice, Owed, Path, Release, Shapers, Via};
 use tidewatch_node::sync::BOOTSTRAP;
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
 use self::lanes::{Lanes, Violation};
 use self::link::{Link, Stage};
-use self::socket::{Packet, Socket, bytes_on_link};
+pub use self::network::Network;
+use self::socket::{Packet, bytes_on_link};
+pub use self::sockets::Plan;
+use self::sockets::Sockets;
+pub use self::survey::{Survey, Surveyor};
 use self::tls::Tls;
 use self::wire::Agreed;
 use crate::meters::Meters;
@@ -49,7 +58,8 @@ const CROSSING_MAX: Duration = Duration::from_secs(4);
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Transport {
-    socket: Socket,
+    sockets: Sockets,
+    answers: bool,
     endpoint: Endpoint,
     tls: Tls,
     settings: Arc<TransportConfig>,
@@ -57,7 +67,7 @@ pub struct Transport {
     links: BTreeMap<ConnectionHandle, Link>,
     /// The one link to each member that the node has been told of.
     linked: BTreeMap<MemberId, ConnectionHandle>,
-    shaper: Shaper,
+    shapers: Shapers,
     /// When the shaper's clock began.
     began: Instant,
     /// Links take turns to send first, or the last would always wait behind a round's whole burst.
@@ -70,32 +80,32 @@ pub struct Transport {
 
 /// Where and as whom a transport speaks.
 pub struct Station<'a> {
-    pub address: SocketAddr,
-    /// False on a vessel, which only dials.
+    pub plan: Plan,
+    /// False on a vessel, which takes calls only on a LAN.
     pub answers: bool,
     pub fleet: Hash,
     pub key: &'a SecretKey,
-    pub caps: Caps,
+    /// Of each uplink.
+    pub caps: Vec<Caps>,
 }
 
 impl Transport {
     pub fn bind(station: &Station, meters: Arc<Meters>) -> io::Result<Transport> {
         let tls = Tls::new(station.fleet, station.key);
         let settings = settings::transport();
-        let server = station.answers.then(|| {
-            let mut server = ServerConfig::with_crypto(tls.server());
-            server.transport_config(settings.clone());
-            Arc::new(server)
-        });
+        let mut server = ServerConfig::with_crypto(tls.server());
+        server.transport_config(settings.clone());
+        let server = Some(Arc::new(server));
         Ok(Transport {
-            socket: Socket::bind(station.address, meters.clone())?,
+            sockets: Sockets::bind(&station.plan, meters.clone())?,
+            answers: station.answers,
             endpoint: Endpoint::new(settings::endpoint(station.key), server, false, None),
             tls,
             settings,
             own_key: station.key.public(),
             links: BTreeMap::new(),
             linked: BTreeMap::new(),
-            shaper: Shaper::new(station.caps, TICK),
+            shapers: Shapers::new(station.caps.iter().copied(), TICK),
             began: Instant::now(),
             first: ConnectionHandle(0),
             inputs: Vec::new(),
@@ -106,7 +116,7 @@ impl Transport {
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.socket.address()
+        self.sockets.open.first().ok_or(io::ErrorKind::NotConnected)?.1.address()
     }
 
     /// All that has happened since the last call. `admits` names the member who holds a key.
@@ -115,7 +125,7 @@ impl Transport {
         now: Instant,
         admits: impl Fn(&PublicKey) -> Option<MemberId>,
     ) -> Vec<Input> {
-        self.read_socket(now);
+        (0..self.sockets.open.len()).for_each(|at| self.read_socket(now, at));
         let mut stirred = Vec::new();
         for (&handle, link) in &mut self.links {
             link.run_timer(now);
@@ -136,31 +146,30 @@ impl Transport {
     }
 
     /// For the node, before each tick.
-    pub fn reading(&self) -> Input {
-        Input::Gauged(self.shaper.reading().into())
+    pub fn reading(&self, way_out: Via) -> Input {
+        Input::Gauged(self.shapers.reading(way_out).into())
     }
 
-    /// Ends in a `Connected` or a `Disconnected`, unless there is a link or a dial already.
+    /// Ends in a `Connected` or a `Disconnected`, unless a link or another dial is left.
     /// With no `key`, whoever answers is taken for `peer`.
-    pub fn dial(
-        &mut self,
-        now: Instant,
-        peer: MemberId,
-        key: Option<PublicKey>,
-        address: SocketAddr,
-    ) {
-        if self.linked.contains_key(&peer) || self.dial_to(peer).is_some() {
+    pub fn dial(&mut self, now: Instant, peer: MemberId, key: Option<PublicKey>, path: Path) {
+        if self.dials_to(peer).iter().any(|handle| self.links[handle].path == path) {
             return;
+        }
+        let address = path.address;
+        if !self.sockets.on(path).is_some_and(|socket| socket.can_reach(address)) {
+            debug!("no socket leads to {peer} at {address}");
+            return self.report_if_alone(peer);
         }
         let mut client = ClientConfig::new(self.tls.client(key));
         client.transport_config(self.settings.clone());
         match self.endpoint.connect(now, client, address, "tidewatch") {
             Ok((handle, connection)) => {
-                self.links.insert(handle, Link::new(now, connection, Stage::Dialing(peer)));
+                self.links.insert(handle, Link::new(now, connection, path, Stage::Dialing(peer)));
             }
             Err(error) => {
                 debug!("can't dial {peer} at {address}: {error}");
-                self.inputs.push(Input::Disconnected(peer));
+                self.report_if_alone(peer);
             }
         }
     }
@@ -168,20 +177,20 @@ impl Transport {
     /// Last words get one try. No `Disconnected` follows.
     pub fn hang_up(&mut self, now: Instant, peer: MemberId) {
         let clocks = (now, self.uptime(now));
-        self.shaper.unlink(peer);
-        for handle in self.linked.remove(&peer).into_iter().chain(self.dial_to(peer)) {
+        for handle in self.linked.remove(&peer).into_iter().chain(self.dials_to(peer)) {
             let link = self.links.get_mut(&handle).expect("handles are those of links");
             if let Stage::Linked(_, lanes) = &mut link.stage {
+                self.shapers.of(link.path.via).unlink(peer);
                 let _ = lanes.write(&mut link.connection);
                 link.send_by(now);
-                link.transmit(clocks, &mut self.shaper, &self.socket, &mut self.buffer);
+                link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer);
             }
             link.close(now);
         }
     }
 
     pub fn expect(&mut self, owed: Owed) {
-        self.shaper.expect(owed);
+        self.shapers.expect(owed);
     }
 
     /// Queues a message for the next `transmit`. With no link to `peer`, it is dropped.
@@ -190,7 +199,11 @@ impl Transport {
             && let Stage::Linked(_, lanes) = &mut link.stage
         {
             let message = link.wire.write(Item::Message, message);
-            self.shaper.queued(peer, lane, lanes.send(&mut link.connection, lane, message));
+            self.shapers.of(link.path.via).queued(
+                peer,
+                lane,
+                lanes.send(&mut link.connection, lane, message),
+            );
             if lane == Lane::Express {
                 link.send_by(now);
             }
@@ -199,7 +212,7 @@ impl Transport {
 
     pub fn transmit(&mut self, now: Instant) {
         let (clocks, mut breaches) = ((now, self.uptime(now)), Vec::new());
-        for Release { peer, lane, bytes } in self.shaper.release(clocks.1) {
+        for Release { peer, lane, bytes } in self.shapers.release(clocks.1) {
             let link = self.link(self.linked[&peer]);
             if let Stage::Linked(_, lanes) = &mut link.stage {
                 lanes.release(lane, bytes);
@@ -218,7 +231,7 @@ impl Transport {
                     Err(breach) => breaches.push((handle, breach)),
                 }
             }
-            link.transmit(clocks, &mut self.shaper, &self.socket, &mut self.buffer);
+            link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer);
         }
         for (handle, breach) in breaches {
             self.end(now, handle, breach);
@@ -231,44 +244,46 @@ impl Transport {
         self.transmit(now);
     }
 
-    fn read_socket(&mut self, now: Instant) {
+    fn read_socket(&mut self, now: Instant, at: usize) {
         let (mut handshakes, uptime, reading) = (0, self.uptime(now), Instant::now());
         for _ in 0..PACKETS_A_TICK_MAX {
-            let Some(packet) = self.socket.receive(uptime + reading.elapsed()) else { return };
+            let (_, socket) = &mut self.sockets.open[at];
+            let Some(packet) = socket.receive(uptime + reading.elapsed()) else { return };
             let Packet { from, bytes, arrived_at } = packet;
             let size = bytes_on_link(from, bytes.len());
             self.buffer.clear();
             let event = self.endpoint.handle(now, from, None, None, bytes, &mut self.buffer);
-            let peer = match &event {
-                Some(DatagramEvent::ConnectionEvent(handle, _)) => self.link(*handle).peer(),
-                _ => None,
-            };
-            self.shaper.arrived(arrived_at, peer, size);
+            if let Some(DatagramEvent::ConnectionEvent(handle, packet)) = event {
+                let link = self.links.get_mut(&handle).expect("handles are those of links");
+                self.shapers.of(link.path.via).arrived(arrived_at, link.peer(), size);
+                link.receive(now, packet);
+                self.read_datagrams(arrived_at, handle);
+                continue;
+            }
+            let path = self.sockets.path(at, from);
+            self.shapers.of(path.via).arrived(arrived_at, None, size);
             match event {
-                Some(DatagramEvent::ConnectionEvent(handle, packet)) => {
-                    self.link(handle).receive(now, packet);
-                    self.read_datagrams(arrived_at, handle);
-                }
                 Some(DatagramEvent::NewConnection(caller)) => {
-                    self.answer(now, caller, &mut handshakes);
+                    self.answer(now, (caller, path), &mut handshakes);
                 }
-                Some(DatagramEvent::Response(reply)) => self.reply(now, &reply),
-                None => {}
+                Some(DatagramEvent::Response(reply)) => self.reply(now, path, &reply),
+                _ => {}
             }
         }
     }
 
     /// To a packet that belongs to no link.
-    fn reply(&mut self, now: Instant, reply: &Transmit) {
-        self.shaper.sent(self.uptime(now), None, bytes_on_link(reply.destination, reply.size));
-        self.socket.send(reply, &mut self.buffer);
+    fn reply(&mut self, now: Instant, path: Path, reply: &Transmit) {
+        let (uptime, size) = (self.uptime(now), bytes_on_link(reply.destination, reply.size));
+        self.shapers.of(path.via).sent(uptime, None, size);
+        self.sockets.on(path).inspect(|socket| socket.send(reply, &self.buffer));
     }
 
     fn read_datagrams(&mut self, arrived_at: Duration, handle: ConnectionHandle) {
         let Some(link) = self.links.get_mut(&handle) else { return };
         let Some(peer) = link.peer() else { return };
         while let Some(datagram) = link.connection.datagrams().recv() {
-            if !self.shaper.hear(arrived_at, peer, &datagram) {
+            if !self.shapers.of(link.path.via).hear(arrived_at, peer, &datagram) {
                 let read = link.wire.read(Item::Message, datagram.into());
                 self.inputs.extend(read.map(|bytes| Input::Received { peer, bytes }));
             }
@@ -302,7 +317,7 @@ impl Transport {
     }
 
     fn deliver(&mut self, handle: ConnectionHandle, event: Event) -> Result<(), Violation> {
-        let Some(Link { connection, stage: Stage::Linked(peer, lanes), wire, .. }) =
+        let Some(Link { connection, stage: Stage::Linked(peer, lanes), wire, path, .. }) =
             self.links.get_mut(&handle)
         else {
             return Ok(());
@@ -311,14 +326,15 @@ impl Transport {
             let read = wire.read(Item::Message, bytes);
             self.inputs.extend(read.map(|bytes| Input::Received { peer: *peer, bytes }));
         };
+        let shaper = self.shapers.of(path.via);
         match event {
             Event::Stream(StreamEvent::Opened { .. }) => {
                 while let Some(stream) = connection.streams().accept(Dir::Uni) {
-                    self.shaper.streamed(*peer, lanes.read(connection, stream, &mut deliver)?);
+                    shaper.streamed(*peer, lanes.read(connection, stream, &mut deliver)?);
                 }
             }
             Event::Stream(StreamEvent::Readable { id }) => {
-                self.shaper.streamed(*peer, lanes.read(connection, id, deliver)?)
+                shaper.streamed(*peer, lanes.read(connection, id, deliver)?)
             }
             _ => {}
         }
@@ -374,11 +390,11 @@ impl Transport {
         let link = self.link(handle);
         (link.stage, link.since) = (Stage::Linked(peer, lanes), now);
         self.linked.insert(peer, handle);
-        self.shaper.link(self.uptime(now), peer);
-        let path = self.link(handle).connection.remote_address().into();
+        let (uptime, path) = (self.uptime(now), self.link(handle).path);
+        self.shapers.of(path.via).link(uptime, peer);
         self.inputs.push(Input::Connected { peer, dialed, path });
-        // A caller finishes its handshake first, so the peer can't have chosen this dial of ours.
-        if let Some(unfinished) = self.dial_to(peer) {
+        // A caller finishes its handshake first, so the peer can't have chosen these dials of ours.
+        for unfinished in self.dials_to(peer) {
             self.link(unfinished).close(now);
         }
     }
@@ -389,15 +405,22 @@ impl Transport {
         debug!("the link with {} ends: {why}", link.connection.remote_address());
         let stage = mem::replace(&mut link.stage, Stage::Ended);
         link.close(now);
-        let peer = match stage {
+        let via = link.path.via;
+        match stage {
             Stage::Linked(peer, _) => {
-                self.shaper.unlink(peer);
-                self.linked.remove(&peer).and(Some(peer))
+                self.shapers.of(via).unlink(peer);
+                self.inputs.extend(self.linked.remove(&peer).and(Some(Input::Disconnected(peer))));
             }
-            Stage::Dialing(peer) if !self.linked.contains_key(&peer) => Some(peer),
-            _ => None,
-        };
-        self.inputs.extend(peer.map(Input::Disconnected));
+            Stage::Dialing(peer) => self.report_if_alone(peer),
+            _ => {}
+        }
+    }
+
+    /// A dial has failed.
+    fn report_if_alone(&mut self, peer: MemberId) {
+        if !self.linked.contains_key(&peer) && self.dials_to(peer).is_empty() {
+            self.inputs.push(Input::Disconnected(peer));
+        }
     }
 
     /// Lets the connection and the endpoint settle their identifiers, and forgets a spent link.
@@ -420,11 +443,17 @@ impl Transport {
     fn measure(&mut self, now: Instant) {
         self.measured = now;
         let mut overdue = Vec::new();
-        for (&handle, link) in &self.links {
+        for (&handle, link) in &mut self.links {
             if let Some(peer) = link.peer() {
                 let round_trip = link.connection.rtt();
-                self.shaper.measured(peer, round_trip);
+                self.shapers.of(link.path.via).measured(peer, round_trip);
                 self.inputs.push(Input::Measured { peer, round_trip });
+                let address = link.connection.remote_address();
+                if mem::replace(&mut link.path.address, address) != address {
+                    self.inputs.push(Input::Network(Notice::Moved(peer, address)));
+                }
+                let change = link.review_path().map(|is_one| Notice::BlackHole(peer, is_one));
+                self.inputs.extend(change.map(Input::Network));
             } else if link.handshake_is_overdue(now) {
                 overdue.push(handle);
             }
@@ -438,9 +467,9 @@ impl Transport {
         now.saturating_duration_since(self.began)
     }
 
-    fn dial_to(&self, peer: MemberId) -> Option<ConnectionHandle> {
+    fn dials_to(&self, peer: MemberId) -> Vec<ConnectionHandle> {
         let is_dial = |link: &Link| matches!(link.stage, Stage::Dialing(whom) if whom == peer);
-        self.links.iter().find(|(_, link)| is_dial(link)).map(|(&handle, _)| handle)
+        self.links.iter().filter(|(_, link)| is_dial(link)).map(|(&handle, _)| handle).collect()
     }
 
     fn link(&mut self, handle: ConnectionHandle) -> &mut Link {

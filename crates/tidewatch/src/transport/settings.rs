@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{
-    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig,
+    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, RttEstimator, TransportConfig,
 };
 use ring::hmac;
 use tidewatch_fleet::{Hash, SecretKey};
+
+use super::black_hole::Watch;
 
 /// How long an acknowledgement may wait for data to ride on. A lost last packet is noticed that
 /// much later. QUIC cuts it to the round trip on a faster path.
@@ -55,7 +57,7 @@ pub fn transport() -> Arc<TransportConfig> {
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .receive_window((2 * STREAM_WINDOW_BYTES).into())
         .send_window(u64::from(2 * STREAM_WINDOW_BYTES))
-        .congestion_controller_factory(Arc::new(NoWindow))
+        .congestion_controller_factory(Arc::new(NoWindow::default()))
         .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES);
     config.into()
@@ -63,9 +65,9 @@ pub fn transport() -> Arc<TransportConfig> {
 
 /// No one connection can see the dish that they all share, and a window that closed would hold back
 /// decisions' datagrams with the rest. [`Shaper`](tidewatch_mesh::Shaper) controls congestion for all of
-/// them, retransmissions included.
-#[derive(Clone, Copy)]
-struct NoWindow;
+/// them, retransmissions included. This only watches which packets get through.
+#[derive(Clone, Copy, Default)]
+pub struct NoWindow(pub Watch);
 
 impl ControllerFactory for NoWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
@@ -74,6 +76,14 @@ impl ControllerFactory for NoWindow {
 }
 
 impl Controller for NoWindow {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        self.0.sent(now, bytes);
+    }
+
+    fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        self.0.acknowledged(sent, bytes);
+    }
+
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
 
     fn on_mtu_update(&mut self, _: u16) {}

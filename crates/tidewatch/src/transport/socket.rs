@@ -1,20 +1,20 @@
-//! The one UDP socket. It never blocks, and never wakes the node's thread.
+//! A UDP socket. It never blocks, and never wakes the node's thread.
 //!
 //! A packet may wait in the kernel for most of a tick, which is as long as the queues that the shaper
 //! looks for. So the time of its arrival is taken from the kernel's stamp.
 
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use nix::sys::socket::sockopt::ReceiveTimestamp;
+use nix::sys::socket::sockopt::{BindToDevice, ReceiveTimestamp};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use quinn_proto::Transmit;
-use rustix::net::sockopt;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use tracing::debug;
 
 use crate::meters::Meters;
@@ -23,7 +23,31 @@ const PACKET_BYTES_MAX: usize = 1500;
 /// Packets wait in the kernel for the next tick. It grants less if its own limit is lower.
 const BUFFER_BYTES: usize = 2 << 20;
 
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Binding {
+    /// Either wildcard stands for both families.
+    pub address: SocketAddr,
+    /// Its name and its index. A modem that is plugged in again has a new index.
+    pub interface: Option<(String, u32)>,
+}
+
+impl From<SocketAddr> for Binding {
+    fn from(address: SocketAddr) -> Binding {
+        Binding { address, interface: None }
+    }
+}
+
+impl Binding {
+    /// Whether it gets the packets that `other` would.
+    pub fn covers(&self, other: &Binding) -> bool {
+        (self.address.ip().is_unspecified() || self.address == other.address)
+            && (self.interface.is_none() || self.interface == other.interface)
+    }
+}
+
 pub struct Socket {
+    pub binding: Binding,
+    is_dual_stack: bool,
     udp: UdpSocket,
     ancillary: Vec<u8>,
     arrivals: Arrivals,
@@ -38,18 +62,43 @@ pub struct Packet {
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr, meters: Arc<Meters>) -> io::Result<Socket> {
-        let udp = UdpSocket::bind(address)?;
-        udp.set_nonblocking(true)?;
+    pub fn bind(binding: Binding, meters: Arc<Meters>) -> io::Result<Socket> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let open = |family| net::socket_with(family, SocketType::DGRAM, flags, None);
+        let (mut address, is_wildcard) = (binding.address, binding.address.ip().is_unspecified());
+        let udp = UdpSocket::from(match open(AddressFamily::INET6) {
+            Ok(udp) if is_wildcard => {
+                sockopt::set_ipv6_v6only(&udp, false)?;
+                address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+                udp
+            }
+            Err(_) if is_wildcard => {
+                address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+                open(AddressFamily::INET)?
+            }
+            udp if address.is_ipv6() => udp?,
+            _ => open(AddressFamily::INET)?,
+        });
+        if let Some((name, _)) = &binding.interface {
+            setsockopt(&udp, BindToDevice, &name.into())?;
+        }
+        net::bind(&udp, &address)?;
         sockopt::set_socket_recv_buffer_size(&udp, BUFFER_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, BUFFER_BYTES)?;
         setsockopt(&udp, ReceiveTimestamp, &true)?;
         let (ancillary, arrivals) = (nix::cmsg_space!(TimeVal), Arrivals::default());
-        Ok(Socket { udp, ancillary, arrivals, meters })
+        let is_dual_stack = is_wildcard && address.is_ipv6();
+        Ok(Socket { binding, is_dual_stack, udp, ancillary, arrivals, meters })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
         self.udp.local_addr()
+    }
+
+    /// Whether it has that address's family.
+    pub fn can_reach(&self, address: SocketAddr) -> bool {
+        let own = self.binding.address;
+        self.is_dual_stack || address.is_ipv4() == (own.is_ipv4() || own.ip().is_unspecified())
     }
 
     pub fn receive(&mut self, now: Duration) -> Option<Packet> {
@@ -67,15 +116,19 @@ impl Socket {
         });
         let (address, length) = (read.address?, read.bytes);
         let v4 = address.as_sockaddr_in().map(|&it| SocketAddr::from(it));
-        let from = v4.or(address.as_sockaddr_in6().map(|&it| it.into()))?;
+        // QUIC would take an answer from `::ffff:a.b.c.d` for another peer's. Linux sends to either form.
+        let from = v4.or_else(|| {
+            let v6 = *address.as_sockaddr_in6()?;
+            Some(v6.ip().to_ipv4_mapped().map_or(v6.into(), |ip| (ip, v6.port()).into()))
+        })?;
         self.meters.packets_received.add(1);
         self.meters.bytes_received.add(length as u64);
         let arrived_at = stamp.map_or(now, |stamp| self.arrivals.time(stamp, now));
         Some(Packet { from, bytes: packet[..length].into(), arrived_at })
     }
 
-    /// Empties `buffer`. A packet that can't be sent is lost like any other.
-    pub fn send(&self, transmit: &Transmit, buffer: &mut Vec<u8>) {
+    /// A packet that can't be sent is lost like any other.
+    pub fn send(&self, transmit: &Transmit, buffer: &[u8]) {
         match self.udp.send_to(&buffer[..transmit.size], transmit.destination) {
             Ok(length) => {
                 self.meters.packets_sent.add(1);
@@ -83,7 +136,6 @@ impl Socket {
             }
             Err(error) => debug!("can't send to {}: {error}", transmit.destination),
         }
-        buffer.clear();
     }
 }
 

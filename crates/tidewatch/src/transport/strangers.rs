@@ -4,6 +4,7 @@
 use std::time::Instant;
 
 use quinn_proto::Incoming;
+use tidewatch_mesh::{Path, Via};
 
 use super::link::{Link, Stage};
 use super::{Transport, tls};
@@ -17,7 +18,12 @@ const STRANGERS_MAX: usize = 128;
 
 impl Transport {
     /// A caller that is ignored tries again.
-    pub(super) fn answer(&mut self, now: Instant, caller: Incoming, handshakes: &mut usize) {
+    pub(super) fn answer(
+        &mut self,
+        now: Instant,
+        (caller, path): (Incoming, Path),
+        handshakes: &mut usize,
+    ) {
         let strangers = || self.links.values().filter(|link| link.stranger);
         let ip = caller.remote_address().ip();
         let from_there = || strangers().filter(|it| it.connection.remote_address().ip() == ip);
@@ -26,7 +32,7 @@ impl Transport {
             || strangers().count() >= STRANGERS_MAX
             || (crowded && from_there().count() >= STRANGERS_AN_ADDRESS_MAX);
 
-        let reply = if full {
+        let reply = if full || !self.answers && path.via != Via::Lan {
             return self.endpoint.ignore(caller);
         } else if crowded && !caller.remote_address_validated() {
             let retry = self.endpoint.retry(caller, &mut self.buffer);
@@ -35,7 +41,7 @@ impl Transport {
             *handshakes += 1;
             match self.endpoint.accept(caller, now, &mut self.buffer, None) {
                 Ok((handle, connection)) => {
-                    self.links.insert(handle, Link::new(now, connection, Stage::Answering));
+                    self.links.insert(handle, Link::new(now, connection, path, Stage::Answering));
                     None
                 }
                 Err(refusal) => {
@@ -45,7 +51,7 @@ impl Transport {
             }
         };
         if let Some(reply) = reply {
-            self.reply(now, &reply);
+            self.reply(now, path, &reply);
         }
     }
 }

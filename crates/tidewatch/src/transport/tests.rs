@@ -31,7 +31,8 @@ struct End {
 
 fn end_at(index: usize, address: SocketAddr, fleet: Hash) -> End {
     let key = &trial::member_key(index);
-    let station = Station { address, answers: true, fleet, key, caps: Caps::default() };
+    let station =
+        Station { plan: address.into(), answers: true, fleet, key, caps: vec![Caps::default()] };
     let meters = Arc::<Meters>::default();
     // A process that another test is starting holds a copy of each socket for a moment.
     let wait = |_: &_| std::thread::sleep(STEP);
@@ -59,7 +60,7 @@ impl End {
 
     fn dial(&mut self, now: Instant, other: &End) {
         let key = trial::member_key(other.index).public();
-        self.transport.dial(now, id(other.index), Some(key), other.address());
+        self.transport.dial(now, id(other.index), Some(key), other.address().into());
     }
 
     fn receive(&mut self, now: Instant) {
@@ -79,7 +80,7 @@ impl End {
     }
 
     fn drop_a_packet(&mut self) {
-        self.transport.socket.receive(Duration::ZERO);
+        self.transport.sockets.open[0].1.receive(Duration::ZERO);
     }
 
     fn take(&mut self) -> Vec<Seen> {
@@ -187,7 +188,7 @@ fn a_member_that_dials_again_from_a_new_address_replaces_its_old_link() {
 #[test]
 fn a_link_follows_a_vessel_to_its_new_address() {
     let (mut now, mut a, mut b) = linked_pair();
-    a.transport.socket = Socket::bind(([127, 0, 0, 2], 0).into(), a.meters.clone()).unwrap();
+    a.transport.sockets.follow(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
     assert_they_talk(&mut now, &mut a, &mut b);
 }
 
@@ -228,7 +229,7 @@ fn a_non_member_is_never_heard() {
 fn a_dial_fails_on_an_impostor_another_fleet_or_silence() {
     let (mut now, mut a, mut impostor, silent) = (Instant::now(), end(0), end(2), end(3));
     let mut foreign = end_at(2, ([127, 0, 0, 1], 0).into(), Hash([1; 32]));
-    a.transport.dial(now, id(1), Some(trial::member_key(1).public()), impostor.address());
+    a.transport.dial(now, id(1), Some(trial::member_key(1).public()), impostor.address().into());
     a.dial(now, &foreign);
     a.dial(now, &silent);
     run(&mut now, 10, &mut [&mut a, &mut impostor, &mut foreign]);
@@ -262,7 +263,7 @@ fn a_flood_of_handshakes_is_bounded_and_a_member_still_gets_through() {
     let key = trial::member_key(1).public();
     for wave in 0..50 {
         (0..10).for_each(|dial| {
-            flood.transport.dial(now, id(wave * 10 + dial), Some(key), b.address())
+            flood.transport.dial(now, id(wave * 10 + dial), Some(key), b.address().into())
         });
         flood.transport.transmit(now);
         if wave == 25 {
@@ -282,7 +283,7 @@ fn noise_and_mangled_copies_of_real_packets_disturb_no_link() {
     a.transport.send(now, id(1), Lane::Express, vec![0; 200]);
     step(&mut now, STEP, &mut [&mut a, &mut caller]);
     let overheard: Vec<_> =
-        std::iter::from_fn(|| b.transport.socket.receive(Duration::ZERO)).collect();
+        std::iter::from_fn(|| b.transport.sockets.open[0].1.receive(Duration::ZERO)).collect();
     assert!(overheard.len() >= 2);
 
     let mut rng = StdRng::seed_from_u64(1);
@@ -310,7 +311,7 @@ fn what_is_said_on_a_link_can_not_be_read_from_its_packets() {
         a.transport.send(now, id(1), lane, secret.repeat(20));
         step(&mut now, STEP, &mut [&mut a]);
         let mut overheard = Vec::new();
-        while let Some(packet) = b.transport.socket.receive(Duration::ZERO) {
+        while let Some(packet) = b.transport.sockets.open[0].1.receive(Duration::ZERO) {
             overheard.extend_from_slice(&packet.bytes);
         }
         assert!(overheard.len() > secret.len() * 20);

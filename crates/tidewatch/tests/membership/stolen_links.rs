@@ -29,8 +29,8 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     let folder = Folder::new(fleet.folder(3));
     let (config, genesis) = (folder.config().unwrap(), folder.genesis().unwrap());
     let (key, roster) = (&folder.key().unwrap(), genesis.roster());
-    let (address, caps) = (config.peer, config.caps());
-    let station = Station { address, answers: true, fleet: genesis.fleet(), key, caps };
+    let (plan, caps) = (config.peer.into(), config.caps());
+    let station = Station { plan, answers: true, fleet: genesis.fleet(), key, caps };
     let mut thief = Transport::bind(&station, Default::default()).unwrap();
 
     run("new key --dir p004");
