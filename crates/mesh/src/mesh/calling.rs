@@ -78,8 +78,9 @@ impl Mesh {
         if !dialed && !may_be_by_hole {
             self.uplinks.note_called(path.via);
         }
+        let has_called_back = self.calls.is_calling(peer) && self.behind_nat().contains(peer);
         self.calls.connected(peer, path);
-        !self.undrawn.remove(peer) && dialed
+        !self.undrawn.remove(peer) && (dialed || has_called_back)
     }
 
     /// Others can bring these about, so they must not pass for our own draws.

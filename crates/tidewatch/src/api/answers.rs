@@ -99,6 +99,8 @@ pub struct Status {
     /// The neighbours that it is linked to.
     pub peers: usize,
     pub link: Link,
+    #[serde(default)]
+    pub paths: super::Paths,
     pub weight: Weights,
     pub behind: Behind,
     /// The hash of the genesis file.

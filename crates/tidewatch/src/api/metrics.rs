@@ -22,7 +22,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
 use super::vitals::{self, Vitals};
-use super::{Api, NodeState, Problem, alarms};
+use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms};
 use crate::meters::Meters;
 use crate::runtime::Glance;
 use crate::{clock, release};
@@ -140,6 +140,7 @@ impl Scrape {
             scrape.gauge(name, help, value as f64);
         }
         scrape.add_link(&status.link);
+        scrape.add_paths(&vitals.paths);
         let lead = (now.wall.0 as f64 - vitals.agreed_time.0 as f64) / 1000.;
         let help = "The node's clock less agreed time. A few rounds, while it is live";
         scrape.gauge("clock_lead_seconds", help, lead);
@@ -174,6 +175,23 @@ impl Scrape {
         let sent =
             Class::ALL.map(|class| (class.name(), link.sent_bits_s[class as usize] as f64 / 8.0));
         self.split("link_sent_bytes_per_second", "What each class has lately sent", "class", sent);
+    }
+
+    fn add_paths(&mut self, paths: &Paths) {
+        let down = Family::<_, Gauge<u64, AtomicU64>>::default();
+        for uplink in &paths.uplinks {
+            let is_down = uplink.works == Some(false);
+            down.get_or_create(&[("uplink", uplink.name.clone())]).set(is_down.into());
+        }
+        self.0.register("uplink_down", "1 while no member answers by this uplink", down);
+        let is_behind = paths.uplinks.iter().any(|it| it.in_use && it.behind_nat);
+        self.gauge("behind_nat", "1 while the uplink in use takes no calls", is_behind.into());
+        let others = paths.platforms_behind_nat as f64;
+        self.gauge("platforms_behind_nat", "Platforms that say they take no calls", others);
+        let count = |is: fn(&&LinkPath) -> bool| paths.links.iter().filter(is).count() as f64;
+        self.gauge("peers_on_lan", "Neighbours linked by a LAN", count(|it| it.via == LAN));
+        let help = "Neighbours on the way to which large packets are lost";
+        self.gauge("peers_black_hole", help, count(|it| it.black_hole));
     }
 
     fn add_observed(&mut self, observed: Progress, cells: usize) {

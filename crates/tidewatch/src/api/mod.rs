@@ -27,6 +27,7 @@ mod lockouts;
 mod metrics;
 mod observed;
 mod order;
+mod paths;
 mod permits;
 mod problem;
 mod proofs;
@@ -67,6 +68,7 @@ pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
 pub use self::listen::{Listener, security};
 pub use self::listening::{ANY_TURBINE, LISTENING_EVERY, Listened, Listening};
 pub use self::lockouts::{Hold, HoldKind, Lockout, Lockouts, Situation};
+pub use self::paths::{LAN, LinkPath, Paths, Uplink};
 pub use self::permits::Permit;
 pub use self::problem::Problem;
 pub use self::proofs::{Conviction, Equivocations};
@@ -103,6 +105,7 @@ pub struct Api {
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     traffic: tokio::sync::watch::Sender<Traffic>,
+    uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
 }
 
@@ -131,6 +134,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         limits: Arc::default(),
         drafts: Arc::default(),
         traffic: Default::default(),
+        uplinks: config.uplinks().into(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));

@@ -3,14 +3,15 @@
 //! They are asked most when something is wrong. So the thread gets a moment to speak for itself,
 //! and otherwise its last word stands in, though never for long as `live`.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_node::{Node, State, Status};
 use tokio::time::{sleep, timeout};
 
-use super::Api;
+use super::{Api, Paths};
+use crate::folder::UplinkConfig;
 use crate::meters::Meters;
 use crate::runtime::{Stopped, need_to_upgrade};
 
@@ -31,13 +32,14 @@ pub struct Vitals {
     pub lockouts: usize,
     pub convictions: usize,
     pub must_upgrade: Option<String>,
+    pub paths: Arc<Paths>,
 }
 
 #[derive(Default)]
 pub struct Last(Mutex<Option<(Instant, Vitals)>>);
 
 impl Vitals {
-    fn of(node: &Node, now: Now, meters: &Meters) -> Vitals {
+    fn of(node: &Node, now: Now, meters: &Meters, uplinks: &[UplinkConfig]) -> Vitals {
         let (ledger, status) = (node.ledger(), node.status(now));
         let is_live = status.state == tidewatch_node::State::Live;
         Vitals {
@@ -48,6 +50,7 @@ impl Vitals {
             lockouts: ledger.lockouts().count(),
             convictions: ledger.convictions(),
             must_upgrade: need_to_upgrade(node, meters),
+            paths: Paths::of(node, uplinks).into(),
         }
     }
 
@@ -83,8 +86,9 @@ pub async fn follow(api: Api) {
 }
 
 async fn ask(api: &Api) -> Result<Vitals, Stopped> {
-    let (handle, asked) = (api.node.clone(), Instant::now());
-    let vitals = api.node.with(move |node, now, _| Vitals::of(node, now, handle.meters())).await?;
+    let (handle, uplinks, asked) = (api.node.clone(), api.uplinks.clone(), Instant::now());
+    let vitals =
+        api.node.with(move |node, now, _| Vitals::of(node, now, handle.meters(), &uplinks)).await?;
     *api.vitals.0.lock().expect("no holder panics") = Some((asked, vitals.clone()));
     Ok(vitals)
 }

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tidewatch_fleet::Genesis;
 use tidewatch_node::ClockStep;
 use ureq::Agent;
 use ureq::tls::TlsConfig;
@@ -19,6 +20,7 @@ use super::print;
 use crate::disk::{Limit, Outlook, Segments};
 use crate::folder::tokens::Tokens;
 use crate::folder::{Config, Folder};
+use crate::transport::Surveyor;
 use crate::{api, clock, cryptography, disk};
 
 /// The shipped alert rules have these four limits too.
@@ -61,6 +63,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         Ok(metrics) => findings.extend([
             ("flushes", flushes(&metrics)),
             ("version", version(&metrics)),
+            ("paths", paths(&metrics, &folder, &config)),
             ("fleet", reach(&metrics, &config)),
             ("clock", clock_against_fleet(&metrics)),
         ]),
@@ -194,6 +197,59 @@ fn version(metrics: &Metrics) -> Result<Finding> {
     })
 }
 
+fn paths(metrics: &Metrics, folder: &Folder, config: &Config) -> Result<Finding> {
+    let holed = metrics.get("peers_black_hole");
+    ensure!(
+        holed == 0.,
+        "large packets are lost on the way to {holed} neighbours, so telemetry stands still. The \
+         path needs an MTU of 1,280 or more. Check tunnels and routers on it"
+    );
+    let roster = folder.chain(&folder.genesis()?)?.roster().clone();
+    let surveyor = Surveyor::new(config, &roster);
+    let (lans, uplinks) = (surveyor.look().lans(), config.uplinks());
+    let platforms = Vec::from_iter(roster.all_active().filter_map(|(_, member)| member.address));
+
+    let mut notes = Vec::new();
+    for (family, is_v4) in [("IPv4", true), ("IPv6", false)] {
+        let cut_off =
+            platforms.iter().filter(|it| it.is_ipv4() == is_v4 && !surveyor.has_route(**it));
+        if let count @ 1.. = cut_off.count() {
+            notes.push(format!(
+                "this machine has no way to the {family} addresses of {count} platforms: give it {family}"
+            ));
+        }
+    }
+    if surveyor.has_lost_address() {
+        notes.push(format!("it lacks the address {}, and uses any that it has", config.peer.ip()));
+    }
+    let is_down = |name: &&str| metrics.get(&format!("uplink_down{{uplink=\"{name}\"}}")) == 1.;
+    notes.extend(
+        uplinks.iter().map(|it| it.name()).filter(is_down).map(|it| format!("{it} is down")),
+    );
+    if metrics.get("behind_nat") == 1. && !config.vessel {
+        notes.push("a NAT or a firewall keeps calls out, so it dials out and is introduced".into());
+    }
+    let open = platforms.len() as f64 - metrics.get("platforms_behind_nat");
+    if open * 3. < platforms.len() as f64 {
+        notes.push(format!("only {open} platforms take calls: give more a public address"));
+    }
+    let on_lans = match &lans[..] {
+        [] => "it looks for members on no LAN".into(),
+        _ => format!("neighbours on {}: {}", lans.join(", "), metrics.get("peers_on_lan")),
+    };
+    let text = [&notes[..], &[on_lans]].concat().join("; ");
+    ensure!(
+        metrics.get("peers") > 0. || metrics.choice("state") == Some("live"),
+        "nobody can be reached: {text}. If the link itself works, the platforms may all be behind \
+         CGNAT. Then give some a public address, or forward a UDP port to them"
+    );
+    Ok(match roster.all_active().count() {
+        1 => Sound("it is the only member".into()),
+        _ if notes.is_empty() => Sound(format!("no uplink is down; {text}")),
+        _ => Note(text),
+    })
+}
+
 fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
     let [reachable, needed, total] =
         ["weight_reachable", "weight_needed", "weight_roster"].map(|name| metrics.get(name));
@@ -245,7 +301,11 @@ fn explain(silence: anyhow::Error, folder: &Folder, config: &Config) -> Result<F
     let Config { api, peer, .. } = config;
     TcpListener::bind(api)
         .with_context(|| format!("no answer at {api} ({silence}), and it can't be bound"))?;
-    UdpSocket::bind(peer).with_context(|| format!("it is not running, and can't bind {peer}"))?;
+    let may_move = |it: Genesis| Surveyor::new(config, &it.roster()).has_lost_address();
+    if !folder.genesis().is_ok_and(may_move) {
+        UdpSocket::bind(peer)
+            .with_context(|| format!("it is not running, and can't bind {peer}"))?;
+    }
     bail!("it is not running. Start it: {}", folder.start_command())
 }
 

@@ -7,6 +7,7 @@ pub mod init;
 mod lockouts;
 pub mod membership;
 pub mod observed;
+mod paths;
 pub mod permit;
 pub mod print;
 pub mod read;

@@ -194,6 +194,7 @@ fn status(status: Status) {
         "  weight      {reachable} of {total} in reach, {needed} needed: {margin}"
     ));
     print::line(format!("  neighbours  {peers}"));
+    super::paths::show(&status.paths);
     for (way, it) in [("uplink  ", status.link.up), ("downlink", status.link.down)] {
         let (used, capacity, queue) = (it.used_kbit, it.capacity_kbit, it.queue_ms);
         print::line(format!("  {way}    {used} of {capacity} kbit/s in use, {queue} ms of queue"));

@@ -22,6 +22,10 @@ pub struct UplinkConfig {
 }
 
 impl UplinkConfig {
+    pub fn name(&self) -> &str {
+        self.interface.as_deref().unwrap_or("uplink")
+    }
+
     pub fn caps(&self) -> Caps {
         let bits = |kbit: u64| kbit.saturating_mul(1000);
         Caps { up_bits_s: self.up_kbit.map(bits), down_bits_s: self.down_kbit.map(bits) }

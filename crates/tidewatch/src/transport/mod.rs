@@ -157,7 +157,7 @@ impl Transport {
             return;
         }
         let address = path.address;
-        if !self.sockets.on(path).is_some_and(|socket| socket.can_reach(address)) {
+        if !self.sockets.prepare(path) {
             debug!("no socket leads to {peer} at {address}");
             return self.report_if_alone(peer);
         }

@@ -41,6 +41,7 @@ impl Binding {
     /// Whether it gets the packets that `other` would.
     pub fn covers(&self, other: &Binding) -> bool {
         (self.address.ip().is_unspecified() || self.address == other.address)
+            && self.address.port() == other.address.port()
             && (self.interface.is_none() || self.interface == other.interface)
     }
 }

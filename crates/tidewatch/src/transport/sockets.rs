@@ -1,7 +1,7 @@
 //! The node's sockets: one for each uplink, and one for each address on a LAN that none of those covers.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use tidewatch_mesh::{Path, Via};
@@ -9,6 +9,10 @@ use tracing::warn;
 
 use super::socket::{Binding, Socket};
 use crate::meters::Meters;
+
+/// A node with an address of one family dials those of the other from here.
+const ANY_PORT: Binding =
+    Binding { address: SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0), interface: None };
 
 /// Which there should be.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -65,7 +69,8 @@ impl Sockets {
             }
         }
         self.lans.clone_from(&plan.lans);
-        self.open.retain(|(via, socket)| wanted.contains(&(*via, &socket.binding)));
+        self.open
+            .retain(|(via, it)| it.binding == ANY_PORT || wanted.contains(&(*via, &it.binding)));
         wanted.retain(|(_, binding)| self.open.iter().all(|(_, it)| it.binding != **binding));
         let mut outcome = Ok(());
         for (via, binding) in wanted {
@@ -78,10 +83,21 @@ impl Sockets {
         outcome
     }
 
+    /// Whether there is a socket to dial by, or one can be opened.
+    pub fn prepare(&mut self, path: Path) -> bool {
+        let mut own = self.open.iter().filter(|(via, _)| *via == path.via && *via != Via::Lan);
+        if self.on(path).is_none()
+            && own.next_back().is_some_and(|(_, it)| !it.binding.address.ip().is_unspecified())
+        {
+            self.open.extend(Socket::bind(ANY_PORT, self.meters.clone()).map(|it| (path.via, it)));
+        }
+        self.on(path).is_some()
+    }
+
     pub fn on(&self, path: Path) -> Option<&Socket> {
         let leads_there = |(via, socket): &&(Via, Socket)| match path.via {
             Via::Lan => self.is_on_lan_of(socket, path.address),
-            uplink => *via == uplink,
+            uplink => *via == uplink && socket.can_reach(path.address),
         };
         self.open.iter().find(leads_there).map(|(_, socket)| socket)
     }

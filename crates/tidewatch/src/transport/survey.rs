@@ -57,6 +57,10 @@ impl Surveyor {
         !self.is_on_loopback && !is_ours(self.peer)
     }
 
+    pub fn has_route(&self, to: SocketAddr) -> bool {
+        self.is_on_loopback || source(&to).is_ok()
+    }
+
     pub fn look(&self) -> Survey {
         let mut all = match self.peer.ip().is_loopback() {
             true => Vec::new(),
@@ -108,14 +112,6 @@ impl Surveyor {
 
     /// The uplinks, and whatever else leads to the fleet.
     fn outward<'a>(&self, all: &'a [Interface]) -> Vec<&'a Interface> {
-        // This sends nothing. It only has the kernel choose a route.
-        let source = |to: &SocketAddr| -> io::Result<_> {
-            let socket = match to {
-                SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
-                SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
-            }?;
-            socket.connect(to).and_then(|()| socket.local_addr())
-        };
         let landmarks = self.landmarks.iter().filter(|_| !self.is_on_loopback);
         let sources = Vec::from_iter(landmarks.flat_map(source).chain([self.peer]));
         let is_outward = |it: &&Interface| {
@@ -142,6 +138,15 @@ impl Surveyor {
             prefix_bits,
         }
     }
+}
+
+/// The address that packets to `to` would leave from. This sends none.
+fn source(to: &SocketAddr) -> io::Result<SocketAddr> {
+    let socket = match to {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }?;
+    socket.connect(to).and_then(|()| socket.local_addr())
 }
 
 fn is_ours(mut address: SocketAddr) -> bool {

@@ -44,6 +44,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("order.js", SCRIPT),
     ("/console/passkey.js", SCRIPT, include_str!("../../signing_page/passkey.js")),
     asset!("passkeys.js", SCRIPT),
+    asset!("paths.js", SCRIPT),
     asset!("permit.js", SCRIPT),
     asset!("propose.js", SCRIPT),
     asset!("record.js", SCRIPT),

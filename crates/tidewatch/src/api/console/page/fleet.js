@@ -2,6 +2,7 @@
 
 import { badge, button, byId, element, legible, setText, showList, showRows } from "./dom.js";
 import { download } from "./node.js";
+import { showPaths } from "./paths.js";
 import { watch } from "./telemetry.js";
 import { view } from "./view.js";
 
@@ -25,6 +26,7 @@ export function showFleet({ state }) {
   const verdict = margin >= 0 ? `${margin} to spare` : `${-margin} short of a quorum`;
   setText("fleet-note", `epoch ${view.status.epoch} · round ${view.status.round}`);
   setText("link", [describeLink(view.status.link), ...describeThrift(view.status)].join(" · "));
+  showPaths(view.status.paths);
   showList(byId("margin"), [{ verdict, state, ...view.status.weight }], () =>
     element("span",
       element("strong", state === "lost" ? "Unknown" : verdict),
