@@ -3,8 +3,8 @@
 //! Report what happens with `connected`, `disconnected`, `heard`, `measured` and `receive`, then
 //! call `tick`, which alone decides and acts.
 
-mod carrying;
 mod calling;
+mod carrying;
 mod paths;
 mod places;
 mod telling;

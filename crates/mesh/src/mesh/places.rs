@@ -11,8 +11,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
-use crate::Via;
 use super::{LEAVE_NOTICE, Mesh};
+use crate::Via;
 use crate::dialer::Outlook;
 use crate::link::Link;
 use crate::paths::Goal;
@@ -189,10 +189,10 @@ impl Mesh {
                 .feeds
                 .difference(&self.grid.partners(self.me))
                 .difference(&out_of_reach),
-            spared: if is_at_ease {
-                &self.lean_peers.union(&out_of_reach)
-            } else {
-                &MemberSet::new()
+            spared: match (is_at_ease, self.others > self.tuning.degree && links > 0) {
+                (true, _) => &self.lean_peers.union(&out_of_reach),
+                (false, true) => &out_of_reach,
+                (false, false) => &MemberSet::new(),
             },
             has_quorum: self.reaches_quorum(),
             doubts_routes: self.doubts_routes(),
