@@ -166,20 +166,25 @@ impl Mesh {
 
     pub(super) fn dial(&mut self, now: Duration) {
         let (links, drawn) = self.count(now);
+        let (out_of_reach, mut usual) = (self.out_of_reach(), self.usual_target());
+        // The platforms that take calls have no room for all the links that the rest would like.
+        if self.others > self.tuning.degree && !out_of_reach.is_empty() {
+            let in_reach = self.dialable.difference(&out_of_reach).len();
+            usual = (usual * in_reach / self.dialable.len().max(1)).max(usual.min(2 * DRAWN_MIN));
+        }
         // Dark partners are not replaced one for one: each line that loses its feed finds its own.
-        let short = self.usual_target().saturating_sub(links);
+        let short = usual.saturating_sub(links);
         // Others are dialing too, and their calls will fill most of a platform's places.
         let called =
             self.roster.get(self.me).is_some_and(|me| me.address.is_some() && me.weight > 0);
         let short =
             if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
-        let out_of_reach = self.out_of_reach();
         let partners = self.partners_to_call().difference(&out_of_reach);
         // A lean node finds its own links. But one that is in need may call on anyone.
         let is_at_ease = self.others > self.tuning.degree
             && !self.is_lean
             && !self.starved
-            && links >= self.usual_target() / 2;
+            && links >= usual / 2;
         let outlook = Outlook {
             roster: &self.roster,
             dialable: &self.dialable.difference(&self.banished(now)),

@@ -34,10 +34,12 @@ pub struct Host {
     pub saved: Vec<AddressList>,
     is_stopped: bool,
     holes: BTreeSet<Path>,
-    /// Each with a number that tells it from its successor.
-    links: BTreeMap<MemberId, (usize, Path)>,
+    links: BTreeMap<MemberId, Connection>,
     dials: Vec<(MemberId, usize, Path, Duration)>,
 }
+
+/// The number tells it from its successor.
+type Connection = (usize, Path);
 
 enum Body {
     Call,
@@ -57,7 +59,7 @@ pub struct Sea {
     roster: Arc<Roster>,
     crypto: Crypto,
     serial: usize,
-    in_flight: VecDeque<(Duration, MemberId, usize, (usize, Path), Body)>,
+    in_flight: VecDeque<(Duration, MemberId, usize, Connection, Body)>,
 }
 
 pub fn dish(index: usize, provider: u8) -> Dish {
@@ -196,7 +198,7 @@ impl Sea {
         }
     }
 
-    fn send(&mut self, from: usize, (serial, path): (usize, Path), body: Body) {
+    fn send(&mut self, from: usize, (serial, path): Connection, body: Body) {
         let (Via::Uplink(at), SocketAddr::V4(to)) = (path.via, path.address) else { return };
         self.hosts[from].holes.insert(path);
         let own = &self.hosts[from].dishes[usize::from(at)];
@@ -213,7 +215,7 @@ impl Sea {
         }
     }
 
-    fn deliver(&mut self, from: MemberId, to: usize, link: (usize, Path), body: Body) {
+    fn deliver(&mut self, from: MemberId, to: usize, link: Connection, body: Body) {
         let Host { mesh, links, dials, .. } = &mut self.hosts[to];
         let (is_newer, dialed) = (links.get(&from) < Some(&link), matches!(body, Body::Answer));
         match body {

@@ -448,11 +448,13 @@ fn claimant(claims_progress: bool) -> Step {
             }
             Message::Mesh(mesh) => {
                 // Its terms as they are, and a route to everyone.
-                type Terms = (Capacity, Option<u8>, bool, bool, u64, u64);
-                let (terms, _): (Option<Terms>, Option<(MemberSet, MemberSet)>) =
-                    codec::decode(&codec::encode(&mesh)).unwrap();
-                let terms = terms.map(|it| (it.0, None::<u8>, true, false, it.4, it.5));
-                let fields = (terms, Some((&everyone, &everyone)));
+                type Terms = (Capacity, Option<u8>, bool, bool, (Option<u8>, bool, u64, u64));
+                let bytes = codec::encode(&mesh);
+                let mut beginnings = (1..bytes.len()).map(|length| &bytes[..length]);
+                let terms: Option<Terms> =
+                    beginnings.find_map(|it| codec::decode(it).ok()).unwrap();
+                let terms = terms.map(|it| (it.0, None::<u8>, true, false, it.4));
+                let fields = (terms, Some((&everyone, &everyone, &everyone)), Vec::<()>::new());
                 Some(Message::Mesh(codec::decode(&codec::encode(&fields)).unwrap()))
             }
             Message::Summary(_) | Message::Want(_) | Message::Request(_) => Some(message),

@@ -59,8 +59,8 @@ fn received(peer: MemberId, message: &Message) -> Input {
 
 /// A node whose first neighbour never stops claiming these members as its own.
 fn told_of_routes(reach: MemberSet) -> Step {
-    // No terms, and a reach.
-    let fields = (None::<()>, Some((&reach, &reach)));
+    // No terms, a reach, and no remarks.
+    let fields = (None::<()>, Some((&reach, &reach, MemberSet::new())), Vec::<()>::new());
     let claim = Message::Mesh(codec::decode(&codec::encode(&fields)).unwrap());
     Box::new(move |node, now, input, out| {
         node.step(now, input, out);
