@@ -43,6 +43,9 @@ pub enum Violation {
     StaleWinner,
     /// A node thinks itself current as of a moment at which more was final.
     StaleRead,
+    /// One node takes a winner without the quorum that another counts on its needing. A marker drawn
+    /// between the two would give a stale read.
+    FinalTooSoon,
     SignsTwice,
     Halt,
     /// Heads go on, and leave out a proposal that every honest member holds.
@@ -98,6 +101,8 @@ pub struct Tally {
     pub old_lists: u64,
     pub crowded_out: u64,
     pub proofs_of_freshness: u64,
+    /// Times that a node counted on a recount to hold up its next winner everywhere.
+    pub put_off: u64,
     pub restarts: u64,
     pub markers_cleared: u64,
     pub roll_calls: u64,
@@ -119,6 +124,7 @@ impl Tally {
             old_lists: self.old_lists + other.old_lists,
             crowded_out: self.crowded_out + other.crowded_out,
             proofs_of_freshness: self.proofs_of_freshness + other.proofs_of_freshness,
+            put_off: self.put_off + other.put_off,
             restarts: self.restarts + other.restarts,
             markers_cleared: self.markers_cleared + other.markers_cleared,
             roll_calls: self.roll_calls + other.roll_calls,

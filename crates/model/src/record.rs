@@ -1,5 +1,7 @@
 //! What must hold of every node at every step: one order, one verdict, honest time, and true freshness.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, Round, Timestamp};
 use tidewatch_order::{
@@ -28,6 +30,15 @@ pub struct Entry {
     pub closes: bool,
     /// How many events there were when it was first final anywhere.
     pub since: Id,
+}
+
+/// What all nodes have shown of one winner. Every proof of freshness rests on the first being the lower.
+#[derive(Clone, Default)]
+pub struct Finality {
+    /// The highest round whose quorum a node that lacked it took to be needed for it.
+    needs: Round,
+    /// The frontiers of the nodes that took it.
+    taken_at: BTreeSet<Round>,
 }
 
 impl Entry {
@@ -60,9 +71,21 @@ impl World {
             match node.order.next(&node.view, deadlines) {
                 Next::Winner(winner) => self.enter(at, &winner, agreed.unwrap_or_default())?,
                 Next::Lacks(round, slot, hash) if self.fetch(at, (round, slot, hash), among) => {}
-                _ => return Ok(()),
+                _ => break,
             }
         }
+        self.note_waiting(at);
+        Ok(())
+    }
+
+    /// A marker shows a false claim only if it falls in just the right place, so each claim is kept.
+    fn note_waiting(&mut self, at: usize) {
+        let Node { order, position, .. } = &self.nodes[at];
+        let open = order.open_round();
+        let needs = (open..).take_while(|&it| order.has_all_before(it)).last().unwrap_or(0);
+        self.tally.put_off += u64::from(needs > open + 3);
+        let finality = self.finality.entry(*position).or_default();
+        finality.needs = finality.needs.max(needs);
     }
 
     fn fetch(&mut self, to: usize, cargo: (Round, Slot, Hash), among: Option<&[usize]>) -> bool {
@@ -115,6 +138,7 @@ impl World {
         if self.entries[position].closes && !self.has(Slip::OrdersPastTheClose) {
             self.nodes[at].order.close();
         }
+        self.finality.entry(position).or_default().taken_at.insert(self.nodes[at].view.frontier());
         Ok(())
     }
 
@@ -238,6 +262,9 @@ impl World {
             self.check_node(at)?;
             self.nodes.pop();
         }
-        Ok(())
+        match self.finality.values().any(|it| it.taken_at.iter().any(|&at| at <= it.needs)) {
+            true => Err(Violation::FinalTooSoon),
+            false => Ok(()),
+        }
     }
 }

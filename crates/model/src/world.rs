@@ -18,7 +18,7 @@ use tidewatch_order::{
     Parents, Quorums, Signed, Slot, Unfit, View, Vote,
 };
 
-use crate::record::Entry;
+use crate::record::{Entry, Finality};
 use crate::{Slip, Tally, Violation};
 
 /// An index of `World::events`, which are in the order of their making. So it is also a moment.
@@ -121,6 +121,8 @@ pub struct World {
     pub ids: HashMap<(MemberId, Hash), Id>,
     /// The longest order that any node has had.
     pub entries: Vec<Entry>,
+    /// By place in the order.
+    pub finality: HashMap<usize, Finality>,
     pub verdicts: HashMap<(Epoch, Count, Slot), Vote>,
     pub uptime: Duration,
     pub markers_drawn: usize,
@@ -168,6 +170,7 @@ impl World {
             events: Vec::new(),
             ids: HashMap::new(),
             entries: Vec::new(),
+            finality: HashMap::new(),
             verdicts: HashMap::new(),
             uptime: Duration::ZERO,
             markers_drawn: 0,

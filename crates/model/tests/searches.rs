@@ -20,7 +20,7 @@ fn one_election_has_one_verdict_and_two_honest_listers_end_it() {
 fn forkers_and_certificates_leave_one_order_and_true_freshness() {
     let seen = holds(Search::Forks, 60);
     assert!(seen.long_elections > 0 && seen.missed_deadlines > 0, "{seen:?}");
-    assert!(seen.crowded_out > 0 && seen.proofs_of_freshness > 0, "{seen:?}");
+    assert!(seen.crowded_out > 0 && seen.proofs_of_freshness > 0 && seen.put_off > 0, "{seen:?}");
 }
 
 #[test]

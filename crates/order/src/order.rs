@@ -112,7 +112,8 @@ impl Order {
     /// A winner takes a quorum three rounds up, so none was then above `round` − 4. One that is put off takes
     /// two rounds more.
     pub fn has_all_before(&self, round: Round) -> bool {
-        let final_in = self.round + if self.is_put_off { 5 } else { 3 };
+        let final_in =
+            self.round + if self.is_put_off { 5 + one_if(Flaw::PutOffTooLong) } else { 3 };
         !self.is_closed && final_in + one_if(Flaw::CurrentTooEarly) >= round
     }
 
@@ -139,7 +140,8 @@ impl Order {
         match last_missed(view, (cargo, winner.time), deadlines) {
             Ok(missed) => winner.missed = missed,
             Err(recount) => {
-                self.is_put_off = view.is_against_in_row_2(recount, slot);
+                self.is_put_off =
+                    view.is_against_in_row_2(recount, slot) || planted(Flaw::AnyRecountPutsOff);
                 return Next::Open;
             }
         }

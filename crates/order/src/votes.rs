@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, MemberSet, Round, Timestamp, Weight};
 
-use crate::flaws::{Flaw, planted};
+use crate::flaws::{Flaw, one_if, planted};
 use crate::layer::Listed;
 use crate::{Beat, Citation, Parents, Slot, Table, View};
 
@@ -113,7 +113,8 @@ impl<P> View<P> {
     /// Whether a quorum of row 2 votes for nothing. Then no view has a verdict from that row.
     pub(crate) fn is_against_in_row_2(&self, count: Count, slot: Slot) -> bool {
         let mut sides = self.sides(count.round + 3, count, slot).into_iter();
-        sides.any(|(vote, weight)| vote.is_none() && weight >= self.table.quorum())
+        let needed = self.table.quorum() - one_if(Flaw::FewerPutOff);
+        sides.any(|(vote, weight)| vote.is_none() && weight >= needed)
     }
 
     /// How a beat votes if it cites this list. Nothing unless the list is here, in a row of the count.
