@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, SignedClaim, Timestamp};
 
 use crate::ranking::{ranking, shuffle};
+use crate::room::Bombs;
 use crate::votes::Ballot;
 use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
 
@@ -47,6 +48,7 @@ pub(crate) struct Listed<P> {
     pub parents: Parents,
     /// The weighted median of their clocks.
     pub time: Timestamp,
+    pub bombs: Bombs,
     /// How the beats that cite it vote, in each count that has been asked for.
     pub ballots: RefCell<BTreeMap<Count, Ballot>>,
 }

@@ -5,8 +5,8 @@
 //! the cargo that it cites, so forked cargo can't stall a round. The beats of the floor's two rounds
 //! are taken without their lists, and no vote on a slot above the floor looks at those.
 //!
-//! Memory is bounded. Nothing is valid far above the last quorum. A place holds [`BRANCHES_MAX`]
-//! variants, and beyond that each voter has an account for the branches that its events rest on.
+//! Memory is bounded. Nothing is valid far above the last quorum. Forks have only so much
+//! [`room`](crate::room).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,19 +21,16 @@ use crate::clocks::median;
 use crate::events::fits;
 use crate::flaws::{Flaw, planted};
 use crate::layer::{self, Layer, Listed};
+use crate::room::FORKERS_ACCOUNT;
 use crate::weights::WeightTable;
 use crate::{
-    BIDS_MAX, BULK_BYTES_MAX, Beat, CARGO_REACH, Cargo, Checked, Citation, HEAVY_BYTES_MAX,
-    HEAVY_RANKS, LIGHT_BYTES_MAX, List, Parents, Role, Slot, Table,
+    BIDS_MAX, BRANCHES_MAX, BULK_BYTES_MAX, Beat, CARGO_REACH, Cargo, Checked, Citation,
+    HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave, List, Parents, Role, Slot, Table,
 };
 
 /// Kept under the floor for a peer that began from an older checkpoint. On a bad link that peer is
 /// some 50 rounds behind by the time it has the ledger.
 pub const SERVED_ROUNDS: Round = 72;
-/// Of one author, kind and round, unasked. Two prove the fork, and more show nothing new.
-pub const BRANCHES_MAX: usize = 2;
-/// Small, since all other accounts grow with it. But a quorum may need forkers while a member returns.
-const FORKERS_ACCOUNT: usize = 8;
 
 #[derive(Clone)]
 pub struct View<P> {
@@ -45,19 +42,9 @@ pub struct View<P> {
     frontier: Round,
     /// Those below the floor are kept only for peers that lag.
     pub(crate) layers: BTreeMap<Round, Layer<P>>,
-    forkers_account: usize,
+    pub(crate) forkers_account: usize,
     pub(crate) forkers: MemberSet,
     pub(crate) proofs: Vec<Equivocation>,
-}
-
-/// On whose account a branch beyond [`BRANCHES_MAX`] is taken.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Leave {
-    Unasked,
-    /// An event that this voter signed rests on it, or cites it as a winner.
-    Of(MemberId),
-    /// For replaying this node's own log, in which everything once had room.
-    Always,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -107,6 +94,9 @@ impl<P: Serialize> View<P> {
         new = held.map_or(new.clone(), |body| new.difference(&body.signers));
         if new.is_empty() {
             return Ok(new);
+        }
+        if let Some(listed) = self.list_of(beat) {
+            new = new.difference(&self.bombers_under(listed, leave));
         }
         let mut beyond = layer.map(|it| it.forked.intersection(&new)).unwrap_or_default();
         if !self.has_room(round, leave, beyond.len()) {
@@ -159,7 +149,11 @@ impl<P: Serialize> View<P> {
         }
         let parents = self.read(list, spelt)?;
         let time = self.time_of(round, &parents).ok_or(Unfit::Malformed)?;
-        let listed = Listed { list: list.clone(), parents, time, ballots: Default::default() };
+        let (bombs, ballots) = (self.bombs_under(round, &parents), Default::default());
+        let listed = Listed { list: list.clone(), parents, time, bombs, ballots };
+        if self.bombers_under(&listed, leave).contains(list.author) {
+            return Err(Unfit::Crowded);
+        }
         self.charged(round, leave, beyond.into()).lists.insert(list.citation(), listed);
         Ok(true)
     }
@@ -219,13 +213,6 @@ impl<P> View<P> {
         self.floor = self.floor.max(floor);
         self.frontier = self.frontier.max(floor);
         self.layers = self.layers.split_off(&self.floor.saturating_sub(SERVED_ROUNDS));
-    }
-
-    /// About doubles every account. It is for a node that has long been unable to go on, and is
-    /// refusing events as [`Unfit::Crowded`]: a forker with an accomplice can make an honest event
-    /// rest on more branches than one account holds.
-    pub fn widen(&mut self) {
-        self.forkers_account = self.forkers_account.saturating_mul(2);
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -419,34 +406,5 @@ impl<P> View<P> {
         let layer = layer.filter(|_| unheard.is_empty()).ok_or(Unfit::NeedsBeats(unheard))?;
         let guess = layer.firsts_of(&list.members);
         (guess.digest() == list.digest).then_some(guess).ok_or(Unfit::NeedsSpelling)
-    }
-
-    fn has_room(&self, round: Round, leave: Leave, branches: usize) -> bool {
-        let spent = |sponsor| self.layers.get(&round)?.sponsored.get(&sponsor).copied();
-        match leave {
-            Leave::Of(sponsor) if branches > 0 && self.voters.contains(sponsor) => {
-                spent(sponsor).unwrap_or(0) + branches <= self.account_of(sponsor)
-            }
-            Leave::Always => true,
-            _ => branches == 0,
-        }
-    }
-
-    /// In each round. A lone forker can have each member build on two of its beats, two of its lists,
-    /// and what its own account holds. An honest event may rest on all of those.
-    fn account_of(&self, sponsor: MemberId) -> usize {
-        let of_each = self.forkers_account.saturating_add(2 * BRANCHES_MAX);
-        match self.forkers.contains(sponsor) {
-            true => self.forkers_account,
-            false => of_each.saturating_mul(self.voters.len()),
-        }
-    }
-
-    fn charged(&mut self, round: Round, leave: Leave, branches: usize) -> &mut Layer<P> {
-        let layer = self.layer_mut(round);
-        if let (Leave::Of(sponsor), 1..) = (leave, branches) {
-            *layer.sponsored.entry(sponsor).or_default() += branches;
-        }
-        layer
     }
 }

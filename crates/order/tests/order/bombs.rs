@@ -6,7 +6,7 @@ use tidewatch_order::{
     Parents, View,
 };
 
-use crate::drawing::{Drawing, Name, crypto, draw, empty_view, member, seconds, sum};
+use crate::drawing::{Drawing, Name, crypto, draw, empty_view, member, members, seconds, sum};
 
 /// A beat of d's in round `top`, which rests on a beat and a list of d's in each even round below.
 fn chain(top: Round, number: usize) -> String {
@@ -18,16 +18,15 @@ fn chain(top: Round, number: usize) -> String {
     (0..=top).step_by(2).map(row).collect()
 }
 
-/// Offers the events that are `chosen`, with d's under `leave`. Gives those that are taken.
+/// Offers the events that are `chosen`, under `leave`. Gives those that are taken.
 fn offer<'a>(
     drawing: &'a Drawing,
     view: &mut View<Name>,
     leave: Leave,
     chosen: impl Fn(&str) -> bool,
 ) -> Vec<&'a str> {
-    let leave = |name| if member(name) == member("d") { leave } else { Leave::Unasked };
     let chosen = drawing.names().filter(|it| chosen(it));
-    chosen.filter(|it| drawing.offer(view, it, leave(it)).is_ok()).collect()
+    chosen.filter(|it| drawing.offer(view, it, leave).is_ok()).collect()
 }
 
 #[test]
@@ -87,6 +86,74 @@ fn but_what_is_refused_is_taken_once_a_stall_has_widened_the_accounts() {
     offer(&drawing, &mut b, Leave::Of(member("a")), |it| held.contains(&it));
     b.widen();
     assert_eq!(offer(&drawing, &mut b, Leave::Of(member("a")), |it| held.contains(&it)), held);
+}
+
+/// Under one list of round `top`, each list names a beat of c's and one of d's, which cite two more lists.
+fn tree(top: Round) -> String {
+    let (mut text, mark) = (String::new(), |number| "'".repeat(number));
+    let list = |k, number: usize| format!("{}{k}{}", ["C", "D"][number % 2], mark(number));
+    for k in (0..=top).step_by(2) {
+        let on = |number| {
+            k.checked_sub(2).map_or(String::new(), |it| format!("<- {}", list(it, number)))
+        };
+        text += &format!("a{k} {}\n", on(0));
+        for number in 0..1 << ((top - k) / 2) {
+            let [c, d] = ['c', 'd'].map(|it| format!("{it}{k}{}", mark(number)));
+            text += &format!("{c} {}\n{d} {}\n", on(2 * number), on(2 * number + 1));
+            text += &format!("{} = a{k} {c} {d}\n", list(k, number));
+        }
+    }
+    text
+}
+
+/// Stalls have made its accounts as wide as they will get.
+fn widest_view(forkers: &str) -> View<Name> {
+    let mut view = empty_view(0);
+    members(forkers).iter().for_each(|it| view.distrust(it));
+    (0..100).for_each(|_| view.widen());
+    view
+}
+
+/// Each two rounds would double what an honest member may build on, and so take another stall.
+#[test]
+fn two_forkers_can_not_grow_a_tree_of_branches_however_wide_the_accounts_are() {
+    let taken = |top| {
+        let (drawing, mut view) = (draw(&tree(top)), widest_view("c d"));
+        offer(&drawing, &mut view, Leave::Of(member("a")), |_| true);
+        view.lists(top).count()
+    };
+    assert_eq!([6, 8, 10, 14].map(taken), [1, 0, 0, 0]);
+}
+
+#[test]
+fn an_accomplice_brings_in_no_eleventh_branch_until_the_floor_has_passed_it() {
+    // Each of c's beats brings one more of d's branches of round 0 under a's lists.
+    let mut text = String::from("a0 b0 c0\nA0 = a0 b0 c0\n");
+    for (number, k) in (1..=12).zip((2..).step_by(2)) {
+        let (below, mark) = (k - 2, "'".repeat(number));
+        text += &format!("{}c{k} <- D{below}{mark}\n", chain(below, number));
+        text += &format!("a{k} b{k} <- A{below}\nA{k} = a{k} b{k} c{k}\n");
+    }
+    let (drawing, mut view) = (draw(&text), widest_view("d"));
+    let mut offer_all = |floor| {
+        view.prune(floor);
+        let taken = offer(&drawing, &mut view, Leave::Of(member("a")), |_| true);
+        ["A22", "A24"].map(|it| taken.contains(&it))
+    };
+    assert_eq!(offer_all(0), [true, false]);
+    // A node that began above the bomb can't see it, and may have built on it.
+    assert_eq!(offer_all(1), [true, true]);
+}
+
+#[test]
+fn no_run_of_stalls_lets_a_forker_fill_memory() {
+    let mut view = widest_view("d");
+    let is_taken = |&time: &u64| {
+        let beat = Beat { height: view.at(0), time: seconds(time), list: None, cargo: [].into() };
+        let (sum, leave) = (sum(member("d"), &beat), Leave::Of(member("d")));
+        view.take_beats_of(&members("d"), &beat, &sum, leave).is_ok()
+    };
+    assert_eq!((0..1000).filter(is_taken).count(), 2 + 512);
 }
 
 /// The first-ranked lister signs the largest variant that is valid for each of 159 liars to cite.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Height, MemberSet, Round};
+use tidewatch_fleet::{CheckedSum, Height, Round};
 use tidewatch_mesh::Grid;
 use tidewatch_order::{Leave, Unfit, View};
 
@@ -248,7 +248,9 @@ impl Inbox {
             if waiting.unfit != Some(Unfit::Crowded) {
                 sponsors.insert(place.author());
             }
-            for leave in leaves(&sponsors, view.forkers()) {
+            // Once for a list, and once for its beats.
+            for _ in 0..2 {
+                let leave = view.best_leave(waiting.parcel.event.height().round, &sponsors);
                 match &waiting.unfit {
                     Some(Unfit::NeedsBranches(parents)) => {
                         for (hash, named) in &parents.0 {
@@ -262,11 +264,4 @@ impl Inbox {
             }
         }
     }
-}
-
-/// A forker's account is small, so it is tried last. Each is tried twice: for a list, and for its beats.
-fn leaves(sponsors: &MemberSet, forkers: &MemberSet) -> Vec<Leave> {
-    const TRIED_MAX: usize = 4;
-    let (sound, forkers) = (sponsors.difference(forkers), sponsors.intersection(forkers));
-    sound.iter().chain(forkers.iter()).take(TRIED_MAX).flat_map(|it| [Leave::Of(it); 2]).collect()
 }

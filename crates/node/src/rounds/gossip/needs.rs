@@ -11,7 +11,7 @@ use tidewatch_fleet::{Hash, Height, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::sums::{Sums, has_honest_member, in_turn, named_under};
+use super::sums::{has_honest_member, in_turn};
 use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
 use crate::agreement::Agreement;
@@ -219,7 +219,7 @@ impl Survey<'_> {
             }
         }
         let listed = self.solos(round, inbox, is_stuck);
-        self.sums(round, &inbox.sums, (appetite, &listed), &inbox.solos.named());
+        self.sums(round, inbox, (appetite, &listed));
     }
 
     /// Gives the members whose beats are needed by lists that are themselves needed.
@@ -300,9 +300,8 @@ impl Survey<'_> {
     fn sums(
         &mut self,
         round: Round,
-        sums: &Sums,
+        Inbox { sums, solos }: &Inbox,
         (appetite, listed): (Appetite, &MemberSet),
-        named: &[&Parents],
     ) {
         let view = self.view;
         let is_needed = |signers: &MemberSet, least: Appetite| {
@@ -315,12 +314,13 @@ impl Survey<'_> {
             let Some(Unfit::NeedsList(below, list)) = untaken.unfit else { continue };
             let (signers, place) = (sums.signatures.signers_of(hash), Place::List(list.author));
             let holders = untaken.holders.union(signers);
-            let is_named = named.iter().any(|parents| !named_under(parents, hash).is_empty());
+            let sponsors = solos.sponsors_of(hash);
             let is_rival = view.lists(below).any(|it| it.author == list.author);
             let least =
                 if are_few || due.contains(list.author) { Appetite::InTurn } else { Appetite::Any };
-            if is_named || is_needed(signers, least) || has_honest_member(signers, view) {
-                self.press((below, place, list.hash), signers, &holders);
+            if !sponsors.is_empty() || is_needed(signers, least) || has_honest_member(signers, view)
+            {
+                self.press((below, place, list.hash), &sponsors.union(signers), &holders);
             } else if !view.forkers().contains(list.author) && is_rival {
                 let need =
                     (Why::Idle(place, Some(list.hash)), Wanted::Event(place, Some(list.hash)));

@@ -8,7 +8,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, codec};
 use tidewatch_order::{Checked, Leave, Parents, Unfit, View};
 
 use super::Admitted;
-use super::sums::parts_bytes;
+use super::sums::{named_under, parts_bytes};
 use crate::Payload;
 use crate::pool::{Entrusted, Mention, Pool};
 use crate::rounds::message::{Abridged, Parcel, Place, Solo};
@@ -90,6 +90,18 @@ impl Solos {
             Unfit::NeedsBranches(parents) => Some(parents),
             _ => None,
         }))
+    }
+
+    /// Those whose events are known to rest on a beat of this body, which the view lacks.
+    pub fn sponsors_of(&self, body: &Hash) -> MemberSet {
+        let mut sponsors = MemberSet::new();
+        for ((place, _), waiting) in &self.waiting {
+            if matches!(&waiting.unfit, Some(Unfit::NeedsBranches(it)) if !named_under(it, body).is_empty())
+            {
+                sponsors.extend(waiting.sponsors.iter().chain([place.author()]));
+            }
+        }
+        sponsors
     }
 
     /// Roughly what it takes to hold those that only this neighbour has sent.
