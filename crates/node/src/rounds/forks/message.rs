@@ -1,7 +1,7 @@
 //! What neighbours say to each other so that the halves of a fork meet. Nothing in it has been checked.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, SumSignature};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, Sum, SumSignature};
 
 use crate::rounds::message::Place;
 
@@ -32,6 +32,8 @@ pub enum Rumour {
     Offer { salt: u32, rounds: Vec<Inventory> },
     /// Some beat of each of these members, and the header in each of these places.
     Want(Height, MemberSet, Vec<Place>),
+    /// An answer: sums that held as part of a total. Two liars' errors can cancel there, so nobody answers for these.
+    Terms(Vec<Sum>),
 }
 
 /// The signatures that a node holds of one round, in some fifty bytes.

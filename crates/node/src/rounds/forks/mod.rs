@@ -87,6 +87,7 @@ impl Forks {
         for sum in &admitted.sums {
             self.rumours.note_beats(sum.height, &sum.signers().intersection(&self.suspects));
         }
+        admitted.terms.iter().for_each(|term| self.rumours.keep_term(term));
         let lists = admitted.lists.iter().map(|list| list.header());
         let cargo = admitted.cargo.iter().map(|cargo| cargo.header());
         for header in lists.chain(cargo).chain(admitted.headers.iter().copied()) {
@@ -131,6 +132,11 @@ impl Rounds {
             }
             Message::Orphans(Rumour::Want(height, authors, places)) => {
                 self.forks.rumours.receive_want((height, peer), &authors, &places)
+            }
+            Message::Orphans(Rumour::Terms(terms)) => {
+                for term in self.forks.rumours.awaited(peer, terms) {
+                    self.gossip.receive_term(now, peer, term, view);
+                }
             }
             _ => {}
         }

@@ -6,6 +6,9 @@
 //!
 //! Most such *orphans* are honest latecomers that everyone has. An inventory therefore names no hash,
 //! and where it agrees with what its reader holds it costs no reply and no check.
+//!
+//! A sum can't be split, and a node checks many as one total. If it passed that on, an orphan would gather
+//! a whole round about it on its way. So a first answer is made of the *terms* that came here.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,14 +17,15 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::Serialize;
-use tidewatch_fleet::{Claim, Hash, Height, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{Claim, Hash, Height, MemberId, MemberSet, Sum, codec};
 use tidewatch_mesh::Class;
 
 use super::message::{Inventory, Print, Rumour};
 use super::{Exhibit, Held};
-use crate::Lane;
+use crate::rounds::gossip::checking::cover;
 use crate::rounds::message::Place;
 use crate::wire::{Message, Post};
+use crate::{DATAGRAM_BYTES_MAX, Lane};
 
 /// With a third lying, a rumour that is told to this many dies at its source once in 700 times.
 pub(crate) const FAN_OUT: usize = 6;
@@ -37,6 +41,13 @@ const IN_DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Of one round, in an inventory or a want: every place of a third of 480.
 pub(super) const PLACES_MAX: usize = 512;
 
+/// Terms are kept of so many rounds, by when a rumour has usually gone round.
+const TERM_ROUNDS: usize = 32;
+/// Of one round: every line of 480 members, twice.
+const TERMS_KEPT_MAX: usize = 96;
+/// Of one answer. More would be longer than a total.
+const TERMS_SENT_MAX: usize = 12;
+
 #[derive(Default)]
 pub(super) struct Rumours {
     rounds: BTreeMap<Height, Telling>,
@@ -44,8 +55,16 @@ pub(super) struct Rumours {
     offered: BTreeMap<Height, MemberSet>,
     offers: BTreeMap<(Height, MemberId), Offer>,
     wanted: BTreeMap<(Height, MemberId), (MemberSet, Vec<Place>)>,
+    terms: BTreeMap<Height, Terms>,
     offer_at: Duration,
     ask_at: Duration,
+}
+
+#[derive(Default)]
+struct Terms {
+    sums: Vec<Sum>,
+    /// Whose beats each neighbour has been sent. If it asks for one again, it is sent only what is sure to hold.
+    sent: BTreeMap<MemberId, MemberSet>,
 }
 
 /// How far this node has got with passing on what it holds of a round.
@@ -65,6 +84,7 @@ struct Offer {
     salt: u32,
     inventory: Inventory,
     turns: u8,
+    is_answer_due: bool,
 }
 
 fn print(salt: u32, value: &impl Serialize) -> Print {
@@ -88,11 +108,15 @@ impl Held<'_> {
 
     /// Whose beats to ask for, or nothing once it is seen to agree. Bodies can be compared only when all
     /// its authors are here. If one of those is a known forker, it is left to this node's own offers.
-    fn news_in(&self, Offer { salt, inventory, .. }: &Offer) -> Option<MemberSet> {
+    fn news_in(&self, Offer { salt, inventory, turns, .. }: &Offer) -> Option<MemberSet> {
         let Inventory { height, authors, bodies, .. } = inventory;
         let suspects = authors.intersection(self.suspects);
-        if !self.signatures(*height).is_some_and(|it| suspects.is_subset(it.authors())) {
-            return Some(suspects.difference(&self.gossip.claimed(*height)));
+        let checked = self.signatures(*height).map(|it| it.authors().clone()).unwrap_or_default();
+        if !suspects.is_subset(&checked) {
+            // What is claimed may be false, again and again.
+            let here =
+                if *turns > PATIENT_TURNS + 1 { checked } else { self.gossip.claimed(*height) };
+            return Some(suspects.difference(&here));
         }
         (suspects == *authors && self.bodies_of(*salt, *height, authors) != *bodies)
             .then_some(suspects)
@@ -102,6 +126,26 @@ impl Held<'_> {
         let parts = self.signatures(height).into_iter().flat_map(|it| it.parts());
         let parts = parts.map(|(body, signers)| (body, signers.intersection(authors)));
         print(salt, &Vec::from_iter(parts.filter(|(_, signers)| !signers.is_empty())))
+    }
+}
+
+impl Terms {
+    /// An answer that lists the same of `authors` as the `checked` sums do, if there is a shorter one.
+    fn shorten(
+        &mut self,
+        checked: &[&Sum],
+        (peer, authors): (MemberId, &MemberSet),
+    ) -> Option<Vec<Sum>> {
+        let sent = self.sent.entry(peer).or_default();
+        if std::mem::replace(sent, sent.union(authors)).overlap(authors) > 0 {
+            return None;
+        }
+        let all = Vec::from_iter(self.sums.iter().chain(checked.iter().copied()));
+        let offers = Vec::from_iter(all.iter().map(|it| (it.signers(), codec::encoded_len(it))));
+        let chosen =
+            Vec::from_iter(cover(authors.clone(), &offers).into_iter().map(|at| all[at].clone()));
+        let is_shorter = codec::encoded_len(&chosen) < codec::encoded_len(&checked);
+        (is_shorter && chosen.len() <= TERMS_SENT_MAX).then_some(chosen)
     }
 }
 
@@ -150,8 +194,35 @@ impl Rumours {
 
     pub fn receive_offer(&mut self, peer: MemberId, salt: u32, inventory: Inventory) {
         if inventory.headers.len() <= PLACES_MAX {
-            self.offers.insert((inventory.height, peer), Offer { salt, inventory, turns: 0 });
+            let is_answer_due =
+                self.offers.get(&(inventory.height, peer)).is_some_and(|it| it.is_answer_due);
+            self.offers.insert(
+                (inventory.height, peer),
+                Offer { salt, inventory, turns: 0, is_answer_due },
+            );
         }
+    }
+
+    pub fn keep_term(&mut self, term: &Sum) {
+        let kept = &mut self.terms.entry(term.height).or_default().sums;
+        if kept.len() < TERMS_KEPT_MAX && codec::encoded_len(term) <= DATAGRAM_BYTES_MAX {
+            kept.push(term.clone());
+        }
+        if self.terms.len() > TERM_ROUNDS {
+            self.terms.pop_first();
+        }
+    }
+
+    /// Those of a neighbour's terms that are worth a check. A false one costs it nothing, so it has one answer to each want.
+    pub fn awaited(&mut self, peer: MemberId, mut terms: Vec<Sum>) -> Vec<Sum> {
+        let height = terms.first().map(|it| it.height).unwrap_or_default();
+        let is_due = self
+            .offers
+            .get_mut(&(height, peer))
+            .is_some_and(|it| std::mem::take(&mut it.is_answer_due));
+        terms.truncate(TERMS_SENT_MAX);
+        terms.retain(|it| is_due && it.height == height);
+        terms
     }
 
     pub fn receive_want(
@@ -237,6 +308,7 @@ impl Rumours {
                 _ => MemberSet::new(),
             };
             *asked = asked.union(&authors);
+            offer.is_answer_due |= !authors.is_empty();
             if !authors.is_empty() || !places.is_empty() {
                 let want = Message::Orphans(Rumour::Want(height, authors, places));
                 post.answer(peer, Lane::Bulk, &want);
@@ -254,7 +326,13 @@ impl Rumours {
             }
             let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
             let mut exhibits = Exhibit::all(headers);
-            exhibits.extend(held.sums_of(height, authors).map(|it| Exhibit::Sum(Sum::clone(it))));
+            let checked = Vec::from_iter(held.sums_of(height, authors).map(|it| &**it));
+            match self.terms.get_mut(&height).and_then(|it| it.shorten(&checked, (peer, authors))) {
+                Some(terms) => {
+                    post.answer(peer, Lane::Bulk, &Message::Orphans(Rumour::Terms(terms)))
+                }
+                None => exhibits.extend(Exhibit::all(checked.into_iter().cloned())),
+            }
             for message in Message::exhibits(exhibits) {
                 post.answer(peer, Lane::Bulk, &message);
             }

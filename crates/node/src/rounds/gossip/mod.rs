@@ -143,7 +143,9 @@ struct Inbox {
 pub(crate) struct Admitted {
     /// They hold, whether or not the view has taken what they list.
     pub sums: Vec<Arc<CheckedSum>>,
-    /// The same, for lists and cargo.
+    /// What those sums were added up from. A term need not hold by itself.
+    pub terms: Vec<Sum>,
+    /// As `sums`, for lists and cargo.
     pub headers: Vec<SignedClaim>,
     /// What the view has taken. A body is here when its first signer is.
     pub beats: Vec<Beat>,

@@ -124,6 +124,13 @@ impl Gossip {
         }
     }
 
+    /// The same for one that its sender does not answer for.
+    pub fn receive_term(&mut self, now: Duration, peer: MemberId, sum: Sum, view: &View<Payload>) {
+        if sum.purpose == Purpose::Event && self.is_in_reach(sum.height, view) {
+            self.hold_sum((now, Source { peer, way: Way::Attached }), sum, Arc::default(), view);
+        }
+    }
+
     pub(super) fn hold_sum(
         &mut self,
         (now, source): (Duration, Source),

@@ -189,6 +189,9 @@ impl Sums {
                 checking::check_unless(crypto, view.roster(), &sums, is_on_trust);
             self.is_spoilt |= false_at.iter().any(|&at| is_on_trust(at));
             totals.into_iter().for_each(|total| self.add_checked(total, news));
+            if false_at.is_empty() && chosen.len() > 1 {
+                news.terms.extend(sums.into_iter().cloned());
+            }
             chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
             culprits.extend(false_at.into_iter().map(|at| chosen[at].source));
             if self.is_spoilt {
