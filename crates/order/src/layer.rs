@@ -28,7 +28,8 @@ pub(crate) struct Layer<P> {
     pub cargo: BTreeMap<(Slot, Hash), Checked<Cargo<P>>>,
     /// The first to come for each place, whether or not its event was taken.
     pub headers: BTreeMap<(MemberId, Lane), SignedClaim>,
-    /// How many branches beyond the cap each member has had taken on its account.
+    /// How many branches beyond the cap have been taken, in all and on each member's account.
+    pub beyond: usize,
     pub sponsored: BTreeMap<MemberId, usize>,
     pub candidates: Vec<MemberId>,
     pub first_listers: Vec<MemberId>,
@@ -72,6 +73,7 @@ impl<P> Layer<P> {
             lists: BTreeMap::new(),
             cargo: BTreeMap::new(),
             headers: BTreeMap::new(),
+            beyond: 0,
             sponsored: BTreeMap::new(),
             candidates: candidates(roster, round),
             first_listers: listers(roster, round).take(LISTERS_KEPT).collect(),

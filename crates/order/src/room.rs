@@ -60,6 +60,7 @@ impl<P> View<P> {
 
     pub(crate) fn charged(&mut self, round: Round, leave: Leave, branches: usize) -> &mut Layer<P> {
         let layer = self.layer_mut(round);
+        layer.beyond += branches;
         if let (Leave::Of(sponsor), 1..) = (leave, branches) {
             *layer.sponsored.entry(sponsor).or_default() += branches;
         }
@@ -88,11 +89,13 @@ impl<P> View<P> {
     /// Among these beats, which must be here, and all that they rest on.
     pub(crate) fn bombs_under(&self, mut round: Round, parents: &Parents) -> Bombs {
         let mut bombs = Bombs::new();
-        if self.forkers.is_empty() {
+        let mut held = self.layers.range(self.floor()..);
+        let Some((&lowest, _)) = held.find(|it| it.1.beyond + BRANCHES_MAX > OWN_BRANCHES_MAX)
+        else {
             return bombs;
-        }
+        };
         let mut beats = BTreeMap::<Hash, MemberSet>::from_iter(parents.0.iter().cloned());
-        while round >= self.floor() + 2 && !beats.is_empty() {
+        while round >= lowest + 2 && !beats.is_empty() {
             let bodies = &self.layers[&round].bodies;
             let cited =
                 std::mem::take(&mut beats).into_keys().filter_map(|it| bodies[&it].beat.list);
