@@ -3,17 +3,21 @@
 //! At the end, one honest node comes back with an empty disk and must catch up among them.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use clap::Parser;
-use tidewatch_fleet::Round;
+use tidewatch_fleet::{Round, codec};
 use tidewatch_liars::Character;
-use tidewatch_node::{Payload, State};
+use tidewatch_node::wire::Message;
+use tidewatch_node::{Effect, Payload, State};
 use tidewatch_order::{Count, Role, View};
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Spent, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
-const WATCH_SECONDS: u64 = 5;
+const WATCH_SECONDS: usize = 5;
+/// Of the honest nodes. All that a watched one sends is decoded again.
+const WATCHED_ONE_IN: usize = 7;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -84,10 +88,10 @@ fn measure(options: &Options, character: Character) -> Result<String, Violation>
     }
     let share = (options.cores > 0.0).then_some(options.cores);
     fleet.hosts.iter_mut().filter(|it| it.is_honest()).for_each(|it| it.processor.share = share);
-    let mut watcher = Watcher::default();
+    let mut watcher = options.watch.then(|| Watcher::of(&mut fleet));
     let mut work = |fleet: &mut Fleet| {
         crews.work(fleet, SECOND)?;
-        if options.watch {
+        if let Some(watcher) = &mut watcher {
             watcher.look(fleet);
         }
         Ok::<_, Violation>(())
@@ -146,13 +150,52 @@ fn catch_up(fleet: &mut Fleet, crews: &mut Crews) -> Result<Option<u32>, Violati
     Ok(None)
 }
 
+/// How many messages of each kind have been sent, and their bytes.
+type Sent = BTreeMap<String, (usize, usize)>;
+
 #[derive(Default)]
 struct Watcher {
-    seconds: u64,
-    bytes_by_kind: BTreeMap<u8, u64>,
+    seconds: usize,
+    watched: Vec<usize>,
+    sent: Arc<Mutex<Sent>>,
+    /// Checks of sums, and the milliseconds spent on those and in all, when it last looked.
+    spent: [usize; 3],
 }
 
 impl Watcher {
+    fn of(fleet: &mut Fleet) -> Watcher {
+        let mut watcher = Watcher::default();
+        for host in fleet.hosts.iter_mut().filter(|it| it.is_honest()).step_by(WATCHED_ONE_IN) {
+            let sent = watcher.sent.clone();
+            watcher.watched.push(host.index);
+            host.meddler = Some(Box::new(move |node, now, input, out| {
+                let before = out.len();
+                node.step(now, input, out);
+                for effect in &out[before..] {
+                    let Effect::Send { bytes, .. } = effect else { continue };
+                    let (kind, mut sent) = (kind_of(bytes), sent.lock().unwrap());
+                    let (count, all) = sent.entry(kind).or_default();
+                    (*count, *all) = (*count + 1, *all + bytes.len());
+                }
+            }));
+        }
+        watcher.newly_spent(fleet);
+        watcher
+    }
+
+    fn newly_spent(&mut self, fleet: &Fleet) -> [usize; 3] {
+        let sum = |of: fn(&Spent) -> u128| -> usize {
+            self.watched.iter().map(|&it| of(&fleet.hosts[it].processor.spent) as usize).sum()
+        };
+        let spent = [
+            sum(|it| it.bls_checks as u128),
+            sum(|it| it.bls.as_millis()),
+            sum(|it| it.total().as_millis()),
+        ];
+        let before = std::mem::replace(&mut self.spent, spent);
+        std::array::from_fn(|at| spent[at] - before[at])
+    }
+
     /// To be called once a second.
     fn look(&mut self, fleet: &Fleet) {
         self.seconds += 1;
@@ -160,21 +203,19 @@ impl Watcher {
             return;
         }
         let honest = || fleet.hosts.iter().filter(|host| host.is_honest());
-        let before = std::mem::take(&mut self.bytes_by_kind);
-        for (&kind, bytes) in honest().flat_map(|host| host.bytes_by_kind()) {
-            *self.bytes_by_kind.entry(kind).or_default() += bytes;
-        }
-        let kbit_s = self.bytes_by_kind.iter().map(|(kind, bytes)| {
-            let bytes = bytes - before.get(kind).unwrap_or(&0);
-            (kind, bytes / 125 / WATCH_SECONDS / honest().count() as u64)
-        });
-        let kbit_s: BTreeMap<_, _> = kbit_s.filter(|&(_, kbit_s)| kbit_s > 0).collect();
+        let node_seconds = (WATCH_SECONDS * self.watched.len()) as f32;
+        let [checks, bls_ms, all_ms] = self.newly_spent(fleet).map(|it| it as f32 / node_seconds);
+        let mut sent = std::mem::take(&mut *self.sent.lock().unwrap());
+        sent.retain(|_, &mut (count, bytes)| (count * 80 + bytes) as f32 > 40.0 * node_seconds);
+        let sent = String::from_iter(sent.into_iter().map(|(kind, (count, bytes))| {
+            format!(" {kind} {:.1}x{}", count as f32 / node_seconds, bytes / count)
+        }));
         let mut statuses: Vec<_> = honest().filter_map(|host| host.status(fleet.now())).collect();
         statuses.sort_by_key(|status| (status.epoch, status.round));
         let middle = &statuses[statuses.len() / 2];
         println!(
-            "{:3} s  epoch {} round {}, {} signing, {} links, position {}, {} pending at most; \
-             kbit/s by variant of wire::Message: {kbit_s:?}",
+            "{:3} s  epoch {} round {}, {} signing, {} links, position {}, {} pending at most\n       \
+             each second: {checks:.1} checks, {bls_ms:.0} of {all_ms:.0} ms on BLS; messages x bytes:{sent}",
             self.seconds,
             middle.epoch,
             middle.round,
@@ -188,6 +229,15 @@ impl Watcher {
             rounds.for_each(|round| println!("       {}", describe(view, round)));
         }
     }
+}
+
+/// The name of its variant, or for a want that of what is wanted.
+fn kind_of(message: &[u8]) -> String {
+    let spelt = match codec::decode(message).expect("a node can read its own messages") {
+        Message::Want(want) => format!("Want{:?}", want.wanted),
+        message => format!("{message:?}"),
+    };
+    spelt.chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 /// Its beats, how many each list names, and each election: who cited, the verdict and its row.
@@ -206,7 +256,8 @@ fn describe(view: &View<Payload>, round: Round) -> String {
     let (beats, lists, first) =
         (view.authors(round).len(), named.len(), &named[..named.len().min(6)]);
     format!(
-        "round {round}: {beats} beats, {lists} lists of {first:?},{}",
+        "round {round}: {beats} beats of {} bodies, {lists} lists of {first:?},{}",
+        view.beats(round).count(),
         String::from_iter(elections)
     )
 }
