@@ -52,15 +52,21 @@ const CONTEST_ROUNDS: Round = 6;
 #[derive(Debug, Clone, Default)]
 pub struct Quorums {
     since: BTreeMap<Round, Duration>,
+    /// And when it first held a list of each.
+    listed: BTreeMap<Round, Duration>,
     is_contested: bool,
 }
 
 impl Quorums {
-    /// To be called after the view has taken beats. Each epoch needs a new one.
+    /// To be called after the view has taken beats or lists. Each epoch needs a new one.
     pub fn note<P>(&mut self, view: &View<P>, uptime: Duration) {
         let lowest = view.frontier().saturating_sub(UNJUMPED_ROUNDS + 1);
         self.since.retain(|&round, _| round >= lowest);
+        self.listed.retain(|&round, _| round >= lowest);
         for round in lowest..view.frontier() {
+            if view.lists(round).next().is_some() {
+                self.listed.entry(round).or_insert(uptime);
+            }
             if !self.since.contains_key(&round) && view.has_quorum(round) {
                 self.since.insert(round, uptime);
                 let recent = round.saturating_sub(CONTEST_ROUNDS)..round;
@@ -327,19 +333,23 @@ impl<P> Conduct<'_, P> {
             self.quorums.of(round).filter(|_| self.may_sign(Lane::of_list(round), round))?;
         // A list is not late until the next round is over, however long the weather makes that.
         let needed_at = self.quorums.of_any_from(round + 1).unwrap_or(self.now.uptime).max(since);
-        let every = (needed_at - since).clamp(MORE_LISTERS_AFTER, 4 * MORE_LISTERS_AFTER);
+        // Not counting that round's own wait for a list, or each dead lister would lengthen the next wait.
+        let listed_at = round.checked_sub(1).and_then(|below| self.quorums.listed.get(&below));
+        let took = needed_at.saturating_sub(listed_at.map_or(since, |&at| at.max(since)));
+        let every = took.clamp(MORE_LISTERS_AFTER, 4 * MORE_LISTERS_AFTER);
         // Stuck listers are slow on purpose, and the whole fleet must not take that for failure.
         let calls_from = needed_at + if self.is_stuck() { self.patience() } else { Duration::ZERO };
         let has_list = self.view.lists(round).any(|list| self.is_trusted(list.author));
         let waited = self.now.uptime.saturating_sub(calls_from);
-        let calls = (waited.as_millis() / every.as_millis()).min(16) as u32;
+        // The first call comes at half time, when a list that waited for latecomers would be here.
+        let calls = ((waited + every / 2).as_millis() / every.as_millis()).min(16) as u32;
         let (heard, window) =
             (self.heard(round), if has_list { LISTERS } else { LISTERS << calls });
         // In a contest a liar's list is no use, and the first three may all be liars.
         let window = window.max(LISTERS << u32::from(self.quorums.is_contested));
         let due = self.view.listers(round).filter(|&it| heard.contains(it));
         if window < heard.len() && !due.take(window).any(|it| it == self.me) {
-            return (!has_list).then(|| calls_from + every * (calls + 1));
+            return (!has_list).then(|| calls_from + every * (calls + 1) - every / 2);
         }
         let is_contested = self.quorums.is_contested && !self.is_stuck();
         let patience = if is_contested { 2 * PATIENCE } else { self.patience() };
