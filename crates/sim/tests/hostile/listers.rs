@@ -123,7 +123,6 @@ fn corrupting_the_three_who_are_due_to_list_round_after_round_costs_a_bounded_wa
 }
 
 #[test]
-#[should_panic(expected = "a lockout took")] // Open: journal/design/liars-under-lists.md
 fn nor_does_it_cost_more_if_they_cite_what_nobody_signed() {
     corrupt_those_due(Character::FalseCitation).unwrap();
 }

@@ -159,13 +159,11 @@ fn without_repair(character: Character) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "a round took")] // Open: review-2
 fn whole_rounds_alone_end_the_halt_of_a_false_mention() {
     without_repair(Character::FalseMention).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "a round took")] // Open: review-2
 fn whole_rounds_alone_end_the_halt_of_a_fork_with_false_hints() {
     without_repair(Character::FalseHint).unwrap();
 }
@@ -176,7 +174,6 @@ fn a_needed_member_that_gets_no_event_unasked_keeps_decisions_going() -> Outcome
 }
 
 #[test]
-#[should_panic(expected = "it is never ordered")] // Open: review-2
 fn so_does_one_that_gets_nothing_but_whole_rounds() {
     a_needed_member_loses(|it| {
         matches!(it, Message::Beats(_) | Message::Parcel(_) | Message::Events(_))

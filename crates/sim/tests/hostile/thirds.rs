@@ -49,7 +49,6 @@ fn a_third_that_spoil_totals_cost_only_seconds() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "kbit/s")] // Open: journal/design/liars-under-lists.md
 fn a_third_that_send_to_half_cost_only_seconds() {
     assert_costs_only_seconds(Character::Halve).unwrap();
 }

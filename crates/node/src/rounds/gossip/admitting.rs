@@ -11,6 +11,7 @@ use super::{Admitted, Gossip, Inbox, Timing};
 use crate::agreement::Agreement;
 use crate::pool::Pool;
 use crate::rounds::message::{Parcel, Solo};
+use crate::wire::Message;
 use crate::{Events, Payload};
 
 /// Bounds the signature checks of one tick, unless a single round has more.
@@ -113,8 +114,12 @@ impl Gossip {
             self.offer(height, &mut agreement.view, Leave::Unasked, news);
         }
         let bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
+        // It leaves when this turn ends, and a whole line is waiting for it.
+        let is_relayed =
+            |(_, it): &(_, Message)| matches!(it, Message::Beats(_) | Message::Parcel(_));
         if bodies <= BODIES_PER_TICK_MAX
             && self.check_at(height, agreement).is_some_and(|at| now >= at)
+            && !(self.rounds[&height].sums.is_dear() && self.outbox.iter().any(is_relayed))
         {
             let Inbox { sums, solos } = self.rounds.entry(height).or_default();
             sums.checked_at = now;
@@ -155,8 +160,10 @@ impl Gossip {
     ) -> Option<Duration> {
         let (Inbox { sums, solos }, timing) = (self.rounds.get(&height)?, self.timing);
         // It can then only show a fork, and more of its kind tend to follow.
-        let idly_at = sums.unchecked_since()? + timing.answer() * 4;
+        let dearness = sums.dearness();
+        let idly_at = sums.unchecked_since()? + timing.answer() * 4 * dearness;
         let (round, again_at) = (height.round, sums.checked_at + timing.hold());
+        let later_at = again_at + timing.hold() * 2 * (dearness - 1);
         if height < view.at(view.floor()) {
             return Some(idly_at);
         }
@@ -189,7 +196,17 @@ impl Gossip {
         // In a contest, a member must know whether a better list than it holds may come.
         let is_weighed =
             round + 2 >= view.frontier() && (self.is_contested || self.is_to_list(round, view));
-        Some(if is_listed || is_undecided || is_over || is_weighed { again_at } else { idly_at })
+        let is_awaited = round + 2 <= view.frontier() && view.lists(round).next().is_none()
+            || solos
+                .waiting
+                .values()
+                .any(|it| !it.sponsors.is_empty() && it.unfit.as_ref().is_some_and(completes));
+        Some(match () {
+            () if is_listed && is_awaited => again_at,
+            () if is_listed || is_undecided || is_weighed => later_at,
+            () if is_over && !sums.is_dear() => later_at,
+            () => idly_at,
+        })
     }
 
     pub(super) fn is_to_list(&self, round: Round, view: &View<Payload>) -> bool {

@@ -30,7 +30,10 @@ impl Held<'_> {
         let mut answer =
             Answer { held: self, events: Events::at(view.at(round)), room: ANSWER_BYTES };
         match wanted {
-            Wanted::Beats(authors) => answer.add_beats(&self.beats_of(authors)),
+            Wanted::AllOf(authors) if !authors.is_subset(view.authors(round)) => {}
+            Wanted::Beats(authors) | Wanted::AllOf(authors) => {
+                answer.add_beats(&self.beats_of(authors))
+            }
             Wanted::Branches(parents) => answer.add_beats(parents),
             Wanted::Event(place, hash) => {
                 answer.add_event(*place, |it| hash.is_none_or(|hash| hash == it))
@@ -44,6 +47,13 @@ impl Held<'_> {
             Wanted::AnyList => self.best_lists().take(1).for_each(|list| answer.add_list(list)),
             Wanted::Round => answer.add_round(),
             Wanted::Hosting | Wanted::Proposals(..) => {}
+        }
+        // Whoever lacks a list is likely to lack some of what it names.
+        if let (Wanted::Event(..) | Wanted::AnyList, [(list, _)]) =
+            (wanted, &answer.events.lists[..])
+            && self.sums.is_dear()
+        {
+            answer.add_beats(&self.beats_of(&list.event.members));
         }
         answer.events
     }
@@ -120,9 +130,12 @@ impl Answer<'_> {
     /// Every body that the sums list goes with them, or the asker could not pass them on. But one
     /// that is long for what nobody may have signed goes only if it is wanted.
     fn add_beats(&mut self, beats: &Parents) {
-        let (Held { sums, crypto, .. }, mut given) = (*self.held, BTreeSet::new());
+        let Held { sums, crypto, .. } = *self.held;
+        let mut given = BTreeSet::from_iter(self.events.beats.iter().map(Beat::hash));
         let wanted = BTreeSet::from_iter(beats.0.iter().map(|(hash, _)| hash));
-        for sum in sums.proofs(beats, crypto).into_iter().take(SUMS_MAX) {
+        let mut proofs = sums.proofs(beats, crypto);
+        proofs.retain(|it| !self.events.sums.contains(it));
+        for sum in proofs.into_iter().take(SUMS_MAX - self.events.sums.len()) {
             if given.len() + sum.parts.len() > 2 * Events::BEATS_MAX
                 || !self.spend(codec::encoded_len(&sum))
             {
@@ -168,10 +181,12 @@ impl Answer<'_> {
         if !view.has_quorum(round + CARGO_REACH) {
             lists.extend(held.best_lists().take(UNCITED_LISTS_MAX).map(Checked::citation));
         }
-        lists
-            .into_iter()
-            .filter_map(|it| view.list(round, it))
-            .for_each(|(list, _)| self.add_list(list));
+        for (list, parents) in lists.into_iter().filter_map(|it| view.list(round, it)) {
+            self.add_list(list);
+            if list.members.overlap(held.sums.signatures.forkers()) > 0 {
+                self.add_beats(parents);
+            }
+        }
         let mut cargo = Vec::from_iter(view.all_cargo(round).map(|it| (it.slot, it.hash())));
         cargo.retain(|cargo| {
             let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));

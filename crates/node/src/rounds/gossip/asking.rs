@@ -3,6 +3,9 @@
 //! It first asks those who should have a thing. That rests on what nobody signed, so it then asks the
 //! other neighbours too, whatever they have claimed. Asking slows as a need lasts, since a stall may
 //! go on for days on a thin link.
+//!
+//! Behind all that, a need that has twice gone unmet has its whole round asked for, on a stream, and
+//! again each time that it has lasted twice as long.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,6 +47,8 @@ pub(super) struct Question {
     pub need: Need,
     pub peers: Vec<MemberId>,
     pub is_first: bool,
+    /// Who is to be asked for all of the need's round.
+    pub whole: Option<MemberId>,
 }
 
 impl Asking {
@@ -94,13 +99,16 @@ impl Asking {
             let peers = asked.choose(&need, around, rng);
             let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
-            for &peer in &peers {
+            room = room.saturating_sub(peers.len());
+            let is_failing = asked.count > 2 && (asked.count - 1).is_power_of_two();
+            let above = Height { round: need.height.round + 1, ..need.height };
+            let whole = is_failing.then(|| around.holders(above).choose(rng).copied()).flatten();
+            for peer in peers.iter().copied().chain(whole) {
                 let (count, until) = self.awaited.entry((need.height, peer)).or_default();
                 // A want for beats may be answered again, when its round has a quorum there.
                 (*count, *until) = (*count + 2, now + ANSWER_WAIT);
             }
-            room = room.saturating_sub(peers.len());
-            questions.push(Question { need, peers, is_first: asked.count == 1 });
+            questions.push(Question { need, peers, is_first: asked.count == 1, whole });
         }
         questions
     }

@@ -40,8 +40,8 @@ pub(super) enum Why {
     /// More of its beats might give the verdict that the order is waiting for.
     Undecided,
     NoList,
-    /// Lists name these beats.
-    Listed,
+    /// This list names these beats.
+    Listed(Hash),
     /// Their beats are here and not yet fit. A forker may have another that is.
     Unfit,
     /// This list names a fork.
@@ -111,6 +111,8 @@ impl Gossip {
             let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
             let is_undecided =
                 round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
+            // Its lists will then bring all that a verdict could need.
+            let is_dear = inbox.sums.is_dear();
             let is_overdue = now >= overdue_at + timing.answer() || round + 2 < frontier;
             // Whoever took a beat that relays have refused might list it, for the whole fleet to fetch.
             let others = || {
@@ -130,7 +132,7 @@ impl Gossip {
                     false => (Why::Short, due_at),
                 };
                 survey.need(round, (why, others()), MemberSet::new(), due_at);
-            } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 {
+            } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 && !is_dear {
                 let due_at = quiet_at.unwrap_or_default().max(reached_at + timing.quiet());
                 survey.need(round, (Why::Undecided, others()), MemberSet::new(), due_at);
             }
@@ -224,10 +226,8 @@ impl Survey<'_> {
 
     /// Gives the members whose beats are needed by lists that are themselves needed.
     fn solos(&mut self, round: Round, Inbox { sums, solos }: &Inbox, is_stuck: bool) -> MemberSet {
-        let (mut listed, mut absent, mut listers) =
-            (MemberSet::new(), MemberSet::new(), MemberSet::new());
+        let (mut listed, mut absent) = (MemberSet::new(), Vec::new());
         let convicted = sums.convicted(self.view.forkers());
-        let mut absent_at = Duration::MAX;
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
         for (&(place, hash), waiting) in &solos.waiting {
@@ -260,8 +260,7 @@ impl Survey<'_> {
                         listed = listed.union(members);
                     }
                     if is_pressing || !members.is_subset(&sums.claimed) {
-                        (absent, listers) = (absent.union(members), listers.union(&holders));
-                        absent_at = absent_at.min(due_at);
+                        absent.push((due_at, hash, members, holders));
                     }
                 }
                 Some(Unfit::NeedsBeats(_) | Unfit::NeedsSpelling) => {
@@ -289,11 +288,15 @@ impl Survey<'_> {
                 Some(_) => {}
             }
         }
-        let (why, due_at) = match absent.is_subset(sums.signatures.authors()) {
-            true => (Why::Unfit, absent_at.saturating_add(self.timing.answer())),
-            false => (Why::Listed, absent_at),
-        };
-        self.need(round, (why, Wanted::Beats(absent)), listers, due_at);
+        // What has come, or is asked for an earlier list, is asked for again only if that fails.
+        absent.sort_by_key(|it| it.0);
+        let mut coming = sums.claimed.clone();
+        for (due_at, hash, members, holders) in absent {
+            let wait = self.timing.answer() * u32::from(members.is_subset(&coming));
+            coming = coming.union(members);
+            let need = (Why::Listed(hash), Wanted::AllOf(members.clone()));
+            self.need(round, need, holders, due_at + wait);
+        }
         listed
     }
 

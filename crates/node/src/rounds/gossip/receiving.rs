@@ -174,8 +174,9 @@ impl Gossip {
         view: &View<Payload>,
     ) {
         let bytes = codec::encoded_len(&round);
-        if self.catch_up.answered(peer, round.height, bytes) && self.is_in_reach(round.height, view)
-        {
+        if !self.catch_up.answered(peer, round.height, bytes) {
+            self.receive_answer((now, peer), round, view);
+        } else if self.is_in_reach(round.height, view) {
             self.hold_events((now, peer), round, view);
         }
     }

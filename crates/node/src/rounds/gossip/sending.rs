@@ -63,15 +63,18 @@ impl Gossip {
         let Some(held) = held(events.height, &self.rounds, agreement) else { return };
         let lists = events.lists.iter().map(|(list, _)| Solo::List(list.clone()));
         let solos = lists.chain(events.cargo.iter().cloned().map(Solo::Cargo));
+        // Its readers would all have to ask for it.
+        let is_dear = held.sums.is_dear() && grid.is_relay(self.me);
         let pack = |event: Solo| {
             let mut parcel = abridge(event.clone(), pool);
             if codec::encoded_len(&parcel) > PUSHED_BYTES_MAX {
                 parcel = Parcel::mentioning(event, |_| true);
             }
             if let Solo::List(list) = &parcel.event
-                && self.is_among_listers((held.round, self.me), 1, view)
+                && (is_dear || self.is_among_listers((held.round, self.me), 1, view))
                 && let [total] = &held.totals(&held.beats_of(&list.event.members))[..]
-                && codec::encoded_len(&(&parcel, total)) < DATAGRAM_BYTES_MAX
+                && codec::encoded_len(&(&parcel, total))
+                    < if is_dear { PUSHED_BYTES_MAX } else { DATAGRAM_BYTES_MAX }
             {
                 parcel.total = Some(total.clone());
             }
@@ -314,8 +317,9 @@ impl Gossip {
     ) {
         let mut needs = self.needs(post.now.uptime, agreement, around);
         let near = agreement.at(agreement.frontier().round + ASKED_AHEAD_ROUNDS);
-        needs
-            .retain(|need| need.height <= near || matches!(need.why, Why::Event(..) | Why::Listed));
+        needs.retain(|need| {
+            need.height <= near || matches!(need.why, Why::Event(..) | Why::Listed(_))
+        });
         // Neighbours keep rounds that a jump would throw away, and those would hold it up.
         let will_jump = || around.is_jumping || around.suppliers(agreement.frontier()).is_empty();
         // But on their word alone, liars could hold off all asking by saying nothing.
@@ -330,7 +334,9 @@ impl Gossip {
             return;
         }
         let at = (post.now.uptime, agreement.oldest());
-        for Question { need, peers, is_first } in self.asking.questions(at, needs, around, rng) {
+        for Question { need, peers, is_first, whole } in
+            self.asking.questions(at, needs, around, rng)
+        {
             // In a torn grid they are short too, and this saves them the asking.
             let is_swap = is_first && need.why == Why::Short && need.height == agreement.frontier();
             let held =
@@ -342,6 +348,8 @@ impl Gossip {
             }
             let want = Want { height: need.height, wanted: need.wanted };
             post.send_to_all(&peers, Lane::Express, &Message::Want(want));
+            let round = Message::Want(Want { height: need.height, wanted: Wanted::Round });
+            post.send_to_all(whole.as_slice(), Lane::Control, &round);
         }
     }
 

@@ -53,7 +53,7 @@ impl Server {
     pub fn accept(&mut self, now: Duration, peer: MemberId, want: Want) {
         let bytes = size_of::<Standing>()
             + match &want.wanted {
-                Wanted::Beats(authors) => authors.span() / 8,
+                Wanted::Beats(authors) | Wanted::AllOf(authors) => authors.span() / 8,
                 Wanted::Branches(parents) => parts_bytes(&parents.0),
                 Wanted::Proposals(.., places) => size_of_val(places.as_slice()),
                 _ => 0,

@@ -19,6 +19,8 @@ use crate::rounds::message::{Beats, Place};
 
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
+/// So many bodies add as much to a check as its pairings cost.
+const BODIES_PER_CHECK: usize = 24;
 /// Of those who are heard: the first three, and those who list if they fail.
 const LISTERS_IN_TURN: usize = 6;
 
@@ -162,6 +164,17 @@ impl Sums {
         let unlikely = self.untaken.iter().filter(|(_, untaken)| !is_likely(untaken));
         let unlikely = unlikely.map(|(hash, _)| self.signatures.signers_of(hash));
         unlikely.fold(self.signatures.authors().clone(), |all, signers| all.difference(signers))
+    }
+
+    /// About how many plain checks the next would cost.
+    pub fn dearness(&self) -> u32 {
+        let longest = self.unchecked.iter().map(|it| it.bodies.len()).max().unwrap_or(0);
+        1 + (self.bodies.len().max(longest).min(self.claimed.len()) / BODIES_PER_CHECK) as u32
+    }
+
+    /// Whether it has more bodies than weather explains. Each check then holds up the node, so there must be few.
+    pub fn is_dear(&self) -> bool {
+        self.dearness() > 1
     }
 
     pub fn unchecked_since(&self) -> Option<Duration> {

@@ -48,6 +48,8 @@ pub enum Wanted {
     Hosting,
     /// The proposals at these places in this cargo's load. They are sent as if they had been entrusted.
     Proposals(Slot, Hash, Vec<u16>),
+    /// Some beat of each, which a list names. Less would cost as much to check, and make nothing fit.
+    AllOf(MemberSet),
 }
 
 impl Place {
