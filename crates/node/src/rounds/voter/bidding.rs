@@ -94,12 +94,7 @@ impl Bidding {
         let Height { epoch, round } = *self.bids.get(&origin)?;
         let verdict = view.verdict(Count::first(round), Slot { role: Role::Bid, author: me });
         let is_unread = epoch == view.roster().epoch && view.at(round) >= self.unread;
-        Some(
-            is_unread
-                && self.is_open(view.at(round))
-                && self.is_open(view.at(round))
-                && verdict != Some(None),
-        )
+        Some(is_unread && self.is_open(view.at(round)) && verdict != Some(None))
     }
 
     pub fn forget(&mut self, is_done: impl Fn(Origin) -> bool) {

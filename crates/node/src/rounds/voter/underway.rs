@@ -62,7 +62,10 @@ impl Forecast {
             let is_counted = view.has_quorum(round + 1);
             let may_win = |it: &Checked<Cargo<Payload>>| match is_counted {
                 true => is_cited(view, it),
-                false => it.slot.role == Role::Candidacy || bidding.is_open(it.height),
+                false => {
+                    it.slot.role == Role::Candidacy
+                        || bidding.is_open(it.height) && !came_late(view, it)
+                }
             };
             for cargo in winners(view, round, may_win) {
                 let known = if is_counted { &mut forecast.sure } else { &mut forecast.likely };
@@ -95,6 +98,13 @@ pub(super) fn markers(view: &View<Payload>) -> Vec<Marker> {
 fn is_cited(view: &View<Payload>, cargo: &Checked<Cargo<Payload>>) -> bool {
     let cites = |beat: &Beat| beat.cargo.contains(&(cargo.slot, cargo.hash()));
     is_of_a_quorum(view, cargo.height.round + 1, cites)
+}
+
+/// Whether the first beats that could have cited it, this node's among them, did not.
+fn came_late(view: &View<Payload>, cargo: &Checked<Cargo<Payload>>) -> bool {
+    let mut beats = view.beats(cargo.height.round + 1).peekable();
+    beats.peek().is_some()
+        && beats.all(|(_, beat, _)| !beat.cargo.contains(&(cargo.slot, cargo.hash())))
 }
 
 fn is_of_a_quorum(view: &View<Payload>, round: Round, is_so: impl Fn(&Beat) -> bool) -> bool {
