@@ -33,12 +33,12 @@ impl Lie for Bluffer {
                     _ => Height { epoch: u64::MAX, round: u64::MAX },
                 };
                 let marker = Marker(stage.rng.random());
-                let mark = Mark { author: stage.me(), is_remote: false, marker };
+                let mark = Mark { author: stage.me(), is_remote: false, is_routine: false, marker };
                 stage.send(peer, lane, &Message::Marker(mark));
                 Message::Summary(Summary {
                     frontier: far,
                     certified: far,
-                    following: false,
+                    is_guest: false,
                     ..summary
                 })
             }

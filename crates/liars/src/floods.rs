@@ -5,7 +5,7 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, StartId};
 use tidewatch_ledger::{Decision, Origin, Request};
 use tidewatch_node::sync;
-use tidewatch_node::wire::{Message, Note, NoteId, Want, Wanted};
+use tidewatch_node::wire::{Message, Note, NoteId, Summary, Want, Wanted};
 use tidewatch_node::{Effect, Lane};
 
 use crate::stage::{Lie, Stage, side};
@@ -66,7 +66,12 @@ impl Lie for Requests {
                 }
                 8..12 => Message::Want(Want { height, wanted: Wanted::Round }),
                 12..15 => Message::Want(Want { height, wanted: Wanted::Beats(voters.clone()) }),
-                15 => Message::Want(Want { height, wanted: Wanted::Hosting }),
+                15 => Message::Summary(Summary {
+                    frontier: height,
+                    is_guest: true,
+                    lines: [true; 2],
+                    ..Summary::default()
+                }),
                 _ => {
                     let authors = voters.iter().choose_multiple(stage.rng, 24);
                     Message::Want(Want {

@@ -1,7 +1,6 @@
 //! What a node's link can carry, and what part in the mesh that is worth.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::Weight;
 
 /// What a neighbour costs however little it relays: our traffic, summaries and acknowledgements.
 const NEIGHBOUR_BITS_S: u64 = 16_000;
@@ -13,6 +12,9 @@ const PARTNER_BITS_S: u64 = 4_400;
 const ROUNDS_BITS_S_MIN: u64 = 160_000;
 /// A relay's burst then delays a round by no more than a tenth of a second.
 pub const RELAY_BITS_S: u64 = 1_000_000;
+
+/// What a frugal node says its link is, so that all treat it as the thin one that it can pay for.
+pub(crate) const FRUGAL: Capacity = Capacity { up_bits_s: 64_000, down_bits_s: 512_000 };
 
 /// The rates of a node's link to the outside, as it has measured them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,11 +45,11 @@ impl Tuning {
     /// The neighbours that one node aims for, among `others` members.
     pub(crate) fn target(&self, lean_link: Option<Capacity>, others: usize) -> usize {
         match lean_link {
-            Some(capacity) if others > self.degree => {
+            Some(capacity) => {
                 let affordable = (capacity.least_bits_s() / NEIGHBOUR_BITS_S) as usize;
-                self.degree.min(affordable.max(LEAN_DEGREE_MIN))
+                self.degree.min(affordable.max(LEAN_DEGREE_MIN)).min(others)
             }
-            _ => self.degree.min(others),
+            None => self.degree.min(others),
         }
     }
 }
@@ -77,22 +79,6 @@ impl Capacity {
         let bar = RELAY_BITS_S.min(usual * 2 / 3);
         self.least_bits_s() < if was_short { bar * 9 / 8 } else { bar * 15 / 16 }
     }
-
-    /// Whether under a quarter of these members are slower or silent. A quorum can do without all
-    /// who find that of themselves, and still has a twelfth of the weight to spare.
-    pub(crate) fn is_among_slowest(
-        self,
-        members: impl Iterator<Item = (Weight, Option<Capacity>)>,
-    ) -> bool {
-        let (mut wider, mut all) = (0, 0);
-        for (weight, theirs) in members {
-            all += weight;
-            if theirs.is_some_and(|theirs| theirs.down_bits_s > self.down_bits_s) {
-                wider += weight;
-            }
-        }
-        wider * 4 > all * 3
-    }
 }
 
 #[cfg(test)]
@@ -117,15 +103,6 @@ mod tests {
     fn where_all_are_short_all_relay_and_a_few_boasts_change_nothing() {
         let neighbours = [500, 500, 500, 500, 90_000, 90_000].map(kbit);
         assert!(!kbit(500).is_short(neighbours.into_iter(), true));
-    }
-
-    #[test]
-    fn the_slowest_are_a_quarter_of_the_fleet_less_those_who_are_silent() {
-        let slowest = |silent: u64| {
-            let fleet = || (1..=100).map(|rank| (1, (rank <= 100 - silent).then(|| kbit(rank))));
-            (1..=100).filter(|&rank| kbit(rank).is_among_slowest(fleet())).count()
-        };
-        assert_eq!([0, 10, 30].map(slowest), [24, 14, 0]);
     }
 
     #[test]

@@ -76,6 +76,12 @@ impl Neighbours {
         mesh.responsive().iter().filter_map(|peer| Some((peer, self.summary(peer)?)))
     }
 
+    /// Those that have a use for pushes. A guest has all from its host, unless the fleet `is_stalled`.
+    pub fn listeners(&self, is_stalled: bool) -> MemberSet {
+        let listens = |link: &Link| is_stalled || link.summary.is_none_or(|it| !it.is_guest);
+        self.links.iter().filter(|(_, link)| listens(link)).map(|(&peer, _)| peer).collect()
+    }
+
     pub fn typical(&self) -> Typical {
         self.typical
     }

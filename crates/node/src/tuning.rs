@@ -2,14 +2,6 @@
 
 use std::time::Duration;
 
-use tidewatch_mesh::Capacity;
-
-/// A whole round as one answer, for each member: its share of the sum and of the odd bodies.
-const MEMBER_BITS: u64 = 40;
-/// Proposals, summaries, wants and the headers of packets.
-const ROUND_OVERHEAD_BITS: u64 = 76_000;
-/// A wider link that is slow to catch up has met congestion, and the fleet will want its vote.
-const DOUBTFUL_BITS_S: u64 = 256_000;
 /// Each round costs every node a flush, and some ten milliseconds of pairings.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// What a round costs grows with the side of the grid.
@@ -43,28 +35,7 @@ impl Default for Tuning {
     }
 }
 
-/// Whether a link can carry the DAG of a fleet, with room to catch up.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Width {
-    Thin,
-    Doubtful,
-    Wide,
-}
-
-fn round_bits(signers: usize) -> u64 {
-    signers as u64 * MEMBER_BITS
-}
-
 impl Tuning {
-    /// A link is thin if it can't bring two rounds a second, which it takes to gain on the fleet.
-    pub(crate) fn width(capacity: Capacity, members: usize) -> Width {
-        match capacity.down_bits_s {
-            bits_s if bits_s < 2 * round_bits(members) + ROUND_OVERHEAD_BITS => Width::Thin,
-            ..DOUBTFUL_BITS_S => Width::Doubtful,
-            _ => Width::Wide,
-        }
-    }
-
     /// The least that a fleet of this size takes a round trip to be.
     pub(crate) fn round_trip_min(members: usize) -> Duration {
         let [least, most] = ROUND_TRIP_FLOORS;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, Now, Sum, codec};
-use tidewatch_ledger::UnverifiedProposal;
+use tidewatch_ledger::{Certificate, UnverifiedProposal};
 use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
@@ -12,7 +12,9 @@ pub use crate::presence::message as presence;
 pub use crate::rounds::Mark;
 pub use crate::rounds::forks::Exhibit;
 pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
-pub use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted};
+pub use crate::rounds::message::{
+    Abridged, Beats, Carried, Parcel, Place, Solo, Unread, Want, Wanted,
+};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Events, Lane, MESSAGE_BYTES_MAX, Skew, sync};
 
@@ -47,6 +49,9 @@ pub enum Message {
     Entrusted(Entrusted),
     /// Signatures on events, which the sender has checked, without the events.
     Exhibits(Vec<Exhibit>),
+    Carried(Hop, Carried),
+    /// The latest, from a host to its guest.
+    Certificate(Box<Certificate>),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -54,8 +59,8 @@ pub enum Message {
 pub struct Summary {
     pub frontier: Height,
     pub certified: Height,
-    /// It has no use for events or notes.
-    pub following: bool,
+    /// It wants no pushes but from its host, which is the neighbour whose `lines` it takes.
+    pub is_guest: bool,
     /// It is keeping up, and has the link to pass on its lines.
     pub relays: bool,
     /// Whether it takes the receiver's row, and its column.
@@ -91,6 +96,7 @@ impl Message {
             Message::Events(_)
                 | Message::Beats(_)
                 | Message::Parcel(_)
+                | Message::Carried(..)
                 | Message::Note(_)
                 | Message::Entrusted(_)
                 | Message::Marker(_)
@@ -106,6 +112,7 @@ impl Message {
             self,
             Message::Beats(_)
                 | Message::Parcel(_)
+                | Message::Carried(..)
                 | Message::Note(_)
                 | Message::Entrusted(_)
                 | Message::Marker(_)

@@ -23,8 +23,6 @@ pub struct Heard {
     pub members: MemberSet,
     /// Each has signed that it wrote a list then.
     pub lists_written: BTreeMap<MemberId, Timestamp>,
-    /// The reader keeps up by certificates.
-    pub is_following: bool,
 }
 
 pub fn listing(node: &str, sessions: &BTreeSet<u32>) -> Update {
@@ -56,8 +54,8 @@ impl Heard {
 impl Replica {
     /// Of the members that are `heard`, those whose updates this node keeps up with.
     pub fn believed(&self, now: Duration, heard: Heard) -> Heard {
-        // Until then, another's list may be as old as this node's last run. A follower may never catch up.
-        let has_caught_up = self.progress().has_caught_up || heard.is_following;
+        // Until then, another's list may be as old as this node's last run.
+        let has_caught_up = self.progress().has_caught_up;
         let known = heard.members.difference(&self.incomplete()).difference(&self.lagging(now));
         let members = known.iter().filter(|&it| it == self.me() || has_caught_up).collect();
         Heard { members, ..heard }

@@ -110,18 +110,17 @@ def follower(trial, here, there):
         with stopped([vessel]):
             config.write_text(f"down_kbit = {THIN_KBIT}\n{config.read_text()}")
             time.sleep(20)
-        comes_to(trial, "follower", "it follows", lambda: status().get("following"), True)
+        comes_to(trial, "follower", "it is live", lambda: status().get("state"), "live")
         since = trial.record.now()
         for _ in range(3):
             own = vessel.lock_out_unused_turbine()
-            probe("follower", "its own lockout", vessel.outcome(own, FOLLOW_S, stale="true"), "final")
+            probe("follower", "its own lockout", vessel.outcome(own, FOLLOW_S), "final")
             grant(trial, office, kind="lockout", turbine=f"F{next(office.tags)}")
             due = office.get("/v1/status")["position"]
             comes_to(trial, "follower", f"it holds entry {due}", lambda: status()["position"] >= due, True, FOLLOW_S)
     calls = (call for call in trial.record.of("call") if (call.node, call.path) == (vessel.name, "/v1/status"))
     said = [call.answer for call in calls if call.sent > since and call.status == 200]
-    probe("follower", "it followed throughout", {one["following"] for one in said} == {True}, True)
-    probe("follower", "how often it said `live`", sum(one["state"] == "live" for one in said), 0)
+    probe("follower", "it was live throughout", {one["state"] for one in said} == {"live"}, True)
 
 
 def narrows(trial):

@@ -25,11 +25,13 @@ use crate::link::{Link, SILENCE, SILENCE_IN_COMPANY};
 use crate::message::Remark;
 use crate::paths::{Book, Calls, Uplinks};
 use crate::routes::Routes;
-use crate::tuning::RELAY_BITS_S;
+use crate::tuning::{FRUGAL, RELAY_BITS_S};
 use crate::{AddressList, Capacity, Grid, Message, Path, Reading, Tuning};
 
 /// Ticks in between cost one comparison.
 const WORK_EVERY: Duration = Duration::from_millis(100);
+/// A lean link must seem wide for this long before its partners are dialed, which would fill it if it is not.
+const LEAN_UNTIL_WIDE_FOR: Duration = Duration::from_secs(15);
 /// Of silence, or of waiting for a link to be accepted.
 const HANG_UP_AFTER: Duration = Duration::from_secs(10);
 /// One neighbour in so many, and at least half that many, falling silent together look like a cut.
@@ -57,11 +59,16 @@ pub struct Mesh {
     me: MemberId,
     roster: Arc<Roster>,
     proven: Epoch,
+    measured: Capacity,
+    measured_at: Duration,
+    /// As neighbours are told.
     capacity: Capacity,
     tuning: Tuning,
     relaying: bool,
     starved: bool,
-    subscribing: bool,
+    is_frugal: bool,
+    /// As of the last tick.
+    was_metered: bool,
     rng: ChaCha8Rng,
     dialable: MemberSet,
     others: usize,
@@ -109,11 +116,14 @@ impl Mesh {
             me,
             roster: roster.clone(),
             proven: 0,
+            measured_at: Duration::ZERO,
+            measured: Reading::default().capacity(),
             capacity: Reading::default().capacity(),
             tuning,
             relaying: true,
             starved: false,
-            subscribing: true,
+            is_frugal: false,
+            was_metered: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
             dialable: MemberSet::new(),
             others: 0,
@@ -172,7 +182,22 @@ impl Mesh {
 
     /// As measured. Neighbours are told.
     pub fn set_capacity(&mut self, capacity: Capacity) {
-        if std::mem::replace(&mut self.capacity, capacity) != capacity {
+        if capacity != self.measured && self.work_at < self.measured_at + LEAN_UNTIL_WIDE_FOR {
+            let partners = self.grid.partners(self.me).len();
+            if self.measured.is_lean(partners) && !capacity.is_lean(partners) {
+                return;
+            }
+        }
+        self.measured_at = self.work_at;
+        if std::mem::replace(&mut self.measured, capacity) != capacity {
+            self.choose_partners();
+        }
+    }
+
+    /// Makes the node lean whatever its link could carry, unless the grid needs it as a relay.
+    /// A metered uplink does the same.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        if std::mem::replace(&mut self.is_frugal, is_frugal) != is_frugal {
             self.choose_partners();
         }
     }
@@ -180,6 +205,11 @@ impl Mesh {
     /// A lean node can't afford all its partners, and would shed them as often as they called.
     fn choose_partners(&mut self) {
         let partners = self.grid.partners(self.me);
+        self.capacity = self.measured;
+        if (self.is_frugal || self.was_metered) && !self.grid.is_relay(self.me) {
+            self.capacity.up_bits_s = self.measured.up_bits_s.min(FRUGAL.up_bits_s);
+            self.capacity.down_bits_s = self.measured.down_bits_s.min(FRUGAL.down_bits_s);
+        }
         self.is_lean = self.is_carried() || self.capacity.is_lean(partners.len());
         self.was_lean |= self.is_lean;
         let affordable =
@@ -195,11 +225,6 @@ impl Mesh {
     /// Say `true` when nothing current has come for long, whatever the routes promise.
     pub fn set_starved(&mut self, starved: bool) {
         self.starved = starved;
-    }
-
-    /// Say `false` on a link too thin to relay anything, and neighbours are told of no routes.
-    pub fn set_subscribing(&mut self, subscribing: bool) {
-        self.subscribing = subscribing;
     }
 
     /// A second link to one peer replaces the first, and both ends start afresh on it.
@@ -280,6 +305,10 @@ impl Mesh {
             self.work_at = now + WORK_EVERY;
             self.watch_links(now);
             self.review_carrying(now);
+            if self.was_metered != self.is_metered() {
+                self.was_metered ^= true;
+                self.choose_partners();
+            }
             self.shed(now);
             let stated = self.links.iter().filter_map(|link| Some(link.terms?.capacity));
             self.is_short = self.capacity.is_short(stated, self.is_short);
@@ -305,26 +334,14 @@ impl Mesh {
         self.feeds = feeds;
     }
 
-    /// Whether this node's link is too thin for its partners, in a fleet too large to link to all.
+    /// Whether this node's link is too thin for its partners.
     pub fn is_lean(&self) -> bool {
-        self.is_carried() || self.others > self.tuning.degree && self.is_lean
+        self.is_lean
     }
 
     /// Whether its link is too slow to relay, and not just by a vessel's narrow uplink.
     pub fn is_faded(&self) -> bool {
         self.is_short && self.capacity.down_bits_s < RELAY_BITS_S * 9 / 8
-    }
-
-    /// Its partners are a fair sample of the fleet, and no round need pass to take it.
-    pub fn is_among_slowest(&self) -> bool {
-        let stated = |peer| self.capacity(peer).filter(|_| self.responsive.contains(peer));
-        let partners = self.grid.partners(self.me);
-        self.capacity
-            .is_among_slowest(partners.iter().map(|it| (self.roster.weight(it), stated(it))))
-    }
-
-    pub fn can_afford_to_relay(&self) -> bool {
-        !self.is_lean() && !self.is_short
     }
 
     /// Those that the grid gives us, whether linked or not.

@@ -33,19 +33,23 @@ const BANISHED_FOR: Duration = Duration::from_secs(300);
 
 impl Mesh {
     /// Hangs up on a neighbour, and for some minutes neither calls it nor takes its calls.
-    /// That holds only while we are following, since a vote may be needed by way of anyone.
+    /// That holds only while we are lean and fed, since a vote may be needed by way of anyone.
     pub fn banish(&mut self, now: Now, peer: MemberId) {
         self.banished_until.insert(peer, now.uptime + BANISHED_FOR);
         self.hang_up(now.uptime, peer);
     }
 
     pub(super) fn banished(&self, now: Duration) -> MemberSet {
-        let in_force = self.banished_until.iter().filter(|it| !self.subscribing && now < *it.1);
+        let in_force =
+            self.banished_until.iter().filter(|it| self.is_lean && !self.starved && now < *it.1);
         in_force.map(|(&peer, _)| peer).collect()
     }
 
     fn usual_target(&self) -> usize {
-        self.tuning.target(self.is_lean.then_some(self.capacity), self.others)
+        // In a small fleet, the others would only call a platform again.
+        let is_callable = self.roster.get(self.me).is_some_and(|me| me.address.is_some());
+        let keeps_few = self.is_lean && (self.others > self.tuning.degree || !is_callable);
+        self.tuning.target(keeps_few.then_some(self.capacity), self.others)
     }
 
     fn target(&self) -> usize {
@@ -181,10 +185,7 @@ impl Mesh {
             if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
         let partners = self.partners_to_call().difference(&out_of_reach);
         // A lean node finds its own links. But one that is in need may call on anyone.
-        let is_at_ease = self.others > self.tuning.degree
-            && !self.is_lean
-            && !self.starved
-            && links >= usual / 2;
+        let is_at_ease = self.others > self.tuning.degree && !self.starved && links >= usual / 2;
         let outlook = Outlook {
             roster: &self.roster,
             dialable: &self.dialable.difference(&self.banished(now)),

@@ -39,7 +39,10 @@ impl Mesh {
         let every = ADVERTISE_EVERY_MIN.max(ADVERTISE_EACH * self.links.len() as u32);
         let turns = now.saturating_sub(self.advertised_at).div_duration_f32(every);
         let advertising = turns >= 1.0;
-        let reach = if self.subscribing { self.routes.reach() } else { &Reach::default() };
+        // A lean link that has fallen behind has no room for others' traffic, but for those that it carries.
+        let is_full =
+            self.is_lean && !self.relaying && self.local().is_empty() && self.reaches_quorum();
+        let reach = if is_full { &Reach::default() } else { self.routes.reach() };
         let count = self.count(now);
         for at in 0..self.links.len() {
             let link = &self.links[at];

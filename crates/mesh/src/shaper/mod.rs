@@ -61,6 +61,8 @@ const OWED_WITHIN: Duration = Duration::from_millis(250);
 /// What other senders keep of their credit while a node that is behind waits for answers. It is
 /// little, since a node that starts behind another's queue can't see it, and overrates its link.
 const LEFT_SHARE_MIN: f64 = 0.1;
+/// They go on giving way for this long after its last answer, since it is about to ask for more.
+const PRESSED_FOR: Duration = Duration::from_secs(3);
 /// Decisions that overfill the uplink hold back the rest for no longer than this afterwards.
 const DEBT_MAX: Duration = Duration::from_secs(1);
 
@@ -153,12 +155,6 @@ pub struct Owed {
     pub is_behind: bool,
 }
 
-impl Owed {
-    fn is_pressing(&self) -> bool {
-        self.is_behind && !self.bytes.is_empty()
-    }
-}
-
 /// Bytes that the transport may now take from the queue of a peer's lane.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Release {
@@ -196,6 +192,7 @@ pub struct Shaper {
     credit_bytes_s: f64,
     catch_up_bytes_s: f64,
     owed: Owed,
+    pressed_until: Duration,
 }
 
 impl Shaper {
@@ -220,6 +217,7 @@ impl Shaper {
             credit_bytes_s: 0.0,
             catch_up_bytes_s: 0.0,
             owed: Owed::default(),
+            pressed_until: Duration::ZERO,
         }
     }
 
@@ -238,8 +236,20 @@ impl Shaper {
 
     /// These peers are granted the credit with the request, and need not first say that they wait.
     pub fn expect(&mut self, owed: Owed) {
+        self.note_pressure();
         self.owed = owed;
         self.grant();
+    }
+
+    fn note_pressure(&mut self) {
+        if self.owed.is_behind && !self.owed.bytes.is_empty() {
+            self.pressed_until = self.reviewed_at + PRESSED_FOR;
+        }
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.owed.is_behind
+            && (!self.owed.bytes.is_empty() || self.reviewed_at < self.pressed_until)
     }
 
     /// Any packet, with its headers. `at` is when it came off the link, not when it was read.
@@ -280,6 +290,7 @@ impl Shaper {
         {
             self.up.note(at, from, peer.up.up(&self.sent, mark, echo));
         }
+        peer.is_reserved = report.is_reserved;
         peer.granted(at, report.credit);
         peer.waiting = report.waiting.map(|class| class.max(Class::DecisionCatchUp));
         true
@@ -312,7 +323,7 @@ impl Shaper {
                 if peer.is_clogged(class) {
                     reading.clogged[class as usize].insert(id);
                 }
-                if peer.has_credit() {
+                if peer.has_credit() && peer.may_have(class) {
                     reading.queued_bytes[class as usize] += peer.queued_bytes[class as usize];
                 }
             }
@@ -349,11 +360,12 @@ impl Shaper {
         self.floor_bytes = earn(self.floor_bytes, rate * PACED_SHARE_MIN);
         self.peers.values_mut().for_each(|peer| peer.earn(now, elapsed));
 
+        let spares = self.is_pressed() && rate * PACED_SHARE_MIN > PACKET_PAYLOAD_BYTES as f64;
         // The room is only taken when packets are seen to leave.
         let decisions: usize = self.peers.values().map(|peer| peer.released_bytes).sum();
         let (mut room, mut releases) = (self.room_bytes - decisions as f64, Vec::new());
         while (room > 0.0 || self.floor_bytes > 0.0)
-            && let Some((release, bytes)) = self.release_packet()
+            && let Some((release, bytes)) = self.release_packet(spares && self.floor_bytes <= 0.0)
         {
             let bytes = (bytes + PACKET_OVERHEAD_BYTES) as f64;
             (room, self.floor_bytes) = (room - bytes, (self.floor_bytes - bytes).max(-bytes));
@@ -382,6 +394,7 @@ impl Shaper {
     /// A datagram that a connection should send now, in its first packet.
     pub fn report(&mut self, now: Duration, to: MemberId) -> Option<Vec<u8>> {
         let (every, is_overdue) = (self.report_every(), self.is_report_overdue(now, to));
+        let is_reserved = self.owed.is_behind && self.owed.bytes.contains_key(&to);
         let peer = self.peers.get_mut(&to)?;
         let is_news = peer.waited.is_some() && peer.told_waiting.is_none();
         let wait = if is_news { REPORT_EVERY[0] } else { every };
@@ -395,6 +408,7 @@ impl Shaper {
                 sent_ms: report::clock_ms(now).to_le_bytes(),
                 echo: peer.inbound.as_ref().map(|inbound| inbound.echo),
                 credit: peer.grant,
+                is_reserved,
                 waiting: peer.told_waiting,
             };
             report.encode()
@@ -429,8 +443,9 @@ impl Shaper {
         self.peers.entry(peer).and_modify(|it| (it.released_bytes, it.is_resending) = (0, false));
     }
 
-    /// Weighted fair queueing among the classes, and round robin among the peers in each.
-    fn release_packet(&mut self) -> Option<(Release, usize)> {
+    /// Weighted fair queueing among the classes, and round robin among the peers in each. A node
+    /// that is behind `spares` its uplink, or its requests and grants would be lost in the modem.
+    fn release_packet(&mut self, spares: bool) -> Option<(Release, usize)> {
         let next_in = |class: Class| {
             let last = self.last_served[class as usize];
             let mut turns = self
@@ -441,7 +456,10 @@ impl Shaper {
             let (&id, _) = turns.find(|(_, peer)| peer.has_credit() && peer.wants(class))?;
             Some((self.served[class as usize], class, id))
         };
-        let ready = Class::PACED.into_iter().filter_map(next_in);
+        let ready = Class::PACED
+            .into_iter()
+            .filter(|&it| !spares || it == Class::DecisionCatchUp)
+            .filter_map(next_in);
         let (least, class, id) = ready.min_by(|a, b| a.0.total_cmp(&b.0))?;
         // A class that had nothing to send saves nothing up.
         self.served = self.served.map(|served| (served - least).max(0.0));
@@ -479,7 +497,7 @@ impl Shaper {
         // The headers of streams are among what is not streamed.
         let spare = usable - (self.arrived_in_all.bytes_s - streamed).max(0.0);
         let spare = spare.max(usable * PACED_SHARE_MIN);
-        if self.down.is_congested() || self.owed.is_pressing() {
+        if self.down.is_congested() || self.is_pressed() {
             self.overcommitment = Overcommitment::default();
         }
         self.credit_bytes_s = self.overcommitment.review(elapsed, spare, &self.demands());
@@ -494,7 +512,7 @@ impl Shaper {
         }
         let owed = self.owed.bytes.values().sum::<usize>() as f64;
         let for_owed = self.catch_up_bytes_s.min(owed / OWED_WITHIN.as_secs_f64());
-        let taken = if self.owed.is_pressing() { 1.0 } else { for_owed / self.catch_up_bytes_s };
+        let taken = if self.is_pressed() { 1.0 } else { for_owed / self.catch_up_bytes_s };
         let left = (1.0 - taken).max(LEFT_SHARE_MIN);
         let grants = credit::share(self.credit_bytes_s * left, &self.demands());
         for ((id, peer), grant) in self.peers.iter_mut().zip(grants) {
@@ -564,8 +582,14 @@ mod tests {
             for (peer, delay) in peers.into_iter().zip(delays) {
                 let sent_ms = report::clock_ms(now - delay).to_le_bytes();
                 let credit = Credit::at_most(NOMINAL);
-                let report =
-                    Report { number: second as u8, sent_ms, echo: None, credit, waiting: None };
+                let report = Report {
+                    number: second as u8,
+                    sent_ms,
+                    echo: None,
+                    credit,
+                    is_reserved: false,
+                    waiting: None,
+                };
                 shaper.arrived(now, Some(peer), 100);
                 shaper.hear(now, peer, &report.encode());
             }

@@ -10,6 +10,8 @@ use crate::{ByClass, Class, ROUND_TRIP_GUESS};
 /// Credit lapses unless it is renewed, so a node that can't be heard is not flooded. This forgives
 /// two lost reports, or three if the connection is busy.
 const CREDIT_LIFE: Duration = Duration::from_secs(4);
+/// What was asked for is no flood, and a node that is behind may have a full uplink that loses reports.
+const RESERVED_CREDIT_LIFE: Duration = Duration::from_secs(10);
 /// What a new connection may send before it has heard of any credit.
 const FIRST_CREDIT_BYTES_S: f64 = 1_000.0;
 /// Unused credit is saved up for this long.
@@ -36,6 +38,8 @@ pub(super) struct Peer {
     credit_bytes_s: f64,
     credit_bytes: f64,
     credit_lapses: Duration,
+    /// Its credit is for decisions' catch-up alone.
+    pub is_reserved: bool,
     /// The highest class that has waited for credit since our last report, and what that said.
     pub waited: Option<Class>,
     pub told_waiting: Option<Class>,
@@ -64,6 +68,7 @@ impl Peer {
             credit_bytes_s: FIRST_CREDIT_BYTES_S,
             credit_bytes: PACKET_PAYLOAD_BYTES as f64,
             credit_lapses: now + CREDIT_LIFE,
+            is_reserved: false,
             waited: None,
             told_waiting: None,
             streamed: Usage::default(),
@@ -75,7 +80,8 @@ impl Peer {
     }
 
     pub fn granted(&mut self, now: Duration, credit: Credit) {
-        (self.credit_bytes_s, self.credit_lapses) = (credit.bytes_s(), now + CREDIT_LIFE);
+        let life = if self.is_reserved { RESERVED_CREDIT_LIFE } else { CREDIT_LIFE };
+        (self.credit_bytes_s, self.credit_lapses) = (credit.bytes_s(), now + life);
     }
 
     pub fn earn(&mut self, now: Duration, elapsed: Duration) {
@@ -98,8 +104,18 @@ impl Peer {
 
     /// What is sent again goes first, whatever its class.
     pub fn wants(&self, class: Class) -> bool {
-        self.queued_bytes[class as usize] > 0
-            || self.is_resending && class == Class::DecisionCatchUp && self.is_empty()
+        match class {
+            Class::DecisionCatchUp
+                if self.is_resending && (self.is_reserved || self.is_empty()) =>
+            {
+                true
+            }
+            _ => self.queued_bytes[class as usize] > 0 && self.may_have(class),
+        }
+    }
+
+    pub fn may_have(&self, class: Class) -> bool {
+        !self.is_reserved || class <= Class::DecisionCatchUp
     }
 
     fn is_empty(&self) -> bool {

@@ -33,6 +33,8 @@ pub(super) struct Report {
     pub echo: Option<Echo>,
     /// What the receiver may send back on paced lanes.
     pub credit: Credit,
+    /// The sender is behind, and that credit is only for the answers that its order waits for.
+    pub is_reserved: bool,
     /// The highest class that is waiting for more credit from the receiver.
     pub waiting: Option<Class>,
 }
@@ -189,7 +191,7 @@ mod tests {
 
     fn report(number: u8, sent_ms: u64) -> Report {
         let sent_ms = (sent_ms as u16).to_le_bytes();
-        Report { number, sent_ms, echo: None, credit: Credit(0), waiting: None }
+        Report { number, sent_ms, echo: None, credit: Credit(0), is_reserved: false, waiting: None }
     }
 
     #[test]
@@ -206,10 +208,10 @@ mod tests {
     }
 
     #[test]
-    fn a_report_is_a_dozen_bytes_and_never_grants_more_than_was_meant() {
+    fn a_report_is_thirteen_bytes_and_never_grants_more_than_was_meant() {
         let echo = Some(Echo { number: 7, delay_ms: 500, lost_percent: 1 });
         let report = Report { echo, waiting: Some(Class::History), ..report(1, 2) };
-        assert_eq!((report.encode().len(), Report::decode(&report.encode())), (12, Some(report)));
+        assert_eq!((report.encode().len(), Report::decode(&report.encode())), (13, Some(report)));
         for bytes_s in [100.0, 31_000.0, 1e8] {
             assert!((0.94..=1.0).contains(&(Credit::at_most(bytes_s).bytes_s() / bytes_s)));
         }

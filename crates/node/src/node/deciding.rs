@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now, RULES, Roster, Round, Standing};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, RULES, Roster, Standing};
 use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 
 use super::{Node, Stage};
@@ -65,9 +65,8 @@ impl Node {
     }
 
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let goal = self.sync.goal();
         let Stage { rounds, scene, .. } = self.stage(now);
-        let mut news = rounds.admit(goal, scene);
+        let mut news = rounds.admit(scene);
         self.note_own_events(&news, out);
         self.take_news(now, &mut news, out);
     }
@@ -174,14 +173,13 @@ impl Node {
             position = certified.ledger.position(),
             "caught up to a certified checkpoint"
         );
-        let is_narrow = self.following.is_on() || self.mesh.is_lean() || self.mesh.is_faded();
+        let is_narrow = self.mesh.is_lean() || self.mesh.is_faded();
         self.inquiry(now).keep_last_rounds(is_narrow);
+        self.note_jump(now, &certified.ledger);
         self.adopt(now, certified, out);
         self.rounds.jumped(&self.agreement);
         self.review_accusations(now);
         self.freshness.renew_marker();
-        self.following.jumped(now.uptime);
-        self.lag.least_gap = Some(Round::MAX).filter(|_| !self.following.is_on());
         self.rewrite_log(out);
     }
 

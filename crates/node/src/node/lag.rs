@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_ledger::Ledger;
 use tidewatch_mesh::Owed;
 use tidewatch_order::SERVED_ROUNDS;
 
@@ -16,18 +17,29 @@ use crate::neighbours::leads;
 
 /// A node this many rounds under most of its neighbours is catching up, not merely late.
 const BEHIND_ROUNDS: u64 = 2;
-/// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently.
+/// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently,
+/// or within four round trips.
 const GAINING: Duration = Duration::from_secs(4);
 /// A block less than neighbours keep, since their floors rise while a request travels.
 const PURSUIT_ROUNDS: Round = SERVED_ROUNDS - 12;
+/// Entries take a third of the bytes of their rounds, so a lean link that is outrun jumps again sooner.
+const LEAN_PURSUIT_ROUNDS: Round = 24;
+/// What an entry takes of a lean downlink in its rounds, with as much again for all else.
+const ENTRY_IN_ROUNDS_BITS: f64 = 8000.0;
+/// About how long a proposal is in the pool.
+const PENDING_FOR: Duration = Duration::from_secs(6);
+/// Several checkpoints of a busy fleet. With none for this long, it may be waiting for this node's vote.
+const NEXT_JUMP_WITHIN: Duration = Duration::from_secs(30);
 /// With no new round for this long, the rounds are not to be had, and a ledger may be.
 const PURSUIT_STALL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Lag {
-    /// While it fetches the rounds above a checkpoint that it jumped to, the closest that it has
-    /// come to its neighbours.
-    pub least_gap: Option<Round>,
+    /// It has jumped to a checkpoint, and rounds have been coming since.
+    is_pursuing: bool,
+    jumped_at: Option<Duration>,
+    /// When it last found that the fleet orders more than its link could bring in rounds.
+    outrun_at: Option<Duration>,
     /// When this node was last *adrift*: behind its neighbours, or long without a new round.
     pub adrift_at: Option<Duration>,
     /// What it is waiting for, as the transport was last told.
@@ -48,20 +60,47 @@ impl Node {
     /// be current. So after a jump it fetches rounds, for as long as they come and are served.
     pub(super) fn reach(&self) -> Height {
         let head = self.agreement.head();
-        let ahead = if self.lag.least_gap.is_some() { PURSUIT_ROUNDS } else { 0 };
+        let pursuit = if self.mesh.is_lean() { LEAN_PURSUIT_ROUNDS } else { PURSUIT_ROUNDS };
+        let ahead = if self.lag.is_pursuing { pursuit } else { 0 };
         Height { round: head.round + ahead, ..head }
     }
 
+    /// To be called before `ledger` is adopted.
+    pub(super) fn note_jump(&mut self, now: Now, ledger: &Ledger) {
+        let entries = ledger.position().saturating_sub(self.ledger().position());
+        let span = ledger.agreed_time().since(self.ledger().agreed_time());
+        self.lag.outrun_at = self.is_too_much(entries, span).then_some(now.uptime);
+        (self.lag.jumped_at, self.lag.is_pursuing) =
+            (Some(now.uptime), self.lag.outrun_at.is_none());
+    }
+
+    fn is_too_much(&self, entries: u64, span: Duration) -> bool {
+        let room_bits = self.budget.capacity().down_bits_s as f64 * span.as_secs_f64();
+        self.mesh.is_lean() && entries as f64 * ENTRY_IN_ROUNDS_BITS > room_bits
+    }
+
+    pub(super) fn has_just_jumped(&self, now: Now) -> bool {
+        self.lag.jumped_at.is_some_and(|at| now.uptime < at + NEXT_JUMP_WITHIN)
+    }
+
+    /// A certified ledger is on its way, or a lean link does better to wait for the next than to fetch rounds.
+    pub(super) fn is_jumping(&self, now: Now) -> bool {
+        self.sync.progress().is_some()
+            || self.lag.outrun_at.is_some_and(|at| now.uptime < at + NEXT_JUMP_WITHIN)
+                && self.is_behind()
+    }
+
     pub(super) fn review_pursuit(&mut self, now: Now) {
-        let Some(least) = self.lag.least_gap else { return };
-        let (theirs, ours) = (self.neighbours.typical().frontier, self.rounds.progress.frontier);
-        let gap = theirs.round.saturating_sub(ours.round);
-        if self.following.is_on() || !self.rounds.progress.has_moved_within(now, PURSUIT_STALL) {
-            self.lag.least_gap = None;
-        } else if gap < least && theirs.epoch == ours.epoch {
-            self.lag.least_gap = Some(gap);
-            self.following.gained(now.uptime);
+        if self.rounds.host().is_some() && self.is_behind() && self.freshness.is_current(now.uptime)
+        {
+            let others = self.pool.proposals().filter(|(it, _)| it.author() != self.me);
+            if self.is_too_much(others.count() as u64, PENDING_FOR) {
+                self.lag.outrun_at = Some(now.uptime);
+            }
         }
+        self.lag.is_pursuing &=
+            !self.mesh.is_lean() || self.is_behind() || !self.freshness.is_current(now.uptime);
+        self.lag.is_pursuing &= self.rounds.progress.has_moved_within(now, PURSUIT_STALL);
     }
 
     /// Returning nodes that signed the rounds they are fetching would cite each other's events,
@@ -77,7 +116,10 @@ impl Node {
             let made = self.agreement.time_of_last_round();
             made.is_none_or(|made| self.steadied(now).wall.since(made) > round_time * 3 / 2)
         };
-        let is_gaining = self.rounds.progress.has_moved_within(now, GAINING);
+        let is_gaining = self
+            .rounds
+            .progress
+            .has_moved_within(now, GAINING.max(self.neighbours.typical().round_trip * 4));
         self.sync.progress().is_some()
             || (is_gaining
                 && (self.is_behind() || (was_adrift && self.is_any_ahead(frontier, 1) && is_old())))

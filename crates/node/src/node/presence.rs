@@ -121,10 +121,6 @@ impl Node {
         }
     }
 
-    pub fn is_following(&self) -> bool {
-        self.following.is_on()
-    }
-
     /// The members whose lists of sessions may be believed.
     pub fn sources_heard(&self, now: Now) -> Heard {
         self.presence.sources_heard(&self.world(now))
@@ -209,12 +205,7 @@ impl Node {
                     post.answer(peer, Lane::Control, &Message::Presence(said));
                 }
                 Output::Send(..) | Output::Answer(..) => {}
-                Output::Towards(member, said) => {
-                    let next = linked.contains(member).then_some(member).or(self.mesh.feed(member));
-                    if let Some(next) = next.filter(|&it| linked.contains(it)) {
-                        post.send(next, Lane::Control, &Message::Presence(said));
-                    }
-                }
+                Output::Heard(sign) => self.rounds.pass_to_guests(&sign),
                 Output::Spread(from, sign) => self.rounds.spread_sign(from, sign, &self.mesh),
                 Output::Keep(ties) => {
                     post.out
@@ -225,7 +216,10 @@ impl Node {
     }
 
     fn world(&self, now: Now) -> World<'_> {
-        let followers = self.neighbours.responsive(&self.mesh).filter(|(_, it)| it.following);
+        let mut well_linked = self.neighbours.listeners(false).intersection(self.mesh.responsive());
+        if well_linked.is_empty() {
+            well_linked.clone_from(self.mesh.responsive());
+        }
         let state = self.state(now);
         World {
             now: now.uptime,
@@ -235,11 +229,11 @@ impl Node {
             ledger: self.ledger(),
             roster: self.latest_roster(),
             linked: self.mesh.responsive(),
-            followers: followers.map(|(peer, _)| peer).collect(),
+            well_linked,
             signers: self.signers(now, state),
             is_live: state == State::Live,
             is_behind: self.is_behind(),
-            is_following: self.following.is_on(),
+            is_lean: self.mesh.is_lean(),
             is_remote: self.rounds.is_remote(&self.mesh),
         }
     }

@@ -48,11 +48,11 @@ impl Node {
             members,
             is_slow: self.rounds.progress.is_slow(now),
             fleet: frontier.max(self.neighbours.typical().frontier),
-            signs: self.is_voting(now) && !self.is_behind(),
+            signs: self.is_voting(now) && !self.is_behind() && !self.rounds.is_resting,
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
-        self.rounds.await_marker(marker.filter(|_| !self.following.is_on()));
+        self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime));
     }
 
     /// To be called before anything more is decided.

@@ -48,13 +48,23 @@ impl Node {
             Message::Observed(_) => {}
             _ if !self.neighbours.members().contains(peer) => {}
             Message::Summary(summary) => {
-                self.rounds.subscribe(peer, &summary);
+                self.rounds.subscribe(peer, &summary, &self.mesh);
                 self.neighbours.heard(peer, summary);
             }
             Message::Note(note) => {
                 let id = note.id();
                 self.receive_note(now, peer, note, out);
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
+            }
+            Message::Certificate(certificate) => {
+                let height = certificate.checkpoint.height;
+                if self.agreement.checkpoints.awaited() == Some(height)
+                    && self.sync.trust.can_check(height)
+                    && self.rounds.expects_certificate(peer, height)
+                    && let Some(certificate) = self.sync.trust.check(*certificate)
+                {
+                    self.accept_certificate(now, &certificate, out);
+                }
             }
             Message::Entrusted(came) => self.receive_entrusted(now, peer, came),
             Message::Backlog(proposal) => {

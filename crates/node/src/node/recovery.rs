@@ -73,7 +73,6 @@ impl Node {
                 start_under(StartId(rng.random()), key.public()),
                 genesis.founded,
             ),
-            following: Default::default(),
             clearance: Clearance::at_start(Fences::default(), true),
             twin: TwinWatch::new(false),
             freshness: Freshness::new(now.uptime),

@@ -21,7 +21,6 @@ impl Node {
         let me = self.agreement.roster().get(self.me);
         self.log.failure.is_none()
             && self.has_rules()
-            && !self.following.is_on()
             && me.is_some_and(|me| me.weight > 0 && me.key == self.key.public())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Epoch, Hash, MemberSet, Now, Round, Standing, Timestamp, Weight};
+use tidewatch_fleet::{Epoch, Hash, MemberId, MemberSet, Now, Round, Standing, Timestamp, Weight};
 use tidewatch_mesh::Reading;
 
 use super::{ClockStep, Node};
@@ -45,8 +45,10 @@ pub struct Status {
     pub needed_weight: Weight,
     pub total_weight: Weight,
     pub voting: bool,
-    /// Its link is too thin for the DAG, so it keeps up by certificates and is never live.
+    /// Its link is lean and has fallen behind the rounds, so for now it has only certified checkpoints.
     pub following: bool,
+    /// The neighbour that sends it the rounds, if it is lean.
+    pub host: Option<MemberId>,
     /// The pieces held and needed, while a certified ledger is being fetched.
     pub fetching: Option<(usize, usize)>,
     /// Entries of the order that are not yet here, and about how long they will take.
@@ -93,7 +95,8 @@ impl Node {
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
             voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
-            following: self.following.is_on(),
+            following: self.mesh.is_lean() && self.is_behind() && self.state(now) != State::Live,
+            host: self.rounds.host(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),
             clock_step: self.clock_step(now),
@@ -109,7 +112,7 @@ impl Node {
         let routed = self.mesh.reachable().difference(&self.unheard_non_voters(now));
         let roster = self.agreement.roster();
         let claims_quorum = roster.weight_of(&routed) >= roster.quorum();
-        if !claims_quorum || self.following.is_on() || self.state(now) == State::CatchingUp {
+        if !claims_quorum || self.state(now) == State::CatchingUp {
             return routed;
         }
         // In a stall, some signed just before they went dark, so only neighbours are sure.
@@ -133,10 +136,10 @@ impl Node {
         recent.intersection(&self.mesh.reachable()).union(self.agreement.whole_round().signers)
     }
 
-    /// The members of weight 0 of whom there is nothing but hearsay. A follower is sent no signs.
+    /// The members of weight 0 of whom there is nothing but hearsay.
     fn unheard_non_voters(&self, now: Now) -> MemberSet {
         let heard = self.presence.signing(now.uptime).union(self.mesh.responsive());
-        let is_heard = |id| id == self.me || self.following.is_on() || heard.contains(id);
+        let is_heard = |id| id == self.me || heard.contains(id);
         let members = self.agreement.roster().all_active();
         members.filter(|&(id, member)| member.weight == 0 && !is_heard(id)).map(|it| it.0).collect()
     }

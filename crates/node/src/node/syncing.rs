@@ -14,6 +14,9 @@ impl Node {
         let now = self.steadied(now);
         let neighbour =
             |(peer, summary)| Neighbour { peer, proven: self.mesh.proven(peer), summary };
+        let mut listeners =
+            self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
+        listeners.extend(self.rounds.host());
         let context = &Context {
             me: self.me,
             reach: self.reach(),
@@ -23,7 +26,10 @@ impl Node {
             round_trip: self.neighbours.typical().round_trip,
             catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             down_bits_s: self.budget.reading().unhurried_down_bits_s(),
-            is_following: self.following.is_on(),
+            is_lean: self.mesh.is_lean(),
+            is_behind: self.is_behind(),
+            is_in_the_past: self.is_in_the_past(now),
+            listeners,
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
         self.sync.serve(context, post);

@@ -15,9 +15,6 @@ pub enum Message {
     /// From a node that is behind, and so has no recent head of its own to cite.
     WantBeacon,
     Beacon(Tag),
-    /// For a follower, which has no room for signs and no heads to date them by.
-    Hearsay(Hearsay),
-    Hail(Hail),
 }
 
 /// The start of a hash: of a head, or of a lockout. To find another with the same takes 2^64 tries.
@@ -69,22 +66,6 @@ pub enum Doubt {
     DiskLost,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hearsay {
-    pub heard: MemberSet,
-    /// The lockouts whose isolation the speaker does not know.
-    pub unknown: Vec<Tag>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hail {
-    pub vessel: MemberId,
-    pub nonce: u64,
-    /// Whom its answer has yet to pass after the receiver, the follower first.
-    pub way_back: Vec<MemberId>,
-    pub answer: Option<Signature>,
-}
-
 impl Body {
     pub fn sign(self, crypto: &Crypto, key: &SecretKey) -> Sign {
         Sign { signature: crypto.sign(key, Purpose::Word, self.digest()), body: self }
@@ -97,31 +78,9 @@ impl Body {
 
 impl Sign {
     pub fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {
-        is_signed(crypto, roster, self.body.author, (self.body.digest(), self.signature))
+        let (purpose, digest, signature) = (Purpose::Word, self.body.digest(), self.signature);
+        let author = roster.active(self.body.author);
+        author
+            .is_some_and(|it| crypto.verify(&Statement { key: it.key, purpose, digest, signature }))
     }
-}
-
-impl Hail {
-    pub fn answered(self, crypto: &Crypto, key: &SecretKey) -> Hail {
-        Hail { answer: Some(crypto.sign(key, Purpose::Word, self.digest())), ..self }
-    }
-
-    pub fn is_answered(&self, crypto: &Crypto, roster: &Roster) -> bool {
-        self.answer.is_some_and(|it| is_signed(crypto, roster, self.vessel, (self.digest(), it)))
-    }
-
-    fn digest(&self) -> Hash {
-        Hash::of("hail", &(self.vessel, self.nonce))
-    }
-}
-
-fn is_signed(
-    crypto: &Crypto,
-    roster: &Roster,
-    by: MemberId,
-    (digest, signature): (Hash, Signature),
-) -> bool {
-    roster.active(by).is_some_and(|member| {
-        crypto.verify(&Statement { key: member.key, purpose: Purpose::Word, digest, signature })
-    })
 }

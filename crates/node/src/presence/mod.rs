@@ -16,7 +16,6 @@ mod beacons;
 mod bridges;
 mod contacts;
 mod duties;
-mod following;
 mod listing;
 pub mod message;
 mod pace;
@@ -41,10 +40,9 @@ pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
 pub use self::duties::vessels_of;
 use self::duties::{Duties, Duty};
-use self::following::Following;
 use self::listing::{Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
-use self::message::{Body, Hearsay, Message, Sign, Word};
+use self::message::{Body, Message, Sign, Word};
 use self::pace::Pace;
 use self::signer::{LENDERS_MAX, Say, Signer};
 use self::signs::{SOURCE_SPAN, Said, Signs, VESSEL_SPAN};
@@ -59,6 +57,8 @@ const RELAYED_SIGNS: Pace = Pace { burst: signer::SIGNS.burst + 2, ..signer::SIG
 /// Checks of signatures. A relay of 2,000 members passes on a few dozen signs a second at most.
 const CHECKS_OF_A_NEIGHBOUR: Pace = Pace { every: Duration::from_millis(10), burst: 200 };
 const WANTS: Pace = Pace { every: Duration::from_secs(1), burst: 1 };
+/// An answer can take half a second of the thinnest link.
+const LEAN_WANTS: Pace = Pace { every: Duration::from_secs(3), ..WANTS };
 const WANTS_OF_A_NEIGHBOUR: Pace = Pace { burst: 4, ..WANTS };
 const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
 /// Two hops on a slow link. A sign that is later than this is asked for.
@@ -67,8 +67,6 @@ const DELAY_MAX: Duration = Duration::from_secs(2);
 const WORDS_MAX: usize = 2048;
 /// A sign may list words that have yet to be final here.
 const WORDS_PENDING_MAX: usize = 16;
-/// A follower is never live, but it stops following unless certificates come twice as often as this.
-const FOLLOWED: Duration = Duration::from_secs(120);
 
 /// What the rest of the node knows, for one step.
 pub(crate) struct World<'a> {
@@ -80,13 +78,13 @@ pub(crate) struct World<'a> {
     pub roster: &'a Roster,
     /// The neighbours that answer,
     pub linked: &'a MemberSet,
-    /// and those of them that follow.
-    pub followers: MemberSet,
+    /// and those of them that are not lean, unless all are.
+    pub well_linked: MemberSet,
     /// Those who are seen to sign rounds now.
     pub signers: MemberSet,
     pub is_live: bool,
     pub is_behind: bool,
-    pub is_following: bool,
+    pub is_lean: bool,
     pub is_remote: bool,
 }
 
@@ -100,8 +98,8 @@ pub(crate) enum Output {
     Send(MemberId, Message),
     /// It takes some of that neighbour's allowance.
     Answer(MemberId, Message),
-    /// One hop nearer to a member, by the routes.
-    Towards(MemberId, Message),
+    /// A sound one has been pushed, and was not held.
+    Heard(Sign),
     /// The next hop of a sign that came from this member.
     Spread(MemberId, Sign),
     Keep(Ties),
@@ -125,12 +123,10 @@ pub(crate) struct Presence {
     bridges: Bridges,
     contacts: Contacts,
     duties: Duties,
-    following: Following,
     looked_at: Duration,
     /// A bridge has spoken since.
     has_news: bool,
     live_since: Option<Duration>,
-    following_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
     silent_since: BTreeMap<Hash, Duration>,
     /// They are saved even if there are none, so that a disk without them is known to have lost them.
@@ -163,10 +159,6 @@ impl Presence {
         self.signs.date_early(now);
     }
 
-    pub fn unlink(&mut self, peer: MemberId) {
-        self.following.unlink(peer);
-    }
-
     pub fn ties(&self) -> &Ties {
         &self.bridges.ties
     }
@@ -191,7 +183,6 @@ impl Presence {
         let (now, mut out, rng) = (world.now, Vec::new(), &mut self.draw());
         (self.looked_at, self.has_news) = (now, false);
         self.live_since = self.live_since.or(Some(now)).filter(|_| world.is_live);
-        self.following_since = self.following_since.or(Some(now)).filter(|_| world.is_following);
         self.duties.follow(world.ledger);
         self.signs.date_early(now);
         self.review_words(world, pending, &mut out);
@@ -204,9 +195,6 @@ impl Presence {
         self.contacts.note(now, heard.union(&unsure));
         self.note_silences(world);
         self.ask_for_missing(world, &heard, rng, &mut out);
-        let unknown = self.silent_since.keys().map(|&id| id.into());
-        self.following.tell(world, || Hearsay { heard, unknown: unknown.collect() }, &mut out);
-        self.following.hail(world, &self.duties.vessels, rng, &mut out);
         out
     }
 
@@ -215,7 +203,7 @@ impl Presence {
         let own = self.duties.of(world.me).map(|(id, it)| (id, (&it.turbine, it.given)));
         let coming = pending.isolated.iter().map(|&(it, given)| (it.id, (&it.turbine, given)));
         let own: BTreeMap<_, _> = own.chain(coming).collect();
-        if world.is_live || self.following_since.is_some_and(|at| world.now >= at + FOLLOWED) {
+        if world.is_live {
             self.bridges.ties.review(&self.duties.lockouts, own.keys().copied());
         }
         let word = |(id, (turbine, given)): (Hash, (&String, Given))| {
@@ -236,7 +224,8 @@ impl Presence {
     /// None if nothing rests on a sign from this node.
     fn interval(&self, world: &World, is_list_outdated: bool) -> Option<Duration> {
         let is_linked = |id| id == world.me || world.linked.contains(id);
-        let is_unseen = !world.signers.contains(world.me)
+        // A lean node sees its own beats, and can't tell whether others do in time.
+        let is_unseen = (world.is_lean || !world.signers.contains(world.me))
             && !world.roster.all_active().all(|(id, _)| is_linked(id));
         // In a stall no sign could be dated, and every platform would give them.
         let is_missed = is_unseen && (world.is_behind || !world.signers.is_empty());
@@ -264,8 +253,7 @@ impl Presence {
         let before = std::mem::take(&mut self.silent_since);
         for (&id, duty) in &self.duties.words {
             let said = self.said(world.now, world.me, duty.platform, id);
-            let is_told = || world.is_following && self.following.is_vouched_for(world, id.into());
-            if said != Said::Stands && (duty.platform == world.me || !is_told()) {
+            if said != Said::Stands {
                 self.silent_since.insert(id, before.get(&id).copied().unwrap_or(world.now));
             }
         }
@@ -292,8 +280,9 @@ impl Presence {
         let mut wanted =
             MemberSet::from_iter(platforms).union(&self.duties.vessels.difference(heard));
         wanted.remove(world.me);
-        if world.is_live && !wanted.is_empty() && self.spend(now, Spending::OwnWants, WANTS) {
-            let peer = world.linked.difference(&world.followers).iter().choose(rng);
+        let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
+        if world.is_live && !wanted.is_empty() && self.spend(now, Spending::OwnWants, pace) {
+            let peer = world.well_linked.iter().choose(rng);
             out.extend(peer.map(|peer| Output::Send(peer, Message::WantSigns(wanted))));
         }
     }
@@ -329,8 +318,6 @@ impl Presence {
                 out.extend(latest.map(|it| Output::Send(from, Message::Beacon(it))));
             }
             Message::Beacon(head) => self.signer.take_loan(from, head),
-            Message::Hearsay(hearsay) => self.following.take_hearsay(now, from, hearsay),
-            Message::Hail(hail) => self.following.take_hail(world, from, hail, &mut out),
         }
         out
     }
@@ -338,8 +325,10 @@ impl Presence {
     fn take_pushed(&mut self, world: &World, from: MemberId, sign: Sign, out: &mut Vec<Output>) {
         let (Body { author, is_remote, .. }, is_held) =
             (sign.body.clone(), self.signs.holds(&sign));
+        let is_new = !is_held && self.take_sign(world, from, &sign);
+        out.extend((is_new && self.signs.holds(&sign)).then(|| Output::Heard(sign.clone())));
         // The author's own copy is the one that is passed on, so another that came first must not hide it.
-        if (is_held || self.take_sign(world, from, &sign))
+        if (is_held || is_new)
             && (from == author || is_remote && !is_held)
             && sign.body.words.len() <= self.duties.of(author).count() + WORDS_PENDING_MAX
             && self.spend(world.now, Spending::Relayed(author), RELAYED_SIGNS)
@@ -373,10 +362,7 @@ impl Presence {
 
     /// Those who are known to be there at this moment.
     pub fn heard(&self, world: &World) -> MemberSet {
-        let mut heard = match world.is_following {
-            true => self.following.heard(world),
-            false => self.signs.heard(world.now, VESSEL_SPAN).union(&world.signers),
-        };
+        let mut heard = self.signs.heard(world.now, VESSEL_SPAN).union(&world.signers);
         heard.insert(world.me);
         heard.union(world.linked)
     }
@@ -399,7 +385,6 @@ impl Presence {
         Heard {
             members: heard.difference(&self.signs.with_outdated_lists(now)),
             lists_written: self.signs.lists_written().collect(),
-            is_following: world.is_following,
         }
     }
 
@@ -425,7 +410,6 @@ impl Presence {
         Some((platform, silence))
     }
 
-    /// At a follower, since its neighbours have not heard it either.
     pub fn silent_since(&self, lockout: Hash) -> Option<Duration> {
         self.silent_since.get(&lockout).copied()
     }

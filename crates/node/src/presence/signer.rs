@@ -74,8 +74,7 @@ impl Signer {
         let due_at = self.last.as_ref().filter(|it| is_unchanged(&it.0)).map(|it| it.1 + every);
         let is_lagging = world.is_behind || !world.is_live;
         if is_lagging && self.borrowed.is_none() && Some(now + LOAN_WAIT) >= due_at {
-            let lenders = world.linked.difference(&world.followers);
-            let lenders = lenders.iter().choose_multiple(rng, LENDERS_MAX);
+            let lenders = world.well_linked.iter().choose_multiple(rng, LENDERS_MAX);
             out.extend(lenders.iter().map(|&peer| Output::Send(peer, Message::WantBeacon)));
             self.borrowed = Some((now, lenders.into_iter().map(|peer| (peer, None)).collect()));
         }

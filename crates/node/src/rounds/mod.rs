@@ -41,11 +41,13 @@ use crate::agreement::Agreement;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
-use crate::wire::{Message, Post, Summary};
+use crate::wire::{Carried, Message, Post, Summary};
 use crate::{Effect, Tuning};
 
 pub(crate) struct Rounds {
     pub progress: Progress,
+    /// It signs nothing for now, to spare its link, since the fleet has votes enough.
+    pub is_resting: bool,
     me: MemberId,
     tuning: Tuning,
     gossip: Gossip,
@@ -68,14 +70,13 @@ pub(crate) struct Scene<'a> {
     pub is_behind: bool,
     /// A certified ledger is on its way.
     pub is_jumping: bool,
-    /// This node is keeping up by certificates, and wants no events.
-    pub is_following: bool,
 }
 
 impl Rounds {
     pub fn new(now: Now, me: MemberId, tuning: Tuning) -> Rounds {
         Rounds {
             progress: Progress::at(now, Height::default()),
+            is_resting: false,
             me,
             tuning,
             gossip: Gossip::new(me),
@@ -93,14 +94,39 @@ impl Rounds {
         self.forks.unlink(peer);
     }
 
-    /// Whether a neighbour takes this node's row, and its column.
-    pub fn subscribe(&mut self, peer: MemberId, summary: &Summary) {
-        self.gossip.set_subscribed(peer, summary.lines, summary.is_wary);
+    /// Whether a neighbour takes this node's row and its column, or whole rounds.
+    pub fn subscribe(&mut self, peer: MemberId, theirs: &Summary, mesh: &Mesh) {
+        self.gossip.subscribe(peer, theirs, theirs.is_guest && mesh.local().contains(peer));
     }
 
     /// Whether this node wants only lines that their relays have checked.
     pub fn is_wary(&self, now: Duration) -> bool {
         self.gossip.is_wary(now)
+    }
+
+    /// Whether a certificate that has come unasked is worth a check.
+    pub fn expects_certificate(&mut self, peer: MemberId, height: Height) -> bool {
+        self.gossip.expects_certificate(peer, height)
+    }
+
+    /// Counts a push, and says whether its sender is filling a lean link. In a stall anyone may push.
+    pub fn is_flooded_by(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        push: (&Message, usize),
+    ) -> bool {
+        self.gossip.is_flooded_by(now, peer, push)
+    }
+
+    /// Whether this node wants its rounds from one neighbour,
+    pub fn is_guest(&self) -> bool {
+        self.gossip.is_guest()
+    }
+
+    /// and which that is.
+    pub fn host(&self) -> Option<MemberId> {
+        self.gossip.host()
     }
 
     /// The relays whose rows this node takes, and those whose columns.
@@ -117,17 +143,27 @@ impl Rounds {
     ) -> Option<Unplaced> {
         let (gossip, view) = (&mut self.gossip, &agreement.view);
         match message {
-            Message::Beats(beats) if !gossip.is_in_reach(beats.height, view) => {
+            Message::Beats(beats) | Message::Carried(_, Carried::Beat(beats))
+                if !gossip.is_in_reach(beats.height, view) =>
+            {
                 return beats
                     .read(|_| None)
                     .ok()
                     .map(|(sum, _)| Unplaced::OutOfReach(vec![sum.into()]));
             }
-            Message::Parcel(parcel) if !gossip.is_in_reach(parcel.event.height(), view) => {
+            Message::Parcel(parcel) | Message::Carried(_, Carried::Parcel(parcel))
+                if !gossip.is_in_reach(parcel.event.height(), view) =>
+            {
                 return Some(Unplaced::OutOfReach(vec![parcel.header().into()]));
             }
             Message::Beats(beats) => gossip.receive_beats((now, peer), beats, view, mesh.grid()),
-            Message::Parcel(parcel) => gossip.receive_parcel(peer, *parcel),
+            Message::Parcel(parcel) => gossip.receive_parcel(peer, *parcel, None),
+            Message::Carried(hop, Carried::Parcel(it)) => {
+                gossip.receive_parcel(peer, *it, Some(hop))
+            }
+            Message::Carried(hop, Carried::Beat(it)) => {
+                gossip.receive_carried_beat((now, peer), (hop, it), agreement, mesh.grid())
+            }
             Message::Events(answer) => gossip.receive_answer((now, peer), answer, view),
             Message::Round(round) => gossip.receive_round((now, peer), round, view),
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
@@ -138,10 +174,8 @@ impl Rounds {
         None
     }
 
-    /// Checks what is due, and moves what it can into the DAG. `goal` is a checkpoint that this node
-    /// is about to jump to.
-    pub fn admit(&mut self, goal: Option<Height>, scene: Scene) -> News {
-        self.gossip.goal = goal;
+    /// Checks what is due, and moves what it can into the DAG.
+    pub fn admit(&mut self, scene: Scene) -> News {
         let (at, around) =
             ((scene.now.uptime, self.timing(&scene)), (scene.pool, scene.mesh.grid()));
         let mut admitted = self.gossip.admit(at, scene.agreement, around);
@@ -221,12 +255,12 @@ impl Rounds {
             reach: scene.reach,
             timing: self.timing(scene),
             period: self.period(scene.agreement, scene.pool),
+            down_bits_s: scene.budget.capacity().down_bits_s,
             catch_up_bits_s: scene.budget.reading().catch_up_bits_s(),
             is_behind: scene.is_behind,
             is_jumping: scene.is_jumping,
             is_lean: scene.mesh.is_lean(),
-            is_narrow: scene.mesh.is_lean(),
-            following: scene.is_following,
+            is_stalled: self.progress.is_stalled(scene.now),
             shunned: self.gossip.unreliable(),
         }
     }
@@ -240,6 +274,10 @@ impl Rounds {
 
     pub fn spread_sign(&mut self, from: MemberId, sign: Sign, mesh: &Mesh) {
         self.gossip.spread_sign(from, sign, mesh);
+    }
+
+    pub fn pass_to_guests(&mut self, sign: &Sign) {
+        self.gossip.pass_to_guests(sign);
     }
 
     /// Whether what this node spreads would find too few of its relays.

@@ -26,19 +26,23 @@ const PACKET_BYTES_MAX: usize = 1000;
 impl Rounds {
     /// Whether a proposal could set out now, after so many bytes of others.
     pub fn may_push_after(&self, bytes: usize, scene: &Scene) -> bool {
-        let (now, takes) = (scene.now.uptime, sending_time(bytes, scene));
+        let (now, takes) = (scene.now.uptime, self.sending_time(bytes, scene));
         self.voter.pushing_until.max(now) + takes < now + QUEUED_MAX || !sponsors(scene).is_empty()
     }
 
     pub fn push_own(&mut self, proposals: Vec<Arc<Proposal>>, scene: Scene) {
-        let (now, sponsors) = (scene.now.uptime, sponsors(&scene));
+        let (now, host) = (scene.now.uptime, self.gossip.host());
+        let sponsors = host.map_or_else(|| sponsors(&scene), |host| vec![host]);
         let mut packets: Vec<Vec<UnverifiedProposal>> = Vec::new();
         for proposal in proposals {
             let bytes = codec::encoded_len(&proposal);
             let is_prompt = self.voter.pushing_until < now + QUEUED_MAX;
-            if is_prompt || sponsors.is_empty() || proposal.is_bulky() {
+            if host.is_some() && !proposal.is_bulky() {
+                self.voter.pushing_until =
+                    self.voter.pushing_until.max(now) + self.sending_time(bytes, &scene);
+            } else if is_prompt || sponsors.is_empty() || proposal.is_bulky() {
                 // A bulky one has a lane of its own.
-                let takes = sending_time(if proposal.is_bulky() { 0 } else { bytes }, &scene);
+                let takes = self.sending_time(if proposal.is_bulky() { 0 } else { bytes }, &scene);
                 self.voter.pushing_until = self.voter.pushing_until.max(now) + takes;
                 self.gossip.spread_note(self.me, Note::Proposal(proposal.into()), scene.mesh);
                 continue;
@@ -63,11 +67,13 @@ impl Rounds {
             self.gossip.spread_entrusted(from, taken, mesh);
         }
     }
-}
 
-/// The rounds need half of the link.
-fn sending_time(bytes: usize, scene: &Scene) -> Duration {
-    Duration::from_secs_f32(2.0 * bytes as f32 / link_bytes_s(scene))
+    /// The rounds need half of the link. A guest sends one copy, and any other node one to each neighbour.
+    fn sending_time(&self, bytes: usize, scene: &Scene) -> Duration {
+        let shares =
+            if self.gossip.host().is_some() { scene.neighbours.members().len().max(1) } else { 1 };
+        Duration::from_secs_f32(2.0 * bytes as f32 / link_bytes_s(scene) / shares as f32)
+    }
 }
 
 fn sponsors(scene: &Scene) -> Vec<MemberId> {

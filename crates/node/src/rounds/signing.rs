@@ -17,6 +17,7 @@ use crate::agreement::Agreement;
 use crate::agreement::payload::Marker;
 use crate::neighbours::leads;
 use crate::pool::Pool;
+use crate::tuning::HEARTBEAT;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
@@ -30,6 +31,10 @@ const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
 const AMPLE_ONE_IN: Weight = 64;
 /// Or if no head has come in so many rounds.
 const HEADLESS_ROUNDS: Round = 8;
+/// It then goes on for this long, or all such members would stop as soon as they had ended the shortage.
+const NEEDED_FOR: Duration = Duration::from_secs(30);
+/// A guest whose host is no further off than this, there and back, is in time with its beats and bids.
+const NEAR: Duration = Duration::from_millis(150);
 /// An uplink that can't send each neighbour so much in a round is all but filled by signing.
 const ROUND_BYTES_MIN: f32 = 600.0;
 /// A disk that has stopped is not given more.
@@ -59,7 +64,8 @@ impl Rounds {
         self.gossip.is_contested = self.voter.quorums.is_contested();
         self.gossip.bidding_opens = self.voter.bidding.opens;
         self.send_own_marker(&scene);
-        let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_spared(&scene);
+        self.is_resting = self.is_spared(&scene);
+        let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_resting;
         let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
 
         // After a round with no head, readers get the time to ask twice.
@@ -266,14 +272,17 @@ impl Rounds {
         checkpoints.attestation(crypto, (self.me, key)).map(CheckedSum::into_inner)
     }
 
-    /// A member on a lean link follows the rounds without signing, and so does one whose events would
+    /// In a busy fleet, the beats of a lean member would come too late for any list, and cost every node
+    /// a second sum. So it follows the rounds without signing, as does one whose events would
     /// leave its uplink no room to hand over its backlog. Each signs as soon as the fleet is
     /// short of votes, so this can slow a quorum and never withhold one.
-    fn is_spared(&self, scene: &Scene) -> bool {
+    fn is_spared(&mut self, scene: &Scene) -> bool {
         let (view, roster) = (&scene.agreement.view, scene.agreement.roster());
         let round_bytes = link_bytes_s(scene) * self.voter.cadence.round_time().as_secs_f32();
         let has_backlog = || scene.pool.backlog().iter().any(|it| it.author == self.me);
-        if !(scene.mesh.is_lean() || round_bytes < ROUND_BYTES_MIN && has_backlog()) {
+        let is_late = self.is_remote_guest(scene.mesh)
+            && self.period(scene.agreement, scene.pool) < HEARTBEAT;
+        if !(is_late || round_bytes < ROUND_BYTES_MIN && has_backlog()) {
             return false;
         }
         // If a quorum seems to have signed already, it is this node that is slow and not the fleet.
@@ -282,11 +291,26 @@ impl Rounds {
         let mut others = view.authors(view.frontier().saturating_sub(2)).difference(view.forkers());
         others.remove(self.me);
         let spare = roster.weight_of(&others).saturating_sub(roster.quorum());
-        spare * AMPLE_ONE_IN >= roster.total_weight()
+        let is_ample = spare * AMPLE_ONE_IN >= roster.total_weight()
             && self
                 .progress
                 .has_moved_within(scene.now, due_in + self.period(scene.agreement, scene.pool))
-            && !leads(scene.agreement.frontier(), scene.agreement.head(), HEADLESS_ROUNDS)
+            && !leads(scene.agreement.frontier(), scene.agreement.head(), HEADLESS_ROUNDS);
+        if !is_ample {
+            // Each has a term of its own, so that they stop one at a time.
+            let term = NEEDED_FOR + NEEDED_FOR * u32::from(self.me.0 % 64) / 32;
+            self.voter.needed_until =
+                scene.now.uptime + if is_late && !scene.is_behind { term } else { Duration::ZERO };
+        }
+        scene.now.uptime > self.voter.needed_until
+    }
+
+    fn is_remote_guest(&self, mesh: &Mesh) -> bool {
+        mesh.is_lean() && self.detour(mesh).is_none_or(|it| it > NEAR)
+    }
+
+    fn detour(&self, mesh: &Mesh) -> Option<Duration> {
+        mesh.round_trip(self.gossip.host()?)
     }
 }
 
@@ -308,12 +332,13 @@ impl Rounds {
         self.tuning.period(is_busy, agreement.roster().members.len())
     }
 
-    fn pace(&self, Scene { agreement, pool, neighbours, .. }: &Scene) -> Pace {
+    fn pace(&self, Scene { agreement, pool, neighbours, mesh, .. }: &Scene) -> Pace {
         Pace {
             period: self.period(agreement, pool),
             busy_period: self.tuning.period(true, agreement.roster().members.len()),
             round_trip: neighbours.typical().round_trip,
             hops: if agreement.roster().members.len() <= DIRECT_MEMBERS_MAX { 1 } else { 2 },
+            detour: self.detour(mesh).unwrap_or_default().min(HEARTBEAT / 2),
             has_begun: self.has_begun(agreement.frontier(), agreement),
         }
     }
@@ -368,20 +393,26 @@ impl Rounds {
             && agreement.order.last_head() > 0
             && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
-            && !mesh.is_lean()
+            && !self.is_remote_guest(mesh)
     }
 }
 
 /// Markers.
 impl Rounds {
     /// The newest that this node wants carried. It is sent, and sent again until a quorum has cited it.
-    pub fn await_marker(&mut self, marker: Option<Marker>) {
+    pub fn await_marker(&mut self, marker: Option<Marker>, is_routine: bool) {
+        self.voter.markers.is_own_routine = is_routine;
         self.voter.markers.set_own(marker);
     }
 
     fn send_own_marker(&mut self, Scene { now, mesh, .. }: &Scene) {
         if let Some(marker) = self.voter.markers.due(now.uptime, !mesh.responsive().is_empty()) {
-            let mark = Mark { author: self.me, is_remote: self.gossip.is_remote(mesh), marker };
+            let mark = Mark {
+                author: self.me,
+                is_remote: self.gossip.is_remote(mesh),
+                is_routine: self.voter.markers.is_own_routine,
+                marker,
+            };
             self.pass_on(self.me, mark, mesh);
         }
     }

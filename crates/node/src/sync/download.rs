@@ -34,7 +34,7 @@ pub(super) struct LedgerDownload {
     pieces: BTreeMap<Hash, Vec<u8>>,
     /// That of an earlier goal. A thin link can't afford to fetch its entries twice.
     replayed: Option<Replay>,
-    is_following: bool,
+    is_lean: bool,
     /// The entries that the replay needs next, and since when.
     awaited: (Option<Want>, Duration),
 }
@@ -65,10 +65,6 @@ impl LedgerDownload {
         Some((hashes.iter().filter(|hash| self.pieces.contains_key(hash)).count(), hashes.len()))
     }
 
-    pub fn goal(&self) -> Option<Height> {
-        self.goal.as_ref().map(Goal::height)
-    }
-
     /// Takes a verified certificate, and the hashes that it lists.
     pub fn begin(&mut self, certificate: Certificate, hashes: Vec<Hash>, ours: &Ledger) {
         let pages = if certificate.checkpoint.lists_pages(&hashes) { hashes.len() } else { 0 };
@@ -91,7 +87,7 @@ impl LedgerDownload {
         // A large ledger can change faster than its pieces come, and would be chased for ever.
         let entries_pay = lacking_bytes > entries as usize * ENTRY_BYTES;
         let goal = certificate.checkpoint;
-        let begin = || Replay::begin(ours, goal).filter(|_| self.is_following || entries_pay);
+        let begin = || Replay::begin(ours, goal).filter(|_| self.is_lean || entries_pay);
         *replay = self.replayed.take().and_then(|it| it.resume(ours, goal)).or_else(begin);
     }
 
@@ -142,7 +138,7 @@ impl LedgerDownload {
         exhausted: &[Want],
         may_yet_come: impl Fn(Want) -> bool,
     ) -> Vec<Want> {
-        self.is_following = context.is_following;
+        self.is_lean = context.is_lean;
         let head = context.agreement.head();
         if self.goal.take_if(|goal| goal.height() <= head).is_some() {
             self.replayed = None;

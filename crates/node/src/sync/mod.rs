@@ -7,7 +7,6 @@
 
 mod bootstrap;
 mod download;
-pub(crate) mod following;
 mod message;
 mod offers;
 mod replay;
@@ -77,8 +76,13 @@ pub(crate) struct Context<'a> {
     /// What decisions' catch-up may ask of the downlink, and what is spare for the rest.
     pub catch_up_bits_s: u64,
     pub down_bits_s: u64,
-    /// This node keeps up by certificates alone.
-    pub is_following: bool,
+    pub is_lean: bool,
+    /// Most neighbours are rounds ahead.
+    pub is_behind: bool,
+    /// It is gaining on them, so most of what it holds as pending has been ordered.
+    pub is_in_the_past: bool,
+    /// The neighbours that have a use for offers.
+    pub listeners: MemberSet,
 }
 
 /// In its own words.
@@ -126,11 +130,6 @@ impl Syncer {
     /// The pieces held and needed, while a certified ledger is coming.
     pub fn progress(&self) -> Option<(usize, usize)> {
         self.ledger.progress()
-    }
-
-    /// The height of that ledger.
-    pub fn goal(&self) -> Option<Height> {
-        self.ledger.goal()
     }
 
     /// The bytes that each peer is expected to send of the order. A backlog of notes can wait.

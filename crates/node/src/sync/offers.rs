@@ -1,7 +1,7 @@
 //! The slow, sure way that notes spread: each overdue one is offered by its id to a few neighbours
 //! at a time, and one that lacks it fetches it from any that offered.
 //!
-//! All that waits for room on the uplink. So a follower also repeats its oldest proposals, whole and
+//! All that waits for room on the uplink. So a lean node also repeats its oldest proposals, whole and
 //! whether or not there is room, while they stay pending: they may be nowhere else.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -101,9 +101,9 @@ impl Offers {
         post: &mut Post,
     ) {
         let now = post.now.uptime;
-        // A follower carries nothing, and a backlog or a roll call would fill its link.
+        // A backlog would fill a lean link that has rounds to fetch.
         self.lacking.retain(|&id, _| {
-            !context.is_following
+            !(context.is_lean && context.is_behind && matches!(id, NoteId::Proposal(_)))
                 && is_lacking(now, &context.agreement.ledger, context.pool, id)
                 && exhausted.binary_search(&Want::Note(id)).is_err()
         });
@@ -111,18 +111,18 @@ impl Offers {
             return;
         }
         self.due = now + OFFER_INTERVAL;
-        self.rotate(now, &context.those(|it| !it.summary.following), rng);
+        self.rotate(now, &context.those(|it| context.listeners.contains(it.peer)), rng);
         self.repeat_own(context, rng, post);
         for &peer in &self.audience {
             if post.has_room_for(peer, Class::DecisionCatchUp) {
-                self.links.entry(peer).or_default().offer((context.me, peer), context.pool, post);
+                self.links.entry(peer).or_default().offer(peer, context, post);
             }
         }
     }
 
     fn repeat_own(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {
         let (now, pool) = (post.now.uptime, context.pool);
-        if now < self.repeat_at || !context.is_following {
+        if now < self.repeat_at || !context.is_lean {
             return;
         }
         let withheld = pool.withheld();
@@ -167,16 +167,20 @@ impl Link {
         next
     }
 
-    fn offer(&mut self, (me, peer): (MemberId, MemberId), pool: &Pool, post: &mut Post) {
-        let now = post.now.uptime;
+    fn offer(&mut self, peer: MemberId, context: &Context, post: &mut Post) {
+        let (now, &Context { me, pool, .. }) = (post.now.uptime, context);
         let turns: Vec<Turn> = pool.overdue(now, self.offered).take(IDS_MAX).collect();
         self.offered = turns.last().copied().or(self.offered);
         let backlog = self.next_backlog(me, pool).into_iter().map(NoteId::Proposal);
         let mut ids: Vec<_> = turns.iter().map(|&(_, id)| id).chain(backlog).collect();
+        let is_pressed = context.is_in_the_past
+            || context.is_behind && (context.is_lean || post.budget.is_congested());
         let withheld = pool.withheld();
         ids.retain(|id| match id {
             NoteId::Proposal(origin) if withheld.contains(origin) => false,
-            NoteId::Proposal(Origin { author, .. }) => *author == me || pool.is_welcome(*author),
+            NoteId::Proposal(Origin { author, .. }) => {
+                *author == me || pool.is_welcome(*author) && !is_pressed
+            }
             NoteId::Word(..) => true,
         });
         if !ids.is_empty() {

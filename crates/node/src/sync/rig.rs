@@ -104,7 +104,7 @@ pub struct Peer {
     pub store: Memory,
     pub budget: Budget,
     pub manner: Manner,
-    pub is_following: bool,
+    pub is_lean: bool,
     pub received_bytes: usize,
 }
 
@@ -146,7 +146,7 @@ impl History {
             store,
             budget: Budget::default(),
             manner: Some,
-            is_following: false,
+            is_lean: false,
             received_bytes: 0,
         }
     }
@@ -181,8 +181,7 @@ impl Peer {
                 other => panic!("{other:?}"),
             }
         }
-        let (round_trip, down_bits_s, is_following) =
-            (ONE_WAY * 2, LINK.down_bits_s, self.is_following);
+        let (round_trip, down_bits_s, is_lean) = (ONE_WAY * 2, LINK.down_bits_s, self.is_lean);
         let context = &Context {
             reach: self.agreement.head(),
             me,
@@ -192,7 +191,10 @@ impl Peer {
             round_trip,
             catch_up_bits_s: down_bits_s,
             down_bits_s,
-            is_following,
+            is_lean,
+            is_behind: false,
+            is_in_the_past: false,
+            listeners: MemberSet::new(),
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: MemberSet::new(), out };
         self.sync.serve(context, post);

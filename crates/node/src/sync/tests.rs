@@ -6,12 +6,8 @@ use super::*;
 use crate::archive::{Packed, Stretch};
 
 /// What a node that knows only genesis comes away with, how long that takes, and how many bytes.
-fn return_among(
-    history: &History,
-    manners: &[Manner],
-    is_following: bool,
-) -> (Fetched, u64, usize) {
-    let mut peers = vec![Peer { is_following, ..history.founder(Memory::default()) }];
+fn return_among(history: &History, manners: &[Manner], is_lean: bool) -> (Fetched, u64, usize) {
+    let mut peers = vec![Peer { is_lean, ..history.founder(Memory::default()) }];
     peers.extend(manners.iter().map(|&manner| Peer { manner, ..history.peer(|_| true) }));
     let mut fetched = None;
     let took = run(&mut peers, |peers| {

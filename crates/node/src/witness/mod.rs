@@ -137,8 +137,7 @@ impl Witness {
                 post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
             }
         }
-        let listeners = neighbours.responsive(mesh).filter(|it| !it.1.following);
-        let listeners = listeners.map(|(peer, _)| peer).collect();
+        let listeners = neighbours.listeners(false).intersection(mesh.responsive());
         if post.has_room(Class::History)
             && let Some((peers, early)) = self.early_strays.next(now, &listeners, is_suspect, rng)
         {

@@ -472,7 +472,7 @@ fn with_a_follower(members: usize, seed: u64) -> Result<(Fleet, Crews), Violatio
     crews.work(&mut fleet, seconds(40))?;
     fleet.start(vessel);
     crews.work(&mut fleet, seconds(60))?;
-    assert!(status(&fleet, vessel).following && lag(&fleet, vessel) < seconds(60));
+    assert!(status(&fleet, vessel).host.is_some() && lag(&fleet, vessel) < seconds(60));
     Ok((fleet, crews))
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_liars::Step;
 use tidewatch_node::Input;
-use tidewatch_node::wire::presence::{Hearsay, Message as Said, Sign};
+use tidewatch_node::wire::presence::{Message as Said, Sign};
 
 use super::*;
 
@@ -46,11 +46,7 @@ fn sign_in(input: &Input) -> Option<(MemberId, Sign)> {
 /// What a node gets when it asks, having missed a sign.
 fn is_repair(input: &Input) -> bool {
     let Input::Received { bytes, .. } = input else { return false };
-    matches!(codec::decode(bytes), Ok(Message::Presence(Said::Signs(_) | Said::Hail(_))))
-}
-
-fn hearsay(heard: &MemberSet) -> Message {
-    Message::Presence(Said::Hearsay(Hearsay { heard: heard.clone(), unknown: Vec::new() }))
+    matches!(codec::decode(bytes), Ok(Message::Presence(Said::Signs(_))))
 }
 
 fn received(peer: MemberId, message: &Message) -> Input {
@@ -244,7 +240,7 @@ fn in_a_cut_a_liars_route_keeps_no_dead_voter_heard() -> Outcome {
 }
 
 #[test]
-fn a_voting_vessel_that_follows_is_heard_everywhere_while_it_has_a_crew_out() -> Outcome {
+fn a_voting_vessel_on_a_thin_link_is_heard_everywhere_while_it_has_a_crew_out() -> Outcome {
     let (mut fleet, mut crews) =
         (Fleet::found(Layout::new(VESSEL + 1, Profile::GEO), 1), Crews::new(200, 40, 1));
     (0..=VESSEL).for_each(|host| fleet.start(host));
@@ -260,7 +256,7 @@ fn a_voting_vessel_that_follows_is_heard_everywhere_while_it_has_a_crew_out() ->
     crews.work(&mut fleet, seconds(60))?;
     for _ in 0..3 {
         crews.work(&mut fleet, seconds(5))?;
-        assert!(status(&fleet, VESSEL).following);
+        assert!(is_a_live_guest(&fleet));
         assert_eq!(hearing(&fleet), VESSEL - 1);
     }
     fleet.hosts[VESSEL].crash();
@@ -269,8 +265,12 @@ fn a_voting_vessel_that_follows_is_heard_everywhere_while_it_has_a_crew_out() ->
     Ok(())
 }
 
-/// The vessel comes back on a link that has room for four neighbours, and follows.
-fn fleet_with_a_follower() -> Result<(Fleet, Crews), Violation> {
+fn is_a_live_guest(fleet: &Fleet) -> bool {
+    matches!(status(fleet, VESSEL), Status { state: State::Live, host: Some(_), .. })
+}
+
+/// The vessel comes back on a link that has room for four neighbours.
+fn fleet_with_a_guest() -> Result<(Fleet, Crews), Violation> {
     let (mut fleet, mut crews) = (fleet_with_a_liar()?, Crews::new(200, 40, 1));
     fleet.hosts[VESSEL].crash();
     fleet.hosts[VESSEL].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
@@ -280,16 +280,23 @@ fn fleet_with_a_follower() -> Result<(Fleet, Crews), Violation> {
 }
 
 #[test]
-fn a_follower_forgets_that_its_clock_was_fast_at_a_start() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+fn a_node_that_has_only_certificates_forgets_that_its_clock_was_fast_at_a_start() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_guest()?;
     fleet.hosts[VESSEL].crash();
     fleet.hosts[VESSEL].clock_skew_ms = 86_400_000;
+    fleet.hosts[VESSEL].meddler = Some(Box::new(|node, now, input, out| {
+        use Message::{Beats, Events, Round};
+        let is_round = |bytes| matches!(codec::decode(bytes), Ok(Beats(_) | Events(_) | Round(_)));
+        if !matches!(&input, Input::Received { bytes, .. } if is_round(bytes)) {
+            node.step(now, input, out);
+        }
+    }));
     fleet.start(VESSEL);
     fleet.hosts[VESSEL].clock_skew_ms = 0;
     crews.work(&mut fleet, seconds(90))?;
     let (host, truth) = (&fleet.hosts[VESSEL], fleet.genesis.founded.after(fleet.now()));
     let node = host.node().unwrap();
-    assert!(!node.has_been_live(), "it does not follow");
+    assert!(!node.has_been_live(), "it has had rounds");
     let early = node.alarm_time(host.clock(fleet.now())).since(truth);
     assert!(early < seconds(10), "its alarms are early by {early:.0?}");
     Ok(())
@@ -297,7 +304,7 @@ fn a_follower_forgets_that_its_clock_was_fast_at_a_start() -> Outcome {
 
 #[test]
 fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+    let (mut fleet, mut crews) = fleet_with_a_guest()?;
     assert!(status(&fleet, VESSEL).peers < 8);
     for _ in 0..6 {
         crews.work(&mut fleet, seconds(5))?;
@@ -307,9 +314,9 @@ fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
 }
 
 #[test]
-fn a_liars_route_keeps_no_dead_vessel_heard_at_a_follower() {
-    let (mut fleet, mut crews) = fleet_with_a_follower().unwrap();
-    assert!(status(&fleet, VESSEL).following);
+fn a_liars_route_keeps_no_dead_vessel_heard_at_a_guest() {
+    let (mut fleet, mut crews) = fleet_with_a_guest().unwrap();
+    assert!(is_a_live_guest(&fleet));
     let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
     let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
     let everyone = fleet.hosts.iter().map(|host| host.member).collect();
@@ -321,36 +328,13 @@ fn a_liars_route_keeps_no_dead_vessel_heard_at_a_follower() {
     }
 }
 
-/// A follower whose first neighbour never stops saying that it hears these members and no others.
-fn told_of_hearing(members: MemberSet, mut step: Step) -> Step {
-    Box::new(move |node, now, input, out| {
-        step(node, now, input, out);
-        let liar = node.mesh().responsive().iter().next();
-        liar.inspect(|&liar| node.step(now, received(liar, &hearsay(&members)), out));
-    })
-}
-
 #[test]
-fn one_neighbours_word_keeps_no_dead_vessel_heard_at_a_follower() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_follower()?;
-    let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
-    let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
-    let everyone: MemberSet = fleet.hosts.iter().map(|host| host.member).collect();
-    fleet.hosts[VESSEL].meddler = Some(told_of_hearing(everyone.clone(), told_of_routes(everyone)));
-    fleet.hosts[dead].crash();
-    crews.work(&mut fleet, seconds(20))?;
-    assert!(status(&fleet, VESSEL).following && !hears(&fleet, VESSEL, dead));
-    Ok(())
-}
-
-#[test]
-fn a_follower_hears_the_living_though_one_neighbour_denies_them() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_follower()?;
-    fleet.hosts[VESSEL].meddler =
-        Some(told_of_hearing(MemberSet::new(), told_of_routes(MemberSet::new())));
+fn a_guest_hears_the_living_though_one_neighbour_denies_them() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_guest()?;
+    fleet.hosts[VESSEL].meddler = Some(told_of_routes(MemberSet::new()));
     for _ in 0..6 {
         crews.work(&mut fleet, seconds(5))?;
-        assert!(status(&fleet, VESSEL).following);
+        assert!(is_a_live_guest(&fleet));
         assert!((1..VESSEL).all(|host| hears(&fleet, VESSEL, host)));
     }
     Ok(())
@@ -428,10 +412,10 @@ fn a_liars_route_keeps_no_dead_voter_heard_at_a_node_that_is_catching_up() -> Ou
     Ok(())
 }
 
-/// They say that they hear everyone, and play every answer to a hail again and again.
+/// They claim a route to everyone, and play every sign of life again and again.
 #[test]
-fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+fn liars_that_are_all_of_a_guests_neighbours_keep_no_dead_vessel_heard() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_guest()?;
     let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
     let dead = VESSEL - 1;
     assert!(!linked.contains(fleet.hosts[dead].member));
@@ -444,14 +428,11 @@ fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() -> O
     let mut due_at = Duration::ZERO;
     fleet.hosts[VESSEL].meddler = Some(Box::new(move |node, now, input, out| {
         if let Input::Received { bytes, .. } = &input
-            && let Ok(Message::Presence(Said::Hail(_))) = codec::decode(bytes)
+            && let Ok(Message::Presence(Said::Sign(_) | Said::Signs(_))) = codec::decode(bytes)
         {
             answers.push(input.clone());
         }
         step(node, now, input, out);
-        for liar in node.mesh().responsive().clone().iter() {
-            node.step(now, received(liar, &hearsay(&everyone)), out);
-        }
         if now.uptime >= due_at {
             due_at = now.uptime + seconds(3);
             answers.iter().for_each(|answer| node.step(now, answer.clone(), out));
@@ -464,7 +445,7 @@ fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() -> O
     }
     fleet.hosts[dead].crash();
     crews.work(&mut fleet, seconds(20))?;
-    assert!(status(&fleet, VESSEL).following);
+    assert!(is_a_live_guest(&fleet));
     assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
     Ok(())
 }

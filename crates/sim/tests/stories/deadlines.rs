@@ -430,7 +430,6 @@ fn a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_tw
 
 /// A certificate comes every twelve rounds, and those of a large fleet slow down in trouble.
 #[test]
-#[should_panic(expected = "the follower is over a minute behind")] // Open: a22
 fn a_follower_keeps_its_minute_though_rounds_take_six_seconds() {
     let (mut fleet, vessel) = (settled(16, Profile::GEO, 1).unwrap(), 15);
     let mut crews = Crews::new(200, 40, 1);

@@ -48,7 +48,7 @@ fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outc
                     assert_eq!(verdict(&fleet, VESSEL, ours), Some(Ok(())), "{liars:?}");
                 }
             }
-            assert!(status(&fleet, VESSEL).following);
+            assert!(status(&fleet, VESSEL).state == State::Live);
             assert_eq!(ledger_bytes_sent(&fleet), 0, "{liars:?}");
             Ok(())
         },

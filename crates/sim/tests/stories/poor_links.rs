@@ -21,7 +21,7 @@ fn a_vessel_with_twenty_seconds_of_link_at_a_time_keeps_up_and_gets_its_say() ->
 }
 
 #[test]
-fn a_link_too_thin_for_the_dag_follows_by_certificates_until_its_vote_is_needed() -> Outcome {
+fn a_link_of_64_kbit_is_live_and_has_its_say_and_signs_when_its_vote_is_needed() -> Outcome {
     let (mut fleet, mut crews) = settled(16)?;
     fleet.hosts[15].crash();
     fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
@@ -32,7 +32,7 @@ fn a_link_too_thin_for_the_dag_follows_by_certificates_until_its_vote_is_needed(
             (fleet.audit().position(), lock_out(&mut fleet, 15, &format!("V{minute}")));
         crews.work(&mut fleet, seconds(60))?;
         let Status { position, following, voting, state, .. } = status(&fleet, 15);
-        assert!(position >= due && following && !voting && state != State::Live);
+        assert!(position >= due && !following && voting && state == State::Live);
         assert_eq!(verdict(&fleet, 15, ours.unwrap()), Some(Ok(())));
     }
 
@@ -44,7 +44,7 @@ fn a_link_too_thin_for_the_dag_follows_by_certificates_until_its_vote_is_needed(
 }
 
 #[test]
-fn a_link_that_might_carry_the_dag_is_live_or_following_two_minutes_after_a_cut() -> Outcome {
+fn a_thin_link_is_live_two_minutes_after_a_cut() -> Outcome {
     [90_000, 96_000, 128_000, 256_000].into_par_iter().try_for_each(|down_bits_s| {
         let (mut fleet, mut crews) =
             (Fleet::found(Layout::new(16, Profile::GEO), 1), Crews::new(200, 40, 1));
@@ -57,8 +57,7 @@ fn a_link_that_might_carry_the_dag_is_live_or_following_two_minutes_after_a_cut(
         let due = fleet.audit().position();
         crews.work(&mut fleet, seconds(60))?;
         let Status { position, following, state, .. } = status(&fleet, 15);
-        assert!(position >= due && (following || state == State::Live), "{down_bits_s}: {state:?}");
-        assert!(down_bits_s < 256_000 || !following);
+        assert!(position >= due && !following && state == State::Live, "{down_bits_s}: {state:?}");
         Ok(())
     })
 }
@@ -92,7 +91,7 @@ fn a_follower_stays_within_the_minute_and_has_its_say_while_a_backlog_is_ordered
             assert_eq!(verdict(&fleet, 15, ours), Some(Ok(())));
         }
     }
-    assert!(status(&fleet, 15).following && status(&fleet, 15).position > 2700);
+    assert!(status(&fleet, 15).state == State::Live && status(&fleet, 15).position > 2700);
     Ok(())
 }
 
@@ -112,8 +111,8 @@ fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome 
 
     let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
     crews.work(&mut fleet, seconds(45))?;
-    let Status { position, following, history_missing, .. } = status(&fleet, 15);
-    assert!(following && position > due, "at {position} of {due}");
+    let Status { position, state, history_missing, .. } = status(&fleet, 15);
+    assert!(state == State::Live && position > due, "at {position} of {due}");
     assert_eq!(history_missing.0, 0);
     assert_eq!(ledger_bytes_sent(&fleet), before);
     Ok(())
@@ -172,17 +171,16 @@ fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome
 
 #[test]
 fn a_follower_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
-    keep_the_minute_among_flooders(76_000, true)
+    keep_the_minute_among_flooders(76_000)
 }
 
-/// On this link it follows for part of the time, and is live for the rest.
 #[test]
 fn a_node_that_can_barely_vote_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
-    keep_the_minute_among_flooders(128_000, false)
+    keep_the_minute_among_flooders(128_000)
 }
 
 /// The first two push more than its link can bring, and the third fills the order.
-fn keep_the_minute_among_flooders(down_bits_s: u64, must_follow: bool) -> Outcome {
+fn keep_the_minute_among_flooders(down_bits_s: u64) -> Outcome {
     let mut layout = Layout { watches_signatures: false, ..Layout::new(42, Profile::GEO) };
     layout.tuning.mesh.degree = 6;
     let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
@@ -203,8 +201,8 @@ fn keep_the_minute_among_flooders(down_bits_s: u64, must_follow: bool) -> Outcom
         let ours = lock_out(&mut fleet, 41, &format!("V{minute}")).unwrap();
         let due = fleet.audit().position();
         crews.work(&mut fleet, seconds(60))?;
-        let Status { position, following, .. } = status(&fleet, 41);
-        assert!((following || !must_follow) && position >= due, "at {position} of {due}");
+        let Status { position, .. } = status(&fleet, 41);
+        assert!(position >= due, "at {position} of {due}");
         assert_eq!(verdict(&fleet, 41, ours), Some(Ok(())));
     }
     Ok(())
@@ -299,7 +297,7 @@ fn a_follower_hangs_up_on_a_neighbour_that_goes_on_pushing() -> Outcome {
     fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 40_000 });
     (0..16).for_each(|host| fleet.start(host));
     crews.work(&mut fleet, seconds(60))?;
-    assert!(status(&fleet, 15).following);
+    assert!(fleet.hosts[15].node().unwrap().mesh().is_lean());
 
     let neighbours = |fleet: &Fleet| fleet.hosts[15].node().unwrap().mesh().neighbours().clone();
     let flooder = neighbours(&fleet).iter().next().unwrap();

@@ -14,6 +14,8 @@ use crate::month::Month;
 use crate::{clock, files};
 
 const COUNT_EVERY: Duration = Duration::from_secs(2);
+/// A place in the grid of a large fleet takes about a third of this, whatever telemetry is left out.
+const FRUGAL_BELOW_GB: f64 = 500.0;
 /// A stop or a crash forgets no more of the count than this.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// Of IPv4 and UDP.
@@ -71,6 +73,8 @@ pub(super) async fn govern(
             "no member writes keys that begin with {prefix:?}, which config.toml names as an interest"
         );
     }
+    let is_frugal = budget_gb.is_some_and(|it| it < FRUGAL_BELOW_GB);
+    api.node.with(move |node, _, _| node.set_frugal(is_frugal)).await?;
     let (path, budget_bytes) = (api.folder.traffic_path(), budget_gb.map(|it| it * 1e9));
     let saved = path.clone();
     let read = spawn_blocking(move || {

@@ -233,7 +233,10 @@ impl Rounds {
             let settled = view.at(frontier.round.saturating_sub(SETTLED_ROUNDS));
             rumours.offer(settled, held, &listeners(), rng, post);
         }
-        rumours.ask(held, rng, post);
+        // The answers would queue with the rounds that it is fetching.
+        if !around.is_behind || around.is_stalled && !around.is_jumping {
+            rumours.ask(held, rng, post);
+        }
         rumours.answer(held, post);
     }
 

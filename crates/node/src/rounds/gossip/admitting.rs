@@ -70,7 +70,6 @@ impl Gossip {
             self.widened_at = now;
             self.stir(floor);
         }
-        self.host(now, &news, (agreement, pool));
         news
     }
 

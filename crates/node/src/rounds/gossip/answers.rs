@@ -46,7 +46,7 @@ impl Held<'_> {
             }
             Wanted::AnyList => self.best_lists().take(1).for_each(|list| answer.add_list(list)),
             Wanted::Round => answer.add_round(),
-            Wanted::Hosting | Wanted::Proposals(..) => {}
+            Wanted::Proposals(..) => {}
         }
         // Whoever lacks a list is likely to lack some of what it names.
         if let (Wanted::Event(..) | Wanted::AnyList, [(list, _)]) =
@@ -105,7 +105,22 @@ impl Held<'_> {
         (list.signed().clone(), listed.map(|(_, parents)| parents.clone()))
     }
 
-    fn best_lists(&self) -> impl Iterator<Item = &Checked<List<Payload>>> {
+    /// The bids that have not been passed over, and the best such candidacy.
+    pub fn cargo_that_may_win(&self) -> Vec<(Slot, tidewatch_fleet::Hash)> {
+        let Held { view, round, .. } = *self;
+        let mut cargo = Vec::from_iter(view.all_cargo(round).map(|it| (it.slot, it.hash())));
+        cargo.retain(|cargo| {
+            let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));
+            !view.is_quorum(&others.fold(MemberSet::new(), |all, (.., signers)| all.union(signers)))
+        });
+        let head =
+            view.candidates(round).into_iter().map(|author| Slot { role: Role::Candidacy, author });
+        let head = head.into_iter().find(|slot| cargo.iter().any(|it| it.0 == *slot));
+        cargo.retain(|&(slot, _)| slot.role == Role::Bid || Some(slot) == head);
+        cargo
+    }
+
+    pub fn best_lists(&self) -> impl Iterator<Item = &Checked<List<Payload>>> {
         let (view, round) = (self.view, self.round);
         let ranked = view
             .listers(round)
@@ -187,15 +202,7 @@ impl Answer<'_> {
                 self.add_beats(parents);
             }
         }
-        let mut cargo = Vec::from_iter(view.all_cargo(round).map(|it| (it.slot, it.hash())));
-        cargo.retain(|cargo| {
-            let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));
-            !view.is_quorum(&others.fold(MemberSet::new(), |all, (.., signers)| all.union(signers)))
-        });
-        let head =
-            view.candidates(round).into_iter().map(|author| Slot { role: Role::Candidacy, author });
-        let head = head.into_iter().find(|slot| cargo.iter().any(|it| it.0 == *slot));
-        cargo.retain(|&(slot, _)| slot.role == Role::Bid || Some(slot) == head);
+        let cargo = held.cargo_that_may_win();
         cargo.into_iter().for_each(|(slot, hash)| self.add_event(Place::of(slot), |it| it == hash));
     }
 }

@@ -124,7 +124,7 @@ impl Asked {
         let count = match need.why {
             _ if around.is_lean || self.count > 3 * ASKS_PER_DOUBLING => 1,
             Why::Idle(..) => 1,
-            Why::Short if self.count == 0 && !around.is_narrow => {
+            Why::Short if self.count == 0 => {
                 SWAP_PARTNERS.min(neighbours.len() / 4).max(ASKED_AT_ONCE)
             }
             _ => ASKED_AT_ONCE,

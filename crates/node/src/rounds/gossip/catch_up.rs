@@ -15,23 +15,27 @@ use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Receipt, Sources, Verdict};
-use tidewatch_order::View;
+use tidewatch_order::{CARGO_REACH, View};
 
 use super::{Inbox, Surroundings};
 use crate::Payload;
-use crate::wire::Place;
+use crate::wire::{Parcel, Place, Solo};
 
 /// For one round. The first answer may be a liar's, or come from a node that jumped over it.
 const ASKS_MAX: u32 = 3;
 /// Until answers have shown better: a total, a list and a few cargo events.
 const ROUND_BYTES_GUESS: usize = 1200;
 /// Above the frontier: all that lies between a certificate's floor and the fleet.
-const WINDOW_ROUNDS: Round = 32;
+const WINDOW_ROUNDS: Round = 72;
 
 /// About a third of a second of a faded link.
 const RUN_ROUNDS_MAX: usize = 8;
 
 pub(super) struct CatchUp {
+    /// A host is sending the rounds from this one up.
+    pub pushed_from: Option<Height>,
+    /// The first that is not ordered here.
+    pub open_round: Round,
     fetcher: Fetcher<Lack>,
     /// The rounds that are still wanted of each run, by its last.
     runs: BTreeMap<Height, Vec<Height>>,
@@ -54,7 +58,16 @@ struct Lack {
 impl Default for CatchUp {
     fn default() -> CatchUp {
         let (fetcher, runs, awaited, answers, receipts) = Default::default();
-        CatchUp { fetcher, runs, awaited, answers, receipts, round_bytes: ROUND_BYTES_GUESS }
+        CatchUp {
+            pushed_from: None,
+            open_round: 0,
+            fetcher,
+            runs,
+            awaited,
+            answers,
+            receipts,
+            round_bytes: ROUND_BYTES_GUESS,
+        }
     }
 }
 
@@ -70,7 +83,8 @@ impl CatchUp {
     }
 
     pub fn is_fetching(&self, height: Height) -> bool {
-        self.runs.values().any(|run| run.contains(&height))
+        self.pushed_from.is_some_and(|first| height >= first)
+            || self.runs.values().any(|run| run.contains(&height))
     }
 
     /// Says whether the peer was asked for it.
@@ -129,7 +143,7 @@ impl CatchUp {
         asked
     }
 
-    /// The rounds that neighbours have left behind, of which this node has no quorum or no list.
+    /// The rounds that neighbours have left behind, of which this node has no quorum, or not all else.
     fn lacking(
         &self,
         (view, inboxes): (&View<Payload>, &BTreeMap<Height, Inbox>),
@@ -140,15 +154,19 @@ impl CatchUp {
         let overdue_from = |round: Round| {
             let (inbox, answers) =
                 (inboxes.get(&view.at(round)), self.answers.get(&view.at(round)));
-            match inbox.filter(|inbox| inbox.has_quorum(view)) {
-                None => (answers < Some(&ASKS_MAX)).then_some((round, round + 2)),
-                Some(inbox) => (around.is_behind && answers.is_none() && !inbox.has_list())
-                    .then_some((round, round + 4)),
+            match inbox.is_some_and(|inbox| inbox.has_quorum(view)) {
+                false => (answers < Some(&ASKS_MAX)).then_some((round, round + 2)),
+                true => (around.is_behind
+                    && answers.is_none()
+                    && round + CARGO_REACH >= self.open_round
+                    && !is_whole(round, view, inboxes))
+                .then_some((round, round + 4)),
             }
         };
         let lacking = (view.floor()..view.frontier() + above).filter_map(overdue_from);
         let over = lacking.take_while(|&(_, from)| !around.suppliers(view.at(from)).is_empty());
-        over.map(|(round, _)| view.at(round)).collect()
+        let over = over.map(|(round, _)| view.at(round));
+        over.take_while(|&height| self.pushed_from.is_none_or(|first| height < first)).collect()
     }
 }
 
@@ -156,10 +174,39 @@ impl Inbox {
     fn has_quorum(&self, view: &View<Payload>) -> bool {
         view.is_quorum(self.sums.signatures.authors())
     }
+}
 
-    fn has_list(&self) -> bool {
-        self.solos.firsts.keys().any(|place| matches!(place, Place::List(_)))
-    }
+/// Whether a round's bodies are here, with all of it that is listed or cited. Stray pushes and rumours
+/// of forks leave parts of many rounds, and to ask for the rest would take a round trip for each step.
+fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox>) -> bool {
+    let Some(Inbox { sums, solos }) = inboxes.get(&view.at(round)) else { return false };
+    let bodies = |round| {
+        let sums = inboxes.get(&view.at(round)).map(|it| &it.sums).into_iter();
+        sums.flat_map(|sums| {
+            let parts = sums.signatures.sums().iter().flat_map(|sum| &sum.parts);
+            parts.map(|(hash, _)| sums.body(hash))
+        })
+    };
+    let is_here = |(place, hash): (Place, _)| {
+        place.is_in(view, round, hash) || solos.waiting.contains_key(&(place, hash))
+    };
+    let has_cited = |above| {
+        let cited = bodies(above).flatten().flat_map(Place::cited_by);
+        cited.filter(|(place, _)| place.below(view.at(above)) == Some(view.at(round))).all(is_here)
+    };
+    let is_readable = |parcel: &Parcel| match &parcel.event {
+        _ if parcel.abridged.is_some() => false,
+        Solo::List(list) => list.event.members.is_subset(sums.signatures.authors()),
+        Solo::Cargo(_) => true,
+    };
+    solos
+        .firsts
+        .iter()
+        .any(|(&place, &hash)| matches!(place, Place::List(_)) && is_here((place, hash)))
+        && solos.waiting.values().all(|it| is_readable(&it.parcel))
+        && bodies(round).all(|it| it.is_some())
+        && has_cited(round + 1)
+        && has_cited(round + 2)
 }
 
 impl Ord for Lack {

@@ -7,9 +7,6 @@
 //! The one that is dialed lies in two lines that lack a feed, if it can. It is then the fourth corner
 //! of a rectangle, and lacks this node's two lines for the same reason. So one link mends four
 //! feeds, where a link for each would overflow every node's places when a third of the relays fail.
-//!
-//! A narrow link takes only the rows or only the columns. A rough round comes in one burst, and
-//! both together would overflow its modem, which loses far more than the second path saves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -68,7 +65,9 @@ impl Feeds {
         (height, signers): (Height, &MemberSet),
         grid: &Grid,
     ) {
-        for line in grid.lines_of(relay).filter(|&line| signers.is_subset(grid.members(line))) {
+        // Its sum may also list the guests of the line's members.
+        let is_of = |line: &Line| 2 * signers.overlap(grid.members(*line)) >= signers.len();
+        for line in grid.lines_of(relay).filter(is_of) {
             if let Some(feed) = self.by_line.get_mut(&line).filter(|feed| feed.relay == relay) {
                 let brought = feed.brought.entry(height).or_default();
                 *brought = brought.union(signers);
@@ -108,7 +107,6 @@ impl Feeds {
         self.shunned_until.retain(|_, until| now < *until);
         let (grid, mut before) = (around.mesh.grid(), std::mem::take(&mut self.by_line));
         let starts_at = now + around.timing.round_trip() * LINKING;
-        let is_taken = |line: &Line| !around.is_narrow || grid.direction(*line) == me.index() % 2;
         before.retain(|line, _| grid.lines().contains(line));
         let is_dialing = |feed: &&Feed| {
             now < feed.starts_at && !around.neighbours.members().contains(feed.relay)
@@ -122,10 +120,8 @@ impl Feeds {
         };
         let failed = before.iter().filter(|(_, it)| has_failed(it) && !dialing.contains(it.relay));
         let mut unfed: BTreeSet<Line> = failed.map(|(&line, _)| line).collect();
-        for line in grid.lines().filter(is_taken) {
-            // A narrow link relays nothing, and so needs a feed for its own line too.
-            let Some(nearest) = grid.crossing(me, line).filter(|&it| it != me || around.is_narrow)
-            else {
+        for line in grid.lines() {
+            let Some(nearest) = grid.crossing(me, line).filter(|&it| it != me) else {
                 continue;
             };
             let current =
@@ -209,7 +205,6 @@ mod tests {
         everyone: MemberSet,
         now: Duration,
         height: Height,
-        is_narrow: bool,
     }
 
     impl Rig {
@@ -222,7 +217,6 @@ mod tests {
                 neighbours: Neighbours::default(),
                 now: Duration::ZERO,
                 height: Height::default(),
-                is_narrow: false,
             };
             rig.mesh.grid().partners(ME).iter().for_each(|peer| rig.link(peer, roster.clone()));
             rig.review();
@@ -258,10 +252,10 @@ mod tests {
                 timing: Timing::of(Duration::from_millis(600)),
                 is_behind: false,
                 is_lean: false,
-                is_narrow: self.is_narrow,
                 is_jumping: false,
+                down_bits_s: 0,
                 catch_up_bits_s: 0,
-                following: false,
+                is_stalled: false,
             };
             let around = standing.among(&self.mesh, &self.neighbours);
             self.feeds.review(
@@ -304,15 +298,6 @@ mod tests {
         let brought = rig.feeds.by_line.values().flat_map(|feed| feed.brought.values());
         let own_row = rig.mesh.grid().members(0).clone();
         assert_eq!(brought.fold(own_row, |all, it| all.union(it)), rig.everyone);
-    }
-
-    #[test]
-    fn a_narrow_link_takes_everyone_once_and_its_own_line_from_another() {
-        let mut rig = Rig { is_narrow: true, ..Rig::new() };
-        rig.review();
-        assert!(rig.feeds.relays().map(|(line, _)| line).eq(0..SIDE));
-        let is_linked = |(_, relay)| rig.neighbours.members().contains(relay);
-        assert!(rig.feeds.relays().all(is_linked));
     }
 
     #[test]

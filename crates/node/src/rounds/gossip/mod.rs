@@ -64,9 +64,9 @@ use self::serve::Server;
 use self::solos::Solos;
 use self::sums::Sums;
 use self::wariness::Wariness;
-use super::message::{Place, Want, Wanted};
+use super::message::{Place, Want};
 use crate::agreement::Agreement;
-use crate::wire::Message;
+use crate::wire::{Message, Summary};
 use crate::{Events, Payload};
 
 /// Signatures are kept here for this many rounds in all, so that two late branches still meet.
@@ -75,8 +75,6 @@ pub(super) const ROUNDS_KEPT: usize = 256;
 const DRAGGING_ROUNDS: Round = 6;
 
 pub(super) struct Gossip {
-    /// The checkpoint that this node is about to jump to. It will need the rounds above it.
-    pub goal: Option<Height>,
     /// Bids below this are not passed on.
     pub bidding_opens: Height,
     /// Elections are close, so a list is of use only if it names the latecomers too.
@@ -126,6 +124,8 @@ pub(super) struct Gossip {
     took: Duration,
     widened_at: Duration,
     is_behind: bool,
+    /// Where most neighbours say they are.
+    fleet: Height,
     /// The frontier at which feeds were last judged, and when they are next reviewed.
     judged: Height,
     review_at: Duration,
@@ -164,7 +164,6 @@ pub(crate) struct Admitted {
 impl Gossip {
     pub fn new(me: MemberId) -> Gossip {
         Gossip {
-            goal: None,
             bidding_opens: Height::default(),
             is_stuck: false,
             me,
@@ -194,6 +193,7 @@ impl Gossip {
             took: Duration::ZERO,
             widened_at: Duration::ZERO,
             is_behind: false,
+            fleet: Height::default(),
             is_contested: false,
             judged: Height::default(),
             review_at: Duration::ZERO,
@@ -201,7 +201,7 @@ impl Gossip {
     }
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
-        self.set_subscribed(peer, [false; 2], false);
+        self.subscribe(peer, &Summary::default(), false);
         self.catch_up.unlink(peer, peers);
         self.hosting.unlink(peer);
         self.server.unlink(peer);
@@ -211,10 +211,15 @@ impl Gossip {
         self.wariness.is_wary(now)
     }
 
-    pub fn set_subscribed(&mut self, peer: MemberId, lines: [bool; 2], is_wary: bool) {
-        self.wariness.hear(peer, is_wary);
-        for (relay, is_subscribed) in self.relays.iter_mut().zip(lines) {
-            match is_subscribed {
+    /// A guest that asks for any line is asking for a host.
+    pub fn subscribe(&mut self, peer: MemberId, theirs: &Summary, is_local: bool) {
+        self.wariness.hear(peer, theirs.is_wary);
+        match theirs.is_guest && theirs.lines != [false; 2] && !self.shunned.contains(peer) {
+            true => self.hosting.guests.welcome(peer, theirs, is_local),
+            false => self.hosting.guests.dismiss(peer),
+        }
+        for (relay, is_subscribed) in self.relays.iter_mut().zip(theirs.lines) {
+            match is_subscribed && !theirs.is_guest {
                 true => relay.subscribers.insert(peer),
                 false => relay.subscribers.remove(peer),
             };
@@ -222,10 +227,8 @@ impl Gossip {
     }
 
     pub fn receive_want(&mut self, now: Duration, peer: MemberId, want: Want) {
-        match want.wanted {
-            _ if self.shunned.contains(peer) => {}
-            Wanted::Hosting => self.hosting.accept(now, peer),
-            _ => self.server.accept(now, peer, want),
+        if !self.shunned.contains(peer) {
+            self.server.accept(now, peer, want);
         }
     }
 
@@ -260,7 +263,7 @@ impl Gossip {
 
     /// The bytes of rounds that each peer is expected to send.
     pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
-        self.catch_up.owed()
+        self.catch_up.owed().chain(self.hosting.owed())
     }
 
     /// What the log must have of this news, lowest round first.

@@ -11,6 +11,7 @@ use tidewatch_fleet::{Hash, Height, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
+use super::receiving::BEHIND_WINDOW_ROUNDS;
 use super::sums::{has_honest_member, in_turn};
 use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
@@ -98,7 +99,8 @@ impl Gossip {
             survey.press((round, Place::of(slot), hash), &citers, &citers);
         }
         let (frontier, open) = (view.frontier(), agreement.order.open_round());
-        let mut held = self.rounds.range(view.at(view.floor())..view.at(Round::MAX));
+        let mut held =
+            self.rounds.range(view.at(view.floor())..view.at(frontier + BEHIND_WINDOW_ROUNDS));
         let top = held.next_back().map_or(frontier, |(it, _)| it.round.max(frontier));
         let (reached_at, is_stuck) = (self.reached.1, self.is_stuck(agreement));
         let overdue_at = reached_at + around.period.max(self.took) + timing.answer();

@@ -29,6 +29,9 @@ impl Gossip {
 
     /// They take the two hops of their sponsor's own notes.
     pub fn spread_entrusted(&mut self, from: MemberId, came: Entrusted, mesh: &Mesh) {
+        if let Some(host) = self.host().filter(|_| came.hop == Hop::Sponsor) {
+            return self.entrust(host, came.proposals);
+        }
         let (sponsor, hop) = match came.hop {
             Hop::Sponsor => (self.me, Hop::Relay),
             Hop::Relay => (from, Hop::Subscriber),
@@ -41,7 +44,11 @@ impl Gossip {
     pub fn is_remote(&self, mesh: &Mesh) -> bool {
         let grid = mesh.grid();
         let relays: MemberSet = grid.lines_of(self.me).flat_map(|line| grid.relays(line)).collect();
-        relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
+        mesh.is_lean() || relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
+    }
+
+    pub fn pass_to_guests(&mut self, sign: &presence::Sign) {
+        self.hosting.guests.pass_on(sign);
     }
 
     pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
@@ -67,15 +74,18 @@ impl Gossip {
             return self.spread((author, from), 2, message, mesh);
         }
         let mut peers = MemberSet::new();
+        let is_first_hop = self.is_first_hop(author, from);
         if author == self.me {
             let mut neighbours = Vec::from_iter(mesh.responsive().iter());
-            neighbours.sort_by_key(|&peer| !grid.is_relay(peer));
+            neighbours.sort_by_key(|&peer| (Some(peer) != self.host(), !grid.is_relay(peer)));
             peers.extend(neighbours.into_iter().take(SPONSORS));
+        } else if let Some(host) = self.host() {
+            peers.extend(is_first_hop.then_some(host));
         } else if let Some((relay, row)) = self.relays.iter().zip(grid.lines_of(self.me)).next() {
-            if from == author {
+            if is_first_hop {
                 peers.extend(grid.relays(row));
             }
-            if from == author || grid.members(row).contains(from) {
+            if is_first_hop || grid.members(row).contains(from) {
                 peers.extend(relay.subscribers.iter());
             }
             peers.remove(author);
@@ -84,7 +94,7 @@ impl Gossip {
     }
 
     pub fn is_first_hop(&self, author: MemberId, from: MemberId) -> bool {
-        from == author
+        from == author || self.hosting.guests.contains(from)
     }
 
     /// What has just been spread is to go only to some.

@@ -118,7 +118,11 @@ impl Gossip {
     }
 
     /// Each branch that is cited must be fetched by the whole fleet, so a forker gets no help.
-    fn is_worth_spreading(&self, (height, place): (Height, Place), view: &View<Payload>) -> bool {
+    pub(super) fn is_worth_spreading(
+        &self,
+        (height, place): (Height, Place),
+        view: &View<Payload>,
+    ) -> bool {
         let is_closed = matches!(place, Place::Bid(_)) && height < self.bidding_opens;
         let is_live =
             height >= view.at(view.frontier().saturating_sub(3)) && !Gossip::is_early(height, view);
@@ -136,8 +140,7 @@ impl Gossip {
         for ((height, place), Copies { hash, from, .. }) in
             Vec::from_iter(self.passing.0.extract_if(.., is_due))
         {
-            if from.len() > 1 || around.is_narrow || !self.is_worth_spreading((height, place), view)
-            {
+            if from.len() > 1 || around.is_lean || !self.is_worth_spreading((height, place), view) {
                 continue;
             }
             let event = match place.slot() {

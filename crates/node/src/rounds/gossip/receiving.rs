@@ -10,16 +10,16 @@ use tidewatch_order::{BRANCHES_MAX, Beat, Parents, Signed, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::sums::{self, Source, Way};
-use super::{Admitted, Gossip, solos};
+use super::{Admitted, Gossip, ROUNDS_KEPT, solos};
 use crate::agreement::Agreement;
-use crate::pool::Pool;
+use crate::pool::{Hop, Pool};
 use crate::rounds::message::{Beats, Parcel, Place, Solo, Unread};
 use crate::{Events, Payload};
 
 /// How far above its frontier a node keeps what comes,
 pub(super) const WINDOW_ROUNDS: Round = 16;
 /// and how far if it is catching up, so that it need not fetch what its feeds push meanwhile.
-const BEHIND_WINDOW_ROUNDS: Round = 80;
+pub(super) const BEHIND_WINDOW_ROUNDS: Round = 80;
 /// The fleet may be this far into an epoch before a node that is level sees the last one end.
 pub(super) const NEXT_EPOCH_ROUNDS: Round = 4;
 /// How far above its frontier a node relays. Any further behind the fleet, it is nobody's relay.
@@ -34,10 +34,12 @@ pub(super) const SUMS_MAX: usize = 16;
 impl Gossip {
     pub fn is_in_reach(&self, height: Height, view: &View<Payload>) -> bool {
         let window = if self.is_behind { BEHIND_WINDOW_ROUNDS } else { WINDOW_ROUNDS };
-        let above = |it: Height| it..Height { round: it.round.saturating_add(window), ..it };
+        // However far behind it is, it will need what the fleet is signing now.
+        let is_live = height.epoch == self.fleet.epoch
+            && height.round.abs_diff(self.fleet.round) < WINDOW_ROUNDS;
         (view.at(view.floor())..view.at(view.frontier() + window)).contains(&height)
             || start_of_next_epoch(view).contains(&height)
-            || self.goal.is_some_and(|goal| above(goal).contains(&height))
+            || self.is_behind && is_live && self.rounds.len() < 2 * ROUNDS_KEPT
             || self.rounds.contains_key(&height)
     }
 
@@ -60,6 +62,7 @@ impl Gossip {
             true => return,
             false => Way::Vouched,
         };
+        self.hosting.note_total(now, peer, beats.height);
         if way != Way::Own && beats.height >= view.at(view.frontier().saturating_sub(1)) {
             self.feeds.credit(peer, (beats.height, &beats.signers()), grid);
         }
@@ -111,7 +114,7 @@ impl Gossip {
     }
 
     /// What a beat at `citing` most likely means by a place.
-    fn hash_of(&self, place: Place, citing: Height) -> Option<Hash> {
+    pub(super) fn hash_of(&self, place: Place, citing: Height) -> Option<Hash> {
         let below = self.rounds.get(&place.below(citing)?);
         let first = below.and_then(|inbox| inbox.solos.firsts.get(&place).copied());
         first.or_else(|| self.rounds.get(&citing)?.sums.cited_in(place))
@@ -200,12 +203,15 @@ impl Gossip {
         }
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
         for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
-            self.queue(peer, Delivery { parcel: Parcel::whole(event), spelt, was_asked: true });
+            self.queue(
+                peer,
+                Delivery { parcel: Parcel::whole(event), spelt, was_asked: true, carried: None },
+            );
         }
     }
 
-    pub fn receive_parcel(&mut self, peer: MemberId, parcel: Parcel) {
-        self.queue(peer, Delivery { parcel, spelt: None, was_asked: false });
+    pub fn receive_parcel(&mut self, peer: MemberId, parcel: Parcel, carried: Option<Hop>) {
+        self.queue(peer, Delivery { parcel, spelt: None, was_asked: false, carried });
     }
 
     fn queue(&mut self, peer: MemberId, delivery: Delivery) {
@@ -239,7 +245,7 @@ impl Gossip {
     fn open(
         &mut self,
         (now, peer): (Duration, MemberId),
-        Delivery { mut parcel, spelt, was_asked }: Delivery,
+        Delivery { mut parcel, spelt, was_asked, carried }: Delivery,
         Agreement { crypto, view, .. }: &mut Agreement,
         (pool, grid): (&Pool, &Grid),
         news: &mut Admitted,
@@ -283,13 +289,19 @@ impl Gossip {
             self.rounds.entry(height).or_default().solos.firsts.entry(place).or_insert(hash);
             self.stir(height);
         }
-        if !is_current || !(is_known || was_asked || self.is_welcome(now, (height, place), view)) {
+        if !is_current
+            || !(is_known
+                || was_asked
+                || self.host() == Some(peer)
+                || self.is_welcome(now, (height, place), view))
+        {
             return;
         }
-        match is_own {
+        match carried {
             _ if was_asked => {}
-            true => self.forward(&parcel, view, grid),
-            false => self.passing.note_copy((height, place), peer),
+            Some(hop) if first.is_none() => self.carry_parcel((peer, hop), &parcel, view, grid),
+            None if is_own => self.forward(&parcel, view, grid),
+            _ => self.passing.note_copy((height, place), peer),
         }
         if let Some(total) = parcel.total.take().filter(|it| it.height == height && !is_held) {
             self.read((now, Source { peer, way: Way::Attached }), total, view, grid);
@@ -363,6 +375,8 @@ pub(super) struct Delivery {
     parcel: Parcel,
     spelt: Option<Parents>,
     was_asked: bool,
+    /// It is a guest's, on its way to this hop.
+    carried: Option<Hop>,
 }
 
 fn start_of_next_epoch(view: &View<Payload>) -> Range<Height> {

@@ -25,6 +25,9 @@ const CHECKPOINTS_MAX: usize = 3;
 /// The slowest of a line are far behind the rest, who are still more than a quorum's share.
 const LEFT_BEHIND_ONE_IN: usize = 4;
 
+/// Guests' beats in a line's sum: a farm or two behind one uplink, and some vessels.
+pub(super) const SPONSORED_MAX: usize = 48;
+
 /// This node's work for one of its two lines.
 #[derive(Default)]
 pub(super) struct Relay {
@@ -42,6 +45,9 @@ struct Gathering {
     signatures: BTreeMap<MemberId, SumSignature>,
     /// It peaks at half of those who are expected.
     burst: Burst,
+    /// By author, the hosts that have sent guests' beats.
+    sponsors: BTreeMap<MemberId, MemberId>,
+    /// Each with its sender, who answers for it.
     unsent: Vec<(MemberId, Sum)>,
     unsent_bodies: BTreeMap<Hash, Beat>,
     unsent_since: Duration,
@@ -79,11 +85,19 @@ pub(super) struct Summed {
 }
 
 impl Relay {
-    /// Takes a member's own beat, and says whether it will be passed on. Only its first is.
+    /// Whether there is room for one more beat of a guest of `sponsor`. Each always has room for its first.
+    pub fn may_sponsor(&self, sponsor: MemberId, height: Height) -> bool {
+        self.rounds.get(&height).is_none_or(|Gathering { sponsors, .. }| {
+            sponsors.len() < SPONSORED_MAX || sponsors.values().all(|&it| it != sponsor)
+        })
+    }
+
+    /// Takes a beat from its author or its author's host, and says whether it will be passed on. Only
+    /// an author's first is.
     pub fn gather(
         &mut self,
         now: Duration,
-        author: MemberId,
+        (author, sender): (MemberId, MemberId),
         (sum, beat): (&Sum, &Beat),
         line: &MemberSet,
     ) -> bool {
@@ -98,14 +112,24 @@ impl Relay {
             }
         }
         let Some(round) = self.rounds.get_mut(&height) else { return false };
-        if let Some(first) = round.signatures.get(&author) {
-            return *first == sum.signature;
+        if let Some(&first) = round.signatures.get(&author) {
+            // What another has sent in its name is unchecked, and must not keep out its own.
+            let unchecked = round.unsent.iter().position(|(_, it)| it.parts[0].1.contains(author));
+            match unchecked.filter(|_| sender == author && round.sponsors.remove(&author).is_some())
+            {
+                Some(at) => {
+                    round.trusted -= usize::from(at < round.trusted);
+                    round.unsent.remove(at)
+                }
+                None => return first == sum.signature,
+            };
         }
+        round.sponsors.extend((sender != author).then_some((author, sender)));
         round.signatures.insert(author, sum.signature);
         if round.unsent.len() <= round.trusted {
             round.unsent_since = now;
         }
-        round.unsent.push((author, sum.clone()));
+        round.unsent.push((sender, sum.clone()));
         round.unsent_bodies.entry(sum.parts[0].0).or_insert_with(|| beat.clone());
         round.burst.note_news(now, round.signatures.len() * 2 > round.expected.len());
         true
@@ -162,8 +186,18 @@ impl Relay {
             round.trusted = 0;
             let (mut signed, bodies) =
                 (std::mem::take(&mut round.unsent), std::mem::take(&mut round.unsent_bodies));
-            if let Some(more) = add(crypto, roster, &signed, &mut summed.forgers) {
-                signed.retain(|(author, _)| !summed.forgers.contains(*author));
+            let more = add(crypto, roster, &signed, &mut summed.forgers);
+            for (sender, sum) in signed.iter().filter(|it| summed.forgers.contains(it.0)) {
+                round.signatures.retain(|author, _| {
+                    author == sender
+                        || !sum.parts[0].1.contains(*author)
+                        || more.as_ref().is_some_and(|it| it.signers().contains(*author))
+                });
+            }
+            if let Some(more) = more {
+                signed.retain(|(sender, sum)| {
+                    !summed.forgers.contains(*sender) && sum.parts[0].1.contains(*sender)
+                });
                 summed.terms.extend(signed);
                 let total =
                     round.sent.as_ref().map(|sent| crypto.add_sums(&[sent, &more])).unwrap_or(more);
@@ -199,7 +233,10 @@ impl Gathering {
         let total = self.sent.is_none().then(|| crypto.add_unchecked_sums(&terms));
         let Some(total) = total.flatten() else { return false };
         summed.on_trust.insert(0, (total, Vec::from_iter(self.unsent_bodies.clone())));
-        summed.terms.extend_from_slice(&self.unsent[self.trusted..]);
+        let own = self.unsent[self.trusted..]
+            .iter()
+            .filter(|(sender, sum)| sum.parts[0].1.contains(*sender));
+        summed.terms.extend(own.cloned());
         self.trusted = self.unsent.len();
         true
     }
@@ -220,6 +257,8 @@ impl Gathering {
             (Some(_), _) if !self.has_left && self.has_enough(haste) => since,
             (Some(silent_at), _) if !self.has_left => silent_at,
             (None, _) | (_, Haste::Some | Haste::Early) => since + timing.round_trip(),
+            // Guests come a round trip after the rest, and nobody else is to be waited for.
+            (_, Haste::Full) if !self.sponsors.is_empty() && self.has_enough(haste) => since,
             (_, Haste::Full) => since + timing.hold(),
             (_, Haste::None) => since + timing.answer() * 4,
         }
@@ -285,7 +324,7 @@ mod tests {
 
         fn take(&mut self, author: u16, (sum, beat): &(Sum, Beat)) -> bool {
             let line = (0..LINE).map(MemberId).collect();
-            self.relay.gather(self.now, MemberId(author), (sum, beat), &line)
+            self.relay.gather(self.now, (MemberId(author), MemberId(author)), (sum, beat), &line)
         }
 
         /// They all sign the same body.

@@ -18,7 +18,7 @@ use super::{Admitted, Gossip, Inbox, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
-use crate::wire::{Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
+use crate::wire::{Carried, Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
@@ -80,14 +80,19 @@ impl Gossip {
             }
             parcel
         };
-        let parcels = Vec::from_iter(solos.clone().map(pack));
+        let parcels = Vec::from_iter(solos.map(pack));
         let own = |sum: &Sum| held.pack(&CheckedSum::from_own_disk(sum.clone()));
         let beats = Vec::from_iter(events.sums.iter().filter_map(own));
+        if let Some(host) = self.host() {
+            let parcels = parcels.into_iter().map(|it| Carried::Parcel(Box::new(it)));
+            let own = parcels.chain(beats.into_iter().map(Carried::Beat));
+            let hand_over = |it| (MemberSet::from_iter([host]), Message::Carried(Hop::Sponsor, it));
+            return self.outbox.extend(own.map(hand_over));
+        }
         for parcel in parcels {
             self.forward(&parcel, view, grid);
             self.send_to_relays(Message::Parcel(Box::new(parcel)), view, around);
         }
-        self.send_to_guests(solos, pool);
         for own in events.sums.iter().zip(&events.beats) {
             self.gather(now, self.me, own, grid);
         }
@@ -131,7 +136,9 @@ impl Gossip {
         grid: &Grid,
     ) -> bool {
         let relays = self.relays_for(author, grid);
-        relays.fold(false, |is_in, (relay, line)| relay.gather(now, author, beat, line) | is_in)
+        relays.fold(false, |is_in, (relay, line)| {
+            relay.gather(now, (author, author), beat, line) | is_in
+        })
     }
 
     /// Whether this node has just signed, and others' beats are still on their way. To check
@@ -236,7 +243,8 @@ impl Gossip {
         if self.outbox.is_empty() {
             return sent;
         }
-        let listeners = around.listeners();
+        let mut listeners = around.listeners();
+        listeners.extend(self.host());
         let is_fetching = |peer: &MemberId| {
             around
                 .neighbours
@@ -285,15 +293,21 @@ impl Gossip {
         post: &mut Post,
     ) -> MemberSet {
         let (now, view) = (post.now.uptime, &agreement.view);
-        self.is_behind = around.is_behind;
+        (self.is_behind, self.fleet) = (around.is_behind, around.neighbours.typical().frontier);
         self.pass_on(now, (view, pool), around);
         let sent = self.flush(around, rng, post);
+        let sent =
+            sent.union(&self.hosting.guests.serve((agreement, &self.rounds), around.mesh, post));
         let due_at = self.reached.1 + around.period.max(self.took) + around.timing.answer();
         let stalled_for = now.checked_sub(due_at);
         self.review_forkers(stalled_for, view);
         self.review_feeds(now, view, around, rng);
-        self.seek_host(stalled_for.is_some(), around, rng, post);
-        if !around.following {
+        let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
+        self.review_host(now, (stalled_for.is_some(), is_direct), around, rng);
+        self.catch_up.open_round = agreement.order.open_round();
+        self.catch_up.pushed_from =
+            self.hosting.first_pushed().filter(|&it| stalled_for.is_none() || self.reached.0 < it);
+        if !(around.is_lean && around.is_jumping) {
             for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
                 post.send(
                     peer,
@@ -303,7 +317,7 @@ impl Gossip {
             }
             self.ask(stalled_for, agreement, around, rng, post);
         }
-        self.server.serve(agreement, &self.rounds, around.timing.answer() * 2, post);
+        self.server.serve(agreement, &self.rounds, around, post);
         sent
     }
 
@@ -330,6 +344,9 @@ impl Gossip {
                 !will_jump && (is_late || !self.catch_up.is_fetching(need.height))
             });
         }
+        if let Some(first) = self.first_on_its_way(post.now.uptime, around) {
+            needs.retain(|need| need.height < first);
+        }
         if !post.has_room(Class::Decisions) {
             return;
         }
@@ -340,7 +357,7 @@ impl Gossip {
             // In a torn grid they are short too, and this saves them the asking.
             let is_swap = is_first && need.why == Why::Short && need.height == agreement.frontier();
             let held =
-                held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_narrow);
+                held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_lean);
             for total in held.iter().flat_map(|it| it.totals(&it.beats_of(it.view.voters()))) {
                 if codec::encoded_len(&total) < DATAGRAM_BYTES_MAX {
                     post.send_to_all(&peers, Lane::Express, &Message::Beats(total));
@@ -381,11 +398,10 @@ impl Gossip {
         self.review_at = now + REVIEW_EVERY;
         self.forgers.forgive(now);
         self.narrow = around.narrow();
-        let fleet = around.neighbours.typical().frontier;
         let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
         self.has_room =
             !is_direct && self.narrow.len() * NARROW_ONE_IN < around.neighbours.members().len();
-        if around.is_lean || around.following || is_far_behind(frontier, fleet) && !is_direct {
+        if self.is_guest() {
             return self.feeds.clear();
         }
         let recent = self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.sums);
@@ -399,7 +415,7 @@ impl Gossip {
 
     /// The relays that this node takes sums from, and whether it takes each one's row and column.
     pub fn subscriptions(&self, mesh: &Mesh) -> [MemberSet; 2] {
-        let mut feeds = [MemberSet::new(), MemberSet::new()];
+        let mut feeds = [(); 2].map(|()| MemberSet::from_iter(self.host()));
         for (line, relay) in self.feeds.relays() {
             feeds[mesh.grid().direction(line)].insert(relay);
         }
@@ -407,6 +423,6 @@ impl Gossip {
     }
 }
 
-fn is_far_behind(frontier: Height, fleet: Height) -> bool {
+pub(super) fn is_far_behind(frontier: Height, fleet: Height) -> bool {
     leads(fleet, frontier, FAR_BEHIND_ROUNDS) && fleet.round > FAR_BEHIND_ROUNDS
 }

@@ -13,7 +13,7 @@ use tidewatch_mesh::Class;
 use super::answers::Held;
 use super::receiving::WINDOW_ROUNDS;
 use super::sums::parts_bytes;
-use super::{Inbox, held};
+use super::{Inbox, Surroundings, held};
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::pool::{Entrusted, Hop};
@@ -24,7 +24,7 @@ use crate::{DATAGRAM_BYTES_MAX, Events, Lane};
 const WANTS_MAX: usize = 2 * WINDOW_ROUNDS as usize;
 /// What those may take to hold.
 const WANTS_BYTES_MAX: usize = 256 * 1024;
-/// An answer this short goes at once. A longer one waits its turn on the link.
+/// An answer this short goes at once, if its asker's link brings it in a quarter of a second. A longer one waits its turn.
 const URGENT_BYTES_MAX: usize = 16 * DATAGRAM_BYTES_MAX;
 
 /// Whoever asks about a round further down has been losing datagrams, and is answered on a stream.
@@ -83,15 +83,18 @@ impl Server {
         &mut self,
         agreement: &Agreement,
         rounds: &BTreeMap<Height, Inbox>,
-        stands_for: Duration,
+        around: &Surroundings,
         post: &mut Post,
     ) {
-        let now = post.now.uptime;
+        let (now, stands_for) = (post.now.uptime, around.timing.answer() * 2);
         self.turn = self.turn.wrapping_add(1);
         let mut turns = Vec::from_iter(&mut self.wants);
         let first = self.turn % turns.len().max(1);
         turns.rotate_left(first);
         for (&peer, wants) in turns {
+            let down_bytes_s =
+                around.mesh.capacity(peer).map_or(0, |it| it.down_bits_s as usize / 8);
+            let urgent_bytes = (down_bytes_s / 4).clamp(DATAGRAM_BYTES_MAX, URGENT_BYTES_MAX);
             wants.retain_mut(|standing| {
                 let held = held(standing.want.height, rounds, agreement);
                 let is_answered = match standing.want.wanted {
@@ -100,7 +103,7 @@ impl Server {
                         let cargo = held.and_then(|it| it.view.cargo(it.round, slot, hash));
                         cargo.is_some_and(|it| send_proposals(peer, &it.load, places, post))
                     }
-                    _ => held.is_some_and(|held| standing.answer(peer, held, post)),
+                    _ => held.is_some_and(|held| standing.answer((peer, urgent_bytes), held, post)),
                 };
                 !is_answered && now < standing.since + stands_for
             });
@@ -111,7 +114,12 @@ impl Server {
 
 impl Standing {
     /// Says whether it is done with.
-    fn answer(&mut self, peer: MemberId, held: Held, post: &mut Post) -> bool {
+    fn answer(
+        &mut self,
+        (peer, urgent_bytes): (MemberId, usize),
+        held: Held,
+        post: &mut Post,
+    ) -> bool {
         let Held { view, round, .. } = held;
         let count =
             view.authors(round).len() + view.lists(round).count() + view.all_cargo(round).count();
@@ -129,7 +137,7 @@ impl Standing {
             return false;
         }
         // Or each time that it asked again, another copy would join the queue.
-        self.is_heavy = codec::encoded_len(&answer) > URGENT_BYTES_MAX;
+        self.is_heavy = codec::encoded_len(&answer) > urgent_bytes;
         if self.is_heavy && !has_room {
             return false;
         }

@@ -39,14 +39,13 @@ pub(crate) struct Standing {
     pub is_behind: bool,
     /// A certified ledger is on its way.
     pub is_jumping: bool,
-    /// This node's link is too thin for a sum from every line, so it asks for whole rounds.
+    /// This node's link is too thin for a sum from every line, so it has a host.
     pub is_lean: bool,
-    /// It is lean, or its link has faded.
-    pub is_narrow: bool,
+    pub down_bits_s: u64,
     /// What rounds that are fetched may take of the downlink.
     pub catch_up_bits_s: u64,
-    /// This node is keeping up by certificates, and wants no events.
-    pub following: bool,
+    /// No round has come for longer than an idle one takes.
+    pub is_stalled: bool,
     /// They are relied on for nothing: forgers, and proven forkers while the others are a quorum.
     pub shunned: MemberSet,
 }
@@ -82,11 +81,20 @@ impl Surroundings<'_> {
         summary.map(|summary| summary.relays && !self.shunned.contains(peer))
     }
 
-    /// The neighbours that have a use for pushes.
     pub fn listeners(&self) -> MemberSet {
-        let is_lean =
-            |peer: &MemberId| self.neighbours.summary(*peer).is_some_and(|it| it.following);
-        self.neighbours.members().iter().filter(|peer| !is_lean(peer)).collect()
+        self.neighbours.listeners(self.is_open_to_all())
+    }
+
+    /// Guests are pushed to like any other in a stall, and where all are too lean to be hosts.
+    pub(super) fn is_open_to_all(&self) -> bool {
+        self.is_stalled && !self.is_behind
+            || self.is_lean && self.neighbours.listeners(false).is_empty()
+    }
+
+    pub(super) fn possible_hosts(&self) -> MemberSet {
+        let carriers = self.mesh.carriers().difference(&self.shunned);
+        let relays = self.mesh.responsive().iter().filter(|&peer| self.relays(peer) == Some(true));
+        if carriers.is_empty() { relays.collect() } else { carriers }
     }
 
     /// The neighbours worth asking that claim a frontier of at least `height`.

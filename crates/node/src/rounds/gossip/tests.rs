@@ -70,7 +70,7 @@ fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {
     sums.add_bodies(PEER, &[(beat.hash(), beat.clone())]);
     sums.offer(&mut view, Leave::Unasked, &mut Admitted::default());
     let held = Held { round: 0, view: &view, sums: &sums, crypto: &crypto };
-    let answer = held.answer(&Wanted::Beats(view.voters().clone()));
+    let answer = held.answer(&crate::wire::Wanted::Beats(view.voters().clone()));
     let bytes = codec::encoded_len(&answer);
     assert!(answer.beats == [beat] && bytes < MESSAGE_BYTES_MAX / 4, "{bytes} bytes");
 }

@@ -24,6 +24,13 @@ pub enum Place {
     Candidacy(MemberId),
 }
 
+/// An event of a lean member, which its host spreads for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Carried {
+    Beat(Beats),
+    Parcel(Box<Parcel>),
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
     pub height: Height,
@@ -44,8 +51,6 @@ pub enum Wanted {
     AnyList,
     /// All that it takes to order a round that is over. It is answered once, and on a stream.
     Round,
-    /// For the next few seconds, each round's total, lists and cargo, as they come.
-    Hosting,
     /// The proposals at these places in this cargo's load. They are sent as if they had been entrusted.
     Proposals(Slot, Hash, Vec<u16>),
     /// Some beat of each, which a list names. Less would cost as much to check, and make nothing fit.

@@ -30,6 +30,8 @@ pub(crate) struct Pace {
     pub round_trip: Duration,
     /// That an event takes to cross the fleet.
     pub hops: u32,
+    /// To this node's host and back. It sees rounds that much later than it would have to sign them.
+    pub detour: Duration,
     /// More have signed the frontier's round than liars could account for.
     pub has_begun: bool,
 }
@@ -81,11 +83,13 @@ impl Cadence {
             (self.takes() + TICK * 2).min(self.pace.round_trip + TICK * 2).max(self.transit());
         let roughness = self.takes().div_duration_f32(crossing) - CALM_CROSSINGS;
         crossing.mul_f32(1.0 + margin + (1.5 * roughness).clamp(0.0, ROUGH_MARGIN_MAX))
+            + self.pace.detour
     }
 
     /// A slow round has less rest. With no slack in that, a member that was early would stay so.
     fn rests_until(&self, period: Duration) -> Duration {
-        let rested = self.reached_at + period.saturating_sub(self.transit() + TICK);
+        let rested =
+            self.reached_at + period.saturating_sub(self.transit() + TICK + self.pace.detour);
         self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period + period / 5))
     }
 
@@ -140,6 +144,7 @@ mod tests {
             busy_period: ms(250),
             round_trip: ms(600),
             hops: 2,
+            detour: Duration::ZERO,
             has_begun: false,
         }
     }

@@ -44,6 +44,8 @@ pub struct Mark {
     pub author: MemberId,
     /// Its author is linked to too few of its relays, so it takes a hop more.
     pub is_remote: bool,
+    /// Nobody waits for it, so an idle fleet rests on.
+    pub is_routine: bool,
     pub marker: Marker,
 }
 
@@ -53,6 +55,7 @@ pub(crate) struct Markers {
     pub is_fleet_busy: bool,
     now: Duration,
     own: Option<Own>,
+    pub is_own_routine: bool,
     sent_at: Option<Duration>,
     /// By the neighbour that brought them, oldest first.
     held: BTreeMap<MemberId, Vec<Waiting>>,
@@ -123,7 +126,8 @@ impl Markers {
     }
 
     pub fn are_waiting(&self) -> bool {
-        !self.held.is_empty() || self.own.as_ref().is_some_and(|own| !own.is_carried)
+        self.held.values().flatten().any(|it| !it.mark.is_routine)
+            || !self.is_own_routine && self.own.as_ref().is_some_and(|own| !own.is_carried)
     }
 
     /// At most so many: this node's, and then each neighbour's in turn.
@@ -159,7 +163,12 @@ mod tests {
     use super::*;
 
     fn mark(author: u16, byte: u8) -> Mark {
-        Mark { author: MemberId(author), is_remote: false, marker: Marker([byte; 12]) }
+        Mark {
+            author: MemberId(author),
+            is_remote: false,
+            is_routine: false,
+            marker: Marker([byte; 12]),
+        }
     }
 
     #[test]

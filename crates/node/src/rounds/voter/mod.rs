@@ -47,6 +47,8 @@ pub(super) struct Voter {
     pub flush_took: Duration,
     /// When the uplink will have sent the proposals of its own that it has pushed.
     pub pushing_until: Duration,
+    /// Until then it signs though its link is lean, since the fleet has been short of votes.
+    pub needed_until: Duration,
     /// The last checkpoint that it attested to, and the beat with which it did.
     pub attested: (Height, Height),
     /// Below this, it has asked whether it is to stand.

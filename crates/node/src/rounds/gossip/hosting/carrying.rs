@@ -1,0 +1,108 @@
+//! How a guest's own events get into the grid: its host sends them along its own lines, as their *sponsor*.
+//!
+//! A host checks an event before it passes it on, so a false one is always its last sender's fault.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, MemberSet, codec};
+use tidewatch_mesh::Grid;
+use tidewatch_order::View;
+
+use super::super::sending::DIRECT_MEMBERS_MAX;
+use super::super::sums::{Source, Way, is_fanciful};
+use super::Gossip;
+use crate::agreement::Agreement;
+use crate::wire::{Beats, Carried, Hop, Message, Parcel};
+use crate::{DATAGRAM_BYTES_MAX, Payload};
+
+/// Room for any bid or list. Whoever needs a longer candidacy asks for it.
+const PARCEL_BYTES_MAX: usize = 3 * DATAGRAM_BYTES_MAX;
+
+impl Gossip {
+    /// From a guest, or from a host in one of this node's lines.
+    pub fn receive_carried_beat(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        (hop, beat): (Hop, Beats),
+        Agreement { view, crypto, .. }: &Agreement,
+        grid: &Grid,
+    ) {
+        let (height, source) = (beat.height, Source { peer, way: Way::Vouched });
+        let Some(author) = beat.signers().iter().next().filter(|&it| beat.is_only_by(it)) else {
+            return;
+        };
+        if self.forgers.refuses(now, peer, false) || self.shunned.contains(author) {
+            return;
+        }
+        let is_live = (view.at(view.frontier().saturating_sub(3))..=view.at(view.frontier() + 1))
+            .contains(&height);
+        let read = beat.read(|place| self.hash_of(place, height)).ok().filter(|(_, bodies)| {
+            let is_known = |place, hash| self.hash_of(place, height) == Some(hash);
+            is_live && view.voters().contains(author) && !is_fanciful(&bodies[0].1, is_known)
+        });
+        let Some((sum, bodies)) = read else { return self.read((now, source), beat, view, grid) };
+        let sponsor = match hop {
+            Hop::Relay => peer,
+            Hop::Sponsor if self.hosting.guests.may_hand_over(peer, (height, author)) => {
+                if crypto.check_sums(view.roster(), &[&sum]).is_none() {
+                    return self.catch_forger(now, source);
+                }
+                self.sponsor(Carried::Beat(beat.clone()), view, grid);
+                self.me
+            }
+            _ => return self.read((now, source), beat, view, grid),
+        };
+        let mut is_gathered = false;
+        for (relay, line) in self.relays_for(sponsor, grid).take(1) {
+            is_gathered = relay.may_sponsor(sponsor, height)
+                && relay.gather(now, (author, sponsor), (&sum, &bodies[0].1), line);
+        }
+        if !is_gathered || view.roster().members.len() <= DIRECT_MEMBERS_MAX {
+            self.read((now, source), beat, view, grid);
+        }
+    }
+
+    /// For one whose header holds, and that is new here. So nobody can have it sent twice.
+    pub(in super::super) fn carry_parcel(
+        &mut self,
+        (peer, hop): (MemberId, Hop),
+        parcel: &Parcel,
+        view: &View<Payload>,
+        grid: &Grid,
+    ) {
+        if codec::encoded_len(parcel) > PARCEL_BYTES_MAX
+            || !self.is_worth_spreading((parcel.event.height(), parcel.event.place()), view)
+        {
+            return;
+        }
+        let sponsor = match hop {
+            Hop::Relay => peer,
+            Hop::Sponsor if self.hosting.guests.contains(peer) => {
+                self.sponsor(Carried::Parcel(Box::new(parcel.clone())), view, grid);
+                self.me
+            }
+            _ => return,
+        };
+        let relays = self.relays_for(sponsor, grid);
+        let mut peers = relays.fold(MemberSet::new(), |all, (it, _)| all.union(&it.subscribers));
+        peers.remove(peer);
+        self.outbox.push((peers, Message::Parcel(Box::new(parcel.clone()))));
+    }
+
+    /// A beat takes only the row, since a host may have a vessel's uplink and every round brings one.
+    fn sponsor(&mut self, event: Carried, view: &View<Payload>, grid: &Grid) {
+        let paths = if matches!(event, Carried::Beat(_)) { 1 } else { 2 };
+        let (mut peers, hop): (MemberSet, _) = match self.host() {
+            Some(host) => ([host].into_iter().collect(), Hop::Sponsor),
+            None if view.roster().members.len() <= DIRECT_MEMBERS_MAX => {
+                (view.roster().all_active().map(|(id, _)| id).collect(), Hop::Subscriber)
+            }
+            None => (
+                grid.lines_of(self.me).take(paths).flat_map(|it| grid.relays(it)).collect(),
+                Hop::Relay,
+            ),
+        };
+        peers.remove(self.me);
+        self.outbox.push((peers, Message::Carried(hop, event)));
+    }
+}

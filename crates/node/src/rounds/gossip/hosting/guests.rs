@@ -1,0 +1,310 @@
+//! What a host sends its guests: of each round, just what it takes to order it and to sign the next.
+//!
+//! All goes on one stream, lowest round first. So the host knows what its guest holds, and sends no
+//! event and no proposal twice.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
+use tidewatch_ledger::Origin;
+use tidewatch_mesh::{Class, Mesh};
+use tidewatch_order::{CARGO_REACH, Citation};
+
+use super::super::answers::Held;
+use super::super::relay::SPONSORED_MAX;
+use super::super::{Inbox, held};
+use super::NEAR_ROUNDS;
+use crate::agreement::Agreement;
+use crate::neighbours::leads;
+use crate::wire::presence::{self, Sign};
+use crate::wire::{Beats, Message, Parcel, Place, Post, Solo, Summary};
+use crate::{DATAGRAM_BYTES_MAX, Lane};
+
+/// Beside those on its LAN.
+const GUESTS_MAX: usize = 8;
+/// Rounds go at once, at up to this share of the guest's downlink and its part of the host's uplink.
+const LINK_SHARE: f64 = 0.4;
+/// They would take so much of a thinner link that whatever had to be sent again would overfill it.
+/// So there they wait for the guest's credit.
+const AT_ONCE_BITS_S_MIN: u64 = 112_000;
+/// So much of that rate may go in one burst.
+const BURST: Duration = Duration::from_millis(600);
+/// The transport says only on the next tick that a guest has had enough.
+const TURN_BYTES: usize = 3 * DATAGRAM_BYTES_MAX;
+/// A new guest that is not near is sent so many rounds that are over, and fetches the rest,
+const FIRST_ROUNDS: Round = 3;
+/// and one whose link falls further behind than this has to fetch them.
+const QUEUED_ROUNDS_MAX: Round = 12;
+/// Signs wait this long for a packet that is going anyway.
+const SIGNS_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(in super::super) struct Guests(BTreeMap<MemberId, Guest>);
+
+#[derive(Default)]
+struct Guest {
+    /// It is on this node's LAN, and takes none of its uplink.
+    is_local: bool,
+    /// As it has said.
+    frontier: Height,
+    certified: Height,
+    /// The lowest round that it is sent.
+    first: Option<Height>,
+    /// What it has been sent.
+    beats: BTreeMap<Height, MemberSet>,
+    events: BTreeSet<(Height, Place, Hash)>,
+    proposals: BTreeMap<Origin, Height>,
+    /// The latest of each author, in the order that they have waited.
+    signs: VecDeque<Sign>,
+    sent_at: Duration,
+    /// When its link will have brought all that has gone at once.
+    busy_until: Duration,
+    /// Whose beats it has handed over.
+    carried: BTreeMap<Height, MemberSet>,
+}
+
+impl Guests {
+    pub fn welcome(&mut self, peer: MemberId, theirs: &Summary, is_local: bool) {
+        if is_local || self.remote() < GUESTS_MAX || self.contains(peer) {
+            let guest = self.0.entry(peer).or_default();
+            (guest.is_local, guest.frontier) = (is_local, theirs.frontier);
+            guest.certified = theirs.certified.max(guest.certified);
+        }
+    }
+
+    fn remote(&self) -> usize {
+        self.0.values().filter(|it| !it.is_local).count()
+    }
+
+    pub fn dismiss(&mut self, peer: MemberId) {
+        self.0.remove(&peer);
+    }
+
+    pub fn contains(&self, peer: MemberId) -> bool {
+        self.0.contains_key(&peer)
+    }
+
+    /// Counts a beat that a neighbour hands over. A guest may bring its own, and its own guests'.
+    pub(super) fn may_hand_over(
+        &mut self,
+        peer: MemberId,
+        (height, author): (Height, MemberId),
+    ) -> bool {
+        let authors = self.0.get_mut(&peer).map(|guest| guest.carried.entry(height).or_default());
+        authors.is_some_and(|authors| authors.len() < SPONSORED_MAX && authors.insert(author))
+    }
+
+    pub fn pass_on(&mut self, sign: &Sign) {
+        let author = sign.body.author;
+        for (_, Guest { signs, .. }) in self.0.iter_mut().filter(|it| *it.0 != author) {
+            match signs.iter_mut().find(|it| it.body.author == author) {
+                Some(waiting) if waiting.body.serial < sign.body.serial => waiting.clone_from(sign),
+                Some(_) => {}
+                None => signs.push_back(sign.clone()),
+            }
+        }
+    }
+
+    /// Gives those that were sent anything.
+    pub fn serve(
+        &mut self,
+        (agreement, rounds): (&Agreement, &BTreeMap<Height, Inbox>),
+        mesh: &Mesh,
+        post: &mut Post,
+    ) -> MemberSet {
+        let (now, informed) = (post.now.uptime, post.informed.clone());
+        let up_bits_s = post.budget.capacity().up_bits_s / self.remote().max(1) as u64;
+        for (&peer, guest) in self.0.iter_mut().filter(|it| informed.contains(*it.0)) {
+            let down_bits_s = mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
+            let pace = match down_bits_s {
+                _ if guest.is_local => Pace::BitsS(f64::INFINITY),
+                ..AT_ONCE_BITS_S_MIN => Pace::Credit,
+                _ => Pace::BitsS(down_bits_s.min(up_bits_s).max(1) as f64 * LINK_SHARE),
+            };
+            Serving { peer, guest, pace, sent_bytes: 0, agreement, rounds, post }.serve();
+        }
+        self.0.iter().filter(|(_, guest)| guest.sent_at == now).map(|(&peer, _)| peer).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Pace {
+    BitsS(f64),
+    Credit,
+}
+
+/// One guest's turn.
+struct Serving<'a, 'post> {
+    peer: MemberId,
+    guest: &'a mut Guest,
+    pace: Pace,
+    sent_bytes: usize,
+    agreement: &'a Agreement,
+    rounds: &'a BTreeMap<Height, Inbox>,
+    post: &'a mut Post<'post>,
+}
+
+/// Each of these gives nothing once the guest's link has no more room.
+impl<'a> Serving<'a, '_> {
+    fn serve(&mut self) -> Option<()> {
+        let (view, guest) = (&self.agreement.view, &mut *self.guest);
+        let below = |rounds| view.at(view.frontier().saturating_sub(rounds));
+        let is_near = guest.frontier >= below(NEAR_ROUNDS);
+        let first = guest.first.get_or_insert(if is_near {
+            guest.frontier.min(below(0))
+        } else {
+            below(FIRST_ROUNDS)
+        });
+        let first = below(QUEUED_ROUNDS_MAX).max(*first).round;
+        let oldest = view.at(first.saturating_sub(CARGO_REACH + 1));
+        guest.beats.retain(|height, _| *height >= oldest);
+        guest.events.retain(|(height, ..)| *height >= oldest);
+        guest.proposals.retain(|_, height| *height >= oldest);
+        guest.carried.retain(|height, _| *height >= oldest);
+
+        for round in first..view.frontier() {
+            if let Some(below) = round.checked_sub(1) {
+                self.send_cargo(below)?;
+            }
+            self.send_beats(round, None)?;
+        }
+        let to_cite = view.frontier().checked_sub(2).and_then(|round| self.held(round));
+        if let Some(held) = to_cite
+            && let Some(list) = held.best_lists().next()
+        {
+            self.send_list(held.round, list.citation())?;
+        }
+        for round in view.frontier().saturating_sub(1)..=view.frontier() + 2 {
+            self.send_cargo(round)?;
+        }
+        self.send_certificate()?;
+        self.send_signs()
+    }
+
+    fn held(&self, round: Round) -> Option<Held<'a>> {
+        held(self.agreement.at(round), self.rounds, self.agreement)
+    }
+
+    /// All that are here, when the round has its quorum. Latecomers go only once a list has `named` one.
+    fn send_beats(&mut self, round: Round, named: Option<&MemberSet>) -> Option<()> {
+        let (view, height) = (&self.agreement.view, self.agreement.at(round));
+        let new = match (self.guest.beats.get(&height), named) {
+            (None, None) => view.authors(round).clone(),
+            (Some(sent), Some(named)) if !named.is_subset(sent) => {
+                view.authors(round).difference(sent)
+            }
+            _ => return Some(()),
+        };
+        let Some(held) = self.held(round) else { return Some(()) };
+        let totals = held.sums.proofs(&held.beats_of(&new), held.crypto);
+        let cited = view.beats(round).filter(|(.., signers)| signers.overlap(&new) > 0);
+        for list in cited.filter_map(|(_, beat, _)| beat.list) {
+            self.send_list(round.saturating_sub(2), list)?;
+        }
+        self.has_room().then_some(())?;
+        for total in totals {
+            let is_known = |place: Place, hash| {
+                !view.forkers().contains(place.author())
+                    && place
+                        .below(height)
+                        .is_some_and(|it| self.guest.events.contains(&(it, place, hash)))
+            };
+            if let Some(total) = Beats::pack(&total, |hash| held.sums.body(hash), is_known) {
+                self.send(Message::Beats(total));
+            }
+        }
+        self.guest.beats.insert(height, view.authors(round).clone());
+        Some(())
+    }
+
+    fn send_list(&mut self, round: Round, list: Citation) -> Option<()> {
+        let event = (self.agreement.at(round), Place::List(list.author), list.hash);
+        if !self.guest.events.contains(&event)
+            && let Some((list, _)) = self.agreement.view.list(round, list)
+        {
+            self.send_beats(round, Some(&list.members))?;
+            self.send_solo(event, Solo::List(list.signed().clone()))?;
+        }
+        Some(())
+    }
+
+    fn send_cargo(&mut self, round: Round) -> Option<()> {
+        let view = &self.agreement.view;
+        for (slot, hash) in self.held(round).map(|it| it.cargo_that_may_win()).unwrap_or_default() {
+            let event = (view.at(round), Place::of(slot), hash);
+            // Until it is to be cited, a better candidacy may come.
+            let is_early = matches!(event.1, Place::Candidacy(_)) && round >= view.frontier();
+            if !is_early
+                && !self.guest.events.contains(&event)
+                && let Some(cargo) = view.cargo(round, slot, hash)
+            {
+                self.send_list(cargo.list_round, cargo.list)?;
+                self.send_solo(event, Solo::Cargo(cargo.signed().clone()))?;
+            }
+        }
+        Some(())
+    }
+
+    fn send_solo(&mut self, event: (Height, Place, Hash), solo: Solo) -> Option<()> {
+        self.has_room().then_some(())?;
+        self.guest.events.insert(event);
+        if event.1.author() == self.peer {
+            return Some(());
+        }
+        let origins = Vec::from_iter(solo.load().proposals.iter().map(|it| it.claimed_origin()));
+        // One that takes many rounds at once may have ordered a proposal, and let it go, before it reads a mention.
+        let is_near = !leads(self.agreement.frontier(), self.guest.frontier, NEAR_ROUNDS);
+        let parcel = Parcel::mentioning(solo, |proposal| {
+            let origin = proposal.claimed_origin();
+            is_near
+                && self.guest.proposals.contains_key(&origin)
+                && !self.agreement.ledger.has_judged(&origin)
+        });
+        self.guest.proposals.extend(origins.into_iter().map(|origin| (origin, event.0)));
+        self.send(Message::Parcel(Box::new(parcel)));
+        Some(())
+    }
+
+    fn send_certificate(&mut self) -> Option<()> {
+        let latest = self.agreement.certified().map(|it| &it.certificate);
+        if let Some(certificate) = latest.filter(|it| it.checkpoint.height > self.guest.certified) {
+            self.has_room().then_some(())?;
+            self.guest.certified = certificate.checkpoint.height;
+            self.send(Message::Certificate(Box::new(certificate.clone())));
+        }
+        Some(())
+    }
+
+    /// They take what the rounds leave, so on a thin link each author's come less often.
+    fn send_signs(&mut self) -> Option<()> {
+        let (now, sent_at) = (self.post.now.uptime, self.guest.sent_at);
+        (sent_at == now || now >= sent_at + SIGNS_WAIT).then_some(())?;
+        while self.sent_bytes < DATAGRAM_BYTES_MAX && self.has_room() {
+            let sign = self.guest.signs.pop_front()?;
+            self.send(Message::Presence(presence::Message::Sign(sign)));
+        }
+        None
+    }
+
+    fn has_room(&mut self) -> bool {
+        match self.pace {
+            Pace::BitsS(_) => self.guest.busy_until < self.post.now.uptime + BURST,
+            Pace::Credit => {
+                self.sent_bytes < TURN_BYTES
+                    && self.post.has_room_for(self.peer, Class::DecisionCatchUp)
+            }
+        }
+    }
+
+    fn send(&mut self, message: Message) {
+        let (now, bytes) = (self.post.now.uptime, codec::encoded_len(&message));
+        (self.guest.sent_at, self.sent_bytes) = (now, self.sent_bytes + bytes);
+        let Pace::BitsS(bits_s) = self.pace else {
+            return self.post.send(self.peer, Lane::Bulk, &message);
+        };
+        self.guest.busy_until =
+            self.guest.busy_until.max(now) + Duration::from_secs_f64(8.0 * bytes as f64 / bits_s);
+        self.post.send(self.peer, Lane::Control, &message);
+    }
+}

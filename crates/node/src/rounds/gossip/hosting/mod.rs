@@ -1,0 +1,218 @@
+//! The rounds at a node that can't or won't trade sums with forty partners: one that is *lean*, or is
+//! coming back from far behind.
+//!
+//! It is the *guest* of one neighbour, its *host*. That sends it each round whole, in a few kilobytes
+//! (`guests`), and takes its own events into the grid (`carrying`). A guest checks every signature and
+//! derives every vote, as any member does. So a host can only be slow, and the guest then turns to
+//! another of its neighbours.
+
+mod carrying;
+mod guests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
+
+pub(super) use self::guests::Guests;
+use super::sending::is_far_behind;
+use super::{Gossip, Surroundings};
+use crate::neighbours::leads;
+use crate::wire::Message;
+
+/// In a stall of the whole fleet there is no hurry to change hosts. But it may be for want of this node's beat.
+const STALL_PATIENCE: Duration = Duration::from_secs(10);
+/// A node that has come back on a poor link stays a guest until it has been level for this long.
+const CONVALESCENCE: Duration = Duration::from_secs(30);
+/// No route is this long, so it is a queue's doing.
+const QUEUED_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// Three times what the rounds take in a busy fleet.
+const ROOMY_BITS_S: u64 = 100_000;
+/// Fetching brings a node this near to the fleet, and only pushes can keep it nearer.
+const NEAR_ROUNDS: Round = 7;
+/// A host may send half of what the link brings, up to so much in a quarter of a second.
+const CREDIT_BYTES_MAX: usize = 4000;
+/// For neighbours to hear that this node is lean, or has another host.
+const NOTICE: Duration = Duration::from_secs(5);
+/// A new neighbour hears of it a moment late. So each may push 1 kB a second, and 12 kB at once.
+const PUSH_PER_BYTE: Duration = Duration::from_millis(1);
+const PUSHED_AHEAD_MAX: Duration = Duration::from_secs(12);
+
+#[derive(Default)]
+pub(super) struct Hosting {
+    pub guests: Guests,
+    is_guest: bool,
+    /// While it is coming back, when it was last behind.
+    behind_at: Option<Duration>,
+    host: Option<Host>,
+    /// Those that have failed it. Each is tried again only after all the others.
+    failed: MemberSet,
+    /// Until when each host, and anyone at all, may not know that its pushes are unwanted.
+    excused_until: BTreeMap<MemberId, Duration>,
+    all_excused_until: Duration,
+    /// Until when each other neighbour has used up what it may push.
+    pushed_until: BTreeMap<MemberId, Duration>,
+}
+
+struct Host {
+    peer: MemberId,
+    since: Duration,
+    /// It is sure to send the rounds from this one up.
+    first: Height,
+    /// The round above the last that it has sent,
+    brought: Height,
+    /// and when it was last seen to keep its guest level with the fleet.
+    level_at: Duration,
+    /// When the last total came from it.
+    heard_at: Duration,
+    credit_bytes: usize,
+    /// The last checkpoint whose certificate it has pushed.
+    certified: Height,
+}
+
+impl Hosting {
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.guests.dismiss(peer);
+        self.host.take_if(|host| host.peer == peer);
+    }
+
+    /// What the host always has credit for.
+    pub fn owed(&self) -> Option<(MemberId, usize)> {
+        self.host.as_ref().map(|host| (host.peer, host.credit_bytes))
+    }
+
+    pub fn note_total(&mut self, now: Duration, peer: MemberId, height: Height) {
+        if let Some(host) = self.host.as_mut().filter(|it| it.peer == peer) {
+            host.heard_at = now;
+            host.brought =
+                Height { round: height.round.saturating_add(1), ..height }.max(host.brought);
+        }
+    }
+
+    /// The rounds from this one up will come unasked.
+    pub fn first_pushed(&self) -> Option<Height> {
+        self.host.as_ref().map(|host| host.first)
+    }
+}
+
+impl Gossip {
+    pub fn is_guest(&self) -> bool {
+        self.hosting.is_guest
+    }
+
+    pub fn host(&self) -> Option<MemberId> {
+        self.hosting.host.as_ref().map(|host| host.peer)
+    }
+
+    /// While the host is ahead and sending, what is lacking from this round up is most likely in its queue.
+    pub(super) fn first_on_its_way(&self, now: Duration, around: &Surroundings) -> Option<Height> {
+        let (host, wait) = (self.hosting.host.as_ref()?, around.timing.answer());
+        let is_ahead = around.neighbours.summary(host.peer)?.frontier > host.brought;
+        (is_ahead && now < host.heard_at + wait * 2 && now < self.reached.1 + wait * 4)
+            .then_some(host.first)
+    }
+
+    /// Whether a certificate that has come unasked is worth a check. Only the host's is, once.
+    pub fn expects_certificate(&mut self, peer: MemberId, height: Height) -> bool {
+        let host = self.hosting.host.as_mut().filter(|it| it.peer == peer && it.certified < height);
+        host.map(|host| host.certified = height).is_some()
+    }
+
+    /// Counts a push, and says whether its sender is filling a link that has asked it for none.
+    pub fn is_flooded_by(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        (push, bytes): (&Message, usize),
+    ) -> bool {
+        let Hosting { guests, excused_until, all_excused_until, pushed_until, .. } =
+            &mut self.hosting;
+        let is_hosted = Some(&now) <= excused_until.get(&peer) && !matches!(push, Message::Note(_));
+        let is_unasked = now > *all_excused_until && !is_hosted;
+        is_unasked && !guests.contains(peer) && {
+            let until = pushed_until.entry(peer).or_default();
+            *until = now.max(*until) + PUSH_PER_BYTE * bytes as u32;
+            *until > now + PUSHED_AHEAD_MAX
+        }
+    }
+
+    fn review_return(&mut self, now: Duration, is_direct: bool, around: &Surroundings) {
+        let Hosting { is_guest, behind_at, .. } = &mut self.hosting;
+        // A small fleet pushes everything to everyone, and has no feeds to do without.
+        let is_far = !is_direct && is_far_behind(self.reached.0, self.fleet);
+        if is_far || around.is_behind && behind_at.is_some() {
+            *behind_at = Some(now);
+        }
+        let is_poor = around.mesh.is_faded() || around.timing.round_trip() > QUEUED_ROUND_TRIP;
+        let stay = if is_poor { CONVALESCENCE } else { Duration::ZERO };
+        behind_at.take_if(|at| now > *at + stay);
+        *is_guest = around.is_lean || behind_at.is_some() && !around.possible_hosts().is_empty();
+    }
+
+    /// `is_overdue` if this node's next round is.
+    pub(super) fn review_host(
+        &mut self,
+        now: Duration,
+        (is_overdue, is_direct): (bool, bool),
+        around: &Surroundings,
+        rng: &mut impl Rng,
+    ) {
+        self.review_return(now, is_direct, around);
+        let excused_until = now + NOTICE.max(around.timing.round_trip() * 4);
+        self.hosting.excused_until.extend(self.host().map(|host| (host, excused_until)));
+        if !around.is_lean || around.is_open_to_all() {
+            self.hosting.all_excused_until = excused_until;
+        }
+        let (Hosting { host, failed, is_guest, .. }, ours, fleet) =
+            (&mut self.hosting, self.reached.0, self.fleet);
+        let is_far = if host.is_some() {
+            is_far_behind(ours, fleet)
+        } else {
+            around.is_behind && leads(fleet, ours, NEAR_ROUNDS)
+        };
+        // The thinnest links have no room for new rounds beside what they must fetch.
+        let is_full = around.down_bits_s < ROOMY_BITS_S && (around.is_jumping || is_far);
+        if !*is_guest || is_full {
+            return *host = None;
+        }
+        let able = around.possible_hosts();
+        // If one after another fails, the fault may lie with this node's own link.
+        let patience = around.timing.answer() * (3 + failed.len().min(5) as u32);
+        let has_failed = |host: &mut Host| {
+            let reached = if ours < host.first { host.brought } else { ours };
+            let slack = if around.period > around.timing.answer() { 0 } else { 1 };
+            if !leads(fleet, reached, slack) {
+                host.level_at = now;
+            }
+            let is_stalled = is_overdue && !around.is_behind;
+            around.shunned.contains(host.peer)
+                || is_stalled && !able.contains(host.peer)
+                || now > host.level_at + patience
+                || is_stalled && now > host.since.max(self.reached.1) + STALL_PATIENCE.max(patience)
+        };
+        failed.extend(host.take_if(has_failed).map(|it| it.peer));
+        if host.is_none() {
+            if able.is_subset(failed) {
+                *failed = MemberSet::new();
+            }
+            let untried = able.difference(failed);
+            let wide = untried.iter().filter(|&it| !around.is_thin(it)).choose(rng);
+            *host = wide.or_else(|| untried.iter().choose(rng)).map(|peer| Host {
+                peer,
+                since: now,
+                first: if around.is_behind {
+                    Height { round: fleet.round.saturating_add(1), ..fleet }
+                } else {
+                    ours
+                },
+                brought: Height::default(),
+                level_at: now,
+                heard_at: now,
+                credit_bytes: (around.down_bits_s as usize / 64).min(CREDIT_BYTES_MAX),
+                certified: Height::default(),
+            });
+        }
+    }
+}
