@@ -190,12 +190,39 @@ fn three_list_at_once_and_twice_as_many_every_900_ms_until_there_is_a_list() {
         };
         view.listers(0).skip(1).take_while(lists).count()
     };
-    assert_eq!([0, 899, 900, 1800, 3600].map(|it| due_after(&view, it)), [3, 3, 6, 12, 30]);
+    let due = [0, 449, 450, 1349, 1350, 3149, 3150].map(|it| due_after(&view, it));
+    assert_eq!(due, [3, 3, 6, 6, 12, 24, 30]);
 
     let list = Member::new(dark, view.clone()).after(Duration::ZERO).list(0, Name(String::new()));
     let list = Checked::sign(list.unwrap(), &crypto(), &trial::member_key(dark.index()));
     assert_eq!(view.take_list(&list, None, Leave::Unasked), Ok(true));
     assert_eq!(due_after(&view, 3600), 3);
+}
+
+/// Round 2 takes three seconds, either by itself or because the list of round 0 is late.
+#[test]
+fn a_slow_round_puts_off_the_call_for_more_listers_unless_it_was_waiting_for_a_list() {
+    let called_at = |list_comes: u64| {
+        let mut view = View::new(trial::genesis(&[1; 7]).roster().into(), 0);
+        let mut member = Member::new(view.listers(1).nth(3).unwrap(), view.clone());
+        let mut beat = draw("a0").beat("a0").clone();
+        for (round, millis) in [(0, 0), (1, 0), (2, 3000)] {
+            beat.height = view.at(round);
+            if round == 2 {
+                let lister = Member::new(MemberId(0), view.clone());
+                let list = lister.after(Duration::ZERO).list(0, Name(String::new())).unwrap();
+                let list = Checked::sign(list, &crypto(), &trial::member_key(0));
+                view.take_list(&list, None, Leave::Unasked).unwrap();
+                member.quorums.note(&view, Duration::from_millis(list_comes));
+                beat.list = Some(list.citation());
+            }
+            (0..7).for_each(|it| _ = view.take_beats(&beat, &sum(MemberId(it), &beat)).unwrap());
+            member.quorums.note(&view, Duration::from_millis(millis));
+        }
+        assert!(member.clearance.sign(Lane::of_list(2), view.at(2)));
+        Member { view, ..member }.after(Duration::from_secs(3)).next_list()
+    };
+    assert_eq!([0, 2300].map(called_at), [4500, 3450].map(Duration::from_millis).map(Due::At));
 }
 
 #[test]

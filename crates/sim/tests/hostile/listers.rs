@@ -17,8 +17,8 @@ type Outcome = Result<(), Violation>;
 
 const MEMBERS: usize = 100;
 const DUE: usize = 3;
-/// A round takes about one second. The next three list 0.9 s late, the six after them 1.8 s, and the
-/// twelve after those 2.7 s. Of so many, one is honest.
+/// A round takes about one second. The next three list 0.45 s late, the six after them 1.35 s, and the
+/// twelve after those 2.25 s. Of so many, one is honest.
 const ROUND_MAX: Duration = Duration::from_secs(4);
 /// The goal for a third of liars.
 pub const FINAL_MAX: Duration = Duration::from_secs(20);
