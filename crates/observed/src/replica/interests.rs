@@ -125,7 +125,8 @@ impl Replica {
 
     /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date, and flushed.
     pub fn attend(&mut self, now: Duration, query: &Query) {
-        self.store.hurry(|it| query.wants(it));
+        self.note_reader(now, query.author);
+        self.store.hurry(|_| true);
         for author in self.store.delayed.0.iter().filter(|&it| query.wants(it)) {
             if self.store.snapshots(Some(author)).all(|it| it.contribution.time <= query.to) {
                 self.tiers.attended_until.insert(author, now + ATTENTION);

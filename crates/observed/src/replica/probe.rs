@@ -117,6 +117,9 @@ impl Replica {
         if self.tiers.periodic.contains(author) {
             return self.is_overdue(now, author);
         }
+        if self.backlog.has(author) {
+            return false;
+        }
         let branches = self.store.holding(author).branches();
         let newest = branches.iter().map(|it| it.contribution.time).max();
         self.feeds.pushed_at(author).is_none_or(|at| now.uptime > at + self.cadence.quiet)

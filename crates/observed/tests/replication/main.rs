@@ -1,5 +1,7 @@
 //! Replicas among neighbours, through cuts, crashes, lost disks and lies.
 
+mod backlog;
+mod bulletins;
 mod busy_keys;
 mod coincidences;
 mod entries;

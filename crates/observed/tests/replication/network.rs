@@ -80,6 +80,8 @@ pub struct Node {
     pub dribbles: bool,
     /// It claims what it holds, and gives none of it when asked.
     pub answers_only_probes: bool,
+    /// What it does to each message that it sends.
+    pub tampers: fn(&mut Message),
     /// It sends nothing at all.
     pub is_mute: bool,
     /// Decisions take the whole of its uplink.
@@ -484,7 +486,9 @@ impl Network {
         self.nodes[to].packets[1] += 1;
         self.nodes[to].room_bytes[1] -= (bytes + OVERHEAD_BYTES) as f64;
         if let Some((envelope, _)) = whole {
-            self.inject(from, to, &envelope.open().unwrap());
+            let mut message = envelope.open().unwrap();
+            (self.nodes[from].tampers)(&mut message);
+            self.inject(from, to, &message);
         }
         has_more
     }
@@ -525,6 +529,7 @@ impl Network {
             withholds: false,
             dribbles: false,
             answers_only_probes: false,
+            tampers: |_| {},
             is_mute: false,
             is_swamped: false,
             is_isolated: false,

@@ -150,7 +150,8 @@ pub async fn read(
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let heard = api.sources_heard().await?;
-    let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
+    let keys = key.as_ref().unwrap_or(&prefix).clone();
+    let view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
     let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
     let page =
         move || Readings { incomplete, ..page(&view, &heard, key.as_deref(), &prefix, &after) };

@@ -213,7 +213,8 @@ impl Thread {
                 starts: earlier.clone(),
                 shares: shares.last().clone(),
             };
-            let (replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
+            let (mut replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
+            replica.allow_backlog();
             starts.list(&earlier, replica.start_id());
             let worker = Worker {
                 replica,

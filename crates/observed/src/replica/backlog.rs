@@ -1,0 +1,140 @@
+//! Leaving runs unopened while nobody here reads their authors.
+//!
+//! A run costs a signature and the hash of every page that it touches, however little it holds. Runs that meet can be
+//! joined, and then cost that once. So at a node that neither relays an author nor has a reader for it, that author's
+//! runs wait for a few more. Whatever would show them takes them in first, so no answer is any older for it.
+//!
+//! An author's neighbours never wait, since theirs are the first other disks to have its updates.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, Now};
+
+use super::Replica;
+use super::intake::Arrival;
+use crate::port::Routes;
+use crate::state::dictionary::SHARED;
+use crate::view::View;
+
+/// A run waits for so many of its author's pushes.
+const RELEASES: u32 = 4;
+/// With more, a signature is little beside the rest.
+const JOINED_BYTES_MAX: usize = 4 << 10;
+/// Whoever has read an author is likely to again, and should not have to wait for the work.
+const READ_LASTS: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub struct Backlog {
+    is_allowed: bool,
+    by_author: Vec<Waiting>,
+    all_read_until: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Waiting {
+    run: Option<Arrival>,
+    until: Duration,
+    read_until: Duration,
+}
+
+impl Backlog {
+    pub fn has(&self, author: MemberId) -> bool {
+        self.by_author.get(author.index()).is_some_and(|it| it.run.is_some())
+    }
+
+    fn of(&mut self, author: MemberId) -> &mut Waiting {
+        self.by_author.resize_with(self.by_author.len().max(author.index() + 1), Waiting::default);
+        &mut self.by_author[author.index()]
+    }
+}
+
+fn is_short(arrival: &Arrival) -> bool {
+    arrival.delta.as_run().is_some_and(|it| it.bytes() < JOINED_BYTES_MAX)
+}
+
+impl Replica {
+    /// For a host that shows its clients values only by [`Replica::read`]. A plain view may then be seconds behind.
+    pub fn allow_backlog(&mut self) {
+        self.backlog.is_allowed = true;
+    }
+
+    /// A view that has all that has come of the keys that begin so.
+    pub fn read(&mut self, now: Duration, prefix: &str) -> View {
+        self.note_reader(now, self.owner_of(prefix));
+        self.view()
+    }
+
+    /// The one member that can write keys that begin so, if there is just one.
+    pub(super) fn owner_of(&self, prefix: &str) -> Option<MemberId> {
+        let (name, _) = prefix.split_once('/').filter(|_| !prefix.starts_with(SHARED))?;
+        self.roster.by_name(name)
+    }
+
+    /// Of one author, or of all.
+    pub(super) fn note_reader(&mut self, now: Duration, of: Option<MemberId>) {
+        match of {
+            Some(author) if self.roster.get(author).is_none() => return,
+            Some(author) => self.backlog.of(author).read_until = now + READ_LASTS,
+            None => self.backlog.all_read_until = now + READ_LASTS,
+        }
+        self.take_backlog(now, of);
+    }
+
+    /// Gives those runs that are to be taken now: of the ones that were just `pushed`, and of the ones that have waited.
+    /// A quiet author's never wait, so a feed that is late is still found out.
+    pub(super) fn due_runs(
+        &mut self,
+        now: Now,
+        pushed: Vec<Arrival>,
+        routes: &Routes,
+    ) -> Vec<Arrival> {
+        if !self.backlog.is_allowed {
+            return pushed;
+        }
+        let claimed = self.claims.iter().filter(|it| it.1.since <= Some(now.uptime)).map(|it| it.0);
+        let wanted = [&self.subscribers.authors, &self.store.delayed.0, &claimed.collect()];
+        let wanted = wanted.into_iter().fold(routes.neighbours.clone(), |all, it| all.union(it));
+        let is_idle = routes.is_live
+            && self.readiness.has_caught_up()
+            && now.uptime >= self.backlog.all_read_until;
+        let is_unwanted =
+            |author, peer| is_idle && !wanted.contains(author) && routes.feed(author) == Some(peer);
+        let mut due = Vec::new();
+        for arrival in pushed {
+            let author = arrival.delta.author();
+            if self.backlog.has(author) {
+                let run = &mut self.backlog.of(author).run;
+                let Some(earlier) =
+                    run.take_if(|it| it.peer != arrival.peer || !it.delta.extend(&arrival.delta))
+                else {
+                    due.extend(run.take_if(|it| !is_short(it)));
+                    continue;
+                };
+                due.extend([earlier, arrival]);
+            } else if is_unwanted(author, arrival.peer)
+                && is_short(&arrival)
+                && author != self.me
+                && !self.is_quiet(now, author)
+            {
+                let waiting = self.backlog.of(author);
+                (waiting.run, waiting.until) =
+                    (Some(arrival), now.uptime + self.cadence.release * RELEASES);
+            } else {
+                due.push(arrival);
+            }
+        }
+        for (author, waiting) in (0..).map(MemberId).zip(&mut self.backlog.by_author) {
+            let is_early = (waiting.read_until..waiting.until).contains(&now.uptime);
+            due.extend(waiting.run.take_if(|it| !(is_early && is_unwanted(author, it.peer))));
+        }
+        due
+    }
+
+    /// Of one author, or of all.
+    pub(super) fn take_backlog(&mut self, now: Duration, of: Option<MemberId>) {
+        let all = (0..).map(MemberId).zip(&mut self.backlog.by_author);
+        let runs = all.filter(|it| of.is_none_or(|of| of == it.0)).filter_map(|it| it.1.run.take());
+        let runs = Vec::from_iter(runs);
+        self.take_deltas(now, runs.into_iter());
+    }
+}

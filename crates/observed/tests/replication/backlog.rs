@@ -1,0 +1,127 @@
+//! Nodes that leave runs unopened while nobody reads them.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use tidewatch_fleet::{Crypto, Hash};
+use tidewatch_observed::Content;
+
+use crate::network::{Disk, Network, ring};
+use crate::{add, all, counter, elements, insert, remove, seeds, set};
+
+const FAR: usize = 2;
+const COUNT: &str = "p001/n";
+
+/// The first member reaches the far one through the second, or else the fourth. The roster is long, and so pushes are few.
+fn square(has_backlog: bool) -> Network {
+    let mut network = Network::ring(160, &[]);
+    network.nodes.truncate(4);
+    network.link(ring(4, &[1]));
+    network.nodes.iter_mut().filter(|_| has_backlog).for_each(|it| it.replica.allow_backlog());
+    network.run(30.0);
+    count_for(&mut network, 5);
+    network
+}
+
+fn count_for(network: &mut Network, seconds: usize) {
+    for _ in 0..seconds {
+        network.try_write(0, &[add(COUNT, 1)]).unwrap();
+        network.run(1.0);
+    }
+}
+
+fn read(network: &mut Network, node: usize, key: &str) -> Option<Content> {
+    network.nodes[node].replica.read(network.uptime, key).get(key).map(|it| it.content)
+}
+
+#[test]
+fn a_node_that_nobody_reads_checks_few_signatures_and_answers_as_freshly_as_any() {
+    let mut both = [true, false].map(square);
+    for seconds in [40, 41, 42, 1, 43] {
+        let [lazy, eager] = both.each_mut().map(|network| {
+            count_for(network, seconds * 4);
+            (network.read(1, COUNT), read(network, FAR, COUNT))
+        });
+        assert_eq!(lazy, eager);
+    }
+    let [lazy, eager] = both.map(|it| it.nodes[FAR].replica.progress());
+    assert!(lazy.runs * 2 < eager.runs && lazy.detours + lazy.patches == 0, "{lazy:?}, {eager:?}");
+}
+
+/// Such a write has reached the far node, which has not opened it.
+fn with_an_unopened_alarm() -> Network {
+    let mut network = square(true);
+    let held = network.read(FAR, COUNT);
+    while network.read(FAR, COUNT) == held {
+        count_for(&mut network, 1);
+    }
+    network.write(0, &[insert("fleet/alarms", "A1")]);
+    network.run(2.2);
+    assert_eq!(network.read(FAR, "fleet/alarms"), None);
+    network
+}
+
+#[test]
+fn a_removal_takes_what_had_come_and_was_unopened() {
+    let mut network = with_an_unopened_alarm();
+    network.write(FAR, &[remove("fleet/alarms", "A1")]);
+    network.settle(all, 10);
+    assert_eq!(network.read(0, "fleet/alarms"), elements(&[]));
+}
+
+#[test]
+fn what_had_come_before_its_key_was_retired_is_taken() {
+    let mut network = with_an_unopened_alarm();
+    crate::rotation::give_a_new_key(&mut network);
+    Arc::make_mut(&mut network.roster).epoch += 1;
+    network.run(1.0);
+    assert_eq!(read(&mut network, FAR, "fleet/alarms"), elements(&["A1"]));
+}
+
+#[test]
+fn a_stream_has_each_change_as_it_comes() {
+    let mut network = with_an_unopened_alarm();
+    let mut cursor = None;
+    for step in 0..8 {
+        let now = network.now();
+        let (keys, next) = network.nodes[FAR].replica.changes(now, cursor, "p001/", 9).unwrap();
+        assert_eq!(keys.len(), usize::from(step > 0));
+        cursor = Some(next);
+        count_for(&mut network, 1);
+        network.run(1.0);
+    }
+}
+
+#[test]
+fn a_feed_that_withholds_is_left_though_nobody_reads() {
+    let mut network = square(true);
+    network.nodes[1].withholds = true;
+    count_for(&mut network, 30);
+    assert!(network.nodes[FAR].replica.progress().detours > 0);
+    network.run(10.0);
+    assert_eq!(network.read(FAR, COUNT), counter(35));
+}
+
+#[test]
+fn in_drawn_stories_all_come_to_one_state_with_nobody_reading() {
+    const MEMBERS: usize = 12;
+    for seed in seeds(0..8) {
+        let mut network = Network::new(160, Crypto::simulated(Hash::ZERO), seed);
+        network.nodes.truncate(MEMBERS);
+        for step in 0..1500 {
+            let node = network.rng.random_range(0..MEMBERS);
+            match network.rng.random_range(0..300) {
+                _ if step % 150 == 0 => network.link(ring(MEMBERS, &[1, 3])),
+                0 => network.restart(node),
+                1 => network.restart_on(node, Disk::default()),
+                2 => network.cut_off(|it| it <= node),
+                3..10 => drop(network.try_write(node, &[set("fleet/swell", step)])),
+                _ => network.write(node, &[add(&format!("p{:03}/n", node + 1), 1)]),
+            }
+            network.nodes[node].replica.allow_backlog();
+            network.tick();
+        }
+        network.link(ring(MEMBERS, &[1, 3]));
+        network.settle(all, 30);
+    }
+}
