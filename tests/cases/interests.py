@@ -170,11 +170,11 @@ def a_spent_budget_keeps_alarms_live_from_authors_that_only_others_reach(fleet):
     return watch.verdict()
 
 
-def main(programs, name):
+def main(programs, name, cases=CASES):
     with tempfile.TemporaryDirectory() as folder:
         fleet = Fleet(Path(programs).resolve(), Path(folder), seed=0)
         try:
-            held, words = CASES[name](fleet)
+            held, words = cases[name](fleet)
         finally:
             for node in fleet.nodes:
                 node.kill()
