@@ -117,7 +117,7 @@ fn main() {
         links.extend(peers.into_iter().map(|it| (node, it)));
     }
     network.link(links);
-    route_by_lot(&mut network, platforms);
+    route(&mut network, &grid, platforms);
 
     let mut weights =
         Vec::from_iter((1..=platforms).map(|it| (it as f64).powf(-Mix::READINGS.skew)));
@@ -140,7 +140,7 @@ fn main() {
 
     let before = Vec::from_iter(network.nodes.iter().map(totals));
     println!(
-        "          GB a month in, out, bulletins  packets/s in, out  GB a day logged  signatures/s   ms/s"
+        "          GB a month in, out, bulletins  packets/s in, bursts out  GB a day logged  signatures/s   ms/s"
     );
     let ages = run(&mut network, &mut load, seconds);
     let report = |name: &str, group: Range<usize>| {
@@ -150,10 +150,10 @@ fn main() {
                 / (group.len() * seconds) as f64
         };
         let [received, sent, bulletins, disk] = [0, 1, 2, 3].map(|it| mean(it) * GB_A_MONTH);
-        let [signatures, busy, packets_out, packets_in] = [4, 5, 6, 7].map(mean);
+        let [signatures, busy, bursts, packets_in] = [4, 5, 6, 7].map(mean);
         print!("{name:<10}{received:>13.1}{sent:>6.1}{bulletins:>10.1}");
         println!(
-            "{packets_in:>14.1}{packets_out:>5.1}{:>17.2}{signatures:>14.0}{busy:>7.2}",
+            "{packets_in:>14.1}{bursts:>12.1}{:>17.2}{signatures:>14.0}{busy:>7.2}",
             disk / 30.0
         );
     };
@@ -165,16 +165,18 @@ fn main() {
     }
 }
 
-/// As the mesh does: by shortest paths through platforms.
-fn route_by_lot(network: &mut Network, platforms: usize) {
+/// As the mesh does: by shortest paths through platforms, and first along the author's row.
+fn route(network: &mut Network, grid: &Grid, platforms: usize) {
     for author in (0..network.nodes.len()).map(id) {
         let (mut edge, mut reached) =
             (MemberSet::from_iter([author]), MemberSet::from_iter([author]));
+        let row = grid.members(grid.lines_of(author).next().expect("each has a cell"));
         while !edge.is_empty() {
             let mut next = MemberSet::new();
             for (index, Node { paths, .. }) in network.nodes.iter_mut().enumerate() {
-                if let Some(feed) =
-                    paths.neighbours.intersection(&edge).iter().choose(&mut network.rng)
+                let offers = paths.neighbours.intersection(&edge);
+                let in_row = offers.intersection(row).iter().next();
+                if let Some(feed) = in_row.or_else(|| offers.iter().choose(&mut network.rng))
                     && reached.insert(id(index))
                 {
                     paths.feeds[author.index()] = Some(feed);
@@ -190,11 +192,11 @@ fn totals(node: &Node) -> [f64; 8] {
     let it = node.replica.progress();
     let [received, sent, signatures] =
         [it.received_bytes, it.sent_bytes, it.runs + it.patches + it.bulletins].map(|it| it as f64);
-    let [bulletins, disk, packets_out, packets_in] =
-        [node.bulletin_bytes, node.disk.written_bytes, node.packets[0], node.packets[1]]
+    let [bulletins, disk, bursts, packets_in] =
+        [node.bulletin_bytes, node.disk.written_bytes, node.bursts_sent, node.packets_received]
             .map(|it| it as f64);
     let busy_ms = node.busy.as_secs_f64() * 1e3;
-    [received, sent, bulletins, disk, signatures, busy_ms, packets_out, packets_in]
+    [received, sent, bulletins, disk, signatures, busy_ms, bursts, packets_in]
 }
 
 /// Raises five alarms a second, and gives the times that those took to reach some platforms and some vessels, in order.

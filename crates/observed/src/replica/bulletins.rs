@@ -195,7 +195,7 @@ impl Replica {
         self.charge_effort(now, author, effort + SIGNATURE_EFFORT);
         self.store.admit_excerpt(now, Arc::new(excerpt), self.store.delayed.0.contains(author));
         self.bulletins.heard_at.insert(author, now);
-        self.readers.excerpted(author, now + self.cadence.linger);
+        self.readers.excerpted(author, self.cadence.turn_nearest(now + self.cadence.linger));
         self.progress.bulletins += 1;
     }
 

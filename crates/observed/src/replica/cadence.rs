@@ -18,6 +18,7 @@ pub const AUTHOR_BYTES: usize = 1024;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Cadence {
+    pub turn: Duration,
     /// Between an author's pushes of its own updates.
     pub release: Duration,
     /// How long a relay waits for more to fill a packet.
@@ -37,15 +38,28 @@ impl Cadence {
         let each_a_second = |count: usize| Duration::from_secs(count as u64);
         let linger = each_a_second(routes.neighbours.len()) / PUSHES_A_SECOND;
         let release = (each_a_second(members) / RUNS_A_SECOND).min(RELEASE_MAX).max(linger);
-        let round_trip = routes.round_trip + 2 * crate::port::turn(members);
+        let turn = crate::port::turn(members);
+        let round_trip = routes.round_trip + 2 * turn;
         let settle = round_trip + 2 * linger;
         let down_bits_s = routes.link.spare_down_bits_s().min(routes.link.down.capacity_bits_s / 2);
         let down_bytes_s = (down_bits_s as usize / 8).max(1);
-        let mut cadence =
-            Cadence { release, linger, round_trip, settle, down_bytes_s, ..Cadence::default() };
+        let mut cadence = Cadence {
+            turn,
+            release,
+            linger,
+            round_trip,
+            settle,
+            down_bytes_s,
+            ..Cadence::default()
+        };
         // On a thin link each author must wait for all the others.
         cadence.quiet = release + settle + cadence.time_for(members * AUTHOR_BYTES);
         cadence
+    }
+
+    /// A deadline that falls due in the turn nearest to a time, and not in the first one after it.
+    pub fn turn_nearest(&self, time: Duration) -> Duration {
+        time.saturating_sub(self.turn / 2)
     }
 
     /// By then a feed has had its time, and each claimant has been asked.

@@ -31,6 +31,9 @@ use crate::state::patch::Footing;
 /// Anything larger would hold up the other authors on its lane. It is fetched, behind them.
 const DELTAS_BYTES_MAX: usize = 16 << 10;
 
+/// So much goes without waiting for more. With what the last turn added, it mostly fits two packets.
+const BURST_BYTES: usize = PACKET_BYTES * 3 / 2;
+
 /// Over a third of a small fleet is drafted, and so many of a large one.
 const DRAFTED_MAX: usize = 8;
 /// Vessels pay by the byte, so they only make up this number.
@@ -193,16 +196,16 @@ impl Subscribers {
             if author == self.me {
                 it.pending.entry(author).or_insert(it.release_at.max(now));
             } else {
-                it.pending.entry(author).or_insert(now + cadence.linger);
+                it.pending.entry(author).or_insert(cadence.turn_nearest(now + cadence.linger));
                 it.pending_bytes += bytes;
             }
         }
     }
 
-    /// Those for which a packet is full or anything is due.
+    /// Those for which a burst is ready or anything is due.
     pub fn due(&self, now: Duration) -> MemberSet {
         let is_due = |it: &Subscriber| {
-            it.pending_bytes >= PACKET_BYTES || it.pending.values().any(|&at| now >= at)
+            it.pending_bytes >= BURST_BYTES || it.pending.values().any(|&at| now >= at)
         };
         self.by_peer.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect()
     }
@@ -341,7 +344,7 @@ impl Subscriber {
                 self.overdue_by = Duration::ZERO;
             }
             if author == me && step_bytes > 0 {
-                self.release_at = now + cadence.release;
+                self.release_at = cadence.turn_nearest(now + cadence.release);
             }
         }
         self.pending_bytes =

@@ -72,8 +72,9 @@ pub struct Node {
     /// Of the pushes that arrived.
     pub pushed_bytes: usize,
     pub bulletin_bytes: usize,
-    /// Those that it sent, and those that it was sent.
-    pub packets: [usize; 2],
+    pub packets_received: usize,
+    /// All that a turn sends to one peer is one.
+    pub bursts_sent: usize,
     /// It passes on no push.
     pub withholds: bool,
     /// It sends pages only just before they would be given up on.
@@ -385,6 +386,7 @@ impl Network {
                     let new = snapshots.iter().map(|content| (*author, content.half()));
                     self.vouched = Arc::new(self.vouched.iter().copied().chain(new).collect());
                 }
+                node.bursts_sent += MemberSet::from_iter(report.mail.iter().map(|it| it.0)).len();
                 report.mail.into_iter().for_each(|mail| node.post(now.uptime, mail));
             }
             if self.nodes[index].port.is_due(now.uptime) {
@@ -482,8 +484,7 @@ impl Network {
         node.lanes.extend(has_more.then_some(((class, to), lane)));
         node.sent_bytes_s[class as usize] += bytes as f64;
         node.room_bytes[0] -= (bytes + OVERHEAD_BYTES) as f64;
-        node.packets[0] += 1;
-        self.nodes[to].packets[1] += 1;
+        self.nodes[to].packets_received += 1;
         self.nodes[to].room_bytes[1] -= (bytes + OVERHEAD_BYTES) as f64;
         if let Some((envelope, _)) = whole {
             let mut message = envelope.open().unwrap();
@@ -525,7 +526,8 @@ impl Network {
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
             bulletin_bytes: 0,
-            packets: [0; 2],
+            packets_received: 0,
+            bursts_sent: 0,
             withholds: false,
             dribbles: false,
             answers_only_probes: false,
