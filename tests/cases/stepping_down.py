@@ -62,9 +62,10 @@ def expect_displays(fleet, node, in_command, in_console):
 
 def kernels_count(node):
     """Gives a function that says how many bytes of IP have gone to and from the node's peer port since."""
-    port = node.peer.rsplit(":", 1)[1]
-    rules = f"type filter hook output priority 0\nudp sport {port} counter name ip_bytes\nudp dport {port} counter name ip_bytes"
-    sh("nft", "-f", "-", stdin=f"table ip tally {{\ncounter ip_bytes {{\n}}\nchain tally {{\n{rules}\n}}\n}}\n")
+    address, port = node.peer.rsplit(":", 1)
+    rules = "".join(f"ip {end}addr {address} udp {end}port {port} counter name ip_bytes\n" for end in "sd")
+    chain = f"chain tally {{\ntype filter hook output priority 0\n{rules}}}"
+    sh("nft", "-f", "-", stdin=f"table ip tally {{\ncounter ip_bytes {{\n}}\n{chain}\n}}\n")
     return lambda: json.loads(subprocess.check_output(["nft", "-j", "list", "counters"]))["nftables"][-1]["counter"]["bytes"]
 
 
