@@ -21,9 +21,8 @@ use crate::message::{Reach, Terms};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Offer {
     is_unfit: bool,
-    /// Any neighbour can claim an author, but the grid says which should have it: which of its lines the author is on. Rows
-    /// come first, so that half of the links carry all that is relayed, in fuller packets.
-    line: usize,
+    /// Any neighbour can claim an author, but the grid says which should have it.
+    is_off_grid: bool,
     lot: u64,
     peer: MemberId,
 }
@@ -111,10 +110,9 @@ impl Routes {
                 let (peer, crowd) = (link.peer, (link.reach.neighbours.len() as u64 + 1).pow(2));
                 let lines: Vec<_> = grid.lines_of(peer).map(|line| grid.members(line)).collect();
                 for author in offered.iter() {
-                    let line =
-                        lines.iter().position(|it| it.contains(author)).unwrap_or(usize::MAX);
+                    let is_off_grid = !lines.iter().any(|line| line.contains(author));
                     let offer =
-                        Offer { is_unfit, line, lot: lot([me, peer, author]) * crowd, peer };
+                        Offer { is_unfit, is_off_grid, lot: lot([me, peer, author]) * crowd, peer };
                     let best = &mut best[author.index()];
                     *best = Some(best.map_or(offer, |best| offer.min(best)));
                 }
