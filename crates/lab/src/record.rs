@@ -58,6 +58,9 @@ pub struct Record {
     pub readings: Vec<Reading>,
     pub statuses: Vec<Sample<Status>>,
     pub lockouts: Vec<Sample<Lockouts>>,
+    /// The plain reads among those, and the ones that were refused: whether each was answered.
+    #[serde(default)]
+    pub plain_reads: Vec<Sample<bool>>,
 
     pub keys: Vec<String>,
     pub batches: Vec<Batch>,

@@ -73,6 +73,8 @@ struct Figures {
     while_away: Spread,
     /// Turned away with a 409, and in none of the above.
     quick_refusals: usize,
+    /// Of lockouts, at a node that was connected and caught up.
+    plain_read: Spread,
     /// From sending an update until it shows on another connected node.
     update_age: Spread,
     update_save: Spread,
@@ -139,6 +141,7 @@ impl Figures {
         }
         Self {
             name: name.into(),
+            plain_read: Spread::of(&waits.plain_read, &during),
             at_proposer: Spread::of(&waits.at_proposer, &during),
             at_others: Spread::of(&waits.at_others, &during),
             everywhere: Spread::of(&waits.everywhere, &during),

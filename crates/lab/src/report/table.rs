@@ -11,13 +11,14 @@ const EXAMPLE_CHARS_MAX: usize = 200;
 
 type Column = (&'static str, fn(&Figures) -> String);
 
-const WAITS: [Column; 9] = [
+const WAITS: [Column; 10] = [
     ("made", |f| f.at_proposer.count.to_string()),
     ("miss", |f| f.at_proposer.missed.to_string()),
     ("409", |f| f.quick_refusals.to_string()),
     ("away", |f| f.while_away.count.to_string()),
     ("proposer", |f| spread(&f.at_proposer)),
     ("last node", |f| spread(&f.everywhere)),
+    ("read", |f| spread(&f.plain_read)),
     ("update age", |f| spread(&f.update_age)),
     ("saved/s", |f| format!("{:.0}", f.updates_saved_per_s)),
     ("rejoin", |f| seconds(f.rejoin.worst)),

@@ -24,6 +24,7 @@ pub struct Waits {
     pub everywhere: Vec<Wait>,
     pub at_stayers: Vec<Wait>,
     pub while_away: Vec<Wait>,
+    pub plain_read: Vec<Wait>,
     pub update_age: Vec<Wait>,
     pub update_save: Vec<Wait>,
     pub rejoin: Vec<Wait>,
@@ -84,6 +85,10 @@ impl Waits {
         waits.time_decisions(timeline, &shown);
         waits.time_expulsions(timeline, &shown);
         waits.time_updates(timeline);
+        for read in &record.plain_reads {
+            let wait = Wait::new(read.asked, read.answer.then_some(read.answered), read.answered);
+            waits.plain_read.extend(wait.steady_at(read.node, timeline).then_some(wait));
+        }
         let following = record.followers.iter().flat_map(|&node| timeline.following(node));
         waits.following.extend(following.map(|(from, to)| Wait::new(from, to, record.ended)));
         for stay in timeline.stays.iter().flatten().filter(|stay| stay.during.start.is_finite()) {

@@ -80,6 +80,8 @@ pub struct Load {
     pub decisions_per_minute: f64,
     /// The share of lockouts and dispatches that another node contests at the same moment.
     pub races: f64,
+    /// Every decision is then a lockout of another turbine, at the last node.
+    pub at_one_vessel: bool,
     /// These three are the [`Mix`].
     pub skew: f64,
     pub shared_alarms: f64,
@@ -100,6 +102,7 @@ impl Default for Load {
             updates_per_batch: 10,
             decisions_per_minute: 200.0,
             races: 0.1,
+            at_one_vessel: false,
             skew,
             shared_alarms,
             written_once,

@@ -55,6 +55,10 @@ pub async fn work(mut arrivals: Arrivals) {
         if std::mem::take(&mut rival_sent) {
             continue;
         }
+        if load.at_one_vessel {
+            lock_out_at(clients.api.fleet.nodes.len() - 1, &mut arrivals);
+            continue;
+        }
         let (Some(anywhere), Some(rival)) = (arrivals.node(&load), arrivals.node(&load)) else {
             continue;
         };
@@ -98,18 +102,21 @@ pub async fn work(mut arrivals: Arrivals) {
 /// Among hundreds of nodes, chance alone might never have a follower propose.
 pub async fn work_on_a_thin_link(mut arrivals: Arrivals, follower: usize) {
     let clients = arrivals.clients.clone();
-    let (ready, _) = mpsc::unbounded_channel();
     while arrivals.next(|_| FOLLOWER_LOCKOUTS_PER_MINUTE / 60.0).await.is_some() {
         if clients.notes().situation.serves(follower) {
-            let turbine = match clients.has_register {
-                true => clients.named("T", arrivals.random.random_range(0..TURBINES)),
-                false => clients.named("F", arrivals.random.random::<u32>() as usize),
-            };
-            let proposer =
-                Proposer::new(&clients, follower, Decision::Lockout { turbine }, arrivals.at);
-            tokio::spawn(proposer.run(None, ready.clone()));
+            lock_out_at(follower, &mut arrivals);
         }
     }
+}
+
+/// No job follows it.
+fn lock_out_at(node: usize, Arrivals { clients, random, at, .. }: &mut Arrivals) {
+    let turbine = match clients.has_register {
+        true => clients.named("T", random.random_range(0..TURBINES)),
+        false => clients.named("F", random.random::<u32>() as usize),
+    };
+    let proposer = Proposer::new(clients, node, Decision::Lockout { turbine }, *at);
+    tokio::spawn(proposer.run(None, mpsc::unbounded_channel().0));
 }
 
 /// Proposes with a token, and gives the entry if it is granted.

@@ -47,11 +47,17 @@ async fn watch_lockouts(clients: Arc<Clients>) {
         sleep(LOCKOUTS_EVERY).await;
         let serving = clients.notes().situation.serving();
         let Some(&node) = serving.choose(&mut rand::rng()) else { continue };
-        let path = if rand::random() { "lockouts" } else { "lockouts?stale=true" };
+        let is_plain = rand::random();
+        let path = if is_plain { "lockouts" } else { "lockouts?stale=true" };
         let clients = clients.clone();
         tokio::spawn(async move {
+            let asked = clients.clock.now();
             let sample = clients.sample(node, path).await;
-            clients.notes().record.lockouts.extend(sample);
+            let read =
+                Sample { node, asked, answered: clients.clock.now(), answer: sample.is_some() };
+            let record = &mut clients.notes().record;
+            record.plain_reads.extend(is_plain.then_some(read));
+            record.lockouts.extend(sample);
         });
     }
 }
