@@ -117,7 +117,7 @@ fn main() {
         links.extend(peers.into_iter().map(|it| (node, it)));
     }
     network.link(links);
-    route(&mut network, &grid, platforms);
+    route(&mut network, platforms);
 
     let mut weights =
         Vec::from_iter((1..=platforms).map(|it| (it as f64).powf(-Mix::READINGS.skew)));
@@ -165,18 +165,16 @@ fn main() {
     }
 }
 
-/// As the mesh does: by shortest paths through platforms, and first along the author's row.
-fn route(network: &mut Network, grid: &Grid, platforms: usize) {
+/// As the mesh does: by shortest paths through platforms, drawn by lot.
+fn route(network: &mut Network, platforms: usize) {
     for author in (0..network.nodes.len()).map(id) {
         let (mut edge, mut reached) =
             (MemberSet::from_iter([author]), MemberSet::from_iter([author]));
-        let row = grid.members(grid.lines_of(author).next().expect("each has a cell"));
         while !edge.is_empty() {
             let mut next = MemberSet::new();
             for (index, Node { paths, .. }) in network.nodes.iter_mut().enumerate() {
                 let offers = paths.neighbours.intersection(&edge);
-                let in_row = offers.intersection(row).iter().next();
-                if let Some(feed) = in_row.or_else(|| offers.iter().choose(&mut network.rng))
+                if let Some(feed) = offers.iter().choose(&mut network.rng)
                     && reached.insert(id(index))
                 {
                     paths.feeds[author.index()] = Some(feed);

@@ -52,6 +52,9 @@ impl Replica {
             Haste::Urgent => soonest,
             Haste::Soon if has_many => answer * ANSWERS_ONE_IN / 4,
             Haste::Soon => soonest.max(answer * ANSWERS_ONE_IN / 4),
+            Haste::None if self.tiers.has_interests() => {
+                (self.cadence.settle + self.cadence.release).max(answer * ANSWERS_ONE_IN)
+            }
             Haste::None => self.cadence.settle.max(answer * ANSWERS_ONE_IN),
         };
         // Pushes that fill the uplink may be of updates that are on no other disk.
