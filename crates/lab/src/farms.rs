@@ -16,6 +16,8 @@ pub struct Farms {
     pub platforms: std::num::NonZeroUsize,
     pub taken_by: Takers,
     pub period_s: u32,
+    /// Of each vessel.
+    pub monthly_gb: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ impl Farms {
                 interests = { farms = ["own"], period_s = period_s }
                 farms = { own = own }
             });
+            let budget = self.monthly_gb.filter(|_| fleet.nodes[reader].vessel);
+            config.extend(budget.map(|it| ("monthly_gb".into(), it.into())));
             fs::write(path, config.to_string())?;
         }
         Ok(())
