@@ -43,6 +43,7 @@ const DAY: [(&str, &str); 4] = [
 const HELP: &str = "  play          the whole story, in about a minute
   race          two crews ask for one turbine at once
   cut [NAME..]  cut nodes off from the rest
+  dish          a platform's dish dies, and a vessel comes alongside
   heal          bring the links back
   fork [NAME]   hand a node's key to a liar
   status        every node's state, and its console
@@ -115,7 +116,7 @@ struct Demo {
     scene: Option<Narration>,
     /// Whether the story goes on without waiting for Enter.
     playing: bool,
-    races: u32,
+    jobs: u32,
 }
 
 impl Demo {
@@ -128,7 +129,7 @@ impl Demo {
             story: if has_register { &DAY } else { &STORY },
             scene: None,
             playing: false,
-            races: 0,
+            jobs: 0,
         }
     }
 
@@ -182,14 +183,18 @@ impl Demo {
             ["board"] => day::board(&self.fleet),
             ["relieve"] => day::relieve(&self.fleet),
             ["dark"] => day::lose_vessel(&self.fleet),
-            ["race"] if self.has_register => {
-                Err(anyhow!("the race is run with tokens, in a demo with no register"))
+            ["race" | "dish"] if self.has_register => {
+                Err(anyhow!("that is played with tokens, in a demo with no register"))
             }
             ["race"] => {
-                self.races += 1;
-                Ok(scenes::race(&self.fleet, self.races))
+                self.jobs += 1;
+                Ok(scenes::race(&self.fleet, self.jobs))
             }
             ["cut", ref names @ ..] => scenes::cut(&self.fleet, names),
+            ["dish"] => {
+                self.jobs += 1;
+                scenes::lose_dish(&self.fleet, self.jobs)
+            }
             ["heal"] => scenes::heal(&self.fleet),
             ["fork"] => scenes::fork(&mut self.fleet, "p003"),
             ["fork", name] => scenes::fork(&mut self.fleet, name),

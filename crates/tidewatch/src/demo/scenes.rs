@@ -4,7 +4,7 @@
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use super::fleet::{Fleet, Node};
@@ -94,10 +94,46 @@ pub fn cut(fleet: &Fleet, names: &[&str]) -> Result<Narration> {
     Ok(vec![teller])
 }
 
+/// A platform's dish dies, and a crew boards its turbine all the same, by way of their vessel.
+pub fn lose_dish(fleet: &Fleet, number: u32) -> Result<Narration> {
+    ensure!(fleet.sky.island().is_empty(), "heal the cut first");
+    let vessel = fleet.index_of("v001").context("that needs a vessel, and so six nodes")?;
+    let dark = fleet.index_of("p002")?;
+    let (sky, platform, ashore) =
+        (fleet.sky.clone(), fleet.nodes[dark].clone(), fleet.nodes[0].clone());
+    sky.island().insert(dark);
+    say("The dish of p002 has died.");
+    let story = move || {
+        let is_mended = || !sky.island().contains(&dark);
+        until(|| is_mended() || platform.is(NodeState::Isolated));
+        if is_mended() {
+            return None;
+        }
+        say("  p002  knows it is cut off\nv001 comes alongside, within reach of its Wi-Fi.");
+        *sky.alongside() = vec![dark, vessel];
+        let came = Instant::now();
+        until(|| platform.is(NodeState::Live));
+        say(format!("  p002  is live again after {:.1} s", came.elapsed().as_secs_f64()));
+
+        let (turbine, crew) = (format!("T{}", 100 + number), format!("A{number}"));
+        let lockout = json!({"kind": "lockout", "turbine": turbine, "reason": "mend the dish"});
+        let id = decide(&platform, &format!("lock out {turbine}"), &lockout)?.id;
+        let word = json!({"kind": "isolation", "isolated": true, "lockout": id});
+        decide(&platform, &format!("{turbine} is isolated"), &word)?;
+        let dispatch = json!({"kind": "dispatch", "lockout": id, "crew": crew});
+        decide(&platform, &format!("dispatch crew {crew} to {turbine}"), &dispatch)?;
+        until(|| ashore.client.get::<Value>(&format!("/v1/lockouts/{id}/permit")).is_ok());
+        say(format!("  p001  gives a permit for {turbine}. Type `heal` to mend the dish"));
+        Some(())
+    };
+    Ok(vec![thread::spawn(move || _ = story())])
+}
+
 pub fn heal(fleet: &Fleet) -> Result<Narration> {
     let (returning, started) = (island(fleet), Instant::now());
     ensure!(!returning.is_empty(), "nobody is cut off");
     fleet.sky.island().clear();
+    fleet.sky.alongside().clear();
     say("The links are back.");
     let teller = thread::spawn(move || {
         until(|| returning.iter().all(|node| node.is(NodeState::Live)));

@@ -21,6 +21,9 @@ pub struct Sky {
     nodes: Vec<SocketAddr>,
     /// These hear each other, and nobody else.
     island: Mutex<BTreeSet<usize>>,
+    /// These hear each other at once and across any cut. The relay stands in for their Wi-Fi, since
+    /// loopback has no LAN on which they could find each other.
+    alongside: Mutex<Vec<usize>>,
 }
 
 struct Packet {
@@ -33,7 +36,8 @@ struct Packet {
 impl Sky {
     pub fn open(ip: IpAddr, nodes: Vec<SocketAddr>, round_trip: Duration) -> io::Result<Arc<Sky>> {
         let dishes = nodes.iter().map(|_| UdpSocket::bind((ip, 0))).collect::<io::Result<_>>()?;
-        let sky = Arc::new(Sky { dishes, nodes, island: Mutex::default() });
+        let sky =
+            Arc::new(Sky { dishes, nodes, island: Mutex::default(), alongside: Mutex::default() });
         let (up, down) = mpsc::sync_channel(IN_FLIGHT_MAX);
         for to in 0..sky.nodes.len() {
             let (sky, up) = (sky.clone(), up.clone());
@@ -52,12 +56,19 @@ impl Sky {
         self.island.lock().expect("nothing panics while it holds the island")
     }
 
+    pub fn alongside(&self) -> MutexGuard<'_, Vec<usize>> {
+        self.alongside.lock().expect("nothing panics while it holds them")
+    }
+
     fn receive(&self, to: usize, delay: Duration, up: &SyncSender<Packet>) {
         let mut buffer = vec![0; u16::MAX.into()];
         while let Ok((length, sender)) = self.dishes[to].recv_from(&mut buffer) {
             if let Some(from) = self.nodes.iter().position(|&node| node == sender) {
                 let (due, bytes) = (Instant::now() + delay, buffer[..length].to_vec());
-                let _ = up.try_send(Packet { due, from, to, bytes });
+                match [from, to].iter().all(|node| self.alongside().contains(node)) {
+                    true => _ = self.dishes[from].send_to(&bytes, self.nodes[to]),
+                    false => _ = up.try_send(Packet { due, from, to, bytes }),
+                }
             }
         }
     }

@@ -67,6 +67,15 @@ fn the_demo_tells_the_whole_story() {
 }
 
 #[test]
+fn in_the_demo_a_platform_with_a_dead_dish_is_boarded_by_way_of_a_vessel() {
+    let Demo { process: demo, .. } = &mut Demo::start(&["--nodes", "7", "--round-trip-ms", "100"]);
+    demo.type_line("dish");
+    demo.prints("p002  knows it is cut off");
+    demo.prints("p002  FINAL    T101 is isolated");
+    demo.prints("p001  gives a permit for T101");
+}
+
+#[test]
 fn a_killed_demo_leaves_no_node_running() {
     let demo = Demo::start(&["--nodes", "4", "--round-trip-ms", "0"]);
     demo.process.signal(Signal::KILL);
