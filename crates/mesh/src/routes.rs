@@ -47,7 +47,7 @@ impl Standing {
             }
             (Standing::Carried, 1) | (Standing::Unfit, 2) => &reach.carried,
             (Standing::Fit, 2) | (Standing::Unfit, 3) => &reach.neighbours,
-            (Standing::Carrier, 2) | (Standing::Fit, 3) | (Standing::Unfit, 4) => &reach.within_two,
+            (Standing::Carrier, 1) | (Standing::Fit, 3) | (Standing::Unfit, 4) => &reach.within_two,
             _ => return None,
         }))
     }
@@ -124,6 +124,13 @@ impl Routes {
         }
         for (feed, best) in routes.feeds.iter_mut().zip(best) {
             *feed = feed.or(best.map(|best| best.peer));
+        }
+        // A carrier has routes that are too long to tell of.
+        let carriers = relays.iter().filter(|(_, standing)| *standing == Standing::Carrier);
+        let carriers = Vec::from_iter(carriers.map(|(link, _)| link.peer));
+        for author in authors.difference(&routes.reached).iter() {
+            routes.feeds[author.index()] =
+                carriers.iter().copied().min_by_key(|&it| lot([me, it, author]));
         }
         routes
     }

@@ -5,30 +5,32 @@
 //! carrier can only hold back what others have signed, so one that lies costs time and nothing else.
 //!
 //! Members that share one uplink would each fetch the fleet's traffic through it. So all but one,
-//! the *gateway*, *defer*: they give up their links by the sky, and are carried.
+//! the *gateway*, *defer*: they are carried too. Each keeps a few idle links by the sky, so that a
+//! gateway can hold back no proposal or reading for long.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
-use super::{LEAVE_NOTICE, Mesh};
+use super::Mesh;
 use crate::link::Link;
 
 /// Members that have all lost the sky count each other's hops upwards, and this ends it.
 const LAN_HOPS_MAX: u8 = 8;
 /// More than a farm. A claim to carry a member beats other routes to it, so a liar gets no more.
 pub(super) const CARRIED_MAX: usize = 64;
-/// A node that starves behind a gateway uses the uplink itself for so long.
-const SELF_RELIANT_FOR: Duration = Duration::from_secs(600);
+pub(super) const DEFERRING_SKY_LINKS: usize = 3;
+/// A node that starves behind a gateway defers only to others for so long.
+const DISTRUSTED_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Carrying {
     /// None if it knows of no way to the sky.
     pub lan_hops: Option<u8>,
-    pub shares_uplink: bool,
     pub defers: bool,
     carriers: MemberSet,
-    self_reliant_until: Duration,
+    distrusted_until: BTreeMap<MemberId, Duration>,
 }
 
 impl Mesh {
@@ -52,7 +54,12 @@ impl Mesh {
         let has_sky =
             !self.carrying.defers && (self.links.iter().any(is_own_sky) || has_partners());
         let hops_by = |link: &Link| {
-            let theirs = link.terms.filter(|_| link.is_responsive && link.is_local())?.lan_hops?;
+            let is_trusted =
+                !self.carrying.defers || !self.carrying.distrusted_until.contains_key(&link.peer);
+            let theirs = link
+                .terms
+                .filter(|_| link.is_responsive && link.is_local() && is_trusted)?
+                .lan_hops?;
             (theirs < LAN_HOPS_MAX).then(|| theirs + 1)
         };
         let hops = if has_sky { Some(0) } else { self.links.iter().filter_map(hops_by).min() };
@@ -66,9 +73,11 @@ impl Mesh {
     }
 
     fn review_deferring(&mut self, now: Duration) {
-        if self.carrying.defers && self.starved {
-            self.carrying.self_reliant_until = now + SELF_RELIANT_FOR;
+        let Carrying { defers, carriers, distrusted_until, .. } = &mut self.carrying;
+        if *defers && self.starved {
+            distrusted_until.extend(carriers.iter().map(|it| (it, now + DISTRUSTED_FOR)));
         }
+        distrusted_until.retain(|_, until| now < *until);
         // A gateway that is a relay keeps its place in the grid.
         let rank = |member: MemberId| (!self.grid.is_relay(member), member);
         let is_gateway = |link: &Link| {
@@ -76,14 +85,9 @@ impl Mesh {
                 && link.is_local()
                 && link.terms.is_some_and(|it| it.shares_uplink && it.lan_hops == Some(0))
                 && rank(link.peer) < rank(self.me)
+                && !distrusted_until.contains_key(&link.peer)
         };
-        self.carrying.defers = self.carrying.shares_uplink
-            && !self.starved
-            && now >= self.carrying.self_reliant_until
-            && self.links.iter().any(is_gateway);
-        for link in self.links.iter_mut().filter(|link| self.carrying.defers && !link.is_local()) {
-            self.are_routes_stale |= link.leave_at.is_none();
-            link.leave_at.get_or_insert(now + LEAVE_NOTICE);
-        }
+        *defers =
+            self.uplinks.given().is_shared && !self.starved && self.links.iter().any(is_gateway);
     }
 }

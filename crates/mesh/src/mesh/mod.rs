@@ -236,7 +236,7 @@ impl Mesh {
         // A way out must not be shed in favour of the links that starved us.
         let seniority = if dialed && self.doubts_routes() { Duration::ZERO } else { seniority };
         let is_member = peer != self.me && self.roster.active(peer).is_some();
-        if !is_member || !self.make_room(now, peer, dialed) {
+        if !is_member || !self.make_room(now, peer, dialed, path.via) {
             return self.hang_up(now, peer);
         }
         self.hang_ups.remove(peer);

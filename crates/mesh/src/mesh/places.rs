@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
+use super::carrying::DEFERRING_SKY_LINKS;
 use super::{LEAVE_NOTICE, Mesh};
 use crate::Via;
 use crate::dialer::Outlook;
@@ -46,6 +47,9 @@ impl Mesh {
     }
 
     fn usual_target(&self) -> usize {
+        if self.carrying.defers && self.others > self.tuning.degree {
+            return DEFERRING_SKY_LINKS;
+        }
         // In a small fleet, the others would only call a platform again.
         let is_callable = self.roster.get(self.me).is_some_and(|me| me.address.is_some());
         let keeps_few = self.is_lean && (self.others > self.tuning.degree || !is_callable);
@@ -103,17 +107,24 @@ impl Mesh {
 
     /// The links that we can count on, and how many of them we drew.
     pub(super) fn count(&self, now: Duration) -> (usize, usize) {
-        let sound =
-            || self.links.iter().filter(|it| !it.is_leaving() && it.silence(now) < REPLACE_AFTER);
+        // A LAN must not fill the few places of a lean node.
+        let counted = || self.links.iter().filter(|it| !self.is_lean || !it.is_local());
+        let sound = || counted().filter(|it| !it.is_leaving() && it.silence(now) < REPLACE_AFTER);
         (sound().count(), sound().filter(|link| self.is_drawn(link)).count())
     }
 
-    pub(super) fn make_room(&mut self, now: Duration, peer: MemberId, dialed: bool) -> bool {
+    pub(super) fn make_room(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        dialed: bool,
+        via: Via,
+    ) -> bool {
         if self.banished(now).contains(peer) {
             return false;
         }
         // A relay that lacks a partner leaves a hole in every sum that it sends.
-        if self.links.len() < self.links_max() || self.partners.contains(peer) {
+        if self.links.len() < self.links_max() || self.partners.contains(peer) || via == Via::Lan {
             return true;
         }
         let idle = self.links.iter().find(|it| it.is_leaving() || it.silence(now) >= REPLACE_AFTER);
