@@ -63,6 +63,11 @@ impl Mesh {
         if self.partners.is_empty() { usual } else { usual.max(with_partners) }
     }
 
+    /// Whether NAT keeps it from so many partners that its sums would be full of holes.
+    pub fn is_shut_off_from_partners(&self) -> bool {
+        self.out_of_reach().overlap(&self.partners) * 4 > self.partners.len()
+    }
+
     fn is_needed(&self, peer: MemberId) -> bool {
         self.partners.contains(peer)
             || self.feeds.contains(peer)
@@ -71,8 +76,12 @@ impl Mesh {
 
     /// A third of its partners may return at once, and must find room beside the links that stood
     /// in for them at either end.
+    /// And those that take calls stand in for the relays behind NAT, up to two for one.
     fn links_max(&self) -> usize {
-        self.tuning.links_max().max(self.target() + self.partners.len() * 2 / 3)
+        let (partners, shut) = (self.partners.len(), self.behind_nat().len());
+        let open = self.dialable.len().saturating_sub(shut).max(1);
+        let standing_in = (partners * shut / open).min(partners * 2);
+        self.tuning.links_max().max(self.target() + partners * 2 / 3 + standing_in)
     }
 
     fn is_drawn(&self, link: &Link) -> bool {

@@ -44,7 +44,7 @@ struct Options {
     /// Each of those cut off proposes this many lockouts, two a second, early in the cut.
     #[arg(long, default_value_t = 0)]
     backlog: u64,
-    /// Put this many platforms behind NAT, and measure once they have had a phase to settle.
+    /// Put this many platforms behind NAT, and measure once they have had 45 s to settle.
     #[arg(long, default_value_t = 0)]
     behind_nat: usize,
     #[arg(long, value_enum, default_value = "cone")]
@@ -251,6 +251,10 @@ impl Run {
     /// Gives the platforms whose paths it changed.
     fn change_paths(&mut self, options: &Options) -> Result<Vec<usize>, Violation> {
         let Options { nodes, behind_nat, nat, carried, seconds, seed, .. } = *options;
+        if behind_nat == 0 && carried == 0 {
+            return Ok(Vec::new());
+        }
+        self.phase("just before", 8)?;
         let (platforms, hosts) = (nodes - options.layout().vessels, &mut self.fleet.hosts);
         let mut moved = Vec::from_iter(0..platforms);
         moved.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
@@ -260,10 +264,8 @@ impl Run {
             hosts[host].paths.is_dish_dead = true;
             [host, vessel].into_iter().for_each(|it| _ = hosts[it].paths.lans.insert(lan));
         }
-        if !moved.is_empty() {
-            self.phase("moving", seconds)?;
-            self.phase("on new paths", seconds)?;
-        }
+        self.phase("moving", 45)?;
+        self.phase("on new paths", seconds)?;
         Ok(moved)
     }
 
