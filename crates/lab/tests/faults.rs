@@ -52,6 +52,18 @@ fn an_aged_fleet_comes_together_again_and_judges_its_backlog_once() {
 }
 
 #[test]
+fn a_platform_with_a_dead_dish_works_by_fibre_and_by_a_vessel_and_a_farm_by_one_uplink() {
+    let (said, report) = keeps_every_promise("smoke-lans", 8, &[]);
+    assert_eq!(report["goals"].as_array().unwrap().len(), 6, "{said}");
+}
+
+#[test]
+fn a_fleet_works_on_through_new_addresses_nat_and_the_loss_of_every_first_uplink() {
+    let (said, report) = keeps_every_promise("smoke-uplinks", 8, &[]);
+    assert_eq!(report["goals"].as_array().unwrap().len(), 4, "{said}");
+}
+
+#[test]
 fn slow_flushes_delay_every_save_and_break_nothing() {
     let (said, report) =
         keeps_every_promise("steady", 4, &["--seconds=5", "--flush-ms=200", "--link=leo"]);
