@@ -153,6 +153,8 @@ pub struct Owed {
     pub bytes: BTreeMap<MemberId, usize>,
     /// Most neighbours are ahead of it, so all else gives way until they have come.
     pub is_behind: bool,
+    /// Its rounds have stopped, so it may find itself behind as soon as its peers are back.
+    pub is_stalled: bool,
 }
 
 /// Bytes that the transport may now take from the queue of a peer's lane.
@@ -290,6 +292,7 @@ impl Shaper {
         {
             self.up.note(at, from, peer.up.up(&self.sent, mark, echo));
         }
+        peer.heard(at);
         peer.is_reserved = report.is_reserved;
         peer.granted(at, report.credit);
         peer.waiting = report.waiting.map(|class| class.max(Class::DecisionCatchUp));
@@ -517,6 +520,9 @@ impl Shaper {
         let grants = credit::share(self.credit_bytes_s * left, &self.demands());
         for ((id, peer), grant) in self.peers.iter_mut().zip(grants) {
             let part = self.owed.bytes.get(id).map_or(0.0, |&bytes| bytes as f64 / owed);
+            // Each has seconds of telemetry to send, and together they would bury the first answers.
+            let is_held = self.owed.is_stalled && !peer.is_settled(self.reviewed_at);
+            let grant = if is_held { grant * (LEFT_SHARE_MIN / left) } else { grant };
             peer.grant = Credit::at_most(grant + for_owed * part);
         }
     }
@@ -607,7 +613,7 @@ mod tests {
         let told = |shaper: &mut Shaper, peer| Report::decode(&shaper.report(REVIEW_EVERY, peer)?);
         let before = peers.map(|peer| told(&mut shaper, peer).unwrap().credit.bytes_s());
         let Some(is_behind) = is_behind else { return before };
-        shaper.expect(Owed { bytes: [(peers[0], 4000)].into(), is_behind });
+        shaper.expect(Owed { bytes: [(peers[0], 4000)].into(), is_behind, is_stalled: false });
         let asked = told(&mut shaper, peers[0]).expect("it goes with the request").credit;
         [asked, shaper.peers[&peers[1]].grant].map(Credit::bytes_s)
     }

@@ -1,5 +1,6 @@
 //! One connection as the shaper sees it: what waits to leave on it, and the credit each way.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::report::{Credit, Inbound, Outbound};
@@ -14,6 +15,8 @@ const CREDIT_LIFE: Duration = Duration::from_secs(4);
 const RESERVED_CREDIT_LIFE: Duration = Duration::from_secs(10);
 /// What a new connection may send before it has heard of any credit.
 const FIRST_CREDIT_BYTES_S: f64 = 1_000.0;
+/// Time for a node to learn from a peer that it is behind, and to ask.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
 /// Unused credit is saved up for this long.
 const CREDIT_SAVED: Duration = Duration::from_millis(250);
 /// A lane that holds this much of its credit needs no more to keep it busy.
@@ -27,6 +30,8 @@ pub(super) struct Peer {
     pub down: Sampler,
     pub round_trip: Duration,
     pub reported_at: Option<Duration>,
+    /// From the first of an unbroken run of its reports to the last.
+    heard: Option<Range<Duration>>,
 
     /// Given to us by the node, and not yet released to the transport.
     pub queued_bytes: ByClass<usize>,
@@ -62,6 +67,7 @@ impl Peer {
             down: Sampler::default(),
             round_trip: ROUND_TRIP_GUESS,
             reported_at: None,
+            heard: None,
             queued_bytes: ByClass::default(),
             released_bytes: 0,
             is_resending: false,
@@ -77,6 +83,18 @@ impl Peer {
             grant,
             told_grant: grant,
         }
+    }
+
+    pub fn heard(&mut self, now: Duration) {
+        let unbroken = self.heard.take().filter(|it| now < it.end + SETTLED_AFTER);
+        self.heard = Some(unbroken.map_or(now, |it| it.start)..now);
+    }
+
+    /// It is neither silent, nor only just back.
+    pub fn is_settled(&self, now: Duration) -> bool {
+        self.heard
+            .as_ref()
+            .is_some_and(|it| (it.start + SETTLED_AFTER..it.end + SETTLED_AFTER).contains(&now))
     }
 
     pub fn granted(&mut self, now: Duration, credit: Credit) {

@@ -35,7 +35,7 @@ impl Shapers {
         for shaper in &mut self.0 {
             let own = owed.bytes.iter().filter(|(peer, _)| shaper.peers.contains_key(peer));
             let bytes = own.map(|(&peer, &bytes)| (peer, bytes)).collect();
-            shaper.expect(Owed { bytes, is_behind: owed.is_behind });
+            shaper.expect(Owed { bytes, ..owed });
         }
     }
 

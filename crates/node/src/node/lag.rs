@@ -37,6 +37,8 @@ const PURSUIT_STALL: Duration = Duration::from_secs(20);
 pub(super) struct Lag {
     /// It has jumped to a checkpoint, and rounds have been coming since.
     is_pursuing: bool,
+    /// A host is bringing it rounds.
+    is_hosted: bool,
     jumped_at: Option<Duration>,
     /// When it last found that the fleet orders more than its link could bring in rounds.
     outrun_at: Option<Duration>,
@@ -61,7 +63,7 @@ impl Node {
     pub(super) fn reach(&self) -> Height {
         let head = self.agreement.head();
         let pursuit = if self.mesh.is_lean() { LEAN_PURSUIT_ROUNDS } else { PURSUIT_ROUNDS };
-        let ahead = if self.lag.is_pursuing { pursuit } else { 0 };
+        let ahead = if self.lag.is_pursuing || self.lag.is_hosted { pursuit } else { 0 };
         Height { round: head.round + ahead, ..head }
     }
 
@@ -91,6 +93,9 @@ impl Node {
     }
 
     pub(super) fn review_pursuit(&mut self, now: Now) {
+        self.lag.is_hosted = self.mesh.is_lean()
+            && self.rounds.host().is_some()
+            && self.rounds.progress.has_moved_within(now, GAINING);
         if self.rounds.host().is_some() && self.is_behind() && self.freshness.is_current(now.uptime)
         {
             let others = self.pool.proposals().filter(|(it, _)| it.author() != self.me);

@@ -40,8 +40,12 @@ impl Node {
     }
 
     /// Has the link's credit go where the requests went.
-    pub(super) fn expect_answers(&mut self, out: &mut Vec<Effect>) {
-        let mut owed = Owed { is_behind: self.is_behind(), ..Owed::default() };
+    pub(super) fn expect_answers(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let mut owed = Owed {
+            is_behind: self.is_behind(),
+            is_stalled: self.rounds.progress.is_stalled(now),
+            ..Owed::default()
+        };
         for (peer, bytes) in self.sync.owed().chain(self.rounds.owed()) {
             *owed.bytes.entry(peer).or_default() += bytes;
         }

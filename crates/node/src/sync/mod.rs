@@ -269,7 +269,8 @@ impl Syncer {
         self.tick_archive(context, &exhausted, post);
         self.offers.tick(context, &exhausted, rng, post);
         let may_yet_come = |want: Want| {
-            context.certified(|it| it > context.agreement.certified_height()).is_empty()
+            context.is_lean
+                || context.certified(|it| it > context.agreement.certified_height()).is_empty()
                 || self.fetcher.unanswered().any(|it| it.want == want)
                 || !self.fetcher.was_failed(&want)
         };

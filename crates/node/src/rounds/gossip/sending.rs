@@ -305,8 +305,7 @@ impl Gossip {
         let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
         self.review_host(now, (stalled_for.is_some(), is_direct), around, rng);
         self.catch_up.open_round = agreement.order.open_round();
-        self.catch_up.pushed_from =
-            self.hosting.first_pushed().filter(|&it| stalled_for.is_none() || self.reached.0 < it);
+        self.catch_up.pushed_from = self.first_pushed(now, around);
         if !(around.is_lean && around.is_jumping) {
             for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
                 post.send(

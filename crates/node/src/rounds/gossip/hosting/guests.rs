@@ -14,7 +14,7 @@ use tidewatch_order::{CARGO_REACH, Citation};
 use super::super::answers::Held;
 use super::super::relay::SPONSORED_MAX;
 use super::super::{Inbox, held};
-use super::NEAR_ROUNDS;
+use super::{NEAR_ROUNDS, ROOMY_BITS_S};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::wire::presence::{self, Sign};
@@ -25,9 +25,6 @@ use crate::{DATAGRAM_BYTES_MAX, Lane};
 const GUESTS_MAX: usize = 8;
 /// Rounds go at once, at up to this share of the guest's downlink and its part of the host's uplink.
 const LINK_SHARE: f64 = 0.4;
-/// They would take so much of a thinner link that whatever had to be sent again would overfill it.
-/// So there they wait for the guest's credit.
-const AT_ONCE_BITS_S_MIN: u64 = 112_000;
 /// So much of that rate may go in one burst.
 const BURST: Duration = Duration::from_millis(600);
 /// The transport says only on the next tick that a guest has had enough.
@@ -35,7 +32,7 @@ const TURN_BYTES: usize = 3 * DATAGRAM_BYTES_MAX;
 /// A new guest that is not near is sent so many rounds that are over, and fetches the rest,
 const FIRST_ROUNDS: Round = 3;
 /// and one whose link falls further behind than this has to fetch them.
-const QUEUED_ROUNDS_MAX: Round = 12;
+const QUEUED_ROUNDS_MAX: Round = 16;
 /// Signs wait this long for a packet that is going anyway.
 const SIGNS_WAIT: Duration = Duration::from_millis(500);
 
@@ -119,7 +116,8 @@ impl Guests {
             let down_bits_s = mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
             let pace = match down_bits_s {
                 _ if guest.is_local => Pace::BitsS(f64::INFINITY),
-                ..AT_ONCE_BITS_S_MIN => Pace::Credit,
+                // They take so much of such a link that whatever had to be sent again would overfill it.
+                ..ROOMY_BITS_S => Pace::Credit,
                 _ => Pace::BitsS(down_bits_s.min(up_bits_s).max(1) as f64 * LINK_SHARE),
             };
             Serving { peer, guest, pace, sent_bytes: 0, agreement, rounds, post }.serve();
@@ -150,7 +148,7 @@ impl<'a> Serving<'a, '_> {
     fn serve(&mut self) -> Option<()> {
         let (view, guest) = (&self.agreement.view, &mut *self.guest);
         let below = |rounds| view.at(view.frontier().saturating_sub(rounds));
-        let is_near = guest.frontier >= below(NEAR_ROUNDS);
+        let is_near = matches!(self.pace, Pace::Credit) || guest.frontier >= below(NEAR_ROUNDS);
         let first = guest.first.get_or_insert(if is_near {
             guest.frontier.min(below(0))
         } else {

@@ -29,10 +29,10 @@ const CONVALESCENCE: Duration = Duration::from_secs(30);
 /// No route is this long, so it is a queue's doing.
 const QUEUED_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// Three times what the rounds take in a busy fleet.
-const ROOMY_BITS_S: u64 = 100_000;
+const ROOMY_BITS_S: u64 = 112_000;
 /// Fetching brings a node this near to the fleet, and only pushes can keep it nearer.
 const NEAR_ROUNDS: Round = 7;
-/// A host may send half of what the link brings, up to so much in a quarter of a second.
+/// A host may send half of what the link brings, or all while its guest is behind, up to so much in a quarter of a second.
 const CREDIT_BYTES_MAX: usize = 4000;
 /// For neighbours to hear that this node is lean, or has another host.
 const NOTICE: Duration = Duration::from_secs(5);
@@ -65,6 +65,8 @@ struct Host {
     brought: Height,
     /// and when it was last seen to keep its guest level with the fleet.
     level_at: Duration,
+    /// The least that the guest has trailed by since. To narrow that counts as much.
+    gap: Round,
     /// When the last total came from it.
     heard_at: Duration,
     credit_bytes: usize,
@@ -90,11 +92,6 @@ impl Hosting {
                 Height { round: height.round.saturating_add(1), ..height }.max(host.brought);
         }
     }
-
-    /// The rounds from this one up will come unasked.
-    pub fn first_pushed(&self) -> Option<Height> {
-        self.host.as_ref().map(|host| host.first)
-    }
 }
 
 impl Gossip {
@@ -104,6 +101,14 @@ impl Gossip {
 
     pub fn host(&self) -> Option<MemberId> {
         self.hosting.host.as_ref().map(|host| host.peer)
+    }
+
+    /// The rounds from this one up will come unasked. To fetch them too would slow the host's copies.
+    pub(super) fn first_pushed(&self, now: Duration, around: &Surroundings) -> Option<Height> {
+        let host = self.hosting.host.as_ref()?;
+        let waits = if around.down_bits_s < ROOMY_BITS_S { 6 } else { 1 };
+        let due_at = self.reached.1 + around.period.max(self.took) + around.timing.answer() * waits;
+        (self.reached.0 < host.first || now < due_at).then_some(host.first)
     }
 
     /// While the host is ahead and sending, what is lacking from this round up is most likely in its queue.
@@ -177,14 +182,20 @@ impl Gossip {
         if !*is_guest || is_full {
             return *host = None;
         }
+        let halves = 1 + usize::from(around.is_behind);
+        let credit_bytes = (halves * around.down_bits_s as usize / 64).min(CREDIT_BYTES_MAX);
         let able = around.possible_hosts();
         // If one after another fails, the fault may lie with this node's own link.
-        let patience = around.timing.answer() * (3 + failed.len().min(5) as u32);
+        let patience = around.timing.answer()
+            * (if around.down_bits_s < ROOMY_BITS_S { 6 } else { 3 } + failed.len().min(5) as u32);
         let has_failed = |host: &mut Host| {
             let reached = if ours < host.first { host.brought } else { ours };
             let slack = if around.period > around.timing.answer() { 0 } else { 1 };
-            if !leads(fleet, reached, slack) {
-                host.level_at = now;
+            let gap = fleet.round.saturating_sub(reached.round);
+            host.credit_bytes = credit_bytes;
+            if !leads(fleet, reached, slack) || gap < host.gap {
+                (host.level_at, host.gap) =
+                    (now, if leads(fleet, reached, slack) { gap } else { Round::MAX });
             }
             let is_stalled = is_overdue && !around.is_behind;
             around.shunned.contains(host.peer)
@@ -202,7 +213,7 @@ impl Gossip {
             *host = wide.or_else(|| untried.iter().choose(rng)).map(|peer| Host {
                 peer,
                 since: now,
-                first: if around.is_behind {
+                first: if around.is_behind && around.down_bits_s >= ROOMY_BITS_S {
                     Height { round: fleet.round.saturating_add(1), ..fleet }
                 } else {
                     ours
@@ -210,7 +221,8 @@ impl Gossip {
                 brought: Height::default(),
                 level_at: now,
                 heard_at: now,
-                credit_bytes: (around.down_bits_s as usize / 64).min(CREDIT_BYTES_MAX),
+                gap: Round::MAX,
+                credit_bytes,
                 certified: Height::default(),
             });
         }
