@@ -9,6 +9,9 @@ pub struct Meters {
     pub bytes_received: Counter,
     pub packets_sent: Counter,
     pub packets_received: Counter,
+    /// What of all that went by a LAN, both ways.
+    pub lan_bytes: Counter,
+    pub lan_packets: Counter,
     /// Handshakes that met another wire format or another fleet.
     pub mismatches: Counter,
     /// A member has spoken only newer wire formats, and none has linked to us since.

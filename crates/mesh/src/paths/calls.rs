@@ -75,7 +75,9 @@ impl Calls {
         let (hint, tried, has_more, is_introduced) = Default::default();
         let call = Call { goal, began_at: now, step_at: now, hint, tried, has_more, is_introduced };
         self.under_way.insert(peer, call);
-        self.note_sent(now, peer);
+        if goal != Goal::By(Via::Lan) {
+            self.note_sent(now, peer);
+        }
     }
 
     /// A call that its other end knows of. `by` says that `peer` is at `address`.
@@ -87,11 +89,12 @@ impl Calls {
     }
 
     pub fn members(&self) -> MemberSet {
-        self.under_way.keys().copied().collect()
+        self.under_way.keys().copied().filter(|&peer| self.is_calling(peer)).collect()
     }
 
+    /// A call on a LAN alone does not count. A stranger can bring it about, so it must hold up no other.
     pub fn is_calling(&self, peer: MemberId) -> bool {
-        self.under_way.contains_key(&peer)
+        self.under_way.get(&peer).is_some_and(|call| call.goal != Goal::By(Via::Lan))
     }
 
     pub fn count(&self) -> usize {
@@ -141,10 +144,10 @@ impl Calls {
         self.under_way.remove(&peer);
     }
 
-    /// Ends those that have gone unanswered, and names them.
+    /// Ends those that have gone unanswered, and names those that count.
     pub fn take_overdue(&mut self, now: Duration) -> Vec<MemberId> {
         let overdue = self.under_way.extract_if(.., |_, call| now >= call.began_at + DIAL_TIMEOUT);
-        overdue.map(|(peer, _)| peer).collect()
+        overdue.filter(|(_, call)| call.goal != Goal::By(Via::Lan)).map(|(peer, _)| peer).collect()
     }
 
     /// Offers `introduce` each call that its other end does not know of, with its age.

@@ -310,19 +310,21 @@ impl State {
         is_in_use: bool,
     ) -> bool {
         let known = self.seen_at.as_deref().unwrap_or_default();
-        if reports.clone().all(|report| known.contains(&report)) {
+        // It takes most to overrule what is known, and more than the last neighbour that is left.
+        let others = reports.clone().filter(|it| !known.contains(it)).count();
+        let least = if is_in_use && self.seen_at.is_some() { 2 } else { 1 };
+        if others < least || others * 2 <= reports.clone().count() {
             return false;
         }
         let mut reports = Vec::from_iter(reports);
         reports.sort_unstable();
-        // The last neighbour that is left must not overrule what many have said.
-        if is_in_use && reports.len() == 1 && self.seen_at.is_some() {
-            return false;
-        }
         let families = reports.chunk_by(|a, b| a.is_ipv4() == b.is_ipv4());
         let agreed = Vec::from_iter(families.filter_map(|family| {
             let middle = family[family.len() / 2];
-            (family.iter().filter(|&&it| it == middle).count() * 2 > family.len()).then_some(middle)
+            // One liar could be all who report a family.
+            let counts = family.len() * 2 > reports.len() || self.given.local.contains(&middle);
+            let agreeing = family.iter().filter(|&&it| it == middle).count();
+            (counts && agreeing * 2 > family.len()).then_some(middle)
         }));
         let replaces =
             |new: &SocketAddr| known.iter().any(|old| old.is_ipv4() == new.is_ipv4() && old != new);
@@ -358,4 +360,25 @@ impl State {
 
 fn via(at: usize) -> Via {
     Via::Uplink(at as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_most_neighbours_can_change_where_we_think_we_are() {
+        let [ours, false_v4, false_v6, next] =
+            ["198.18.0.1:7400", "203.0.113.7:53", "[2001:db8::7]:53", "198.18.0.2:7400"]
+                .map(|it| it.parse::<SocketAddr>().unwrap());
+        let mut state = State::default();
+        let mut told = |reports: &[SocketAddr]| {
+            state.believe(Duration::ZERO, reports.iter().copied(), true);
+            state.seen_at.clone().unwrap()
+        };
+        assert_eq!(told(&[ours, false_v6, ours]), [ours]);
+        assert_eq!(told(&[ours, false_v4]), [ours]);
+        assert_eq!(told(&[false_v4]), [ours]);
+        assert_eq!(told(&[next, next, false_v6]), [next]);
+    }
 }

@@ -88,6 +88,8 @@ pub(super) async fn govern(
         let (meters, now) = (api.node.meters(), Time::from(clock::wall()).0);
         let packets = meters.packets_sent.get() + meters.packets_received.get();
         let total = meters.bytes_sent.get() + meters.bytes_received.get() + HEADER_BYTES * packets;
+        let on_lans = meters.lan_bytes.get() + HEADER_BYTES * meters.lan_packets.get();
+        let total = total.saturating_sub(on_lans).max(counted);
         month.count(now, total - counted, counted_at.elapsed(), budget_bytes);
         (counted, counted_at) = (total, Instant::now());
         api.traffic.send_replace(Traffic {

@@ -239,7 +239,9 @@ fn paths(metrics: &Metrics, folder: &Folder, config: &Config) -> Result<Finding>
     };
     let text = [&notes[..], &[on_lans]].concat().join("; ");
     ensure!(
-        metrics.get("peers") > 0. || metrics.choice("state") == Some("live"),
+        metrics.get("peers") > 0.
+            || metrics.get("member") == 0.
+            || metrics.choice("state") == Some("live"),
         "nobody can be reached: {text}. If the link itself works, the platforms may all be behind \
          CGNAT. Then give some a public address, or forward a UDP port to them"
     );

@@ -159,6 +159,7 @@ impl Link {
                 break;
             };
             shaper.sent(uptime, peer, bytes_on_link(transmit.destination, transmit.size));
+            sockets.note_packet(self.path.via, transmit.size);
             socket.inspect(|socket| socket.send(&transmit, buffer));
             let has_datagrams =
                 self.connection.datagrams().send_buffer_space() < DATAGRAM_BUFFER_BYTES;

@@ -250,12 +250,13 @@ impl Transport {
             let (_, socket) = &mut self.sockets.open[at];
             let Some(packet) = socket.receive(uptime + reading.elapsed()) else { return };
             let Packet { from, bytes, arrived_at } = packet;
-            let size = bytes_on_link(from, bytes.len());
+            let (payload, size) = (bytes.len(), bytes_on_link(from, bytes.len()));
             self.buffer.clear();
             let event = self.endpoint.handle(now, from, None, None, bytes, &mut self.buffer);
             if let Some(DatagramEvent::ConnectionEvent(handle, packet)) = event {
                 let link = self.links.get_mut(&handle).expect("handles are those of links");
                 self.shapers.of(link.path.via).arrived(arrived_at, link.peer(), size);
+                self.sockets.note_packet(link.path.via, payload);
                 link.receive(now, packet);
                 self.read_datagrams(arrived_at, handle);
                 continue;

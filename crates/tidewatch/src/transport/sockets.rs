@@ -102,6 +102,14 @@ impl Sockets {
         self.open.iter().find(leads_there).map(|(_, socket)| socket)
     }
 
+    /// No data plan pays for what a LAN carries.
+    pub fn note_packet(&self, via: Via, bytes: usize) {
+        if via == Via::Lan {
+            self.meters.lan_bytes.add(bytes as u64);
+            self.meters.lan_packets.add(1);
+        }
+    }
+
     /// Of a packet that came to the socket at `at`.
     pub fn path(&self, at: usize, address: SocketAddr) -> Path {
         let (via, socket) = &self.open[at];
