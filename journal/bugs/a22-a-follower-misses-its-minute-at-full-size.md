@@ -1,4 +1,6 @@
-# a22: a follower misses its minute at full size (open)
+# a22: a follower misses its minute at full size
+
+**Mended** by [hosts](../design/a-host-for-a-thin-link.md): a thin link now holds the rounds, and waits for no certificate. The test below passes. The rest is as it was written.
 
 **How it showed.** In three runs of 480 real processes it was up to 118, 66 and 94 s behind, mostly while the roster kept changing.
 The review of d77cf73 listed it as known.

@@ -3,7 +3,7 @@
 **How it showed.** The lab found it, in `thin-links` with seed 945120532 on 480 real processes. It waits 300 s after the load. One vessel on 128 kbit/s had the fleet's digest after 299.6 s, and the other did not yet.
 
 **Cause.** It appears to be lag alone, though the record does not show what the second vessel lacked. The load is 5,000 updates a second over 146,000 keys, so nearly all must come again when it stops.
-In a simulated fleet of 100, about 75 kbit/s of such a link was observed state. The rest was rounds, headers and acknowledgements. [Operators are told](../../docs/operating.md#a-link-too-thin-to-vote) that a first copy takes five or six minutes, and no promise sets a deadline.
+In a simulated fleet of 100, about 75 kbit/s of such a link was observed state. The rest was rounds, headers and acknowledgements. Operators were told that a first copy takes five or six minutes, and no promise sets a deadline.
 
 **What was tried.** Only that trace, in which the vessel agreed 30 s after a fifth of the load stopped. Nothing was changed, and nor was the lab's wait.
 

@@ -1494,8 +1494,8 @@ def follower_started_with(site, ahead):
     start_with_clock(site, "p005"), time.sleep(45), site.end("p005")
     set_clocks(site, ["p005"], ahead), start_with_clock(site, "p005"), time.sleep(3), set_clocks(site, ["p005"], 0)
     time.sleep(60), site.end("p005"), start_with_clock(site, "p005"), time.sleep(60)
-    if not site.status("p005")["following"]:
-        raise streams.Unplayable("it does not follow")
+    if not site.status("p005")["lean"]:
+        raise streams.Unplayable("it is not lean")
     alarms = [it["detail"] for it in site.get("/v1/alarms?stale=true", "p005")["alarms"]]
     return not alarms, f"two minutes and a restart after its clock was put right, the follower says {alarms} of a crew with 12 h to go"
 
@@ -1595,8 +1595,8 @@ def distant_follower_with_a_clock(site, ahead):
     for words in ("lockout", "T043"), ("dispatch", "T043", "C3"):
         site.must(*words, "--key", "fleet/people/sam.key", node="p001")
     time.sleep(40), set_clocks(site, ["v001"], ahead), start_with_clock(site, "v001"), time.sleep(80)
-    if not site.status("v001")["following"]:
-        raise streams.Unplayable("it does not follow")
+    if not site.status("v001")["lean"]:
+        raise streams.Unplayable("it is not lean")
     dark = {"p001": 0, "p003": 0}
     for _ in range(60):
         for name in dark:

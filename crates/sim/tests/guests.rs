@@ -156,6 +156,39 @@ fn a_frugal_vessel_moves_under_30_kbit_in_an_idle_fleet_and_under_75_in_a_busy_o
     Ok(())
 }
 
+/// They sign only in an idle fleet, and otherwise send markers, which must not keep it from idling.
+#[test]
+fn a_fleet_with_frugal_vessels_comes_to_rest_after_its_work() -> Outcome {
+    let (mut fleet, vessels) = with_guests(members(), None)?;
+    work(&mut fleet, seconds(20))?;
+    let mut rounds = Vec::new();
+    for _ in 0..75 {
+        fleet.run(seconds(1))?;
+        assert!(vessels.iter().all(|&it| status(&fleet, it).state == State::Live));
+        rounds.push(status(&fleet, 0).round);
+    }
+    assert!(rounds[74] - rounds[44] <= 11, "{rounds:?}");
+    Ok(())
+}
+
+#[test]
+fn a_lone_proposal_in_an_idle_fleet_is_no_slower_than_one_in_a_busy_fleet() -> Outcome {
+    let (mut fleet, vessels) = with_guests(members(), None)?;
+    for host in [1, vessels[0]] {
+        let (mut lone, mut busy) = (Vec::new(), Vec::new());
+        for turn in 0..4 {
+            fleet.run(seconds(25) + MOMENT * 7 * turn)?;
+            lone.push(time_to_final(&mut fleet, host, &format!("L{host}x{turn}"))?);
+            lock_out(&mut fleet, 2, &format!("K{host}x{turn}"));
+            fleet.run(seconds(1) + MOMENT * 2 * turn)?;
+            busy.push(time_to_final(&mut fleet, host, &format!("B{host}x{turn}"))?);
+        }
+        println!("host {host}: {lone:.1?} alone, and {busy:.1?} in a busy fleet");
+        assert!(lone.iter().sum::<Duration>() <= busy.iter().sum::<Duration>());
+    }
+    Ok(())
+}
+
 /// It sends its guests so many of their rounds' messages in each second, and spreads nothing of theirs.
 fn grudging(per_second: u32) -> Step {
     let (mut held, mut next_at) = (std::collections::VecDeque::new(), Duration::ZERO);

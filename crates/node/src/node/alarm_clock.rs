@@ -14,7 +14,7 @@ use crate::archive::{Archive, Key, Task};
 
 /// As much is lost at a start, if the wall clock has gone back.
 const KEEP_EVERY: Duration = Duration::from_secs(10);
-/// A follower is never live. Neighbours that are cut off too can bring it one later agreed time, so
+/// A node whose link is outrun is not live. Neighbours that are cut off too can bring it one later agreed time, so
 /// it takes this many different ones, its own included, to show that the fleet goes on.
 const TIMES_TO_SEE: u8 = 3;
 

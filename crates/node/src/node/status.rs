@@ -47,7 +47,9 @@ pub struct Status {
     pub voting: bool,
     /// Its link is lean and has fallen behind the rounds, so for now it has only certified checkpoints.
     pub following: bool,
-    /// The neighbour that sends it the rounds, if it is lean.
+    /// It has left its partners, for a thin link or to save bytes.
+    pub lean: bool,
+    /// The neighbour that sends it the rounds, if it is lean or coming back.
     pub host: Option<MemberId>,
     /// The pieces held and needed, while a certified ledger is being fetched.
     pub fetching: Option<(usize, usize)>,
@@ -96,6 +98,7 @@ impl Node {
             total_weight: roster.total_weight(),
             voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
             following: self.mesh.is_lean() && self.is_behind() && self.state(now) != State::Live,
+            lean: self.mesh.is_lean(),
             host: self.rounds.host(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),

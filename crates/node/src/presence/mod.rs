@@ -133,7 +133,6 @@ pub(crate) struct Presence {
     kept: Option<Ties>,
     listing: Listing,
     words: Vec<Word>,
-    /// Secret, since hails' nonces are drawn from it.
     seed: [u8; 32],
     spent_until: BTreeMap<Spending, Duration>,
 }

@@ -92,8 +92,14 @@ pub struct Status {
     #[serde(default)]
     pub bodies: usize,
     pub voting: bool,
-    /// Its link is too thin to vote. It keeps up by certificates, and is never `live`.
+    /// Its link is too thin to keep up with the rounds just now, so it has only certified checkpoints and is not `live`.
     pub following: bool,
+    /// It keeps only a few links, since its own is thin or metered, or it has a small monthly budget.
+    #[serde(default)]
+    pub lean: bool,
+    /// The neighbour that sends it the rounds, while it is lean or coming back from far behind.
+    #[serde(default)]
+    pub host: Option<String>,
     /// Its own proposals that are not yet ordered. `/v1/pending` lists everyone's.
     pub pending: usize,
     /// The neighbours that it is linked to.

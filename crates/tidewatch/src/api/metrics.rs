@@ -114,7 +114,11 @@ impl Scrape {
                 is_member.into(),
             ),
             ("voting", "1 while the node signs events", status.voting.into()),
-            ("following", "1 while its link is too thin to vote", status.following.into()),
+            (
+                "following",
+                "1 while its link is too thin to keep up with the rounds",
+                status.following.into(),
+            ),
             ("position", "The length of the order", status.position),
             ("history_missing", "Old entries yet to be fetched", status.history_missing.0),
             ("epoch", "The roster in force", status.epoch),

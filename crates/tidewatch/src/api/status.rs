@@ -32,6 +32,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         Some(view) => super::observed::late_updates(&api, &view.roster, &late_arrivals).await,
         None => Vec::new(),
     };
+    let host = status.host.and_then(|it| Some(view.as_ref()?.roster.get(it)?.name.clone()));
     // Until its log has been read, its state is equal to no other node's.
     let observed_digest =
         view.map_or_else(|| Hash::of("unread state", &status.name), |view| view.digest());
@@ -60,6 +61,8 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         round: status.round,
         voting: status.voting,
         following: status.following,
+        lean: status.lean,
+        host,
         pending: status.pending,
         bodies: status.bodies,
         peers: status.peers,

@@ -271,7 +271,7 @@ fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
     );
     ensure!(
         metrics.get("following") == 0.,
-        "its link is too thin to vote, so it follows by certificates and will not be live. It can \
+        "its link is too thin for what the fleet is ordering, so for now it has only checkpoints. It can \
          propose, and be read with --stale. Check the link"
     );
     ensure!(

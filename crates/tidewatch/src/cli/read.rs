@@ -185,15 +185,16 @@ fn status(status: Status) {
     };
     let (reachable, total, needed) = (weight.reachable, weight.total, weight.needed);
     let voting = match (status.voting, status.following) {
-        (true, _) => "voting",
-        (false, true) => "following by certificates: the link is too thin to vote",
+        (_, true) => "following by certificates: the link is too thin to keep up",
+        (true, false) => "voting",
         (false, false) => "not voting",
     };
     let order_hash = print::short(status.order_hash);
     print::line(format!(
         "  weight      {reachable} of {total} in reach, {needed} needed: {margin}"
     ));
-    print::line(format!("  neighbours  {peers}"));
+    let host = status.host.as_ref().map(|it| format!(", and {it} sends it the rounds"));
+    print::line(format!("  neighbours  {peers}{}", host.unwrap_or_default()));
     super::paths::show(&status.paths);
     for (way, it) in [("uplink  ", status.link.up), ("downlink", status.link.down)] {
         let (used, capacity, queue) = (it.used_kbit, it.capacity_kbit, it.queue_ms);

@@ -455,6 +455,22 @@ mod tests {
     }
 
     #[test]
+    fn a_host_answers_for_a_forged_beat_and_can_not_keep_out_the_true_one() {
+        for is_checked_first in [false, true] {
+            let (mut rig, host) = (Rig::new(), MemberId(1));
+            let (mut forged, beat) = rig.beat(0, at(0), 1);
+            forged.signature = rig.beat(0, at(0), 2).0.signature;
+            let line = (0..LINE).map(MemberId).collect();
+            assert!(rig.relay.gather(rig.now, (MemberId(0), host), (&forged, &beat), &line));
+            if is_checked_first {
+                assert!(rig.sum(LATER).forgers.iter().eq([host]));
+            }
+            rig.hear(0..LINE, at(0));
+            assert_eq!(sizes(&rig.sum(LATER)), [(0, 9)]);
+        }
+    }
+
+    #[test]
     fn only_the_first_branch_of_a_fork_is_passed_on() {
         let mut rig = Rig::new();
         assert_eq!(
