@@ -61,17 +61,8 @@ impl Node {
     }
 
     pub(super) fn witness(&mut self, now: Now, out: &mut Vec<Effect>) {
-        // What it tells draws long answers, which would queue with the rounds that it is fetching.
-        if !self.is_in_the_past(now) {
-            let post =
-                &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-            self.witness.tell(
-                &mut self.agreement,
-                (&self.mesh, &self.neighbours),
-                &mut self.rng,
-                post,
-            );
-        }
+        let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
+        self.witness.tell(&mut self.agreement, (&self.mesh, &self.neighbours), &mut self.rng, post);
         self.inquiry(now).gather(out);
         if !self.witness.take_turn(now.uptime, self.me, &self.agreement) {
             return;

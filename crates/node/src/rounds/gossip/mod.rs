@@ -107,6 +107,8 @@ pub(super) struct Gossip {
     asking: Asking,
     catch_up: CatchUp,
     hosting: Hosting,
+    /// The last round in which a guest has shown its beat to all its neighbours.
+    shown: Height,
     server: Server,
     forgers: Forgers,
     wariness: Wariness,
@@ -183,6 +185,7 @@ impl Gossip {
             asking: Asking::default(),
             catch_up: CatchUp::default(),
             hosting: Hosting::default(),
+            shown: Height::default(),
             server: Server::default(),
             forgers: Forgers::default(),
             wariness: Wariness::default(),

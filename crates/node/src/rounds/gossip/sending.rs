@@ -18,7 +18,7 @@ use super::{Admitted, Gossip, Inbox, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
-use crate::wire::{Carried, Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
+use crate::wire::{Beats, Carried, Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
@@ -45,10 +45,29 @@ impl Gossip {
     /// A stalled fleet may be waiting for just this node's beat, signed while there was no link.
     pub fn link(&mut self, peer: MemberId, agreement: &Agreement) {
         self.asking.hasten();
-        let Some(held) = held(agreement.frontier(), &self.rounds, agreement) else { return };
-        let mut sums = held.sums.signatures.sums().iter();
-        let own = sums.find(|sum| sum.signers().contains(self.me)).and_then(|own| held.pack(own));
+        let own = self.own_beat(agreement);
         self.outbox.extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Beats(own))));
+    }
+
+    /// Of the round that has no quorum yet.
+    fn own_beat(&self, agreement: &Agreement) -> Option<Beats> {
+        let held = held(agreement.frontier(), &self.rounds, agreement)?;
+        let mut sums = held.sums.signatures.sums().iter();
+        held.pack(sums.find(|sum| sum.signers().contains(self.me))?)
+    }
+
+    /// The round may be waiting for a beat that this node's host has kept to itself.
+    fn go_round_host(&mut self, agreement: &Agreement, around: &Surroundings) {
+        if self.host().is_some()
+            && self.shown < self.reached.0
+            && let Some(own) = self.own_beat(agreement)
+        {
+            self.shown = self.reached.0;
+            self.outbox.push((
+                around.possible_hosts(),
+                Message::Carried(Hop::Sponsor, Carried::Beat(own)),
+            ));
+        }
     }
 
     /// The first hop of events that this node has signed, flushed and restored.
@@ -304,6 +323,9 @@ impl Gossip {
         self.review_feeds(now, view, around, rng);
         let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
         self.review_host(now, (stalled_for.is_some(), is_direct), around, rng);
+        if stalled_for.is_some() && !around.is_behind {
+            self.go_round_host(agreement, around);
+        }
         self.catch_up.open_round = agreement.order.open_round();
         self.catch_up.pushed_from = self.first_pushed(now, around);
         if !(around.is_lean && around.is_jumping) {
@@ -339,8 +361,9 @@ impl Gossip {
         if around.is_behind && stalled_for < Some(around.timing.answer() * 8) {
             let will_jump = will_jump();
             needs.retain(|need| {
-                let is_late = stalled_for.is_some() && need.height <= near;
-                !will_jump && (is_late || !self.catch_up.is_fetching(need.height))
+                // Higher rounds seem to lack all that rests on those which are being fetched.
+                let is_late = stalled_for.is_some() || !self.catch_up.is_fetching(need.height);
+                !will_jump && need.height <= near && is_late
             });
         }
         if let Some(first) = self.first_on_its_way(post.now.uptime, around) {

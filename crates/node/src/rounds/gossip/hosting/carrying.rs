@@ -4,19 +4,22 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, codec};
+use tidewatch_fleet::{Height, MemberId, MemberSet, codec};
 use tidewatch_mesh::Grid;
 use tidewatch_order::View;
 
+use super::super::relay::SPONSORED_MAX;
 use super::super::sending::DIRECT_MEMBERS_MAX;
 use super::super::sums::{Source, Way, is_fanciful};
-use super::Gossip;
+use super::{Gossip, Hosting};
 use crate::agreement::Agreement;
 use crate::wire::{Beats, Carried, Hop, Message, Parcel};
 use crate::{DATAGRAM_BYTES_MAX, Payload};
 
 /// Room for any bid or list. Whoever needs a longer candidacy asks for it.
 const PARCEL_BYTES_MAX: usize = 3 * DATAGRAM_BYTES_MAX;
+/// Each costs a check, and a packet to every relay of the row.
+const STRANGERS_MAX: usize = 3;
 
 impl Gossip {
     /// From a guest, or from a host in one of this node's lines.
@@ -43,8 +46,9 @@ impl Gossip {
         let Some((sum, bodies)) = read else { return self.read((now, source), beat, view, grid) };
         let sponsor = match hop {
             Hop::Relay => peer,
-            Hop::Sponsor if self.hosting.guests.may_hand_over(peer, (height, author)) => {
+            Hop::Sponsor if self.may_hand_over(peer, (height, author), view) => {
                 if crypto.check_sums(view.roster(), &[&sum]).is_none() {
+                    self.hosting.sponsored.entry(height).or_default().remove(author);
                     return self.catch_forger(now, source);
                 }
                 self.sponsor(Carried::Beat(beat.clone()), view, grid);
@@ -60,6 +64,27 @@ impl Gossip {
         if !is_gathered || view.roster().members.len() <= DIRECT_MEMBERS_MAX {
             self.read((now, source), beat, view, grid);
         }
+    }
+
+    /// Counts a beat. Any neighbour may hand over its own, and a guest those of its own guests too.
+    fn may_hand_over(
+        &mut self,
+        peer: MemberId,
+        (height, author): (Height, MemberId),
+        view: &View<Payload>,
+    ) -> bool {
+        let Hosting { guests, sponsored, .. } = &mut self.hosting;
+        sponsored.retain(|it, _| *it >= view.at(view.frontier().saturating_sub(3)));
+        let authors = sponsored.entry(height).or_default();
+        let has_room = match guests.contains(peer) {
+            true => author == peer || authors.len() < SPONSORED_MAX,
+            false => {
+                author == peer
+                    && height == view.at(view.frontier())
+                    && authors.len() < STRANGERS_MAX
+            }
+        };
+        has_room && authors.insert(author)
     }
 
     /// For one whose header holds, and that is new here. So nobody can have it sent twice.

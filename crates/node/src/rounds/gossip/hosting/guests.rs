@@ -12,7 +12,6 @@ use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{CARGO_REACH, Citation};
 
 use super::super::answers::Held;
-use super::super::relay::SPONSORED_MAX;
 use super::super::{Inbox, held};
 use super::{NEAR_ROUNDS, ROOMY_BITS_S};
 use crate::agreement::Agreement;
@@ -57,8 +56,6 @@ struct Guest {
     sent_at: Duration,
     /// When its link will have brought all that has gone at once.
     busy_until: Duration,
-    /// Whose beats it has handed over.
-    carried: BTreeMap<Height, MemberSet>,
 }
 
 impl Guests {
@@ -80,16 +77,6 @@ impl Guests {
 
     pub fn contains(&self, peer: MemberId) -> bool {
         self.0.contains_key(&peer)
-    }
-
-    /// Counts a beat that a neighbour hands over. A guest may bring its own, and its own guests'.
-    pub(super) fn may_hand_over(
-        &mut self,
-        peer: MemberId,
-        (height, author): (Height, MemberId),
-    ) -> bool {
-        let authors = self.0.get_mut(&peer).map(|guest| guest.carried.entry(height).or_default());
-        authors.is_some_and(|authors| authors.len() < SPONSORED_MAX && authors.insert(author))
     }
 
     pub fn pass_on(&mut self, sign: &Sign) {
@@ -159,7 +146,6 @@ impl<'a> Serving<'a, '_> {
         guest.beats.retain(|height, _| *height >= oldest);
         guest.events.retain(|(height, ..)| *height >= oldest);
         guest.proposals.retain(|_, height| *height >= oldest);
-        guest.carried.retain(|height, _| *height >= oldest);
 
         for round in first..view.frontier() {
             if let Some(below) = round.checked_sub(1) {
@@ -172,6 +158,13 @@ impl<'a> Serving<'a, '_> {
             && let Some(list) = held.best_lists().next()
         {
             self.send_list(held.round, list.citation())?;
+        }
+        // None can be better, and the total that the guest waits for then has less ahead of it.
+        let next = view.frontier().saturating_sub(1);
+        if let Some(list) = view.lists(next).find(|it| {
+            view.listers(next).find(|&due| view.authors(next).contains(due)) == Some(it.author)
+        }) {
+            self.send_list(next, list.citation())?;
         }
         for round in view.frontier().saturating_sub(1)..=view.frontier() + 2 {
             self.send_cargo(round)?;
@@ -232,7 +225,9 @@ impl<'a> Serving<'a, '_> {
         for (slot, hash) in self.held(round).map(|it| it.cargo_that_may_win()).unwrap_or_default() {
             let event = (view.at(round), Place::of(slot), hash);
             // Until it is to be cited, a better candidacy may come.
-            let is_early = matches!(event.1, Place::Candidacy(_)) && round >= view.frontier();
+            let is_early = matches!(event.1, Place::Candidacy(_))
+                && round >= view.frontier()
+                && view.candidates(round).first() != Some(&slot.author);
             if !is_early
                 && !self.guest.events.contains(&event)
                 && let Some(cargo) = view.cargo(round, slot, hash)

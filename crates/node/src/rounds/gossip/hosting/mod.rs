@@ -43,6 +43,8 @@ const PUSHED_AHEAD_MAX: Duration = Duration::from_secs(12);
 #[derive(Default)]
 pub(super) struct Hosting {
     pub guests: Guests,
+    /// Whose beats this node has spread.
+    sponsored: BTreeMap<Height, MemberSet>,
     is_guest: bool,
     /// While it is coming back, when it was last behind.
     behind_at: Option<Duration>,
@@ -189,7 +191,12 @@ impl Gossip {
         let patience = around.timing.answer()
             * (if around.down_bits_s < ROOMY_BITS_S { 6 } else { 3 } + failed.len().min(5) as u32);
         let has_failed = |host: &mut Host| {
-            let reached = if ours < host.first { host.brought } else { ours };
+            // Rounds that the guest has had to ask others for are no credit to its host.
+            let reached = if ours < host.first {
+                host.brought
+            } else {
+                ours.min(host.brought.max(host.first))
+            };
             let slack = if around.period > around.timing.answer() { 0 } else { 1 };
             let gap = fleet.round.saturating_sub(reached.round);
             host.credit_bytes = credit_bytes;
