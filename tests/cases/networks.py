@@ -22,7 +22,9 @@ def case(story):
 
 
 def sh(script, inside=None):
-    done = subprocess.run([*(["ip", "netns", "exec", inside] if inside else []), "sh", "-ec", script], capture_output=True)
+    done = subprocess.run(
+        [*(["ip", "netns", "exec", inside] if inside else []), "sh", "-ec", script], capture_output=True
+    )
     if done.returncode:
         raise Unplayable(f"{script}: {done.stderr.decode()}")
     return done.stdout.decode()
@@ -120,7 +122,9 @@ class Sea:
 
 def init(site, addresses, vessels):
     (site.dir / "at.json").write_text(json.dumps(addresses))
-    said = site.must("fleet", "init", "fleet", "--nodes", len(addresses), "--vessels", vessels, "--addresses", "at.json")
+    said = site.must(
+        "fleet", "init", "fleet", "--nodes", len(addresses), "--vessels", vessels, "--addresses", "at.json"
+    )
     site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}
     return said
 

@@ -116,9 +116,12 @@ fn liars_can_not_aim_the_fleet_at_a_third_party() {
 #[test]
 fn a_stranger_who_announces_every_member_on_a_lan_holds_up_no_link() {
     let mut sea = settled(14, 2, one);
-    sea.hosts[15].dishes[0].works = false;
     let claims = (0..15).map(|it| (id(it), ([192, 168, 7, 200], 7400).into())).collect();
     sea.hosts[15].mesh.notice(sea.now, Notice::Nearby(claims));
+    sea.run(2);
+    sea.hosts[15].mesh.disconnected(sea.now, id(0));
+    sea.run_until(3, |sea| sea.links_by(15, 0) == 14);
+    sea.hosts[15].dishes[0].works = false;
     sea.run(120);
     sea.hosts[15].dishes[0].works = true;
     sea.run_until(8, |sea| sea.links_by(15, 0) == 14);

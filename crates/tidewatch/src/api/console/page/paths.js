@@ -1,8 +1,17 @@
+// @ts-check
 // The node's uplinks, and the path that each link takes.
 
 import { badge, element, setText, showRows } from "./dom.js";
 
+/**
+ * @typedef {{ name: string, works: boolean | null, in_use: boolean, metered: boolean, behind_nat: boolean }} Uplink
+ * @typedef {{ member: string, via: string, address: string, round_trip_ms: number | null, silent: boolean,
+ *   black_hole: boolean }} Link
+ */
+
+/** @param {{ uplinks: Uplink[], links: Link[] }} paths */
 export function showPaths({ uplinks, links }) {
+  /** @param {string} way */
   const count = (way) => links.filter(({ via }) => via === way).length;
   const holed = links.filter((link) => link.black_hole).length;
   const parts = [
@@ -14,12 +23,14 @@ export function showPaths({ uplinks, links }) {
   showRows("paths", [...links, links.length === 0 && "No links."], row);
 }
 
+/** @param {Uplink} uplink */
 function describe({ works, in_use, metered, behind_nat }) {
   const standby = works ? "standing by" : "not tried yet";
   const use = in_use ? "in use" : standby;
   return [works === false ? "DOWN" : use, metered && "metered", behind_nat && "behind a NAT"].filter(Boolean).join(", ");
 }
 
+/** @param {Link} link */
 function row({ member, via, address, round_trip_ms, silent, black_hole }) {
   return element("li",
     element("span.what.inline",
