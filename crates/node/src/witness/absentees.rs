@@ -34,6 +34,10 @@ const ORPHANS_RECALLED: usize = 96;
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const RECALL_FOR: Duration = Duration::from_secs(120);
+/// A node may sign again before its recollection has got through.
+const CHECKPOINTS_AFTER_RETURN: u8 = 10;
+/// After a shorter absence, the rounds are in memory for that long in any case.
+const LONG_ROUNDS: Round = 100;
 /// Of one neighbour's recollection: more than fit in what an honest one sends.
 const COMPARED_MAX: usize = 1024;
 /// For each neighbour, since a comparison may cost pairings.
@@ -43,9 +47,12 @@ fn around(last: Round) -> RangeInclusive<Round> {
     last.saturating_sub(1)..=last + ROUNDS_RECALLED - 2
 }
 
-/// The side that goes on. It holds at most eight rounds for each member.
+/// The side that goes on. It holds eight rounds for each member that is absent, or just back.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Absentees {
+    /// The last rounds of those who are back, and for how many more checkpoints each is kept.
+    #[serde(skip)]
+    returned: BTreeMap<Height, u8>,
     /// With the last event of each.
     absent: BTreeMap<MemberId, Height>,
     /// Where in the store each kept round is. Places are reused.
@@ -95,10 +102,18 @@ impl Absentees {
         let heights = |last: &Height| {
             around(last.round).map(|round| Height { round, ..*last }).collect::<Vec<_>>()
         };
-        let wanted: BTreeSet<Height> = self.absent.values().flat_map(heights).collect();
+        self.returned.retain(|_, left| std::mem::replace(left, left.saturating_sub(1)) > 0);
+        let back = before.iter().filter(|&(member, last)| self.absent.get(member) != Some(last));
+        let after_long = back.filter(|(_, last)| **last < at(from.saturating_sub(LONG_ROUNDS)));
+        self.returned.extend(after_long.map(|(_, &last)| (last, CHECKPOINTS_AFTER_RETURN)));
+        let wanted: BTreeSet<Height> =
+            self.absent.values().chain(self.returned.keys()).flat_map(heights).collect();
         // The rounds above the old floor may have had more signatures since they were kept.
         let new = Vec::from_iter(wanted.range(at(view.floor())..=at(view.frontier())).copied());
-        if self.absent == before && new.is_empty() {
+        if self.absent == before
+            && new.is_empty()
+            && self.places.keys().all(|it| wanted.contains(it))
+        {
             return;
         }
         self.places.retain(|height, _| wanted.contains(height));

@@ -1,0 +1,47 @@
+# A host for a thin link, and for a node that comes back
+
+All figures are simulated, on geostationary links, unless they are called real. Each is one seed unless several are given.
+
+## The problems
+
+- A vessel on 64 kbit/s *followed* by certificates. It was never live, so it never said "safe to board" and gave no permit.
+- A vessel's place in the grid costs some 200 kbit/s each way, which is three data plans.
+- Nodes that came back on 180 to 300 kbit/s, beside downloads and behind 3 s of queue each way, stayed 20 to 50 rounds behind.
+  Two stories of `deadlines` showed it: one or two of eight were not live in two minutes.
+
+A round is now a kilobyte or two, so one neighbour can send it whole. [delivery.md](../../docs/delivery.md#hosts) has the design.
+It retires `sync/following.rs`, `presence/following.rs` with its hearsay and hails, feeds in one direction, and `Wanted::Hosting`. They are at 36ce1a17.
+
+## Deep queues
+
+We guessed that notes and long answers filled the link. A count by kind showed that they did not. Telemetry took two thirds of it, since credit
+that was granted for answers could be spent on anything. And rounds of which a rumour had left a part were never fetched whole, so the order waited a round trip of 5 s at each step.
+
+| Seconds until the last of eight was live | Seed 1 | Seed 8 | Seed 2 |
+|---|---|---|---|
+| As it was | 2 never | 1 never | |
+| Credit reserved for answers, partial rounds fetched, no rumours asked for | 2 never | 1 never | 2 never |
+| And a host from the start, all the gap asked for at once, the uplink spared, and no flapping out of lean | 63 | 60 | 65 |
+| That, with every host's stream waiting for credit | 1 never | 80 | |
+| As chosen: only a link under 112 kbit/s waits for credit | 63 and 86, for seeds 1 and 8 | | |
+
+The first cure emptied the link and gained nothing. The bound was round trips and not bytes: a lost packet costs 6 s or more there, and the fleet makes nine rounds in that time.
+A push needs no round trip. The changes in each row were measured only together.
+
+## What failed on the way
+
+- **A stream that leaves at once, on 48 kbit/s.** When rounds took 6 s and candidacies were 7 kB, the modem overflowed. What was sent again was not paced, the guest
+  turned to a second host, and the link stayed full of repeats. So the thinnest links are paced by credit.
+- **Fetching beside the host.** A guest on 64 kbit/s that was five rounds behind asked others for the same rounds. That took the host's credit, so it stayed behind for good.
+- **Rounds at any price.** A backlog of 45 decisions a second outruns 64 kbit/s, and the guest lost its minute fetching rounds that it then jumped over. So one thing is left of
+  following: a lean node that is outrun takes only entries (`node/lag.rs`). It is a few lines, and has no messages of its own.
+- **Markers kept the fleet awake.** A guest that does not sign sends a marker every 7 s, and it signs only in an idle fleet. Six of them held 48 members at 70 rounds a minute, where idle is 21.
+  A marker that nobody waits for is now *routine*, and wakes nobody.
+- **Telling its last rounds later.** They draw long answers, so we put them off until the node was level. By then it had signed again, the fleet had let go of what it kept for it, and a fork went unproven. That was undone.
+
+## Not tried
+
+- **Guests that always sign.** By arithmetic a guest's beat is a round trip late, so no list names it, and every line would need a second sum in every round.
+- **A bid from a distant guest.** It would have to aim a round further ahead, which is what a candidacy costs.
+- **A second host that streams too.** It would double the bytes to save the few seconds that a change of host takes.
+
