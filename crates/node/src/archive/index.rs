@@ -1,7 +1,7 @@
 //! Finding an entry by its id, or by its origin.
 //!
-//! Ids are random, so each one that is stored dirties a page of its own. That is fine for three a
-//! second, but a gap closes at a thousand. So fetched entries are *unfiled* at first: their ids
+//! Ids are random, so each one that is stored dirties a page of its own. Even at three a second that is
+//! gigabytes a day, and a gap closes at a thousand. So entries are *unfiled* at first: their ids
 //! wait in memory, and are stored many to a page. The store says only where such entries lie, and
 //! a restart reads them again.
 
@@ -16,7 +16,10 @@ use super::tables::Key;
 use super::{Archive, Missing};
 
 /// About 4 MB of memory, and a third of a second to read again.
-const UNFILED_MAX: usize = 32 * 1024;
+pub(super) const UNFILED_MAX: usize = 32 * 1024;
+
+/// The index of an order this short has too few pages to matter.
+pub(super) const FILED_AT_ONCE: u64 = 8192;
 
 #[derive(Default)]
 pub(super) struct Unfiled {
@@ -74,12 +77,23 @@ impl Archive {
         self.store_held();
     }
 
+    pub(super) fn keep_ordered(&mut self, entry: &Entry) {
+        match entry.position <= FILED_AT_ONCE {
+            true => self.keep(entry),
+            false => self.keep_unfiled(std::slice::from_ref(entry), |_| false),
+        }
+    }
+
     pub(super) fn keep_fetched(&mut self, entries: &[Entry]) {
+        self.keep_unfiled(entries, |it| it.missing() == 0);
+    }
+
+    fn keep_unfiled(&mut self, entries: &[Entry], is_done: fn(&Archive) -> bool) {
         for entry in entries {
             self.tables.put(Key::Entry(entry.position), entry);
             self.hold_unfiled(entry);
         }
-        if self.unfiled.by_id.len() >= UNFILED_MAX || self.missing() == 0 {
+        if self.unfiled.by_id.len() >= UNFILED_MAX || is_done(self) {
             let Unfiled { by_id, by_origin, .. } = std::mem::take(&mut self.unfiled);
             by_id.iter().for_each(|(id, &position)| self.file(id, position));
             by_origin.iter().for_each(|(&it, position)| self.tables.put(Key::Origin(it), position));

@@ -178,7 +178,7 @@ impl Archive {
         if self.position_under(entry.proposal.origin()).is_some() {
             self.compare(&entry.proposal);
         }
-        self.keep(entry);
+        self.keep_ordered(entry);
     }
 
     /// Takes a certificate that the node has verified.

@@ -41,6 +41,29 @@ fn an_entry_whose_id_was_lost_from_the_index_is_not_denied() {
 }
 
 #[test]
+fn a_long_order_files_its_ids_together_and_denies_none_meanwhile() {
+    let filed = index::FILED_AT_ONCE as usize + index::UNFILED_MAX;
+    let (history, end) = (history(filed as u64 + 100), filed + 100);
+    let Peer { store, mut archive, .. } = history.peer(|_| true);
+    let is_filed =
+        |at| store.0.lock().unwrap().contains_key(&Key::Position(&history.id(at)).bytes());
+    assert_eq!([filed, filed + 1].map(is_filed), [true, false]);
+    for archive in [&mut archive, &mut history.restart(store.clone(), end).archive] {
+        for at in [1, filed, filed + 1, end] {
+            assert_eq!(archive.find(&history.id(at)), Ok(Some(history.entries[at - 1].clone())));
+        }
+        assert_eq!(archive.find(&Hash::ZERO), Ok(None));
+    }
+    for lost in [Key::Entry(end as u64), Key::Unfiled] {
+        store.0.lock().unwrap().remove(&lost.bytes()).unwrap();
+        assert_eq!(
+            history.restart(store.clone(), end).archive.find(&history.id(end)),
+            Err(Missing)
+        );
+    }
+}
+
+#[test]
 fn an_id_that_is_lost_after_the_census_is_not_denied() {
     let history = history(300);
     let mut peers = [history.peer(|at| at > 100), history.peer(|_| true)];
