@@ -38,8 +38,9 @@ struct Waiting {
 }
 
 impl Backlog {
-    pub fn has(&self, author: MemberId) -> bool {
-        self.by_author.get(author.index()).is_some_and(|it| it.run.is_some())
+    /// When the last of an author's runs came, if any wait.
+    pub fn pushed_at(&self, author: MemberId) -> Option<Duration> {
+        self.by_author.get(author.index())?.run.as_ref()?.pushed_at
     }
 
     fn of(&mut self, author: MemberId) -> &mut Waiting {
@@ -102,11 +103,12 @@ impl Replica {
         let mut due = Vec::new();
         for arrival in pushed {
             let author = arrival.delta.author();
-            if self.backlog.has(author) {
+            if self.backlog.pushed_at(author).is_some() {
                 let run = &mut self.backlog.of(author).run;
                 let Some(earlier) =
                     run.take_if(|it| it.peer != arrival.peer || !it.delta.extend(&arrival.delta))
                 else {
+                    run.iter_mut().for_each(|it| it.pushed_at = arrival.pushed_at);
                     due.extend(run.take_if(|it| !is_short(it)));
                     continue;
                 };

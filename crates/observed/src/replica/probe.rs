@@ -120,8 +120,8 @@ impl Replica {
         if self.tiers.periodic.contains(author) {
             return self.is_overdue(now, author);
         }
-        if self.backlog.has(author) {
-            return false;
+        if let Some(at) = self.backlog.pushed_at(author) {
+            return now.uptime > at + self.cadence.quiet;
         }
         let branches = self.store.holding(author).branches();
         let newest = branches.iter().map(|it| it.contribution.time).max();
