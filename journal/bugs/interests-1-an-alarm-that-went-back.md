@@ -49,3 +49,15 @@ Of 20 bad or odd settings, 11 were refused with the file and the cause. Five nam
 Four passed in silence: a budget of 1e300, `p001/*`, an empty farm, and a bad range in a farm that no interest names. A damaged `traffic.json` is warned of, and the count begins afresh.
 The guide's example was refused if appended to `config.toml`, where `monthly_gb` fell under `[history]`. It now says where that goes.
 A word of isolation and its retraction both showed at once at a vessel that took their platform hourly.
+
+## Both are mended
+
+**interests-1.** The argument above was wrong: a node that takes an author live also shows what it held at the retirement, before any vouch. So an excerpt that was shown is now *stranded*, and not dropped.
+Readers join it with the author's branches, as they would any branch, until a snapshot takes it in. If none has after two minutes of being live, it goes, and the author's urgent keys have `delayed`
+while anything is claimed or shut out. A thief's excerpt can therefore show for two minutes after its key is retired. The case holds.
+
+**interests-3.** It was real: a test showed an old alarm with no `delayed`. Marking every node's `stale=true` would have changed what nodes without interests answer, and logging excerpts would have doubled a vessel's writes.
+The log now has a record of whom it may be behind, which also covers a step down for the link, and interests that were taken out of `config.toml`.
+
+**Stepping down** has now been played on seven real processes (`tests/cases/stepping_down.py`): for a link, through a restart and up again, and for a forecast after its whole ten minutes.
+The command, the console and `/metrics` agreed, and the month's count was within 1% of the kernel's. None showed a fault.
