@@ -56,7 +56,7 @@ A word of isolation and its retraction both showed at once at a vessel that took
 Readers join it with the author's branches, as they would any branch, until a snapshot takes it in. If none has after two minutes of being live, it goes, and the author's urgent keys have `delayed`
 while anything is claimed or shut out. A thief's excerpt can therefore show for two minutes after its key is retired. The case holds.
 
-**interests-3.** It was real: a test showed an old alarm with no `delayed`. Marking every node's `stale=true` would have changed what nodes without interests answer, and logging excerpts would have doubled a vessel's writes.
+**interests-3.** It was real: after a start the disk has the old alarm. Marking every node's `stale=true` would have changed what nodes without interests answer, and logging excerpts would have doubled a vessel's writes.
 The log now has a record of whom it may be behind, which also covers a step down for the link, and interests that were taken out of `config.toml`.
 
 **Stepping down** has now been played on seven real processes (`tests/cases/stepping_down.py`): for a link, through a restart and up again, and for a forecast after its whole ten minutes.

@@ -52,6 +52,8 @@ fn a_long_order_files_its_ids_together_and_denies_none_meanwhile() {
         for at in [1, filed, filed + 1, end] {
             assert_eq!(archive.find(&history.id(at)), Ok(Some(history.entries[at - 1].clone())));
         }
+        assert_eq!(archive.find(&Hash::ZERO), Err(Missing));
+        (0..16).for_each(|_| archive.go_on_with_census());
         assert_eq!(archive.find(&Hash::ZERO), Ok(None));
     }
     for lost in [Key::Entry(end as u64), Key::Unfiled] {
