@@ -40,6 +40,9 @@ Meshes alone, 105 platforms and 15 vessels unless said, on simulated lossless li
 | Every first uplink fails; all return | 4.9; 25 |
 | A cold start with two thirds behind cone NATs, firewalls, symmetric NATs | 9.3, 13.6, 4.5 |
 
+Sending and receiving cost what they did. `benches/transport.rs` gave 77 to 79 µs a message at 4a65256a and 75 to 82 after, both with a
+median of 78, in five pairs run side by side (real sockets, dev profile, a loaded machine).
+
 ## What went wrong
 
 - With two thirds behind symmetric NATs the fleet made 28,277 dials a minute, for ever. The first guess was that a link which was

@@ -2,13 +2,16 @@
 """Stories of dishes that die, addresses that change, LANs and NATs. Each node has a network namespace, and none of
 them has a route made by hand. They are played on the site of edges.py, by `python3 tests/cases networks`."""
 
+import contextlib
 import json
 import random
 import subprocess
 import sys
 import time
+from types import SimpleNamespace
 
 import edges
+from console import Phone
 from edges import Unplayable, until, within
 
 CASES = {}
@@ -273,6 +276,19 @@ def vessel_comes_alongside(site):
     dark_platform(site).lan("p001", "v001")
     took = seconds_to_decide(site, "p001")
     return took and ways(site, "p001") == ["lan"], f"a lockout took {took} s, by {links(site, 'p001')}"
+
+
+@case
+def console_shows_paths(site):
+    sea = Sea(site)
+    sea.found()
+    sea.lan("p001", "p002")
+    sea.await_live()
+    with contextlib.ExitStack() as ending:
+        phone = Phone(SimpleNamespace(home=site.dir, ending=ending, nodes=site.nodes), state="")
+        script = "return document.getElementById('uplinks').parentElement.textContent"
+        wanted = ["2 by uplink (in use)", "1 by LAN", "p002by LAN", "p003by uplink, at 198.18.3.2:7400"]
+        return within(30, lambda: all(it in phone.evaluate(script) for it in wanted)), phone.evaluate(script)
 
 
 @case
