@@ -46,7 +46,7 @@ pub(crate) struct Terms {
     pub leaving: bool,
     /// Between it and the sky, if it knows a way there. Over nought, it is carried.
     pub lan_hops: Option<u8>,
-    /// With the members on its LANs.
+    /// It has links by an uplink that the members on its LANs use too, and so could be their gateway.
     pub shares_uplink: bool,
     /// Of the last roster that it knows,
     pub known: Epoch,

@@ -28,6 +28,7 @@ const DISTRUSTED_FOR: Duration = Duration::from_secs(600);
 pub(super) struct Carrying {
     /// None if it knows of no way to the sky.
     pub lan_hops: Option<u8>,
+    pub shares_uplink: bool,
     pub defers: bool,
     carriers: MemberSet,
     distrusted_until: BTreeMap<MemberId, Duration>,
@@ -45,14 +46,14 @@ impl Mesh {
 
     pub(super) fn review_carrying(&mut self, now: Duration) {
         self.review_deferring(now);
-        let is_own_sky = |link: &Link| link.is_responsive && !link.is_local();
         // A fleet that is all on one LAN needs no sky.
         let has_partners = || {
             let partners = self.grid.partners(self.me);
             partners.overlap(&self.responsive) * 3 > partners.len() * 2
         };
-        let has_sky =
-            !self.carrying.defers && (self.links.iter().any(is_own_sky) || has_partners());
+        let has_uplink = self.links.iter().any(|link| link.is_responsive && !link.is_local());
+        let has_sky = !self.carrying.defers && (has_uplink || has_partners());
+        self.carrying.shares_uplink = has_uplink && self.uplinks.given().is_shared;
         let hops_by = |link: &Link| {
             let is_trusted =
                 !self.carrying.defers || !self.carrying.distrusted_until.contains_key(&link.peer);
@@ -83,7 +84,7 @@ impl Mesh {
         let is_gateway = |link: &Link| {
             link.is_responsive
                 && link.is_local()
-                && link.terms.is_some_and(|it| it.shares_uplink && it.lan_hops == Some(0))
+                && link.terms.is_some_and(|it| it.shares_uplink)
                 && rank(link.peer) < rank(self.me)
                 && !distrusted_until.contains_key(&link.peer)
         };

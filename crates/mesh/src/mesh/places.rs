@@ -171,7 +171,9 @@ impl Mesh {
     /// since merely keeping its links alive may overfill its uplink.
     pub(super) fn shed(&mut self, now: Duration) {
         let count = self.count(now);
-        let is_swamped = self.is_lean() && count.0 >= self.target() + SHED_SURPLUS_MIN;
+        // Those that defer pay for each other's spare links too.
+        let surplus_min = if self.carrying.defers { 1 } else { SHED_SURPLUS_MIN };
+        let is_swamped = self.is_lean() && count.0 >= self.target() + surplus_min;
         if now < self.shed_at && !is_swamped {
             return;
         }
@@ -179,7 +181,7 @@ impl Mesh {
         let spare = |link: &Link| {
             let ours = self.surplus(link, count)?;
             let theirs = if is_swamped { 0 } else { usize::from(link.terms?.surplus?) };
-            Some(!link.is_leaving() && ours >= theirs && ours + theirs >= SHED_SURPLUS_MIN)
+            Some(!link.is_leaving() && ours >= theirs && ours + theirs >= surplus_min)
         };
         let spares = (0..self.links.len()).filter(|&at| spare(&self.links[at]) == Some(true));
         if let Some(at) = spares.max_by_key(|&at| self.links[at].seniority) {

@@ -52,7 +52,7 @@ impl Mesh {
                 relaying: self.relaying,
                 leaving: link.leave_at.is_some(),
                 lan_hops: self.carrying.lan_hops,
-                shares_uplink: self.uplinks.given().is_shared,
+                shares_uplink: self.carrying.shares_uplink,
                 known: self.roster.epoch,
                 proven: self.proven,
             };

@@ -94,7 +94,7 @@ impl Surroundings<'_> {
     pub(super) fn possible_hosts(&self) -> MemberSet {
         let carriers = self.mesh.carriers().difference(&self.shunned);
         let relays = self.mesh.responsive().iter().filter(|&peer| self.relays(peer) == Some(true));
-        if carriers.is_empty() { relays.collect() } else { carriers }
+        relays.chain(carriers.iter()).collect()
     }
 
     /// The neighbours worth asking that claim a frontier of at least `height`.

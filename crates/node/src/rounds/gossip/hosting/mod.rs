@@ -24,6 +24,8 @@ use crate::wire::Message;
 
 /// In a stall of the whole fleet there is no hurry to change hosts. But it may be for want of this node's beat.
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
+/// A node that has left its carriers for a host by the sky then tries them again.
+const CARRIER_AGAIN_AFTER: Duration = Duration::from_secs(300);
 /// A node that has come back on a poor link stays a guest until it has been level for this long.
 const CONVALESCENCE: Duration = Duration::from_secs(30);
 /// No route is this long, so it is a queue's doing.
@@ -211,11 +213,20 @@ impl Gossip {
                 || is_stalled && now > host.since.max(self.reached.1) + STALL_PATIENCE.max(patience)
         };
         failed.extend(host.take_if(has_failed).map(|it| it.peer));
+        let carriers = around.mesh.carriers().intersection(&able);
+        if let Some(stopgap) = host.as_ref().filter(|it| !carriers.contains(it.peer)) {
+            if now > stopgap.since + CARRIER_AGAIN_AFTER {
+                *failed = failed.difference(&carriers);
+            }
+            host.take_if(|_| !carriers.is_subset(failed));
+        }
         if host.is_none() {
             if able.is_subset(failed) {
                 *failed = MemberSet::new();
             }
             let untried = able.difference(failed);
+            let near = untried.intersection(&carriers);
+            let untried = if near.is_empty() { untried } else { near };
             let wide = untried.iter().filter(|&it| !around.is_thin(it)).choose(rng);
             *host = wide.or_else(|| untried.iter().choose(rng)).map(|peer| Host {
                 peer,
