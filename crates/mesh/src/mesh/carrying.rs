@@ -5,7 +5,7 @@
 //! carrier can only hold back what others have signed, so one that lies costs time and nothing else.
 //!
 //! Members that share one uplink would each fetch the fleet's traffic through it. So all but one,
-//! the *gateway*, *defer*: they are carried too. Each keeps a few idle links by the sky, so that a
+//! the *gateway*, *defer*: they are carried too. Each keeps two idle links by the sky, so that a
 //! gateway can hold back no proposal or reading for long.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use crate::link::Link;
 const LAN_HOPS_MAX: u8 = 8;
 /// More than a farm. A claim to carry a member beats other routes to it, so a liar gets no more.
 pub(super) const CARRIED_MAX: usize = 64;
-pub(super) const DEFERRING_SKY_LINKS: usize = 3;
+pub(super) const DEFERRING_SKY_LINKS: usize = 2;
 /// A node that starves behind a gateway defers only to others for so long.
 const DISTRUSTED_FOR: Duration = Duration::from_secs(600);
 

@@ -68,6 +68,11 @@ impl Mesh {
         self.out_of_reach().overlap(&self.partners) * 4 > self.partners.len()
     }
 
+    /// Those that NAT keeps away, and those that were lean when they were last neighbours.
+    pub fn useless_as_relays(&self) -> MemberSet {
+        self.lean_peers.union(&self.out_of_reach())
+    }
+
     fn is_needed(&self, peer: MemberId) -> bool {
         self.partners.contains(peer)
             || self.feeds.contains(peer)
@@ -164,24 +169,32 @@ impl Mesh {
         let is_needed =
             self.is_needed(link.peer) || (self.is_drawn(link) && drawn <= self.drawn_min());
         let is_on_trial = link.path.via < self.uplinks.in_use();
-        links.checked_sub(self.target() + idle).filter(|_| !is_on_trial && !is_needed)
+        // It would only dial another, and a handshake costs its farm more than an idle link.
+        let kept = self.target() + usize::from(self.carrying.defers);
+        links.checked_sub(kept + idle).filter(|_| !is_on_trial && !is_needed)
     }
 
     /// Gives notice on the youngest link that both ends can spare. A lean node can't wait for that,
     /// since merely keeping its links alive may overfill its uplink.
     pub(super) fn shed(&mut self, now: Duration) {
         let count = self.count(now);
-        // Those that defer pay for each other's spare links too.
-        let surplus_min = if self.carrying.defers { 1 } else { SHED_SURPLUS_MIN };
-        let is_swamped = self.is_lean() && count.0 >= self.target() + surplus_min;
+        let is_swamped = self.is_lean() && count.0 >= self.target() + SHED_SURPLUS_MIN;
         if now < self.shed_at && !is_swamped {
             return;
         }
         self.shed_at = now + SHED_EVERY.mul_f64(self.rng.random_range(0.5..1.5));
         let spare = |link: &Link| {
             let ours = self.surplus(link, count)?;
-            let theirs = if is_swamped { 0 } else { usize::from(link.terms?.surplus?) };
-            Some(!link.is_leaving() && ours >= theirs && ours + theirs >= surplus_min)
+            let theirs = if is_swamped || self.carrying.defers {
+                0
+            } else {
+                usize::from(link.terms?.surplus?)
+            };
+            Some(
+                !link.is_leaving()
+                    && (self.carrying.defers
+                        || ours >= theirs && ours + theirs >= SHED_SURPLUS_MIN),
+            )
         };
         let spares = (0..self.links.len()).filter(|&at| spare(&self.links[at]) == Some(true));
         if let Some(at) = spares.max_by_key(|&at| self.links[at].seniority) {

@@ -64,6 +64,8 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub metered: bool,
     /// The members on its LANs use the same uplink.
+    // Off, since a platform with a dish of its own should relay. Turn it on at each member behind
+    // one router: eight then take little more than one. See journal/design/any-member-carries.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
     /// The interfaces on which to look for members. By default, all that don't lead to the fleet.

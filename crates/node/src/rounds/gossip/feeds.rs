@@ -120,8 +120,10 @@ impl Feeds {
         };
         let failed = before.iter().filter(|(_, it)| has_failed(it) && !dialing.contains(it.relay));
         let mut unfed: BTreeSet<Line> = failed.map(|(&line, _)| line).collect();
+        // One that NAT keeps from its own lines takes those from others too.
+        let needs_own = around.mesh.is_shut_off_from_partners();
         for line in grid.lines() {
-            let Some(nearest) = grid.crossing(me, line).filter(|&it| it != me) else {
+            let Some(nearest) = grid.crossing(me, line).filter(|&it| it != me || needs_own) else {
                 continue;
             };
             let current =

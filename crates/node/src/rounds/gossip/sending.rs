@@ -432,7 +432,7 @@ impl Gossip {
         });
         let signing = over.next().map(|sums| sums.claimed.difference(view.forkers()));
         let signing = signing.unwrap_or_default().intersection(&around.mesh.reachable());
-        let signing = signing.difference(&around.mesh.out_of_reach());
+        let signing = signing.difference(&around.mesh.useless_as_relays());
         self.feeds.review((now, self.me), &signing, around, rng);
     }
 
