@@ -70,6 +70,7 @@ impl Node {
             feeds: authors.map(|author| mesh.feed(author)).collect(),
             down_bits_s: neighbours.iter().filter_map(down_bits_s).collect(),
             wide_uplinks: neighbours.iter().filter(is_wide).collect(),
+            local: mesh.local(),
             round_trip: self.neighbours.typical().round_trip,
             link: self.budget.reading().clone(),
         }

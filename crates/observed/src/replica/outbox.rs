@@ -15,12 +15,15 @@ use crate::port::{self, Envelope, Routes};
 pub const PACKET_BYTES: usize = 1100;
 /// Reading so many bytes of state counts as sending one, which bounds the CPU that a peer can use.
 const READ_PER_BYTE: usize = 48;
+/// For all neighbours on LANs together: the whole fleet's telemetry for each of a farm.
+const LAN_BYTES_S: f64 = 2_500_000.0;
 
 pub struct Outbox<'a> {
     pub routes: &'a Routes,
     pub mail: Vec<(MemberId, Class, Envelope)>,
     turn: Duration,
     room_bytes: ByClass<usize>,
+    lan_room_bytes: usize,
 }
 
 impl Outbox<'_> {
@@ -33,7 +36,8 @@ impl Outbox<'_> {
         let bytes = (spare_bytes_s * turn.as_secs_f64() * 1.5) as usize;
         let room_bytes =
             routes.link.queued_bytes.map(|queued| bytes.max(PACKET_BYTES).saturating_sub(queued));
-        Outbox { routes, mail: Vec::new(), turn, room_bytes }
+        let lan_room_bytes = (LAN_BYTES_S * turn.as_secs_f64()) as usize;
+        Outbox { routes, mail: Vec::new(), turn, room_bytes, lan_room_bytes }
     }
 
     /// While there is any, a larger message may go whole.
@@ -41,8 +45,12 @@ impl Outbox<'_> {
         self.room_bytes[class as usize]
     }
 
+    pub fn room_for(&self, peer: MemberId, class: Class) -> usize {
+        if self.routes.local.contains(peer) { self.lan_room_bytes } else { self.room(class) }
+    }
+
     pub fn may_send(&self, peer: MemberId, class: Class) -> bool {
-        self.room(class) > 0
+        self.room_for(peer, class) > 0
             && self.routes.ready.contains(peer)
             && !self.routes.link.clogged[class as usize].contains(peer)
     }
@@ -58,7 +66,10 @@ impl Outbox<'_> {
     pub fn send(&mut self, peer: MemberId, class: Class, message: &Message) -> usize {
         let envelope = Envelope::from(message);
         let bytes = envelope.bytes() + OWN_PACKET_OVERHEAD_BYTES;
-        self.spend(class, bytes);
+        match self.routes.local.contains(peer) {
+            true => self.lan_room_bytes = self.lan_room_bytes.saturating_sub(bytes),
+            false => self.spend(class, bytes),
+        }
         self.mail.push((peer, class, envelope));
         bytes
     }
@@ -66,6 +77,7 @@ impl Outbox<'_> {
     /// Gives the bytes that it counts as.
     pub fn charge_reading(&mut self, class: Class, bytes: usize) -> usize {
         self.spend(class, bytes / READ_PER_BYTE);
+        self.lan_room_bytes = self.lan_room_bytes.saturating_sub(bytes / READ_PER_BYTE);
         bytes / READ_PER_BYTE
     }
 

@@ -225,8 +225,8 @@ impl Subscribers {
         let mut due = Vec::from_iter(due.iter().filter(|&it| outbox.may_send(it, Class::Observed)));
         due.sort_by_key(|&peer| peer <= self.last_served);
         for (served, &peer) in due.iter().enumerate() {
-            let share = match outbox.room(Class::Observed) {
-                0 => return,
+            let share = match outbox.room_for(peer, Class::Observed) {
+                0 => continue,
                 room => room / (due.len() - served),
             };
             self.last_served = peer;
@@ -321,7 +321,7 @@ impl Subscriber {
         let (mut deltas, mut news, mut bytes) = (Vec::new(), Vec::new(), 0);
         for (_, author, due) in ready {
             let Some(cursor) = self.cursors.get_mut(&author) else { continue };
-            if bytes >= bytes_max || outbox.room(Class::Observed) == 0 {
+            if bytes >= bytes_max || outbox.room_for(peer, Class::Observed) == 0 {
                 break;
             }
             let is_short = is_busy || now > due + cadence.round_trip;

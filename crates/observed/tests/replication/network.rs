@@ -439,6 +439,7 @@ impl Network {
             is_live: !node.is_isolated,
             link,
             down_bits_s: down_bits_s.collect(),
+            local: Default::default(),
             wide_uplinks: node.paths.neighbours.iter().filter(is_wide).collect(),
             ..node.paths.clone()
         }
