@@ -3,6 +3,7 @@
 
 mod behind;
 mod cargo;
+mod carriers;
 mod cuts;
 mod dark_vessels;
 mod deadlines;
