@@ -12,10 +12,11 @@ first copy of each hash. A whole copy replaces an abridged one. So any neighbour
 a false signature, for which peers distrust it for an hour. A copy whose signature differs is now checked.
 Test: `no_copy_with_a_false_signature_is_taken_or_passed_on`. One attempt to halt seven members by it, with a bid, did not.
 
-**review-2, open: nothing stands behind asking.** Three tests of the slow path had been given milder faults when it went. They are back, with
+**review-2, mended: nothing stood behind asking.** Three tests of the slow path had been given milder faults when it went. They are back, with
 whole rounds as the one way left, and with the old limits. A false mention stalls a node for 21.6 s and a fork for the rest of the minute, where 20 s are allowed. A needed member that
 gets only whole rounds halts the fleet. By reading: `CatchUp::lacking` asks only for rounds that neighbours have left behind, and not for one that has a quorum of signatures and some list.
-Asking for the top rounds again in any long stall might do. It is untried.
+Now a need that has twice gone unmet also has its whole round asked for, of a neighbour that claims to have passed it. Asking at every third try, of anyone,
+cost an island 27 kB in twenty minutes where its test allows 5. All three tests pass with their limits as they were.
 
 **review-3, open: an unset clock lends its weight to a fast one.** It signs the year 2100. Start three of four members cold, with one true clock, one
 unset and one liar's: the median is the liar's, and agreed time goes ten years ahead. Counting unset clocks as early would let a liar

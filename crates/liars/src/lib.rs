@@ -124,6 +124,8 @@ pub enum Character {
     FalseCitation,
     /// Lists every round out of turn, with a full load, and cites its own lists.
     ListFlood,
+    /// Halves and spoils lists at once, and shares its bodies just enough not to be set aside.
+    Mingle,
 }
 
 impl Character {
@@ -194,6 +196,7 @@ impl Character {
             Character::Halve => by_hand(styles::Halver, config, seed),
             Character::FalseCitation => by_hand(styles::Fabulist, config, seed),
             Character::ListFlood => by_hand(styles::Upstart, config, seed),
+            Character::Mingle => by_hand(styles::Mingler, config, seed),
             Character::Mislead => staged(misleader::Misleader::default(), config, seed),
         }
     }

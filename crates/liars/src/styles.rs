@@ -12,6 +12,9 @@ use tidewatch_order::{BIDS_MAX, Beat, Citation, LIGHT_BYTES_MAX, Parents, Role, 
 use crate::hand::{Kept, Style, accomplices};
 use crate::stage::Stage;
 
+/// So few that half of a pack, split between two lists, is still over a hundredth of the fleet.
+const PACKS: u64 = 5;
+
 /// It signs its beats on time, so that its turns to list and to stand come, and lets them pass.
 pub(crate) struct Truant;
 
@@ -77,6 +80,35 @@ impl Style for Halver {
     fn publish(&mut self, stage: &mut Stage, event: Message) {
         let half = stage.rng.random_range(0..2);
         stage.push(&stage.halves()[half], &event);
+    }
+
+    fn answers(&self) -> bool {
+        false
+    }
+}
+
+/// It halves and spoils, and is never taken for a loner: it signs one body with a pack of others, and
+/// one of its own only in every fourth round.
+pub(crate) struct Mingler;
+
+impl Style for Mingler {
+    fn beat(&mut self, stage: &mut Stage, kept: &Kept, beat: &mut Beat) {
+        Spoiler.beat(stage, kept, beat);
+        if !beat.height.round.is_multiple_of(4) {
+            beat.time.0 = beat.time.0 / 1000 * 1000 + 1 + u64::from(stage.me().0) % PACKS;
+        }
+    }
+
+    fn list(&mut self, stage: &mut Stage, round: Round) -> Option<Solo> {
+        Spoiler.list(stage, round)
+    }
+
+    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        Halver.cargo(stage, round, role)
+    }
+
+    fn publish(&mut self, stage: &mut Stage, event: Message) {
+        Halver.publish(stage, event);
     }
 
     fn answers(&self) -> bool {

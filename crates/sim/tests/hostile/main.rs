@@ -4,6 +4,7 @@ mod copies;
 mod expulsions;
 mod halts;
 mod listers;
+mod loners;
 mod newcomers;
 mod progress;
 mod short_cuts;

@@ -62,6 +62,7 @@ impl Gossip {
         if agreement.frontier() != self.reached.0 {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);
+            self.review_loners(&agreement.view);
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)
@@ -112,12 +113,13 @@ impl Gossip {
         if self.rounds.entry(height).or_default().solos.fill_in(pool) || self.is_stirred(height) {
             self.offer(height, &mut agreement.view, Leave::Unasked, news);
         }
+        self.recall((now, height), &agreement.view);
         let bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
         // It leaves when this turn ends, and a whole line is waiting for it.
         let is_relayed =
             |(_, it): &(_, Message)| matches!(it, Message::Beats(_) | Message::Parcel(_));
         if bodies <= BODIES_PER_TICK_MAX
-            && self.check_at(height, agreement).is_some_and(|at| now >= at)
+            && self.check_at((now, height), agreement).is_some_and(|at| now >= at)
             && !(self.rounds[&height].sums.is_dear() && self.outbox.iter().any(is_relayed))
         {
             let Inbox { sums, solos } = self.rounds.entry(height).or_default();
@@ -154,13 +156,22 @@ impl Gossip {
 
     fn check_at(
         &self,
-        height: Height,
+        (now, height): (Duration, Height),
         Agreement { view, order, .. }: &Agreement,
     ) -> Option<Duration> {
         let (Inbox { sums, solos }, timing) = (self.rounds.get(&height)?, self.timing);
-        // It can then only show a fork, and more of its kind tend to follow.
         let dearness = sums.dearness();
-        let idly_at = sums.unchecked_since()? + timing.answer() * 4 * dearness;
+        // Its own beat has just left, and no others will come for a hop.
+        let is_free = now < self.signed_at + timing.quiet() * 2;
+        let patience = if !sums.is_dear() {
+            1
+        } else if is_free {
+            2
+        } else {
+            4
+        };
+        // It can then only show a fork, and more of its kind tend to follow.
+        let idly_at = sums.unchecked_since()? + timing.answer() * 4 * patience;
         let (round, again_at) = (height.round, sums.checked_at + timing.hold());
         let later_at = again_at + timing.hold() * 2 * (dearness - 1);
         if height < view.at(view.floor()) {
@@ -176,7 +187,7 @@ impl Gossip {
                 sums.fitting(view).union(view.authors(round)),
                 sums.claimed.difference(sums.signatures.authors()),
             );
-            return Some(match sums.burst.ends_at(timing.quiet(), timing) {
+            return Some(match sums.quiet_at(timing) {
                 _ if is_listed => again_at,
                 _ if !view.is_quorum(&fitting) && view.is_quorum(&fitting.union(&unchecked)) => {
                     Duration::ZERO

@@ -21,6 +21,7 @@ pub(super) mod checking;
 mod feeds;
 mod forgers;
 mod hosting;
+mod loners;
 mod needs;
 mod notes;
 mod parcels;
@@ -97,6 +98,9 @@ pub(super) struct Gossip {
 
     /// For its row and its column.
     relays: [Relay; 2],
+    /// For the `loners` in those.
+    loners_relays: [Relay; 2],
+    loners: MemberSet,
     feeds: Feeds,
     attestations: Attestations,
     forwarded: BTreeSet<(Height, Place)>,
@@ -124,6 +128,8 @@ pub(super) struct Gossip {
     reached: (Height, Duration),
     /// How long the round before it took, unless that was a stall.
     took: Duration,
+    /// When this node's last beat left.
+    signed_at: Duration,
     widened_at: Duration,
     is_behind: bool,
     /// Where most neighbours say they are.
@@ -177,6 +183,8 @@ impl Gossip {
             floor: Height::default(),
             members_in: BTreeMap::new(),
             relays: Default::default(),
+            loners_relays: Default::default(),
+            loners: MemberSet::new(),
             feeds: Feeds::default(),
             attestations: Attestations::default(),
             forwarded: BTreeSet::new(),
@@ -194,6 +202,7 @@ impl Gossip {
             has_room: false,
             reached: Default::default(),
             took: Duration::ZERO,
+            signed_at: Duration::ZERO,
             widened_at: Duration::ZERO,
             is_behind: false,
             fleet: Height::default(),
@@ -347,7 +356,7 @@ impl Inbox {
         let Inbox { sums, solos } = self;
         sums.unread.is_empty()
             && sums.untaken.is_empty()
-            && sums.unchecked_since().is_none()
+            && sums.unchecked_since().or(sums.aside_since()).is_none()
             && solos.waiting.is_empty()
     }
 

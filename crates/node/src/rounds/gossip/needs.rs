@@ -69,6 +69,7 @@ enum Appetite {
 struct Survey<'a> {
     view: &'a View<Payload>,
     timing: Timing,
+    loners: MemberSet,
     needs: Vec<Need>,
     /// The lists and cargo that needed events rest on.
     pressing: BTreeMap<(Round, Place, Hash), Pressing>,
@@ -90,8 +91,14 @@ impl Gossip {
         around: &Surroundings,
     ) -> Vec<Need> {
         let (view, timing) = (&agreement.view, self.timing);
-        let mut survey =
-            Survey { view, timing, needs: Vec::new(), pressing: BTreeMap::new(), sponsored: None };
+        let mut survey = Survey {
+            view,
+            timing,
+            loners: self.loners.clone(),
+            needs: Vec::new(),
+            pressing: BTreeMap::new(),
+            sponsored: None,
+        };
         if let Some((round, slot, hash)) = agreement.lacking() {
             let citing =
                 view.beats(round + 1).filter(|(_, beat, _)| beat.cargo.contains(&(slot, hash)));
@@ -109,7 +116,7 @@ impl Gossip {
         let (mut nothing, mut is_passed) = (Inbox::default(), false);
         for round in (view.floor()..=top).rev() {
             let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
-            let quiet_at = inbox.sums.burst.ends_at(timing.quiet(), timing);
+            let quiet_at = inbox.sums.quiet_at(timing);
             let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
             let is_undecided =
                 round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
@@ -139,7 +146,9 @@ impl Gossip {
                 survey.need(round, (Why::Undecided, others()), MemberSet::new(), due_at);
             }
             if round + 1 == frontier && is_to_list {
-                let late = view.authors(round.saturating_sub(1)).difference(&inbox.sums.claimed);
+                let late = view
+                    .authors(round.saturating_sub(1))
+                    .difference(&inbox.sums.claimed.union(&self.loners));
                 survey.need(
                     round,
                     (Why::Undecided, Wanted::Beats(late)),
@@ -233,7 +242,8 @@ impl Survey<'_> {
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
         for (&(place, hash), waiting) in &solos.waiting {
-            if !is_fresh && waiting.sponsors.is_empty() {
+            let is_loners = self.loners.contains(place.author()) && !is_stuck;
+            if (!is_fresh || is_loners) && waiting.sponsors.is_empty() {
                 continue;
             }
             let mut sponsors = waiting.sponsors.clone();

@@ -68,7 +68,9 @@ impl Gossip {
                 let doublings = if is_called_for { (1 + waited as u32).min(12) } else { 0 };
                 self.is_among_listers((round, author), LISTERS_WELCOME << doublings, view)
             }
-            Place::Bid(_) if height < self.bidding_opens => false,
+            Place::Bid(author) if height < self.bidding_opens || self.loners.contains(author) => {
+                false
+            }
             Place::Bid(_) => {
                 let places =
                     self.rounds.get(&height).into_iter().flat_map(|it| it.solos.firsts.keys());

@@ -114,6 +114,7 @@ impl Gossip {
         }
         for own in events.sums.iter().zip(&events.beats) {
             self.gather(now, self.me, own, grid);
+            self.signed_at = now;
         }
         beats.into_iter().for_each(|own| self.send_to_relays(Message::Beats(own), view, around));
     }
@@ -154,10 +155,21 @@ impl Gossip {
         beat: (&Sum, &Beat),
         grid: &Grid,
     ) -> bool {
-        let relays = self.relays_for(author, grid);
-        relays.fold(false, |is_in, (relay, line)| {
-            relay.gather(now, (author, author), beat, line) | is_in
-        })
+        let mut is_in = false;
+        for (at, line) in grid.lines_of(self.me).map(|it| grid.members(it)).enumerate() {
+            if line.contains(author) && !self.relays[at].subscribers.is_empty() {
+                is_in |= match self.loners.contains(author) {
+                    true => self.loners_relays[at].gather(
+                        now,
+                        (author, author),
+                        beat,
+                        &line.intersection(&self.loners),
+                    ),
+                    false => self.relays[at].gather(now, (author, author), beat, line),
+                };
+            }
+        }
+        is_in
     }
 
     /// Whether this node has just signed, and others' beats are still on their way. To check
@@ -207,11 +219,14 @@ impl Gossip {
         if !view.forkers().is_empty() {
             self.wariness.arouse(now);
         }
-        for line in 0..self.relays.len() {
-            let relay = &mut self.relays[line];
+        for (line, is_apart) in [(0, false), (1, false), (0, true), (1, true)] {
+            let subscribers = self.relays[line].subscribers.clone();
+            let relay =
+                if is_apart { &mut self.loners_relays[line] } else { &mut self.relays[line] };
+            let haste = |height| if is_apart { Haste::Some } else { haste(height) };
             // A small fleet's rounds don't wait for relays.
             let may_trust = roster.members.len() > DIRECT_MEMBERS_MAX
-                && self.wariness.may_send_on_trust(now, &relay.subscribers);
+                && self.wariness.may_send_on_trust(now, &subscribers);
             if !may_trust {
                 relay.settle(|term| {
                     let is_held = |it: &Inbox| it.sums.signatures.news_in(term).is_empty();
@@ -222,7 +237,6 @@ impl Gossip {
             relay.keep_attestations(may_attest);
             let Summed { beats, on_trust, terms, attestations, forgers } =
                 relay.sum((now, self.timing), (haste, is_lull), may_trust, crypto, roster);
-            let subscribers = relay.subscribers.clone();
             news.relayed.extend(terms);
             for (sum, bodies) in on_trust {
                 let source = Source { peer: self.me, way: Way::OnTrust };

@@ -4,7 +4,7 @@
 //! Until then their authors are only *claimed*, which steers waiting and asking and nothing else.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,14 +13,14 @@ use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
 use super::checking::{self, Verdicts};
-use super::timing::Burst;
+use super::timing::{Burst, Timing};
 use crate::Payload;
 use crate::rounds::message::{Beats, Place};
 
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
 /// So many bodies add as much to a check as its pairings cost.
-const BODIES_PER_CHECK: usize = 24;
+pub(super) const BODIES_PER_CHECK: usize = 24;
 /// Of those who are heard: the first three, and those who list if they fail.
 const LISTERS_IN_TURN: usize = 6;
 
@@ -38,6 +38,9 @@ pub(super) struct Sums {
     /// A total with lines on trust has failed, so no more of those are taken.
     pub is_spoilt: bool,
     unchecked: Vec<Arrival>,
+    /// Those whose only news is of `loners`. They are not claimed.
+    aside: Vec<Arrival>,
+    loners: MemberSet,
     /// Those that checked sums list.
     bodies: BTreeMap<Hash, Beat>,
     /// What the first of them to cite each place meant by it.
@@ -100,10 +103,60 @@ impl Sums {
             return;
         }
         let signers = sum.signers();
-        self.claim(now, &signers, view);
-        if !self.signatures.news_in(&sum).is_empty() {
-            self.unchecked.push(Arrival { source, at: now, signers, sum, bodies });
+        self.claim(now, &signers.difference(&self.loners), view);
+        self.queue(Arrival { source, at: now, signers, sum, bodies });
+    }
+
+    fn queue(&mut self, arrival: Arrival) {
+        match self.signatures.news_in(&arrival.sum) {
+            news if news.is_empty() => {}
+            news if news.is_subset(&self.loners) => self.aside.push(arrival),
+            _ => self.unchecked.push(arrival),
         }
+    }
+
+    /// From now on no sum is checked for the sake of these [loners](super::loners) alone.
+    pub fn set_aside(&mut self, loners: MemberSet) {
+        // A second beat is a fork, and does not wait.
+        self.loners = loners.difference(self.signatures.authors());
+        let mut all = std::mem::take(&mut self.unchecked);
+        all.append(&mut self.aside);
+        all.into_iter().for_each(|arrival| self.queue(arrival));
+        self.count_claims();
+    }
+
+    /// When no more beats are likely to come by themselves. A quorum with no loners in it is worth a longer
+    /// wait, since a list that names none is of use to everyone at once.
+    pub fn quiet_at(&self, timing: Timing) -> Option<Duration> {
+        let silence = if self.loners.is_empty() { timing.quiet() } else { timing.stretch() };
+        self.burst.ends_at(silence, timing)
+    }
+
+    pub fn loners(&self) -> &MemberSet {
+        &self.loners
+    }
+
+    pub fn aside_since(&self) -> Option<Duration> {
+        self.aside.iter().map(|arrival| arrival.at).min()
+    }
+
+    /// The loners whose beats the view would take, if they were checked.
+    pub fn fit_aside(&self, view: &View<Payload>) -> MemberSet {
+        let mut fit = MemberSet::new();
+        for Arrival { sum, bodies, .. } in &self.aside {
+            let is_held = |list| view.list(sum.height.round.saturating_sub(2), list).is_some();
+            let fitting = bodies.iter().filter(|(_, beat)| beat.list.is_none_or(is_held));
+            let fitting = BTreeSet::from_iter(fitting.map(|(hash, _)| hash));
+            fit.extend(
+                sum.parts.iter().filter(|it| fitting.contains(&it.0)).flat_map(|it| it.1.iter()),
+            );
+        }
+        fit.intersection(&self.loners)
+    }
+
+    fn count_claims(&mut self) {
+        let all = self.unchecked.iter().fold(MemberSet::new(), |all, it| all.union(&it.signers));
+        self.claimed = all.difference(&self.loners).union(self.signatures.authors());
     }
 
     pub fn claim(&mut self, now: Duration, signers: &MemberSet, view: &View<Payload>) {
@@ -168,8 +221,15 @@ impl Sums {
 
     /// About how many plain checks the next would cost.
     pub fn dearness(&self) -> u32 {
-        let longest = self.unchecked.iter().map(|it| it.bodies.len()).max().unwrap_or(0);
-        1 + (self.bodies.len().max(longest).min(self.claimed.len()) / BODIES_PER_CHECK) as u32
+        let longest = self
+            .unchecked
+            .iter()
+            .map(|it| it.sum.parts.chunk_by(|a, b| a.0 == b.0).count())
+            .max()
+            .unwrap_or(0);
+        let bodies = self.signatures.parts().size_hint().0.max(longest).min(self.claimed.len());
+        // Some of them are nearly always needed.
+        1 + (bodies / BODIES_PER_CHECK) as u32 + u32::from(!self.loners.is_empty())
     }
 
     /// Whether it has more bodies than weather explains. Each check then holds up the node, so there must be few.
@@ -212,6 +272,9 @@ impl Sums {
                 self.unchecked.retain(|arrival| arrival.source.way != Way::OnTrust);
             }
             self.unchecked.retain(|arrival| !culprits.contains(&arrival.source));
+            if !self.loners.is_empty() {
+                self.set_aside(self.loners.clone());
+            }
         }
         self.claimed = self.signatures.authors().clone();
         culprits
@@ -233,7 +296,11 @@ impl Sums {
         self.unchecked.retain(|Arrival { sum, .. }| {
             !self.signatures.news_in(sum).is_subset(&convicted) || sum.parts.iter().any(is_named)
         });
-        let offers = Vec::from_iter(self.unchecked.iter().map(|it| (it.signers.clone(), 1)));
+        let offers = Vec::from_iter(
+            self.unchecked
+                .iter()
+                .map(|it| (it.signers.clone(), BODIES_PER_CHECK / 4 + it.sum.parts.len())),
+        );
         let mut chosen = checking::cover(self.claimed.difference(known), &offers);
         if chosen.is_empty() {
             // One from each neighbour, so that a bomb is defused before most of it is checked.
@@ -331,7 +398,8 @@ impl Sums {
     /// Roughly what it takes to hold all that a neighbour has sent and is unchecked.
     pub fn bytes_from(&self, peer: MemberId) -> usize {
         let unread = self.unread.iter().filter(|it| it.source.peer == peer);
-        let unchecked = self.unchecked.iter().filter(|it| it.source.peer == peer);
+        let unchecked =
+            self.unchecked.iter().chain(&self.aside).filter(|it| it.source.peer == peer);
         let unread = unread.map(|it| size_of::<Unread>() + it.beats.memory_bytes());
         unread.chain(unchecked.map(|it| memory_bytes(&it.sum, &it.bodies))).sum()
     }
@@ -340,8 +408,8 @@ impl Sums {
     pub fn discard(&mut self, is_dropped: impl Fn(Source) -> bool) {
         self.unread.retain(|it| !is_dropped(it.source));
         self.unchecked.retain(|it| !is_dropped(it.source));
-        let checked = self.signatures.authors().clone();
-        self.claimed = self.unchecked.iter().fold(checked, |all, it| all.union(&it.signers));
+        self.aside.retain(|it| !is_dropped(it.source));
+        self.count_claims();
     }
 
     /// For a round that no view will take more of. It can still be served, and show a late fork.

@@ -1,0 +1,98 @@
+//! Members who keep signing bodies that hardly anyone else does.
+//!
+//! Each body adds to every check of a sum that has it, and a sum can't be split. So a third of a large
+//! fleet could make each check ten times as dear, with no lie that convicts them. When such *loners* are many,
+//! relays add their beats up apart, and a node sets those sums aside. It takes what a quorum or another's
+//! list needs of them, and checks the rest once, when the round is over.
+//!
+//! This delays only what a network might have delayed. A member that is stuck sets nothing aside.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Height, MemberSet};
+use tidewatch_order::{Signatures, Unfit, View};
+
+use super::admitting::ELECTION_ROUNDS;
+use super::sums::{BODIES_PER_CHECK, has_honest_member};
+use super::{Gossip, Inbox};
+use crate::Payload;
+
+/// A body is rare if no more than one voter in so many signs it. Liars who share more widely have few between them.
+const RARE_ONE_IN: usize = 100;
+/// Longer than it takes to check what was set aside.
+const REMEMBERED_ROUNDS: usize = 32;
+
+/// Those of whose last four beats at least one had a rare body, at least two, and so on. `rounds` are newest first.
+fn alone_in<'a>(
+    rounds: impl Iterator<Item = &'a Signatures>,
+    signers_max: usize,
+) -> [MemberSet; 4] {
+    let (mut seen, mut alone) = <([MemberSet; 4], [MemberSet; 4])>::default();
+    for round in rounds {
+        let rare = round.parts().filter(|(_, signers)| signers.len() <= signers_max);
+        let rare = MemberSet::from_iter(rare.flat_map(|(_, signers)| signers.iter()));
+        count(&mut alone, rare.difference(&seen[3]));
+        count(&mut seen, round.authors().clone());
+    }
+    alone
+}
+
+/// `counted` are those who have been counted at least once, at least twice, and so on.
+fn count(counted: &mut [MemberSet], mut members: MemberSet) {
+    for so_often in counted {
+        (*so_often, members) = (so_often.union(&members), so_often.intersection(&members));
+    }
+}
+
+impl Gossip {
+    /// To be called when the frontier has moved.
+    pub(super) fn review_loners(&mut self, view: &View<Payload>) {
+        let frontier = view.frontier();
+        let recent = self.rounds.range(..view.at(frontier)).rev().take(REMEMBERED_ROUNDS);
+        let signers_max = view.voters().len().div_ceil(RARE_ONE_IN);
+        let [_, twice, thrice, always] =
+            alone_in(recent.map(|(_, inbox)| &inbox.sums.signatures), signers_max);
+        // Honest members are sometimes alone too, and the rest should be a quorum.
+        let loners =
+            [twice, thrice].into_iter().find(|it| !has_honest_member(it, view)).unwrap_or(always);
+        // Any more than half are the weather's doing, and every round would need them.
+        let are_many = (BODIES_PER_CHECK..view.voters().len() / 2).contains(&loners.len());
+        self.loners = if are_many { loners } else { MemberSet::new() };
+        for round in (frontier..=frontier + 1).filter(|_| are_many) {
+            self.rounds.entry(view.at(round)).or_default().sums.set_aside(self.loners.clone());
+        }
+    }
+
+    /// Takes back those of a round's loners whose beats are needed.
+    pub(super) fn recall(&mut self, (now, height): (Duration, Height), view: &View<Payload>) {
+        let Some(Inbox { sums, solos }) = self.rounds.get_mut(&height) else { return };
+        let Some(since) = sums.aside_since() else { return };
+        let mut needs_all = self.is_stuck
+            || height < view.at(view.frontier().saturating_sub(ELECTION_ROUNDS))
+            || now > since + self.timing.answer() * 8;
+        let mut needed = MemberSet::new();
+        for ((place, _), waiting) in &solos.waiting {
+            match &waiting.unfit {
+                _ if self.loners.contains(place.author()) && waiting.sponsors.is_empty() => {}
+                Some(Unfit::NeedsBeats(members)) => needed = needed.union(members),
+                Some(Unfit::NeedsBranches(_) | Unfit::NeedsSpelling) => needs_all = true,
+                _ => {}
+            }
+        }
+        let is_quiet = sums.quiet_at(self.timing).is_some_and(|at| now >= at);
+        if is_quiet && !view.has_quorum(height.round) {
+            let unchecked = sums.claimed.difference(sums.signatures.authors());
+            let mut likely = sums.fitting(view).union(&unchecked);
+            for loner in sums.fit_aside(view).iter() {
+                if !view.is_quorum(&likely) && likely.insert(loner) {
+                    needed.insert(loner);
+                }
+            }
+        }
+        if needs_all {
+            sums.set_aside(MemberSet::new());
+        } else if needed.overlap(sums.loners()) > 0 {
+            sums.set_aside(sums.loners().difference(&needed));
+        }
+    }
+}
