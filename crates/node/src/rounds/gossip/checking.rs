@@ -13,7 +13,7 @@ pub(super) fn check(crypto: &Crypto, roster: &Roster, sums: &[&Sum]) -> Verdicts
     check_unless(crypto, roster, sums, |_| false)
 }
 
-/// The same, but a total that fails is put down to any sum in it that `is_suspect`. The rest then have no verdict.
+/// The same, but if a total of sums that are each `is_suspect` fails, it is put down to one. The rest have no verdict.
 pub(super) fn check_unless(
     crypto: &Crypto,
     roster: &Roster,
@@ -25,8 +25,11 @@ pub(super) fn check_unless(
     while let Some(mut group) = groups.pop() {
         match crypto.check_sums(roster, &Vec::from_iter(group.iter().map(|&at| sums[at]))) {
             Some(total) => verdicts.totals.push(total),
-            None if let Some(&at) = group.iter().find(|&&at| is_suspect(at)) => {
-                verdicts.false_at.push(at)
+            None if group.iter().all(|&at| is_suspect(at)) => verdicts.false_at.push(group[0]),
+            // The others may be false too, or only count a member too often between them.
+            None if group.iter().any(|&at| is_suspect(at)) => {
+                let (suspects, others) = group.into_iter().partition(|&at| is_suspect(at));
+                groups.extend([suspects, others]);
             }
             None if group.len() == 1 => verdicts.false_at.push(group[0]),
             None => groups.extend([group.split_off(group.len() / 2), group]),
