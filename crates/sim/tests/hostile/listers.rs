@@ -131,12 +131,15 @@ fn nor_does_it_cost_more_if_they_cite_what_nobody_signed() {
 #[test]
 fn losing_the_first_three_lists_of_every_round_for_ever_costs_a_bounded_wait() -> Outcome {
     let (mut fleet, mut crews) = busy_fleet(40)?;
+    // A list that is already on its way may be cited by most, and no fleet can then do without it.
+    let from = view(&fleet, 0).frontier() + 1;
     for host in &mut fleet.hosts {
         host.meddler = Some(Box::new(|node, now, input, out| {
             let mut effects = Vec::new();
             node.step(now, input, &mut effects);
-            let is_lost =
-                |round, author: MemberId| due(node.view(), round).any(|it| it == author.index());
+            let is_lost = |round, author: MemberId| {
+                round >= from && due(node.view(), round).any(|it| it == author.index())
+            };
             effects.retain_mut(|effect| {
                 let Effect::Send { bytes, .. } = effect else { return true };
                 let mut message = codec::decode(bytes).unwrap();
@@ -150,6 +153,5 @@ fn losing_the_first_three_lists_of_every_round_for_ever_costs_a_bounded_wait() -
             out.extend(effects);
         }));
     }
-    let from = view(&fleet, 0).frontier() + 1;
-    assert_bounded((&mut fleet, &mut crews), (0, &(from..from + 100)), "lost", |_| {})
+    assert_bounded((&mut fleet, &mut crews), (0, &(from..from + 102)), "lost", |_| {})
 }
