@@ -389,6 +389,7 @@ impl Rounds {
 
     fn may_bid(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
         self.tuning.bids
+            && !self.gossip.is_loner()
             && self.voter.bidding.is_open(agreement.frontier())
             && agreement.order.last_head() > 0
             && !agreement.order.is_closed()

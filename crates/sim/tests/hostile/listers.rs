@@ -134,7 +134,7 @@ fn losing_the_first_three_lists_of_every_round_for_ever_costs_a_bounded_wait() -
     // A list that is already on its way may be cited by most, and no fleet can then do without it.
     let from = view(&fleet, 0).frontier() + 1;
     for host in &mut fleet.hosts {
-        host.meddler = Some(Box::new(|node, now, input, out| {
+        host.meddler = Some(Box::new(move |node, now, input, out| {
             let mut effects = Vec::new();
             node.step(now, input, &mut effects);
             let is_lost = |round, author: MemberId| {

@@ -45,6 +45,11 @@ fn count(counted: &mut [MemberSet], mut members: MemberSet) {
 }
 
 impl Gossip {
+    /// Its bids would not be passed on.
+    pub fn is_loner(&self) -> bool {
+        self.loners.contains(self.me)
+    }
+
     /// To be called when the frontier has moved.
     pub(super) fn review_loners(&mut self, view: &View<Payload>) {
         let frontier = view.frontier();
@@ -63,8 +68,16 @@ impl Gossip {
         }
     }
 
+    /// Those for whose lists and cargo nothing is checked or fetched, unless others' events rest on them.
+    pub(super) fn unheeded(&self, now: Duration, view: &View<Payload>) -> MemberSet {
+        let lacks_list = now > self.reached.1 + self.timing.stretch()
+            && view.lists(view.frontier().saturating_sub(2)).next().is_none();
+        if self.is_stuck || lacks_list { MemberSet::new() } else { self.loners.clone() }
+    }
+
     /// Takes back those of a round's loners whose beats are needed.
     pub(super) fn recall(&mut self, (now, height): (Duration, Height), view: &View<Payload>) {
+        let unheeded = self.unheeded(now, view);
         let Some(Inbox { sums, solos }) = self.rounds.get_mut(&height) else { return };
         let Some(since) = sums.aside_since() else { return };
         let mut needs_all = self.is_stuck
@@ -73,14 +86,16 @@ impl Gossip {
         let mut needed = MemberSet::new();
         for ((place, _), waiting) in &solos.waiting {
             match &waiting.unfit {
-                _ if self.loners.contains(place.author()) && waiting.sponsors.is_empty() => {}
+                _ if unheeded.contains(place.author()) && waiting.sponsors.is_empty() => {}
                 Some(Unfit::NeedsBeats(members)) => needed = needed.union(members),
                 Some(Unfit::NeedsBranches(_) | Unfit::NeedsSpelling) => needs_all = true,
                 _ => {}
             }
         }
-        let is_quiet = sums.quiet_at(self.timing).is_some_and(|at| now >= at);
-        if is_quiet && !view.has_quorum(height.round) {
+        let quiet_at = sums.quiet_at(self.timing).filter(|&at| now >= at);
+        if let Some(quiet_at) = quiet_at.filter(|_| !view.has_quorum(height.round)) {
+            // What seemed likely to make a quorum has not.
+            needs_all |= now > quiet_at + self.timing.stretch();
             let unchecked = sums.claimed.difference(sums.signatures.authors());
             let mut likely = sums.fitting(view).union(&unchecked);
             for loner in sums.fit_aside(view).iter() {

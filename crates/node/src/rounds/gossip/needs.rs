@@ -69,7 +69,7 @@ enum Appetite {
 struct Survey<'a> {
     view: &'a View<Payload>,
     timing: Timing,
-    loners: MemberSet,
+    unheeded: MemberSet,
     needs: Vec<Need>,
     /// The lists and cargo that needed events rest on.
     pressing: BTreeMap<(Round, Place, Hash), Pressing>,
@@ -94,7 +94,7 @@ impl Gossip {
         let mut survey = Survey {
             view,
             timing,
-            loners: self.loners.clone(),
+            unheeded: self.unheeded(now, view),
             needs: Vec::new(),
             pressing: BTreeMap::new(),
             sponsored: None,
@@ -242,8 +242,8 @@ impl Survey<'_> {
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
         for (&(place, hash), waiting) in &solos.waiting {
-            let is_loners = self.loners.contains(place.author()) && !is_stuck;
-            if (!is_fresh || is_loners) && waiting.sponsors.is_empty() {
+            if (!is_fresh || self.unheeded.contains(place.author())) && waiting.sponsors.is_empty()
+            {
                 continue;
             }
             let mut sponsors = waiting.sponsors.clone();
