@@ -39,7 +39,7 @@ On 0.05 of a core, trust alone took a calm from 4.36 / 5.05 to 4.12 / 4.70, and 
 - **Leaving early** costs a second sum of every line, and a fade has no bytes for that. It also leaves a quarter of the fleet out of each list, so a read in a large fleet now draws a marker as well.
 - **Markers** were 38 messages a second at each real node in a fade, since faded members are never listed. Their second hop now goes only to those who will soon list or stand. Simulated, they fell from 2.4 a second to 0.3.
   That went in together with trust.
-- **A cheaper check.** It has one Miller loop for all its pairings, remembers a round's bases, and saves a pairing if there is one body. The simulator still charges the old price.
+- **A cheaper check.** It has one Miller loop for all its pairings, remembers a round's bases, and saves a pairing if there is one body. Real, 480 signers of one body now take 1.1 ms and of five 1.7. The old code took 2.4 for one body, but on another day and a busier machine: signing, which is unchanged, was then 30% slower too. The simulator still charges the old price.
 
 ## Reckoned, and not built
 
