@@ -224,11 +224,6 @@ impl Rounds {
         pushed
     }
 
-    /// Whether the next few packets may complete a line or a quorum.
-    pub fn is_on_the_verge(&self, now: Duration, agreement: &Agreement) -> bool {
-        self.gossip.is_on_the_verge(now, &agreement.view)
-    }
-
     /// The bytes that each peer is expected to send.
     pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
         self.gossip.owed()

@@ -10,7 +10,7 @@ use tidewatch_mesh::Notice;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::Message;
-use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, TICK, Ticket};
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 use tidewatch_weather::Modem;
 
@@ -149,7 +149,15 @@ impl Host {
     fn wake(&mut self, now: Duration, world: &World) {
         let (clock, mut inputs, mut outputs) = (self.clock(now), self.read(now), Vec::new());
         let Some(Process {
-            node, archive, archived, replica, report, endpoint, measure_at, ..
+            node,
+            archive,
+            archived,
+            replica,
+            report,
+            endpoint,
+            tick_at,
+            measure_at,
+            ..
         }) = &mut self.process
         else {
             return;
@@ -177,13 +185,11 @@ impl Host {
             endpoint.measure(&mut inputs);
         }
 
+        *tick_at = now + self.tick;
         let reading = endpoint.shapers.reading(node.mesh().way_out());
         inputs.extend([Input::Gauged(reading.into()), Input::Tick]);
         self.serve_replica(now, outputs, world);
         self.feed(now, inputs, world);
-        if let Some(Process { node, tick_at, .. }) = &mut self.process {
-            *tick_at = now + self.tick.mul_f64(node.next_tick_in(clock).div_duration_f64(TICK));
-        }
     }
 
     fn feed(&mut self, now: Duration, inputs: Vec<Input>, world: &World) {

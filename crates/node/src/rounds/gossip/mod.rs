@@ -121,8 +121,6 @@ pub(super) struct Gossip {
     shunned: MemberSet,
     /// The neighbours whose downlinks have no room for a copy that they may not need.
     narrow: MemberSet,
-    /// Those are few, and rounds wait for relays. Time is then worth more than bytes.
-    has_room: bool,
 
     /// The frontier, and when it was reached.
     reached: (Height, Duration),
@@ -199,7 +197,6 @@ impl Gossip {
             wariness: Wariness::default(),
             shunned: MemberSet::new(),
             narrow: MemberSet::new(),
-            has_room: false,
             reached: Default::default(),
             took: Duration::ZERO,
             signed_at: Duration::ZERO,

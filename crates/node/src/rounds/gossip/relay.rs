@@ -22,8 +22,6 @@ const GATHERINGS_MAX: usize = 11 + (EARLY_ROUNDS + NEXT_EPOCH_ROUNDS) as usize;
 /// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
 /// are seldom spread over two, and liars can't all be in each of three.
 const CHECKPOINTS_MAX: usize = 3;
-/// The slowest of a line are far behind the rest, who are still more than a quorum's share.
-const LEFT_BEHIND_ONE_IN: usize = 4;
 
 /// Guests' beats in a line's sum: a farm or two behind one uplink, and some vessels.
 pub(super) const SPONSORED_MAX: usize = 48;
@@ -65,8 +63,6 @@ pub(super) enum Haste {
     None,
     /// It may be waiting for them.
     Some,
-    /// The same, but links have room for a second sum of every line. So the first leaves without the slowest.
-    Early,
     /// The fleet has hardly a vote to spare.
     Full,
 }
@@ -133,13 +129,6 @@ impl Relay {
         round.unsent_bodies.entry(sum.parts[0].0).or_insert_with(|| beat.clone());
         round.burst.note_news(now, round.signatures.len() * 2 > round.expected.len());
         true
-    }
-
-    /// Whether a line's beats are pouring in, and it has yet to leave.
-    pub fn is_filling(&self, now: Duration) -> bool {
-        self.rounds.values().any(|it| {
-            !it.has_left && it.signatures.len() * 4 > it.expected.len() && it.burst.is_on(now)
-        })
     }
 
     pub fn gather_attestation(&mut self, attester: MemberId, attestation: Sum) {
@@ -245,20 +234,18 @@ impl Gathering {
         self.signatures.keys().copied().collect()
     }
 
-    fn has_enough(&self, haste: Haste) -> bool {
-        let left_behind =
-            if haste == Haste::Early { self.expected.len() / LEFT_BEHIND_ONE_IN } else { 0 };
-        self.expected.difference(&self.heard()).len() <= left_behind
-    }
-
     fn due_at(&self, haste: Haste, timing: Timing) -> Duration {
         let since = self.unsent_since;
         match (self.burst.ends_at(timing.hold(), timing), haste) {
-            (Some(_), _) if !self.has_left && self.has_enough(haste) => since,
+            (Some(_), _) if !self.has_left && self.expected.is_subset(&self.heard()) => since,
             (Some(silent_at), _) if !self.has_left => silent_at,
-            (None, _) | (_, Haste::Some | Haste::Early) => since + timing.round_trip(),
+            (None, _) | (_, Haste::Some) => since + timing.round_trip(),
             // Guests come a round trip after the rest, and nobody else is to be waited for.
-            (_, Haste::Full) if !self.sponsors.is_empty() && self.has_enough(haste) => since,
+            (_, Haste::Full)
+                if !self.sponsors.is_empty() && self.expected.is_subset(&self.heard()) =>
+            {
+                since
+            }
             (_, Haste::Full) => since + timing.hold(),
             (_, Haste::None) => since + timing.answer() * 4,
         }
@@ -392,18 +379,6 @@ mod tests {
             rig.hear(0..LINE, at(1));
             assert_eq!([first, sizes(&rig.sum(Duration::ZERO))].concat(), [(0, 9), (1, 9)]);
         }
-    }
-
-    #[test]
-    fn with_room_to_spare_a_line_leaves_without_its_slowest_who_follow_with_the_next() {
-        let mut rig = Rig { haste: Haste::Early, ..Rig::new() };
-        rig.hear(0..6, at(0));
-        assert_eq!(sizes(&rig.sum(Duration::ZERO)), []);
-        rig.hear([6], at(0));
-        assert_eq!(sizes(&rig.sum(Duration::ZERO)), [(0, 7)]);
-        rig.hear(7..LINE, at(0));
-        rig.hear(0..7, at(1));
-        assert_eq!(sizes(&rig.sum(Duration::ZERO)), [(0, 9), (1, 7)]);
     }
 
     #[test]

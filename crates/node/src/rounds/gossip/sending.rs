@@ -25,10 +25,6 @@ use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
 pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
 const SHORT_ONE_IN: Weight = 8;
-/// With so much to spare, a round can do without the slowest quarter of each line.
-const AMPLE_TENTHS: Weight = 3;
-/// If more neighbours than one in so many have narrow links, bytes cost more time than they save.
-const NARROW_ONE_IN: usize = 16;
 /// In a stall, after which the forkers' votes may be what it lacks.
 const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
@@ -183,16 +179,6 @@ impl Gossip {
         may_wait.then(|| (TICK * 2..TICK * 6).contains(&since))
     }
 
-    /// Whether the next few packets may complete a line or a quorum.
-    pub fn is_on_the_verge(&self, now: Duration, view: &View<Payload>) -> bool {
-        let is_filling = |it: &Inbox| {
-            it.sums.claimed.len() * 6 > view.voters().len() && it.sums.burst.is_on(now)
-        };
-        self.has_room
-            && (self.relays.iter().any(|it| it.is_filling(now))
-                || self.rounds.get(&view.at(view.frontier())).is_some_and(is_filling))
-    }
-
     /// The second hop.
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
         let (Agreement { crypto, view, .. }, is_stuck) =
@@ -202,11 +188,9 @@ impl Gossip {
             self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
         let spare = view.weight_of(&signing).saturating_sub(view.quorum());
         let total = view.weight_of(view.voters());
-        let is_ample = self.has_room && spare * 10 >= total * AMPLE_TENTHS;
         let haste = |height: Height| match height >= agreement.frontier() {
             _ if is_stuck => Haste::Full,
             true if spare * SHORT_ONE_IN < total => Haste::Full,
-            true if is_ample => Haste::Early,
             true => Haste::Some,
             false => Haste::None,
         };
@@ -434,9 +418,7 @@ impl Gossip {
         self.review_at = now + REVIEW_EVERY;
         self.forgers.forgive(now);
         self.narrow = around.narrow();
-        let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
-        self.has_room =
-            !is_direct && self.narrow.len() * NARROW_ONE_IN < around.neighbours.members().len();
+
         if self.is_guest() {
             return self.feeds.clear();
         }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::TICK;
-
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Timing {
     round_trip: Duration,
@@ -51,10 +49,6 @@ impl Burst {
     pub fn note_news(&mut self, now: Duration, is_enough: bool) {
         self.peaked = self.peaked.or(is_enough.then_some(now));
         self.news_at = now;
-    }
-
-    pub fn is_on(&self, now: Duration) -> bool {
-        now < self.news_at + TICK
     }
 
     /// When there will have been this much silence, if it has peaked.
