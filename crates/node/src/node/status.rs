@@ -160,9 +160,10 @@ impl Node {
         let roster = self.agreement.roster();
         // What the others on an island still had to give is no way back to the fleet.
         let moving = (self.rounds.progress.took * 2).clamp(MOVING, MOVING_MAX);
-        let gaining = (self.rounds.progress.has_moved_within(now, moving)
-            || self.sync.progress().is_some())
-            && roster.weight_of(&self.mesh.reachable()) >= roster.quorum();
+        let is_gaining = || {
+            (self.rounds.progress.has_moved_within(now, moving) || self.sync.progress().is_some())
+                && roster.weight_of(&self.mesh.reachable()) >= roster.quorum()
+        };
         // A member that was removed has fresh evidence for a while yet, and will hear no more.
         let alone =
             self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
@@ -171,7 +172,7 @@ impl Node {
             && self.missing_rules().is_none();
         if self.freshness.is_current(now.uptime) && !alone && is_whole {
             State::Live
-        } else if gaining || self.freshness.proven().is_none() {
+        } else if is_gaining() || self.freshness.proven().is_none() {
             State::CatchingUp
         } else {
             State::Isolated
