@@ -141,8 +141,16 @@ fn offers() -> Vec<Vec<u8>> {
 /// About the node's own history, and about that of an author whose feed it would pass them to.
 fn questions() -> Vec<u8> {
     let (key, from, to) = ("fleet/0".to_owned(), Timestamp(0), Timestamp(u64::MAX));
-    let query =
-        Query { key, author: None, from, to, after: None, through: None, begun: Vec::new() };
+    let query = Query {
+        key,
+        author: None,
+        from,
+        to,
+        after: None,
+        through: None,
+        is_prefix: false,
+        begun: Vec::new(),
+    };
     let ask = |author: MemberId| {
         let question =
             Question { id: author.0.into(), author, query: query.clone(), bookmark: None };

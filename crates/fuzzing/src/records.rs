@@ -27,8 +27,16 @@ pub fn run(input: &[u8]) {
     view.digest();
     for reading in view.scan("", "", 4) {
         let (key, from, to) = (reading.key, Timestamp(0), Timestamp(u64::MAX));
-        let query =
-            Query { key, author: None, from, to, after: None, through: None, begun: Vec::new() };
+        let query = Query {
+            key,
+            author: None,
+            from,
+            to,
+            after: None,
+            through: None,
+            is_prefix: false,
+            begun: Vec::new(),
+        };
         let page = |bookmark| {
             history::page(&query, (bookmark, history::PAGE_BYTES_MAX), &[from], |_| {
                 observed.clone()

@@ -95,6 +95,11 @@ pub fn unpack<'a>(from: &mut Unpack<'a>) -> Result<Unpacked<'a>, Flaw> {
     Batch::unpack_with(from, Op::unpack)
 }
 
+/// Reads past an op with this code.
+pub fn skip_op(code: u8, from: &mut Unpack) -> Result<(), Flaw> {
+    Op::unpack(code, from).map(drop)
+}
+
 /// Those of a run that `base` does not have. They end with the first that is malformed.
 fn batches<'a>(
     run: &'a Run,

@@ -16,36 +16,48 @@
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
 mod carried;
+mod pager;
 mod scan;
 mod shelf;
 mod sieve;
+mod skim;
 mod stand;
+mod stretch;
 mod turns;
 mod updates;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
+use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp};
 
 pub use self::carried::{CARRIED_BYTES_MAX, Carried, carried};
+use self::pager::Pager;
 use self::scan::Scan;
 use self::shelf::Shelf;
 use self::turns::Turns;
 pub use self::turns::{Eras, Plan};
+use crate::record::{self, Record};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
+use crate::state::facts;
+use crate::state::pack::Unpack;
 use crate::state::vector::Place;
 use crate::update::Action;
 
 /// Of a page that crosses a link: about 1,500 readings, and a sixteenth of a second.
 pub const PAGE_BYTES_MAX: usize = 16 << 10;
+/// That a node keeps open for any one neighbour, and for itself.
+pub const QUESTIONS_MAX: usize = 4;
 /// A gap in more streams is given as several, so that each fits a page and a bookmark.
 pub(crate) const GAP_STREAMS_MAX: usize = 32;
 /// A bookmark must fit a URL, at about 25 characters for each stream.
 const BOOKMARK_STREAMS_MAX: usize = 128;
-/// Bounds the work of one page, which may therefore be empty and yet not the last.
-const PAGE_SEGMENTS_MAX: usize = 8;
+/// A page ends once it has read this much, so it may be empty and yet not the last.
+const PAGE_READS_BYTES: usize = 32 << 20;
+/// What the smallest segment counts as, and the smallest copy, which may be a liar's.
+const SEGMENT_BYTES_MIN: usize = PAGE_READS_BYTES / 256;
+const COPY_BYTES_MIN: usize = PAGE_READS_BYTES / 8;
 /// For one segment of a copy, about a second. What is left of it after that is a gap.
 const COPY_EFFORT_MAX: usize = 1_000_000_000;
 
@@ -53,6 +65,8 @@ const COPY_EFFORT_MAX: usize = 1_000_000_000;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub key: String,
+    /// Every key that begins with that is wanted.
+    pub is_prefix: bool,
     /// Without one, every author of a shared key.
     pub author: Option<MemberId>,
     pub from: Timestamp,
@@ -69,6 +83,8 @@ pub struct Query {
 pub enum Item {
     Update {
         author: MemberId,
+        /// Of its key, after the prefix that was asked for.
+        rest: String,
         time: Timestamp,
         action: Action,
         /// It gave no unit. That in `action` is from another start or another member, as far as this node knew.
@@ -77,6 +93,15 @@ pub enum Item {
     /// Some updates may be missing here. This query would find them on their author. But one with
     /// no ends would also find some that have been given, and must not be asked.
     Gap(Query),
+}
+
+impl Item {
+    pub fn author(&self) -> Option<MemberId> {
+        match self {
+            Item::Update { author, .. } => Some(*author),
+            Item::Gap(gap) => gap.author,
+        }
+    }
 }
 
 /// Where a page ended, on the node that made it.
@@ -146,7 +171,7 @@ pub fn page(
     page_within(
         ((Owner::Checked, Effort::unbounded()), Turns::default()),
         query,
-        limits,
+        (limits.0, Pager::ordered(limits.1)),
         segments,
         read,
     )
@@ -168,10 +193,23 @@ pub fn page_by(
     let turn = limits.0.as_ref().map_or(0, |it| it.turn);
     let turns = Turns { roster: Some(roster), turn: eras.map(|it| (turn, it)) };
     let trust = (Owner::Checked, Effort::unbounded());
-    let Page { items, next } = page_within((trust, turns), query, limits, segments, read);
+    let Page { items, next } =
+        page_within((trust, turns), query, (limits.0, Pager::ordered(limits.1)), segments, read);
     let has_more = roster.iter().any(|(id, _)| query.wants(id) && turns.has_more(id));
     let again = || Bookmark { first: true, turn: turn + 1, ..Bookmark::default() };
     Page { items, next: next.or(has_more.then(again)) }
+}
+
+/// As [`page_by`] with no eras, for a reader that needs no order. So a gap does not end a page.
+pub fn unordered_page(
+    roster: &Arc<Roster>,
+    query: &Query,
+    (bookmark, bytes_max): (Option<Bookmark>, usize),
+    segments: &[Timestamp],
+    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+) -> Page {
+    let how = ((Owner::Checked, Effort::unbounded()), Turns { roster: Some(roster), turn: None });
+    page_within(how, query, (bookmark, Pager::unordered(bytes_max)), segments, read)
 }
 
 /// As [`page`], for copies that the member called `name` has sent, which nobody has checked.
@@ -186,7 +224,7 @@ pub fn page_of_copies(
     page_within(
         ((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), Turns::default()),
         query,
-        limits,
+        (limits.0, Pager::ordered(limits.1)),
         segments,
         read,
     )
@@ -195,7 +233,7 @@ pub fn page_of_copies(
 fn page_within(
     (trust, turns): ((Owner, Effort), Turns),
     query: &Query,
-    (bookmark, bytes_max): (Option<Bookmark>, usize),
+    (bookmark, mut pager): (Option<Bookmark>, Pager),
     segments: &[Timestamp],
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
@@ -210,31 +248,32 @@ fn page_within(
         // The node has been put back since, and what is left to give may be in any segment.
         at = 0;
     }
-    let mut pager = Pager { room_bytes: bytes_max, ..Pager::default() };
+    let is_copy = matches!(trust.0, Owner::Named(_));
+    let (mut read_bytes, mut earlier) = (0, None);
     for turn in 0.. {
         let Some(&segment) = segments.get(at) else { break };
         if segment != here.segment {
             // If retention has taken the bookmarked segment, the next one is now the first.
             here = here.before(segment, turn == 0);
         }
-        if turn == PAGE_SEGMENTS_MAX {
+        if read_bytes >= PAGE_READS_BYTES {
             return Page { next: Some(here), ..pager.page };
         }
         let this = shelf.get(at);
+        let bytes: usize = this.records.iter().map(Vec::len).sum();
+        read_bytes += bytes.max(if is_copy { COPY_BYTES_MIN } else { SEGMENT_BYTES_MIN });
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
-        let (mut scan, mut ahead) =
-            (Scan::new((query, turns), trust, &here.given), here.ahead.clone());
+        let (mut scan, mut ahead) = (
+            Scan::new((query, turns), trust, &here.given).after(earlier.take()),
+            here.ahead.clone(),
+        );
         ahead.retain(|&name| shelf.recall_ahead(name, &this, &mut scan));
         if !here.first {
             shelf.recall_twins(at, &this, &mut scan);
             shelf.mend_opening(at, &this, following.as_deref(), &mut scan);
         }
         pager.begin(if here.is_ending { u32::MAX } else { here.items });
-        for (position, record) in this.records.iter().enumerate() {
-            pager.is_adrift = here.is_adrift && position < this.opening.end;
-            scan.take(record, here.first || position >= this.opening.end, &mut pager);
-        }
-        pager.is_adrift = false;
+        scan.take_all(&this, &here, &mut pager);
         match &following {
             Some(next) => {
                 next.opening().iter().for_each(|it| scan.check(it, &mut pager));
@@ -256,49 +295,36 @@ fn page_within(
         if following.is_none() {
             break;
         }
-        here.ahead = ahead;
+        (here.ahead, earlier) = (ahead, Some(scan).filter(|_| !is_copy));
         at = shelf.next_of_interest(at + 1);
     }
     pager.page
 }
 
-/// A page in the making. It is offered all of a segment's items, from the first.
-#[derive(Default)]
-struct Pager {
-    page: Page,
-    room_bytes: usize,
-    /// How many of them earlier pages had, and how many have been offered.
-    skip: u32,
-    given: u32,
-    /// Gaps are given with no ends.
-    is_adrift: bool,
-}
-
-impl Pager {
-    fn begin(&mut self, skip: u32) {
-        (self.skip, self.given) = (skip, 0);
-    }
-
-    fn is_full(&self) -> bool {
-        self.room_bytes == 0 && !self.page.items.is_empty()
-    }
-
-    fn offer(&mut self, item: Item) {
-        if self.is_full() {
-            return;
-        }
-        self.given += 1;
-        if self.given > self.skip {
-            self.room_bytes = match item {
-                Item::Gap(_) => 0,
-                _ => self.room_bytes.saturating_sub(codec::encoded_len(&item)),
-            };
-            self.page.items.push(item);
-        }
-    }
-}
-
 impl Query {
+    /// All of one key's updates.
+    pub fn of(key: &str, author: Option<MemberId>) -> Query {
+        let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
+        let (is_prefix, after, through, begun) = Default::default();
+        Query { key: key.into(), is_prefix, author, from, to, after, through, begun }
+    }
+
+    pub fn names(&self, key: &str) -> bool {
+        key == self.key && !self.is_prefix
+            || self.is_prefix && key.starts_with(&self.key) && !facts::is_hidden(key)
+    }
+
+    /// Whether it may name a key that begins so.
+    pub fn may_name(&self, folder: &str) -> bool {
+        self.key.starts_with(folder) || self.is_prefix && folder.starts_with(&self.key)
+    }
+
+    /// A record of a wanted author's.
+    fn decode<'a>(&self, bytes: &'a [u8]) -> Option<(MemberId, Record, Unpack<'a>)> {
+        let author = record::author(bytes).filter(|&it| self.wants(it))?;
+        record::decode(bytes).map(|(record, pages)| (author, record, pages))
+    }
+
     pub fn wants(&self, author: MemberId) -> bool {
         self.author.is_none_or(|only| only == author)
     }

@@ -152,7 +152,13 @@ mod tests {
 
     fn reading(written: u64, value: f64, source: Source) -> Item {
         let action = Action::Measure(Value::Float(value), source);
-        Item::Update { author: MemberId(0), time: Timestamp(written), action, is_inherited: false }
+        Item::Update {
+            author: MemberId(0),
+            rest: String::new(),
+            time: Timestamp(written),
+            action,
+            is_inherited: false,
+        }
     }
 
     fn gap(from: u64, to: u64) -> Item {
@@ -164,6 +170,7 @@ mod tests {
             to,
             after: None,
             through: None,
+            is_prefix: false,
             begun: Vec::new(),
         })
     }

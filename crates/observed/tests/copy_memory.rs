@@ -42,8 +42,16 @@ fn a_few_megabytes_of_a_copy_do_not_take_hundreds() {
     long[2].chunk(&codec::encode(&Record::Run(Run { batches, ..Run::clone(&run) }.into(), check)));
 
     let (key, from, to) = ("p001/r".into(), Timestamp(0), Timestamp(u64::MAX));
-    let query =
-        Query { key, author: Some(id(0)), from, to, after: None, through: None, begun: Vec::new() };
+    let query = Query {
+        key,
+        author: Some(id(0)),
+        from,
+        to,
+        after: None,
+        through: None,
+        is_prefix: false,
+        begun: Vec::new(),
+    };
     let peaks = [padded, long].map(|copy| {
         history::page_of_copies("p001", &query, (None, usize::MAX), &[from], |_| copy.clone());
         peak_mb()

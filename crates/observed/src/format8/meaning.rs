@@ -9,6 +9,7 @@ use super::cell::{self, AGE_LIMIT, Cell, UNIT, insertions};
 use crate::state::Flaw;
 use crate::state::batch::Step;
 use crate::state::contribution::Contribution;
+use crate::state::dictionary::Slot;
 use crate::state::entry::{Body, Entry, Takes, Total};
 use crate::state::facts::Request;
 use crate::state::run::Run;
@@ -76,33 +77,36 @@ pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry
     Ok(entries)
 }
 
-/// What clients had asked of `key` in those batches of a run that `base` does not have. They led to `end`.
-/// Without `kept`, only `base` says what unit and age limit the key had.
+/// What clients had asked of the wanted slots in those batches of a run that `base` does not have. They led to
+/// `end`. Where a key has `kept` none, only `base` says what unit and age limit it had.
 pub fn actions(
     run: &Run,
     [base, end]: [&Contribution; 2],
-    key: &str,
-    kept: Option<Source>,
-) -> Vec<(Place, Timestamp, Action)> {
-    let held = Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body);
-    let mut described = match (kept, held) {
+    is_wanted: impl Fn(Slot) -> bool,
+    kept: impl Fn(&str) -> Option<Source>,
+) -> Vec<(Place, Timestamp, Slot, Action)> {
+    let before = |key| match (
+        kept(key),
+        Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body),
+    ) {
         (Some(said), _) => cell::Source { said, marks: None },
         (None, Ok(cell::Body::Register(_, source))) => source,
         _ => cell::Source::default(),
     };
-    let (wanted, mut actions) = (end.keys.slot(key), Vec::new());
+    let (mut by_slot, mut actions) = (BTreeMap::new(), Vec::new());
     for (place, time, (batch, _)) in super::batches(run, base).flatten() {
         for step in batch.steps {
             let Step::Apply(slot, op) = step else { continue };
-            if Some(slot) != wanted {
+            if !is_wanted(slot) {
                 continue;
             }
+            let described = by_slot.entry(slot).or_insert_with(|| before(end.keys.key(slot)));
             if matches!(op, Op::Delete | Op::Prune(Garbage { is_deleted: true, .. })) {
-                described = cell::Source::default();
+                *described = cell::Source::default();
             }
             let action = match op {
                 Op::Set(value, source) => {
-                    described = source.after(time, described);
+                    *described = source.after(time, std::mem::take(described));
                     Action::reading(value, described.said.clone())
                 }
                 Op::Add(amount) => Action::Add(amount),
@@ -111,7 +115,7 @@ pub fn actions(
                 Op::Delete => Action::Delete,
                 Op::Override(_) | Op::Bury(_) | Op::Prune(_) => continue,
             };
-            actions.push((place, time, action));
+            actions.push((place, time, slot, action));
         }
     }
     actions

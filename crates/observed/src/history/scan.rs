@@ -1,18 +1,23 @@
 //! One segment's records, turned into the updates and gaps that a query asks for.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
+use super::shelf::Segment;
+use super::skim::Wanted;
 use super::stand::{Bounds, Stand};
+use super::stretch::{Fit, Stretch, fits};
 use super::turns::Turns;
 use super::updates::{self, Past};
-use super::{GAP_STREAMS_MAX, Given, Item, Pager, Query};
+use super::{Bookmark, GAP_STREAMS_MAX, Given, Item, Pager, Query};
 use crate::format8;
 use crate::record::{self, Record};
-use crate::state::dictionary::{Owner, SHARED};
+use crate::state::dictionary::{Dictionary, Owner, SHARED};
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
+use crate::state::pack::Unpack;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::Place;
@@ -24,6 +29,10 @@ struct Reach(BTreeMap<StartId, u64>);
 #[derive(Default)]
 struct Author {
     holding: Holding,
+    /// What the segment before led to. The opening is assembled beside it, which saves sorting its keys again.
+    before: Option<Holding>,
+    /// Runs that `holding` has yet to take in.
+    stretch: Option<Stretch>,
     /// What has been given, as updates or as a gap.
     accounted: Reach,
     /// How many updates have been given of batches that are not yet accounted for.
@@ -56,6 +65,13 @@ impl<'a> Scan<'a> {
             author.begun.extend((updates > 0).then_some((following(place), updates)));
         }
         Scan { query, turns, owner, effort, authors }
+    }
+
+    pub fn after(mut self, earlier: Option<Scan>) -> Scan<'a> {
+        for (id, author) in earlier.into_iter().flat_map(|it| it.authors) {
+            self.authors.entry(id).or_default().before = Some(author.holding);
+        }
+        self
     }
 
     /// For a later scan to go on from.
@@ -94,31 +110,116 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// A snapshot that `brings_news` may stand for updates that no earlier record has shown.
-    pub(super) fn take(&mut self, bytes: &[u8], brings_news: bool, pager: &mut Pager) {
-        let (query, turns) = (self.query, self.turns);
-        let id = record::author(bytes).filter(|&it| query.wants(it) && !pager.is_full());
-        let Some((id, (record, pages))) = id.and_then(|id| Some((id, record::decode(bytes)?)))
-        else {
-            return;
-        };
-        let author = self.authors.entry(id).or_default();
-        if let Record::Discard(content) = record {
-            return drop(author.holding.discard(content));
+    /// For a `segment`, whose opening may bring news too.
+    pub(super) fn take_all(&mut self, segment: &Segment, here: &Bookmark, pager: &mut Pager) {
+        let (opening, rest) = segment.records.split_at(segment.opening.end);
+        pager.is_adrift = here.is_adrift;
+        opening.iter().for_each(|it| self.take(it, here.first, pager));
+        pager.is_adrift = false;
+        if let Owner::Named(_) = self.owner {
+            // They may be a liar's, so each is held to its hash and to what effort is left.
+            return rest.iter().for_each(|it| self.take(it, true, pager));
         }
-        let snapshot = record.replay_within((self.owner, &mut self.effort), pages, &author.holding);
-        let updates = snapshot.as_ref().map_or(Vec::new(), |it| self.updates(&record, it));
+        let records = Vec::from_iter(rest.iter().filter_map(|it| self.query.decode(it)));
+        for (fit, (id, record, pages)) in fits(&records).into_iter().zip(records) {
+            if pager.is_full() {
+                return;
+            }
+            self.gather(id, (record, pages), fit, pager);
+        }
+        Vec::from_iter(self.authors.keys().copied())
+            .into_iter()
+            .for_each(|id| self.fold(id, pager));
+    }
+
+    /// Puts off folding a run until its stretch ends.
+    fn gather(
+        &mut self,
+        id: MemberId,
+        (record, pages): (Record, Unpack),
+        fit: Fit,
+        pager: &mut Pager,
+    ) {
+        let query = self.query;
+        let Author { stretch, holding, .. } = self.authors.entry(id).or_default();
+        let is_skimmed = stretch.as_ref().is_some_and(Stretch::is_skimmed);
+        let skimmed =
+            (fit == Fit::MeetsToTheEnd && !is_skimmed).then(|| Stretch::skimmed(&record, query));
+        let goes_on = fit != Fit::Alone && skimmed.flatten().is_none();
+        if !(goes_on && stretch.as_mut().is_some_and(|it| it.extend(&record, query, holding))) {
+            self.fold(id, pager);
+            if fit == Fit::Alone {
+                return self.replay(id, (record, pages), true, pager);
+            }
+            let Author { stretch, holding, .. } = self.authors.entry(id).or_default();
+            let skimmed = Stretch::skimmed(&record, query).filter(|_| fit == Fit::MeetsToTheEnd);
+            let skimmed =
+                skimmed.and_then(|mut it| it.extend(&record, query, holding).then_some(it));
+            *stretch = Some(skimmed.unwrap_or(Stretch::whole(record)));
+        }
+        // Another member's next reading may inherit its unit.
+        let is_needed = || self.authors[&id].stretch.as_ref().is_some_and(|it| it.may_concern);
+        if query.author.is_none() && is_needed() {
+            self.fold(id, pager);
+        }
+    }
+
+    fn fold(&mut self, id: MemberId, pager: &mut Pager) {
+        let author = self.authors.entry(id).or_default();
+        if let Some(stretch) = author.stretch.take().filter(|_| !pager.is_full()) {
+            let snapshot = stretch.fold((self.owner, &mut self.effort), &author.holding);
+            self.account(id, (stretch.record, snapshot), true, pager);
+        }
+    }
+
+    fn take(&mut self, bytes: &[u8], brings_news: bool, pager: &mut Pager) {
+        if let Some((id, record, pages)) = self.query.decode(bytes) {
+            self.replay(id, (record, pages), brings_news, pager);
+        }
+    }
+
+    fn replay(
+        &mut self,
+        id: MemberId,
+        (record, pages): (Record, Unpack),
+        brings_news: bool,
+        pager: &mut Pager,
+    ) {
+        if pager.is_full() {
+            return;
+        }
+        let Author { holding, before, .. } = self.authors.entry(id).or_default();
+        if let Record::Discard(content) = record {
+            return drop(holding.discard(content));
+        }
+        let before = before.take().filter(|_| !brings_news);
+        let trust = (self.owner, &mut self.effort);
+        let snapshot = record.replay_within(trust, pages, before.as_ref().unwrap_or(holding));
+        self.account(id, (record, snapshot), brings_news, pager);
+    }
+
+    /// For a record, and the snapshot that it led to. One that `brings_news` may stand for updates that
+    /// no earlier record has shown.
+    fn account(
+        &mut self,
+        id: MemberId,
+        (record, snapshot): (Record, Option<Arc<Snapshot>>),
+        brings_news: bool,
+        pager: &mut Pager,
+    ) {
+        let (query, turns) = (self.query, self.turns);
+        let updates = snapshot.as_ref().map_or(Vec::new(), |it| self.updates(id, &record, it));
         let author = self.authors.entry(id).or_default();
         match (&record, &snapshot) {
             (Record::Run(..) | Record::Run8(..), None) => {
                 return author.owed.extend(&places(&record));
             }
-            (Record::Run(run, _) | Record::Run8(run, _), Some(_)) => {
-                author.give_updates(query, run, updates, pager)
+            (Record::Run(run, _) | Record::Run8(run, _), Some(end)) => {
+                author.give_updates(query, (run, &end.contribution.keys), updates, pager)
             }
             _ if !brings_news => {}
             (_, Some(snapshot)) => {
-                if let Some(span) = author.span_of_gap(&query.key, snapshot) {
+                if let Some(span) = author.span_of_gap(query, snapshot) {
                     author.give_gaps((query, turns), id, span, snapshot.vector().places(), pager);
                 }
             }
@@ -139,30 +240,33 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Those of the wanted key, if `record` is a run that led to `snapshot` and has its turn.
-    fn updates(&self, record: &Record, snapshot: &Snapshot) -> Vec<Past> {
+    /// Those of the wanted keys, if `record` is a run that led to `snapshot` and has its turn.
+    fn updates(&self, id: MemberId, record: &Record, snapshot: &Snapshot) -> Vec<Past> {
         let (Record::Run(run, _) | Record::Run8(run, _)) = record else { return Vec::new() };
-        let (key, own) = (self.query.key.as_str(), self.authors.get(&run.author));
-        let Some(base) = own.and_then(|it| it.holding.base_of(run)) else { return Vec::new() };
+        let (query, own) = (self.query, &self.authors[&id].holding);
+        let Some(base) = own.base_of(run) else { return Vec::new() };
         let ends @ [_, end] = [base, &snapshot.contribution];
-        if !self.turns.is_in_turn(run.author, run.start)
-            || base.packed_cell(key) == end.packed_cell(key)
-        {
+        // A key that was written and deleted leaves no cell.
+        let cells = ends.map(|it| it.packed_cell(&query.key));
+        let is_unwritten =
+            cells[0] == cells[1] && !cells[0].is_empty() || end.keys.slot(&query.key).is_none();
+        if !self.turns.is_in_turn(run.author, run.start) || is_unwritten && !query.is_prefix {
             return Vec::new();
         }
+        let wanted = Wanted::of(query, &end.keys);
         if let Record::Run(..) = record {
-            let holdings = self.authors.values().map(|it| &it.holding);
-            let shown =
-                self.turns.roster.and_then(|it| updates::shown_before(run, key, it, holdings));
-            return updates::of(run, ends, key, shown);
+            let holdings = || self.authors.values().map(|it| &it.holding);
+            let shown = |key: &str| updates::shown_before(run, key, self.turns.roster?, holdings());
+            return updates::of(run, ends, |it| wanted.has(it), shown);
         }
         // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.
-        let kept = own.filter(|_| !key.starts_with(SHARED)).and_then(|own| {
-            updates::left_by_former_keys(run, base, key, self.turns.roster?, &own.holding)
-        });
-        let actions = format8::actions(run, ends, key, kept);
-        let past = |(place, time, action)| Past { place, time, action, is_inherited: false };
-        actions.into_iter().map(past).collect()
+        let kept = |key: &str| {
+            let roster = self.turns.roster.filter(|_| !key.starts_with(SHARED))?;
+            updates::left_by_former_keys(run, base, key, roster, own)
+        };
+        let past =
+            |(place, time, slot, action)| Past { place, time, slot, action, is_inherited: false };
+        format8::actions(run, ends, |it| wanted.has(it), kept).into_iter().map(past).collect()
     }
 
     /// After the last segment: what damage has taken from its end, and what was asked for by its
@@ -187,9 +291,9 @@ impl<'a> Scan<'a> {
 }
 
 impl Author {
-    /// When `key` may have been written, by batches that `snapshot` is the first to take in.
-    fn span_of_gap(&self, key: &str, snapshot: &Snapshot) -> Option<(Timestamp, Timestamp)> {
-        let (branches, vector) = (self.holding.branches(), snapshot.vector());
+    /// When a wanted key may have been written, by batches that `snapshot` is the first to take in.
+    fn span_of_gap(&self, query: &Query, snapshot: &Snapshot) -> Option<(Timestamp, Timestamp)> {
+        let (key, branches, vector) = (&*query.key, self.holding.branches(), snapshot.vector());
         let earlier: Vec<_> = branches.iter().map(|branch| Stand::of(branch)).collect();
         let Bounds { from, to, rewound_ms } = Stand::of(snapshot).bounds(&earlier);
         let before = branches.iter().filter_map(|branch| branch.contribution.cell(key));
@@ -198,6 +302,14 @@ impl Author {
         // The author's own joining or compacting is a step of one batch, which writes nothing.
         let is_one_step = unaccounted(&snapshot.seal.place) == 1
             && vector.places().iter().map(unaccounted).sum::<u64>() == 1;
+        if query.is_prefix {
+            let mut keys =
+                snapshot.contribution.keys.keys_from(key).take_while(|it| it.starts_with(key));
+            let is_new =
+                |key| snapshot.contribution.cell(key).is_some_and(|it| unaccounted(&it.place) > 0);
+            return (!is_one_step || keys.any(|it| query.names(it) && is_new(it)))
+                .then_some((from, to));
+        }
         let to = match snapshot.contribution.cell(key) {
             Some(cell) if unaccounted(&cell.place) > 0 && rewound_ms == 0 => cell.time,
             Some(cell) if unaccounted(&cell.place) > 0 => to,
@@ -233,17 +345,25 @@ impl Author {
                 return;
             }
             let (after, through): (Vec<_>, Vec<_>) = ends.iter().copied().unzip();
-            self.accounted.extend(&through);
-            let begun = after.iter().filter_map(|&it| self.begun.remove_entry(&following(it)));
-            let begun = begun.collect();
-            let (key, author) = (query.key.clone(), Some(author));
+            let begun = after.iter().filter_map(|&it| self.begun.get_key_value(&following(it)));
+            let (begun, end) = (begun.map(|it| (*it.0, *it.1)).collect(), through.clone());
             let (after, through) = (!pager.is_adrift).then_some((after, through)).unzip();
-            pager.offer(Item::Gap(Query { key, author, from, to, after, through, begun }));
+            let gap =
+                Query { author: Some(author), from, to, after, through, begun, ..query.clone() };
+            if pager.offer(Item::Gap(gap)) {
+                self.accounted.extend(&end);
+            }
         }
     }
 
     /// Those of a run's `updates` that are wanted and not yet accounted for.
-    fn give_updates(&mut self, query: &Query, run: &Run, updates: Vec<Past>, pager: &mut Pager) {
+    fn give_updates(
+        &mut self,
+        query: &Query,
+        (run, keys): (&Run, &Dictionary),
+        updates: Vec<Past>,
+        pager: &mut Pager,
+    ) {
         let reached = self.accounted.reached(run.start);
         let Some((after, through)) = query.within(run.start, reached, u64::MAX) else { return };
         let is_wanted = |it: &Past| {
@@ -251,14 +371,18 @@ impl Author {
                 && (after + 1..=through).contains(&it.place.sequence)
         };
         let mut last = (run.end(), 0);
-        for Past { place, time, action, is_inherited } in updates.into_iter().filter(is_wanted) {
+        for Past { place, time, slot, action, is_inherited } in
+            updates.into_iter().filter(is_wanted)
+        {
             last = (place, if last.0 == place { last.1 + 1 } else { 1 });
-            if self.begun.get(&place).is_none_or(|&given| last.1 > given) {
-                pager.offer(Item::Update { author: run.author, time, action, is_inherited });
+            if self.begun.get(&place).is_some_and(|&given| last.1 <= given) {
+                continue;
             }
+            let (author, rest) = (run.author, keys.key(slot)[query.key.len()..].into());
+            let is_taken = pager.offer(Item::Update { author, rest, time, action, is_inherited });
             if pager.is_full() {
                 self.accounted.extend(&[Place { sequence: place.sequence - 1, ..place }]);
-                self.begun.insert(place, last.1);
+                self.begun.insert(place, last.1 - u32::from(!is_taken));
                 return;
             }
         }

@@ -1,7 +1,8 @@
-//! What clients had asked of one key, read back from the ops of a run.
+//! What clients had asked of some keys, read back from the ops of a run.
 //!
 //! A reading that gave no unit or age limit is listed with those that the key had then, as far as this node knew.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use tidewatch_fleet::{Roster, Timestamp};
 
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::contribution::Contribution;
+use crate::state::dictionary::Slot;
 use crate::state::entry::Body;
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
@@ -21,19 +23,14 @@ use crate::view::View;
 pub struct Past {
     pub place: Place,
     pub time: Timestamp,
+    pub slot: Slot,
     pub action: Action,
     /// Its unit was given in another start, or by another member.
     pub is_inherited: bool,
 }
 
-/// Of those batches of `run` that `base` does not have, which led to `end`. Without `kept`, only `base` says what
-/// unit and age limit the key had.
-pub fn of(
-    run: &Run,
-    [base, end]: [&Contribution; 2],
-    key: &str,
-    kept: Option<Source>,
-) -> Vec<Past> {
+/// The unit and age limit that `base` holds for a key, and those of them that the start of `run` gave.
+fn words_before(run: &Run, base: &Contribution, key: &str) -> (Source, Source) {
     let (mut held, mut given) = (Source::default(), Source::default());
     for entry in base.entries_of(key) {
         let is_given = entry.dot.place.start == run.start;
@@ -45,45 +42,62 @@ pub fn of(
             }
         }
     }
-    let (mut kept, wanted, mut found) = (kept.unwrap_or(held), end.keys.slot(key), Vec::new());
+    (held, given)
+}
+
+/// Of those batches of `run` that `base` does not have, which led to `end`. Where a key has `kept` none, only `base`
+/// says what unit and age limit it had.
+pub fn of(
+    run: &Run,
+    [base, end]: [&Contribution; 2],
+    is_wanted: impl Fn(Slot) -> bool,
+    kept: impl Fn(&str) -> Option<Source>,
+) -> Vec<Past> {
+    let before = |key| {
+        let (held, given) = words_before(run, base, key);
+        (kept(key).unwrap_or(held), given)
+    };
+    let (mut by_slot, mut found) = (BTreeMap::new(), Vec::new());
     let mut place = Place { start: run.start, sequence: base.vector.reached(run.start) };
     let (mut time, mut rest) =
         (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
     while let Ok((batch, _)) = Batch::unpack(&mut rest) {
         (time, place.sequence) = (batch.time(time), place.sequence + 1);
         for step in batch.steps {
+            let Step::Apply(slot, op) = step else { continue };
+            if !is_wanted(slot) {
+                continue;
+            }
+            let (kept, given) = by_slot.entry(slot).or_insert_with(|| before(end.keys.key(slot)));
             let mut is_inherited = false;
-            let action = match step {
-                Step::Apply(slot, op) if Some(slot) == wanted => match op {
-                    Op::Set(value, source, same) => {
-                        let unit = source.unit.clone().or(given.unit.clone().filter(|_| same.unit));
-                        let limit =
-                            source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
-                        for words in [&mut given, &mut kept] {
-                            words.unit = unit.clone().or(mem::take(&mut words.unit));
-                            words.stale_after_s = limit.or(words.stale_after_s);
-                        }
-                        let unit = kept.unit.clone().filter(|it| !it.is_empty());
-                        is_inherited = unit.is_some() && unit != given.unit;
-                        let stale_after_s = kept.stale_after_s;
-                        Action::reading(
-                            value,
-                            Source { unit, stale_after_s, ..source.resolved_at(time) },
-                        )
+            let action = match op {
+                Op::Set(value, source, same) => {
+                    let unit = source.unit.clone().or(given.unit.clone().filter(|_| same.unit));
+                    let limit =
+                        source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
+                    for words in [&mut *given, &mut *kept] {
+                        words.unit = unit.clone().or(mem::take(&mut words.unit));
+                        words.stale_after_s = limit.or(words.stale_after_s);
                     }
-                    Op::Delete(_) => {
-                        (given, kept) = Default::default();
-                        Action::Delete
-                    }
-                    Op::Add(amount) => Action::Add(amount),
-                    Op::Insert(element) => Action::Insert(element),
-                    Op::Remove(element, _) => Action::Remove(element),
-                    Op::Mark(quality, _) => Action::Mark(quality),
-                    _ => continue,
-                },
+                    let unit = kept.unit.clone().filter(|it| !it.is_empty());
+                    is_inherited = unit.is_some() && unit != given.unit;
+                    let stale_after_s = kept.stale_after_s;
+                    Action::reading(
+                        value,
+                        Source { unit, stale_after_s, ..source.resolved_at(time) },
+                    )
+                }
+                Op::Delete(_) => {
+                    (*given, *kept) = Default::default();
+                    Action::Delete
+                }
+                Op::Add(amount) => Action::Add(amount),
+                Op::Insert(element) => Action::Insert(element),
+                Op::Remove(element, _) => Action::Remove(element),
+                Op::Mark(quality, _) => Action::Mark(quality),
                 _ => continue,
             };
-            found.push(Past { place, time, action, is_inherited });
+            found.push(Past { place, time, slot, action, is_inherited });
         }
     }
     found

@@ -14,13 +14,13 @@ use tidewatch_mesh::Class;
 use super::message::Message;
 use super::outbox::Outbox;
 use super::{Output, Replica};
-use crate::history::{Bookmark, CARRIED_BYTES_MAX, Carried, Item, PAGE_BYTES_MAX, Page, Query};
+use crate::history::{
+    Bookmark, CARRIED_BYTES_MAX, Carried, Item, PAGE_BYTES_MAX, Page, QUESTIONS_MAX, Query,
+};
 use crate::state::dictionary::KEY_BYTES_MAX;
 
 /// Long enough for three satellite hops each way, and for the author to read its disk.
 const QUESTION_LASTS: Duration = Duration::from_secs(10);
-/// From any one neighbour, and from this node itself.
-const OPEN_PER_PEER_MAX: usize = 4;
 /// A page may run over by one item.
 const ANSWER_BYTES_MAX: usize = 2 * PAGE_BYTES_MAX;
 
@@ -163,7 +163,7 @@ impl Replica {
         out: &mut Vec<Output>,
     ) {
         let open = &mut self.enquiries.open;
-        let busy = open.values().filter(|open| open.asker == asker).count() >= OPEN_PER_PEER_MAX;
+        let busy = open.values().filter(|open| open.asker == asker).count() >= QUESTIONS_MAX;
         // A question that comes round a loop in the routes finds itself here, and ends.
         if busy
             || !question.query.is_bounded()

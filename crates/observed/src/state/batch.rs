@@ -106,7 +106,7 @@ pub enum Step<O = Op> {
 pub(crate) const ADD: u8 = VALUE_TAGS;
 pub(crate) const INSERT: u8 = VALUE_TAGS + 1;
 pub(crate) const REMOVE: u8 = VALUE_TAGS + 2;
-const DEFINE: u8 = VALUE_TAGS + 3;
+pub(crate) const DEFINE: u8 = VALUE_TAGS + 3;
 /// A byte follows: one of those below, or the tag of a value that has a source.
 pub(crate) const EXTENDED: u8 = VALUE_TAGS + 4;
 
@@ -119,11 +119,11 @@ const DELETE_WITH_TRACE: u8 = 65;
 const REMOVE_WITH_TRACE: u8 = 66;
 const MARK: u8 = 67;
 const BURY: u8 = 68;
-const PRUNE: u8 = 69;
+pub(crate) const PRUNE: u8 = 69;
 const NOTE: u8 = 70;
 const RECEIPT: u8 = 71;
 const RECEIPT_WITH_ADDS: u8 = 72;
-const TIE: u8 = 73;
+pub(crate) const TIE: u8 = 73;
 
 /// Those of format 8 are framed alike, and have other ops.
 #[derive(Debug, Clone, PartialEq)]
@@ -276,7 +276,7 @@ fn pack_op(op: &Op, to: &mut Vec<u8>, head: impl FnOnce(&mut Vec<u8>, u8) + Copy
     }
 }
 
-fn unpack_op(code: u8, from: &mut Unpack) -> Result<Op, Flaw> {
+pub(crate) fn unpack_op(code: u8, from: &mut Unpack) -> Result<Op, Flaw> {
     Ok(match code {
         ADD => Op::Add(from.int()?),
         INSERT => Op::Insert(from.text()?),

@@ -34,6 +34,12 @@ const SCALES: [f64; 5] = [1e1, 1e2, 1e3, 1e4, 1e6];
 /// Past this a decimal is no shorter than the float.
 const MANTISSA_MAX: f64 = (1u64 << 48) as f64;
 
+/// Whether the payload of a value with this tag is one packed integer.
+#[inline]
+pub(crate) fn is_one_number(tag: u8) -> bool {
+    matches!(tag, INT | LARGE | DECIMAL..VALUE_TAGS)
+}
+
 impl Value {
     /// Writes the payload, after `head` has been given the tag.
     pub(crate) fn pack(&self, to: &mut Vec<u8>, head: impl FnOnce(&mut Vec<u8>, u8)) {

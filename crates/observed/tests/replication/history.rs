@@ -20,7 +20,16 @@ use super::*;
 
 pub fn all_of(key: &str) -> Query {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
-    Query { key: key.into(), author: None, from, to, after: None, through: None, begun: Vec::new() }
+    Query {
+        key: key.into(),
+        author: None,
+        from,
+        to,
+        after: None,
+        through: None,
+        is_prefix: false,
+        begun: Vec::new(),
+    }
 }
 
 fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {

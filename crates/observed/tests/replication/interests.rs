@@ -172,8 +172,7 @@ fn asking_for_history_brings_its_author_level_and_until_then_there_is_a_gap() {
     network.run(30.0);
     network.write(0, &[set(SPEED, 1)]);
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
-    let (after, through, begun) = Default::default();
-    let query = Query { key: SPEED.into(), author: Some(id(0)), from, to, after, through, begun };
+    let query = Query { from, to, ..Query::of(SPEED, Some(id(0))) };
     let in_reach = MemberSet::from_iter([id(0)]);
     let gaps =
         |it: &Network| it.nodes[READER].replica.absences(&query, &in_reach, &[].into()).len();

@@ -16,6 +16,7 @@ mod marks;
 mod model;
 mod network;
 mod patterns;
+mod prefixes;
 mod repeats;
 mod retold;
 mod room;

@@ -761,6 +761,7 @@ fn all_of(key: &str) -> Query {
         to,
         after: None,
         through: None,
+        is_prefix: false,
         begun: Vec::new(),
     }
 }
@@ -965,7 +966,11 @@ fn a_liars_answer_about_its_history_does_not_panic_a_trend() {
     let (now, query) = (network.uptime, all_of("p001/r"));
     let asked = network.nodes[1].replica.ask_author(now, (id(0), query.clone()), None, &mut vec![]);
     let (time, action) = (network.now().wall, Action::Set(Value::Float(f64::NAN)));
-    let items = vec![Item::Update { author: id(0), time, action, is_inherited: false }; 2];
+    let items =
+        vec![
+            Item::Update { author: id(0), rest: String::new(), time, action, is_inherited: false };
+            2
+        ];
 
     // The liar takes the question and signs its own answer, before its disk can give the true one.
     let question = Question { id: asked, author: id(0), query, bookmark: None };

@@ -1,19 +1,24 @@
 //! A key's past updates: from this node's disk, from their author where that has a gap, from the
 //! copies that the author left here where it has one too, and from whoever has carried an absent author's.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp, codec};
-use tidewatch_observed::history::{self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan};
+use tidewatch_observed::history::{
+    self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan, QUESTIONS_MAX,
+};
+use tidewatch_observed::state::dictionary::{is_well_formed, may_write};
 use tidewatch_observed::{Enquiry, Update};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 use tracing::warn;
 use utoipa::IntoParams;
 
@@ -28,8 +33,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(1);
 /// So that ordinary writes to a full disk are refused, and do not wait.
 const ALLOWANCE_MIN: u64 = 1 << 20;
+/// With less free, no index is written: it might take the last of the disk from a log.
+const INDEX_NEEDS_BYTES: u64 = 64 << 20;
 /// Pages of the disk's or of an author's that one answer may take.
 const STEPS_MAX: usize = 6;
+/// An answer ends at about this, which is some 8,000 readings, or once it has taken this long.
+const OWN_PAGE_BYTES: usize = STEPS_MAX * PAGE_BYTES_MAX;
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
 const COPIES_MAX: Duration = Duration::from_secs(5);
 /// Between answers to other nodes, so that their questions can't keep a core busy.
@@ -43,6 +53,9 @@ static START: LazyLock<u64> = LazyLock::new(rand::random);
 /// What the readers of history and its expiry have in common.
 #[derive(Default)]
 pub struct Shared {
+    asking: Asking,
+    /// A segment may have closed.
+    to_index: Notify,
     /// Readers wait here, so that expiry waits for one of them at most.
     queue: Arc<Mutex<()>>,
     files: Arc<Mutex<()>>,
@@ -56,10 +69,20 @@ pub struct Shared {
     disk_bytes: watch::Sender<Option<(u64, u64)>>,
 }
 
+/// Turns at asking other nodes. One question more than the replica keeps open would fail, and leave a gap.
+struct Asking(Semaphore);
+
+impl Default for Asking {
+    fn default() -> Asking {
+        Asking(Semaphore::new(QUESTIONS_MAX))
+    }
+}
+
 impl Shared {
     /// At the next measurement of the disk.
     pub fn expire_soon(&self) {
         self.is_expiry_due.store(true, Ordering::Relaxed);
+        self.to_index.notify_one();
     }
 
     /// More updates would take the room that is kept for decisions.
@@ -117,7 +140,7 @@ pub struct Span {
 
 /// How far a client has read: on our disk, and within the gap that comes before that.
 #[derive(Default, Serialize, Deserialize)]
-struct Position {
+pub(super) struct Position {
     /// The start that gave the last page.
     start: Option<u64>,
     plan: Option<Plan>,
@@ -182,8 +205,7 @@ impl Filling {
                 }
             });
         };
-        let is_gap =
-            |item: &mut Item| matches!(item, Item::Gap(it) if it.key == gap.key && it.is_bounded());
+        let is_gap = |item: &mut Item| matches!(item, Item::Gap(it) if (&it.key, it.is_prefix) == (&gap.key, gap.is_prefix) && it.is_bounded());
         if let Some(Item::Gap(part)) = items.pop_if(is_gap) {
             self.of_copies = Some((part, None));
         }
@@ -209,43 +231,59 @@ pub async fn history(
     let from = span.from.map_or(Timestamp(0), Into::into);
     let times = (from, span.to.map_or(Timestamp(u64::MAX), Into::into));
     let (query, roster) = query(&api, staleness, &span.key, span.author.as_deref(), times).await?;
-    let mut position = match &span.after {
-        Some(next) => (hex::decode(next).ok().and_then(|bytes| codec::decode(&bytes).ok()))
-            .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))?,
-        None => Position::default(),
-    };
+    let mut position = resume(span.after.as_deref())?;
     let mut answer = History {
         incomplete: observed::incomplete(&api, &roster, &span.key),
         ..History::default()
     };
+    let has_more = read_on(&api, staleness, (&query, &roster), &mut position, &mut answer).await?;
+    Ok(Json(History { next: has_more.then(|| hex::encode(codec::encode(&position))), ..answer }))
+}
+
+pub(super) fn resume<T: Default + Serialize + DeserializeOwned>(
+    after: Option<&str>,
+) -> Result<T, Problem> {
+    let Some(next) = after else { return Ok(T::default()) };
+    (hex::decode(next).ok().and_then(|bytes| codec::decode(&bytes).ok()))
+        .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))
+}
+
+/// Adds the next of a `query`'s updates to an `answer`, and says whether there may be more.
+pub(super) async fn read_on(
+    api: &Api,
+    staleness: Staleness,
+    (query, roster): (&history::Query, &Roster),
+    position: &mut Position,
+    answer: &mut History,
+) -> Result<bool, Problem> {
     let is_first = position.start.is_none();
     if position.start.replace(*START) != Some(*START) {
         if position.here.as_ref().is_some_and(|it| !it.is_whole()) {
             return Err(Problem::invalid("this node has restarted: begin again without `after`"));
         }
-        let (absent, absences) = await_disk(&api, staleness, &query).await?;
-        answer.absent = observed::names(&roster, &absent);
-        absences.into_iter().for_each(|gap| answer.add(gap, &span.key, &roster));
+        let (absent, absences) = await_disk(api, staleness, query).await?;
+        answer.absent.extend(observed::names(roster, &absent));
+        absences.into_iter().for_each(|gap| answer.add(gap, &query.key, roster));
     }
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
-    let (eras, changed) = Eras::of(&view, &query, &mut position.plan);
-    answer.unordered = observed::names(&roster, &eras.unordered);
+    let (eras, changed) = Eras::of(&view, query, &mut position.plan);
+    answer.unordered.extend(observed::names(roster, &eras.unordered));
     let last_writes = view.last_writes().filter(|it| is_first && query.wants(it.0));
     answer.last_writes.extend(
         last_writes
-            .map(|(author, time)| LastWrite { author: name(&roster, author), time: time.into() }),
+            .map(|(author, time)| LastWrite { author: name(roster, author), time: time.into() }),
     );
-    changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &span.key, &roster));
-    let absent = answer.gaps.len();
+    changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &query.key, roster));
+    let (absent, began, mut bytes) = (answer.gaps.len(), Instant::now(), 0);
     for _ in 0..STEPS_MAX {
         let items = match position.gap.is_done() {
-            false => position.gap.step(&api, None).await?,
+            false => position.gap.step(api, None).await?,
             true => {
                 let Page { mut items, next } = read(
-                    &api,
+                    api,
                     (query.clone(), Some(eras.clone())),
                     position.here.take(),
-                    PAGE_BYTES_MAX,
+                    OWN_PAGE_BYTES,
                 )
                 .await?;
                 position.here = next;
@@ -255,16 +293,18 @@ pub async fn history(
                 items
             }
         };
-        items.into_iter().for_each(|item| answer.add(item, &span.key, &roster));
+        bytes += codec::encoded_len(&items);
+        items.into_iter().for_each(|item| answer.add(item, &query.key, roster));
         if position.here.is_none() && position.gap.is_done() {
-            return Ok(Json(answer));
+            return Ok(false);
         }
         // An author that gave no answer may have kept the client waiting already.
-        if answer.gaps.len() > absent {
+        if answer.gaps.len() > absent || bytes >= OWN_PAGE_BYTES || began.elapsed() >= ANSWER_WITHIN
+        {
             break;
         }
     }
-    Ok(Json(History { next: Some(hex::encode(codec::encode(&position))), ..answer }))
+    Ok(true)
 }
 
 /// What a client's question means, and the roster that it was read by.
@@ -282,29 +322,20 @@ pub(super) async fn query(
     let author = author.or((owner != "fleet").then_some(owner));
     let author =
         author.map(|name| roster.by_name(name).ok_or_else(|| unknown(name))).transpose()?;
-    Ok((
-        history::Query {
-            key: key.into(),
-            author,
-            from,
-            to,
-            after: None,
-            through: None,
-            begun: Vec::new(),
-        },
-        roster,
-    ))
+    Ok((history::Query { from, to, ..history::Query::of(key, author) }, roster))
 }
 
 impl History {
     fn add(&mut self, item: Item, key: &str, roster: &Roster) {
         match item {
-            Item::Update { author, time, action, is_inherited } => self.updates.push(PastUpdate {
-                update: Update { key: key.into(), action }.into(),
-                author: name(roster, author),
-                time: time.into(),
-                inherited: is_inherited,
-            }),
+            Item::Update { author, rest, time, action, is_inherited } => {
+                self.updates.push(PastUpdate {
+                    update: Update { key: format!("{key}{rest}"), action }.into(),
+                    author: name(roster, author),
+                    time: time.into(),
+                    inherited: is_inherited,
+                })
+            }
             Item::Gap(gap) => self.gaps.push(Gap {
                 author: gap.author.map(|author| name(roster, author)).unwrap_or_default(),
                 from: gap.from.into(),
@@ -359,12 +390,12 @@ async fn await_flush(api: &Api) -> Result<(), Problem> {
         match look().await? {
             (now, _) if now.flushes >= began.flushes + began.flushes_owed => return Ok(()),
             (_, Some(failure)) => return Err(Problem::unavailable("disk_failed", failure)),
-            (_, None) => sleep(LOOK_EVERY).await,
+            (_, None) => sleep(LOOK_EVERY / 10).await,
         }
     }
 }
 
-pub(super) async fn read(
+async fn read(
     api: &Api,
     (query, eras): (history::Query, Option<Eras>),
     bookmark: Option<Bookmark>,
@@ -416,10 +447,19 @@ async fn ask_author(
     until: Option<Instant>,
 ) -> Result<Option<Page>, Problem> {
     let Some(author) = gap.author else { return Ok(None) };
-    let Enquiry::Answered(mut page) = ask(api, (author, gap), bookmark, until).await? else {
+    let Enquiry::Answered(mut page) = ask(api, (author, gap.clone()), bookmark, until).await?
+    else {
         return Ok(None);
     };
-    page.items.retain(|item| speaker(item) == Some(author));
+    // An author is believed about itself and its own keys alone.
+    let name = api.node.with(move |node, _, _| name(node.latest_roster(), author)).await?;
+    let is_its_key =
+        |key: String| gap.names(&key) && is_well_formed(&key) && may_write(&name, &key);
+    page.items.retain(|item| match item {
+        _ if item.author() != Some(author) => false,
+        Item::Update { rest, .. } => is_its_key(format!("{}{rest}", gap.key)),
+        Item::Gap(_) => true,
+    });
     Ok(Some(page))
 }
 
@@ -431,6 +471,11 @@ pub(super) async fn ask(
 ) -> Result<Enquiry, Problem> {
     let (telemetry, is_late) =
         (api.node.telemetry(), || until.is_some_and(|it| Instant::now() >= it));
+    let turn = api.history.asking.0.acquire();
+    let _turn = match until {
+        Some(until) => timeout_at(until.into(), turn).await.ok(),
+        None => Some(turn.await),
+    };
     if is_late() {
         return Ok(Enquiry::Failed);
     }
@@ -443,14 +488,6 @@ pub(super) async fn ask(
             Enquiry::Waiting if !is_late() => {}
             outcome => return Ok(outcome),
         }
-    }
-}
-
-/// An author is believed about itself alone.
-fn speaker(item: &Item) -> Option<MemberId> {
-    match item {
-        Item::Update { author, .. } => Some(*author),
-        Item::Gap(gap) => gap.author,
     }
 }
 
@@ -476,6 +513,27 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
             telemetry.with(move |replica, _, _| replica.answer(&question, &page)).await?;
         }
         sleep(began.elapsed() * REST_SHARE).await;
+    }
+}
+
+/// Indexes the closed segments, the newest first, and then each as it closes.
+pub async fn keep_indexes(api: Api) -> Result<(), Problem> {
+    let mut done = BTreeSet::new();
+    loop {
+        let names = with_files(&api, |it| it.to_index()).await?;
+        for &name in names.iter().rev().filter(|&it| !done.contains(it)) {
+            let room = api.folder.room();
+            let took = with_files(&api, move |segments| {
+                let began = Instant::now();
+                // Without it a query is only slower.
+                let has_room = room.bytes().is_ok_and(|(free, _)| free > INDEX_NEEDS_BYTES);
+                let _ = has_room.then(|| segments.index(name));
+                began.elapsed()
+            });
+            sleep(took.await? * REST_SHARE).await;
+        }
+        done = names.into_iter().collect();
+        api.history.to_index.notified().await;
     }
 }
 

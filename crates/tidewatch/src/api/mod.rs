@@ -11,8 +11,10 @@ mod body;
 mod carriers;
 mod connections;
 mod console;
+mod csv;
 mod decisions;
 mod drafts;
+mod export;
 pub mod extract;
 pub mod freshness;
 mod gate;
@@ -64,6 +66,7 @@ pub use self::answers::*;
 pub use self::asked::Asked;
 pub use self::decisions::WAIT_MAX;
 pub use self::drafts::{Draft, OpenDrafts, Signing};
+pub use self::export::EXPORT_COLUMNS;
 pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
 pub use self::listen::{Listener, security};
 pub use self::listening::{ANY_TURBINE, LISTENING_EVERY, Listened, Listening};
@@ -142,6 +145,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(keeping::run_errands(api.clone(), retention));
     tokio::spawn(history::expire(api.clone(), retention));
+    tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
     tokio::spawn(isolation::doubt_unnamed_bridges(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
@@ -174,6 +178,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(observed::stream))
         .routes(routes!(history::history))
         .routes(routes!(trend::trend))
+        .routes(routes!(export::export))
         .routes(routes!(order::order))
         .routes(routes!(search::order_csv))
         .routes(routes!(order::order_stream))

@@ -189,7 +189,9 @@ pub(super) fn names(roster: &Roster, members: &MemberSet) -> Vec<String> {
 }
 
 /// A liar's key may be slow to read, so no view is read on the thread that saves writes.
-async fn aside<T: Send + 'static>(read: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+pub(super) async fn aside<T: Send + 'static>(
+    read: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Problem> {
     static READERS: Semaphore = Semaphore::const_new(READERS_MAX);
     let (turn, (answer, answered)) = (READERS.acquire().await, oneshot::channel());
     let _ = thread::Builder::new().name("observed read".into()).spawn(move || {

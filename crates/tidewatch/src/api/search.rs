@@ -16,7 +16,7 @@ use super::access::authenticate;
 use super::extract::Query;
 use super::freshness::{Staleness, Tense};
 use super::order::whole_page;
-use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time};
+use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time, csv};
 use crate::cli::print;
 
 /// How much of the order one answer reads: about an hour of it.
@@ -208,19 +208,5 @@ pub fn csv_row(record: &Record) -> String {
             changes => changes.join(" "),
         },
     ];
-    // Other members wrote these, and a spreadsheet would run one that looks like a formula.
-    let inert = |cell: String| match cell.trim_start().starts_with(['=', '+', '-', '@']) {
-        true => format!("'{cell}"),
-        false => cell,
-    };
-    // A terminal would obey control characters, and those that reorder text.
-    let is_active =
-        |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    let spelt = |c: char| if is_active(c) { c.escape_debug().to_string() } else { c.into() };
-    let cells = cells.map(|cell| cell.chars().map(spelt).collect());
-    let mut line = Vec::new();
-    csv::Writer::from_writer(&mut line)
-        .write_record(cells.map(inert))
-        .expect("memory takes any row");
-    String::from_utf8_lossy(&line).into()
+    csv::row(cells.map(|it| csv::inert(&it)))
 }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
-use tidewatch_observed::history::{Item, Page};
+use tidewatch_observed::history::{Item, QUESTIONS_MAX};
 use tidewatch_observed::trend;
 use utoipa::{IntoParams, ToSchema};
 
@@ -51,7 +52,7 @@ pub struct Buckets {
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum Format {
+pub(super) enum Format {
     Json,
     Csv,
 }
@@ -109,29 +110,39 @@ pub async fn trend(
 
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
     absences.into_iter().for_each(|gap| found.take(gap));
-    let (mut gaps, mut bookmark) = (Vec::new(), None);
+    let (me, mut gaps, mut bookmark) = (api.node.with(|it, _, _| it.me()).await?, Vec::new(), None);
     loop {
-        let Page { mut items, next } =
-            history::read(&api, (query.clone(), None), bookmark, PAGE_BYTES_MAX).await?;
-        gaps.extend(items.pop_if(|item| matches!(item, Item::Gap(_))));
-        items.into_iter().for_each(|item| found.take(item));
-        bookmark = next;
+        let (query, roster) = (query.clone(), roster.clone());
+        let page = history::with_files(&api, move |segments| {
+            segments.unordered_page((me, &roster), &query, (bookmark, PAGE_BYTES_MAX))
+        });
+        let page = page.await?.map_err(|error| Problem::unavailable("disk_failed", error))?;
+        for item in page.items {
+            match item {
+                Item::Gap(gap) => gaps.push(Filling::of(gap)),
+                update => found.take(update),
+            }
+        }
+        bookmark = page.next;
         if bookmark.is_none() {
             break;
         }
     }
-    let deadline = Instant::now() + ASKING_MAX;
-    for gap in gaps {
-        let Item::Gap(gap) = gap else { continue };
-        let mut filling = Filling::of(gap);
-        while !filling.is_done() {
-            filling.step(&api, Some(deadline)).await?.into_iter().for_each(|item| found.take(item));
-        }
+    let (api, deadline) = (&api, Instant::now() + ASKING_MAX);
+    let pages = |mut gap: Filling| async move {
+        let items = if gap.is_done() { None } else { Some(gap.step(api, Some(deadline)).await?) };
+        Ok::<_, Problem>(items.map(|items| (items, gap)))
+    };
+    let fillings =
+        Vec::from_iter(gaps.into_iter().map(|gap| stream::try_unfold(gap, pages).boxed()));
+    let mut filled = stream::iter(fillings).flatten_unordered(QUESTIONS_MAX).boxed();
+    while let Some(items) = filled.next().await {
+        items?.into_iter().for_each(|item| found.take(item));
     }
 
     let units = found.units().map(String::from).collect();
     let (incomplete, buckets) =
-        (observed::incomplete(&api, &roster, &asked.key), found.buckets().map(bucket).collect());
+        (observed::incomplete(api, &roster, &asked.key), found.buckets().map(bucket).collect());
     let trend = Trend { key: asked.key, units, bucket_s, incomplete, buckets };
     Ok(match asked.format {
         Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], trend.to_csv()).into_response(),

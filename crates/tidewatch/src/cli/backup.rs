@@ -88,7 +88,8 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
 /// not in use, and are copied like any file.
 fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> io::Result<()> {
     let is_in_use = from == data;
-    let later = [disk::OBSERVED_HISTORY, disk::DATABASE, disk::SPARE_DATABASE];
+    let later =
+        [disk::OBSERVED_HISTORY, disk::OBSERVED_INDEX, disk::DATABASE, disk::SPARE_DATABASE];
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
         let (from, to) = (from.join(&name), to.join(&name));

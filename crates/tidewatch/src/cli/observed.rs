@@ -1,5 +1,7 @@
 //! The commands that write and read observed state.
 
+mod export;
+
 use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -94,6 +96,10 @@ pub enum Command {
         #[command(flatten)]
         view: View,
     },
+    /// Save the past updates of every key under a prefix to a file, as CSV.
+    ///
+    /// If it is stopped, the same command goes on from where it was.
+    Export(export::Export),
     /// Print values as they change, until Ctrl-C.
     Watch {
         #[arg(default_value = "")]
@@ -156,6 +162,7 @@ pub fn command(command: Command) -> Result<ExitCode> {
             query.extend(bucket.map(|seconds| ("bucket_s", seconds.to_string())));
             trend(&view, query)
         }
+        Command::Export(export) => export.run(),
         Command::Watch { prefix, common } => watch(&common, &prefix),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -323,29 +330,29 @@ fn history(view: &View, query: Query) -> Result<()> {
                 print::line(print::plain(&format!("{time}  {}  {update}{remark}", past.author)));
             }
         }
-        for gap in &page.gaps {
-            let (author, from) = (print::plain(&gap.author), print::time(gap.from));
-            let to = if gap.open { "on".into() } else { format!("to {}", print::time(gap.to)) };
-            eprintln!("MISSING: updates by {author} from {from} {to} could not be had.");
-        }
-        if next.is_none() {
-            warn_of(&page.incomplete);
-            for author in
-                page.absent.iter().filter(|&it| page.gaps.iter().all(|gap| gap.author != *it))
-            {
-                eprintln!(
-                    "ABSENT: {} is out of reach, and may have written more.",
-                    print::plain(author)
-                );
-            }
-            for author in page.unordered.iter().map(|it| print::plain(it)) {
-                eprintln!("UNORDERED: {author} wrote on several disks, in no known order.");
-            }
-        }
+        warn_of_gaps(&page, next.is_none());
         next = page.next;
         if next.is_none() {
             return Ok(());
         }
+    }
+}
+
+/// Only an author's first page has its last write, so each is named once.
+fn warn_of_gaps(page: &History, is_first: bool) {
+    for gap in &page.gaps {
+        let (author, from) = (print::plain(&gap.author), print::time(gap.from));
+        let to = if gap.open { "on".into() } else { format!("to {}", print::time(gap.to)) };
+        eprintln!("MISSING: updates by {author} from {from} {to} could not be had.");
+    }
+    is_first.then(|| warn_of(&page.incomplete));
+    for author in page.absent.iter().filter(|&it| page.gaps.iter().all(|gap| gap.author != *it)) {
+        eprintln!("ABSENT: {} is out of reach, and may have written more.", print::plain(author));
+    }
+    for author in
+        page.unordered.iter().filter(|_| !page.last_writes.is_empty()).map(|it| print::plain(it))
+    {
+        eprintln!("UNORDERED: {author} wrote on several disks, in no known order.");
     }
 }
 

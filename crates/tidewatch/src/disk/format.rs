@@ -23,7 +23,7 @@ const SALT_AT: usize = MAGIC.len() + 1;
 const IDENTITY_AT: usize = SALT_AT + 4;
 const CHECKSUM_AT: usize = IDENTITY_AT + 8;
 pub const HEADER_BYTES: usize = CHECKSUM_AT + 4;
-const FRAME_BYTES: usize = 16;
+pub const FRAME_BYTES: usize = 16;
 
 pub struct Header {
     pub version: u8,

@@ -27,6 +27,8 @@ pub use writer::Writer;
 pub const DECISION_LOG: &str = "decisions.log";
 pub const OBSERVED_LOG: &str = "observed.log";
 pub const OBSERVED_HISTORY: &str = "observed-history";
+/// It is worked out from the history, and may be deleted at any time.
+pub const OBSERVED_INDEX: &str = "observed-index";
 pub const DATABASE: &str = "archive.sqlite";
 pub const SPARE_DATABASE: &str = "spare.sqlite";
 

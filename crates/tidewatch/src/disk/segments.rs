@@ -6,17 +6,17 @@
 //! state never depends on any of these files, for the open log begins with the whole of it.
 
 mod copies;
+mod index;
+mod reading;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Roster, Timestamp};
-use tidewatch_observed::history::{self, Bookmark, Page, Query};
+use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::record;
 
 pub use self::copies::Arrivals;
@@ -102,51 +102,6 @@ impl Segments {
     /// The name of the last that was closed.
     pub fn newest(&self) -> Option<Timestamp> {
         [WHOLE, THINNED].into_iter().filter_map(|kind| Some(self.list(kind).pop()?.0)).max()
-    }
-
-    /// Reads from the disk, so call it where that holds nobody up. This node is `me`.
-    pub fn page(
-        &self,
-        (me, by): (MemberId, (&Arc<Roster>, Option<&history::Eras>)),
-        query: &Query,
-        bookmark: Option<Bookmark>,
-        bytes_max: usize,
-    ) -> Result<Page, DiskError> {
-        // The open log is read first: if it is closed meanwhile, it is in the list as well.
-        let open = match Log::read(&self.log) {
-            Err(error) if error.is_gone() => Vec::new(),
-            open => open?,
-        };
-        let open_since = record::opened(&open);
-        let mut segments: Vec<_> = self.list(WHOLE).into_iter().map(|(opened, _)| opened).collect();
-        if query.author == Some(me) {
-            segments.extend(self.list(THINNED).into_iter().map(|(opened, _)| opened));
-        }
-        segments.extend(open_since);
-        segments.sort_unstable();
-        segments.dedup();
-        let last = segments.last().copied();
-        Ok(history::page_by(by, query, (bookmark, bytes_max), &segments, |opened| {
-            let files = [WHOLE, THINNED].map(|kind| self.path(opened, kind));
-            match files.iter().find(|path| path.exists()) {
-                // It may have grown and been closed since it was read.
-                path if Some(opened) == open_since && (path.is_none() || open_since == last) => {
-                    open.clone()
-                }
-                // One that can't be read shows as a gap.
-                path => path.and_then(|path| Log::read(path).ok()).unwrap_or_default(),
-            }
-        }))
-    }
-
-    /// What this node has of a `gap` in another member's history, as that member signed it.
-    pub fn carried(&self, gap: &Query) -> Vec<Vec<u8>> {
-        // The open log comes last, under a name that no segment has.
-        let names = [self.names(&[WHOLE]), vec![Timestamp(u64::MAX)]].concat();
-        history::carried(gap, &names, |name| {
-            let path = if name.0 == u64::MAX { self.log.clone() } else { self.path(name, WHOLE) };
-            Log::read(&path).unwrap_or_default()
-        })
     }
 
     /// Gives `other`, which is on the same disk, the log and all history under second names.
@@ -339,6 +294,9 @@ impl Segments {
 
     fn remove(&self, opened: Timestamp, kind: &str) -> Result<(), DiskError> {
         let path = self.path(opened, kind);
+        if kind == WHOLE {
+            let _ = fs::remove_file(self.index_path(opened));
+        }
         match fs::remove_file(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 Err(DiskError::at("remove", &path)(error))

@@ -23,7 +23,7 @@ impl Run {
 }
 
 /// As typed in the fleet's folder.
-fn command(fleet: &Fleet, line: &str) -> Command {
+pub fn command(fleet: &Fleet, line: &str) -> Command {
     let mut command = Command::new(TIDEWATCH);
     command.args(line.split(' ')).current_dir(&fleet.dir).env_clear().env("TIDEWATCH_FLEET", ".");
     // How `tests/planted` turns a bug on.

@@ -6,6 +6,7 @@
 mod access;
 mod commands;
 mod decisions;
+mod export;
 mod formats;
 mod freshness;
 mod greed;

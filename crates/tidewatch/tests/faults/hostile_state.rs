@@ -100,8 +100,16 @@ fn a_trend_is_answered_though_a_liar_fills_its_gap_with_numbers_that_are_none() 
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
             while let Ok(question) = questions.recv().await {
                 let (time, action) = (question.query.to, Action::Set(Value::Float(f64::NAN)));
-                let items =
-                    vec![Item::Update { author: LIAR, time, action, is_inherited: false }; 2];
+                let items = vec![
+                    Item::Update {
+                        author: LIAR,
+                        rest: String::new(),
+                        time,
+                        action,
+                        is_inherited: false
+                    };
+                    2
+                ];
                 let page = Page { items, next: None };
                 let _ = telemetry.with(move |replica, _, _| replica.answer(&question, &page)).await;
             }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Hash, Now, trial};
-use tidewatch_observed::history::Item;
+use tidewatch_observed::history::{Item, Query};
 use tidewatch_observed::state::pack::Pack;
 use tidewatch_observed::{Action, Chore, Config, Content, Label, Output, Part, Replica, Update};
 
@@ -57,6 +57,7 @@ fn history(segments: &Segments, author: Option<MemberId>) -> Vec<i64> {
         to,
         after: None,
         through: None,
+        is_prefix: false,
         begun: Vec::new(),
     };
     let roster = tidewatch_fleet::trial::genesis(&[1, 1]).roster().into();
@@ -288,8 +289,16 @@ fn keep(keeper: &Segments, segment: &[Vec<u8>]) {
 
 fn amounts_in_copies(keeper: &Segments) -> Vec<i64> {
     let (key, from, to) = ("p001/n".into(), Timestamp(0), Timestamp(u64::MAX));
-    let query =
-        Query { key, author: Some(ME), from, to, after: None, through: None, begun: Vec::new() };
+    let query = Query {
+        key,
+        author: Some(ME),
+        from,
+        to,
+        after: None,
+        through: None,
+        is_prefix: false,
+        begun: Vec::new(),
+    };
     let page = |bookmark| keeper.page_of_copies((ME, "p001"), &query, (bookmark, usize::MAX));
     let pages =
         std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
@@ -358,4 +367,42 @@ fn a_short_disk_is_not_listed_anew_for_each_of_a_liars_smallest_copies() {
     (0..1000).for_each(|at| fs::write(segments.path(day(at), "from-1"), [0]).unwrap());
     let listings = (0..).take_while(|_| segments.remove_oldest_shared().unwrap()).count();
     assert!(listings < 10 && segments.list("from-1").is_empty(), "{listings}");
+}
+
+#[test]
+fn no_damage_to_an_index_changes_history_and_no_index_hides_damage() {
+    let data = tempfile::tempdir().unwrap();
+    let (segments, whole) = (twenty_days(data.path()), Vec::from_iter(0..20));
+    let names = segments.to_index();
+    names.iter().for_each(|&name| segments.index(name).unwrap());
+    let (path, segment) = (segments.index_path(names[5]), segments.path(names[5], WHOLE));
+    let is_used = || {
+        let frames = crate::disk::log::Frames::open(&segment).unwrap();
+        index::Index::read(&path, &frames, ME).is_some()
+    };
+    assert!(is_used() && history(&segments, Some(ME)) == whole);
+
+    let flips = |sound: Vec<u8>| {
+        (0..sound.len()).map(move |at| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat())
+    };
+    let [sound, another] = [5, 6].map(|at| fs::read(segments.index_path(names[at])).unwrap());
+    let cuts = (0..sound.len()).map(|length| sound[..length].to_vec());
+    for damaged in flips(sound.clone()).chain(cuts).chain([another]) {
+        fs::write(&path, damaged).unwrap();
+        assert!(!is_used() && history(&segments, Some(ME)) == whole);
+    }
+    segments.index(names[5]).unwrap();
+    assert!(is_used());
+
+    let mut gaps = 0;
+    for damaged in flips(fs::read(&segment).unwrap()) {
+        fs::write(&segment, damaged).unwrap();
+        let unindexed = history(&segments, None);
+        assert_eq!(history(&segments, Some(ME)), unindexed);
+        gaps += usize::from(unindexed.contains(&-1));
+    }
+    assert!(gaps > 50);
+
+    segments.expire(ME, Retention { fleet_mb: 0, ..Retention::default() }, day(0)).unwrap();
+    assert!(!path.exists());
 }

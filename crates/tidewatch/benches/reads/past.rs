@@ -1,0 +1,123 @@
+//! Gives a node the history that it would have after hours of the workload, far sooner than a fleet could.
+//!
+//! The records are those of a real log, but that their signatures are blank. No node checks its own log's.
+
+use std::sync::Arc;
+use std::thread;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewatch::disk::{Log, OBSERVED_LOG, Segments};
+use tidewatch::folder::Folder;
+use tidewatch_fleet::{MemberId, Signature, StartId, Timestamp};
+use tidewatch_observed::Value;
+use tidewatch_observed::record::{self, Opening};
+use tidewatch_observed::state::batch::{Batch, Op, Step, Trace};
+use tidewatch_observed::state::contribution::Contribution;
+use tidewatch_observed::state::dictionary::{Definition, Owner, SHARED};
+use tidewatch_observed::state::effort::Effort;
+use tidewatch_observed::state::holding::Holding;
+use tidewatch_observed::state::run::Run;
+use tidewatch_observed::state::vector::stream;
+use tidewatch_workload::{Change, Instruments, Mix};
+
+const UPDATES_S: f64 = 5000.0;
+const SEGMENT_BYTES: usize = 8 << 20;
+const THREADS: usize = 4;
+
+struct Author {
+    id: MemberId,
+    name: String,
+    start: StartId,
+    updates_s: f64,
+    instruments: Instruments,
+    rng: StdRng,
+    slots: std::collections::HashMap<String, u32>,
+    holding: Holding,
+    /// Of its last batch.
+    sequence: u64,
+    time: Timestamp,
+}
+
+impl Author {
+    /// One second's run, of one batch.
+    fn write(&mut self, time: Timestamp) -> Vec<u8> {
+        let mut batch = Batch::new(self.time, time, Vec::new());
+        for _ in 0..(self.updates_s + self.rng.random::<f64>()) as usize {
+            let (key, change) =
+                self.instruments.draw(0, &self.name, "fleet", Mix::READINGS, &mut self.rng);
+            let op = match change {
+                Change::Count(amount) => Op::Add(amount),
+                Change::Set(value) => Op::plain(Value::Int(value.into())),
+                Change::Raise(alarm) => Op::Insert(alarm.to_string()),
+                Change::Clear(alarm) => Op::Remove(alarm.to_string(), Trace::Forgotten),
+                Change::Reading { .. } => {
+                    Op::plain(Value::Float(f64::from(self.rng.random_range(0..200_000)) / 100.0))
+                }
+            };
+            if key.starts_with(SHARED) {
+                batch.nonce = self.rng.random_range(1..u32::MAX / 2);
+            }
+            let free = self.slots.len() as u32;
+            let slot = *self.slots.entry(key).or_insert_with_key(|key| {
+                batch.steps.push(Step::Define(Definition::new(std::iter::empty(), key)));
+                free
+            });
+            batch.steps.push(Step::Apply(slot, op));
+        }
+        let run = Arc::new(Run {
+            author: self.id,
+            start: self.start,
+            after: self.sequence,
+            count: 1,
+            parent: None,
+            batches: batch.pack(),
+            signature: Signature([0; 64]),
+        });
+        let base: &Contribution = self.holding.base_of(&run).unwrap();
+        let snapshot = Arc::new(run.fold(Owner::Checked, base, &mut Effort::unbounded()).unwrap());
+        self.holding.admit(&snapshot, None);
+        (self.sequence, self.time) = (self.sequence + 1, time);
+        record::run(&run, &snapshot)
+    }
+}
+
+/// The first so many members are the `authors`, and the first is the busiest.
+pub fn write(folder: &Folder, authors: usize, (from, to): (Timestamp, Timestamp)) {
+    let share = |rank: usize| (rank as f64 + 1.0).powf(-Mix::READINGS.skew);
+    let (roster, all) = (folder.genesis().unwrap().roster(), (0..authors).map(share).sum::<f64>());
+    let mut authors = Vec::from_iter(roster.iter().take(authors).map(|(id, member)| Author {
+        id,
+        name: member.name.clone(),
+        start: stream(&member.key, rand::random()),
+        updates_s: UPDATES_S * share(id.index()) / all,
+        instruments: Instruments::new(authors),
+        rng: StdRng::from_os_rng(),
+        slots: Default::default(),
+        holding: Holding::default(),
+        sequence: 0,
+        time: Timestamp(0),
+    }));
+    let (mut log, _) = Log::open(&folder.data().join(OBSERVED_LOG)).unwrap();
+    let (mut now, each) = (from, authors.len().div_ceil(THREADS));
+    while now < to {
+        let (name, held) = (now, authors.iter().flat_map(|it| it.holding.branches()));
+        let mut records = Vec::from_iter(held.map(|it| record::snapshot(it, &Default::default())));
+        records.insert(0, record::opening(Opening { name, wall: now }, records.len()));
+        let mut bytes = 0;
+        while bytes < SEGMENT_BYTES && now < to {
+            now.0 += 1000;
+            thread::scope(|scope| {
+                let write =
+                    |some: &mut [Author]| Vec::from_iter(some.iter_mut().map(|it| it.write(now)));
+                let threads = authors.chunks_mut(each).map(|some| scope.spawn(move || write(some)));
+                let written = Vec::from_iter(threads).into_iter().flat_map(|it| it.join().unwrap());
+                records.extend(written.inspect(|it| bytes += it.len()));
+            });
+        }
+        log.replace(&records).unwrap();
+        if now < to {
+            Segments::at(&folder.data()).close(name).unwrap();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The past updates of every key under a prefix, for a historian that has a gap to fill.
+//!
+//! It is each author's history in turn. So a page reads one author's records, and its bookmark stays small.
+
+use std::time::Instant;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
+use tidewatch_observed::Value;
+use tidewatch_observed::history::Query as Question;
+use tidewatch_observed::state::dictionary::SHARED;
+use utoipa::IntoParams;
+
+use super::extract::{Json, Query};
+use super::freshness::Staleness;
+use super::history::{ANSWER_WITHIN, Position, read_on, resume};
+use super::trend::Format;
+use super::{Api, Gap, History, PastUpdate, Problem, Quality, Scalar, Time, Update, csv, observed};
+
+/// Carries `next` beside a page of CSV.
+const NEXT_HEADER: &str = "tidewatch-next";
+pub const EXPORT_COLUMNS: &str = "time,author,key,op,type,value,unit,quality,source_time,until\n";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Without it, every key.
+    #[serde(default)]
+    #[param(required = false)]
+    prefix: String,
+    /// Only this member's updates.
+    author: Option<String>,
+    /// When it was written, by its author's clock, and included. Without it, from the beginning.
+    #[param(value_type = Option<String>, format = DateTime)]
+    from: Option<Time>,
+    /// Likewise, to the end.
+    #[param(value_type = Option<String>, format = DateTime)]
+    to: Option<Time>,
+    /// The `next` of the page before, which the same node gave for the same selection.
+    after: Option<String>,
+    #[param(inline)]
+    format: Option<Format>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    /// A digest of what was asked, and of whom.
+    selection: Option<[u8; 8]>,
+    /// Those before it are done.
+    author: u16,
+    position: Position,
+}
+
+/// The past updates of every key under a prefix: one author's after another's, each in the order that it made them.
+///
+/// It is paged, and gaps are filled and listed, as in a key's history. A `next` can be used again, at any
+/// later time and after a restart. In CSV, `next` is the header `Tidewatch-Next`, a gap is a row, and only the
+/// first page names the columns.
+#[utoipa::path(
+    get, path = "/v1/observed/export", tag = "observed", params(Selection, Staleness),
+    responses((status = OK, content((History = "application/json"), (String = "text/csv")))),
+)]
+pub async fn export(
+    State(api): State<Api>,
+    Query(asked): Query<Selection>,
+    Query(staleness): Query<Staleness>,
+) -> Result<Response, Problem> {
+    let from = asked.from.map_or(Timestamp(0), Into::into);
+    let to = asked.to.map_or(Timestamp(u64::MAX), Into::into);
+    if from > to {
+        return Err(Problem::invalid("`from` must not be after `to`"));
+    }
+    observed::await_freshness(&api, staleness, &asked.prefix).await?;
+    let (me, roster) = api.node.with(|it, _, _| (it.me(), it.latest_roster().clone())).await?;
+    let unknown = |name| Problem::not_found(format!("no member is called {name:?}"));
+    let only = asked.author.as_ref().map(|it| roster.by_name(it).ok_or_else(|| unknown(it)));
+    let all =
+        Question { is_prefix: true, from, to, ..Question::of(&asked.prefix, only.transpose()?) };
+    let may_write = |name| all.may_name(SHARED) || all.may_name(&format!("{name}/"));
+    let authors = roster.iter().filter(|(id, it)| all.wants(*id) && may_write(&it.name));
+    let authors: Vec<MemberId> = authors.map(|it| it.0).collect();
+    if authors.is_empty() {
+        let detail = "a key starts with its author's name and a slash, or with fleet/";
+        return Err(Problem::not_found(format!("no key can start with {:?}: {detail}", all.key)));
+    }
+
+    let mut progress: Progress = resume(asked.after.as_deref())?;
+    let selection = Hash::of("export", &(me, &all)).0.first_chunk().copied();
+    if asked.after.is_some() && progress.selection != selection {
+        return Err(Problem::invalid(
+            "`after` is from another node, prefix, author or span of time",
+        ));
+    }
+    let incomplete = observed::incomplete(&api, &roster, &asked.prefix);
+    let (mut page, began) = (History { incomplete, ..History::default() }, Instant::now());
+    while let Some(&author) = authors.iter().find(|it| it.0 >= progress.author) {
+        (progress.selection, progress.author) = (selection, author.0);
+        if !page.updates.is_empty() || began.elapsed() >= ANSWER_WITHIN / 3 {
+            page.next = Some(hex::encode(codec::encode(&progress)));
+            break;
+        }
+        let query = Question { author: Some(author), ..all.clone() };
+        if !read_on(&api, staleness, (&query, &roster), &mut progress.position, &mut page).await? {
+            (progress.author, progress.position) = (author.0 + 1, Position::default());
+        }
+    }
+    observed::aside(move || match asked.format {
+        Some(Format::Csv) => {
+            let columns = if asked.after.is_none() { EXPORT_COLUMNS } else { "" };
+            let rows = String::from(columns) + &page.to_csv();
+            let next = page.next.map(|it| [(NEXT_HEADER, it)]);
+            ([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], next, rows).into_response()
+        }
+        Some(Format::Json) | None => Json(page).into_response(),
+    })
+    .await
+}
+
+impl History {
+    /// Rows under [`EXPORT_COLUMNS`].
+    pub fn to_csv(&self) -> String {
+        let gaps = self.gaps.iter().map(|Gap { author, from, to, open }| {
+            let until = if *open { String::new() } else { instant(to) };
+            csv::row([&*instant(from), &csv::inert(author), "", "gap", "", "", "", "", "", &until])
+        });
+        self.updates.iter().map(row).chain(gaps).collect()
+    }
+}
+
+fn row(PastUpdate { update, author, time, .. }: &PastUpdate) -> String {
+    let text = |text| ("text", csv::inert(text));
+    let (op, (kind, value)) = match update {
+        Update { set: Some(Scalar(Value::Text(value))), .. } => ("set", text(value)),
+        Update { set: Some(Scalar(Value::Bool(value))), .. } => {
+            ("set", ("boolean", value.to_string()))
+        }
+        Update { set: Some(number), .. } => {
+            ("set", ("number", serde_json::json!(number).to_string()))
+        }
+        Update { add: Some(amount), .. } => ("add", ("number", amount.to_string())),
+        Update { insert: Some(element), .. } => ("insert", text(element)),
+        Update { remove: Some(element), .. } => ("remove", text(element)),
+        Update { mark: Some(_), .. } => ("mark", Default::default()),
+        _ => ("delete", Default::default()),
+    };
+    let quality = update.mark.or(update.quality).map_or("", |it| match it {
+        Quality::Good => "good",
+        Quality::Uncertain => "uncertain",
+        Quality::Bad => "bad",
+        Quality::Stale => "stale",
+    });
+    let [author, key, unit] =
+        [author, &update.key, update.unit.as_deref().unwrap_or_default()].map(csv::inert);
+    let measured = update.source_time.as_ref().map(instant).unwrap_or_default();
+    csv::row([&*instant(time), &author, &key, op, kind, &value, &unit, quality, &measured, ""])
+}
+
+fn instant(time: &Time) -> String {
+    format!("{:.3}", time.0)
+}
