@@ -183,6 +183,13 @@ async fn serve(
 ) -> Result<Ending> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A terminal that closes sends this, and so does the kernel to a paused process whose shell has ended.
+    let mut hang_up = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hang_up.recv().await.is_some() {
+            tracing::warn!("got SIGHUP, and carries on. To stop the node, send SIGTERM");
+        }
+    });
     stop.listen()?;
     let mut ending = Ending::Stop;
     let until = async {

@@ -117,3 +117,14 @@ fn a_call_that_a_pause_catches_waiting_for_the_tokens_is_judged_by_them() {
     read.join().unwrap().expect(200);
     retraction.join().unwrap().problem(401, "unauthorized");
 }
+
+#[test]
+fn a_paused_node_outlives_the_hang_up_that_it_gets_when_its_shell_ends() {
+    let mut fleet = Fleet::live(1);
+    [Signal::STOP, Signal::HUP, Signal::CONT]
+        .into_iter()
+        .for_each(|it| fleet.process(0).signal(it));
+    fleet.process(0).prints("SIGHUP");
+    Caller::operator(&fleet, 0).grant(lockout("T1"));
+    fleet.stop(0);
+}
