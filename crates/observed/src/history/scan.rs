@@ -20,6 +20,7 @@ use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
+use crate::state::source::Source;
 use crate::state::vector::Place;
 
 /// The last batch of each stream.
@@ -243,7 +244,7 @@ impl<'a> Scan<'a> {
     /// Those of the wanted keys, if `record` is a run that led to `snapshot` and has its turn.
     fn updates(&self, id: MemberId, record: &Record, snapshot: &Snapshot) -> Vec<Past> {
         let (Record::Run(run, _) | Record::Run8(run, _)) = record else { return Vec::new() };
-        let (query, own) = (self.query, &self.authors[&id].holding);
+        let (query, Author { holding: own, accounted, .. }) = (self.query, &self.authors[&id]);
         let Some(base) = own.base_of(run) else { return Vec::new() };
         let ends @ [_, end] = [base, &snapshot.contribution];
         // A key that was written and deleted leaves no cell.
@@ -253,10 +254,24 @@ impl<'a> Scan<'a> {
         if !self.turns.is_in_turn(run.author, run.start) || is_unwritten && !query.is_prefix {
             return Vec::new();
         }
+        let rewound_ms = end.rewound_ms - base.rewound_ms;
+        if base.time.0.saturating_sub(rewound_ms) > query.to.0
+            || end.time.0.saturating_add(rewound_ms) < query.from.0
+            || query.within(run.start, accounted.reached(run.start), run.end().sequence).is_none()
+        {
+            return Vec::new();
+        }
         let wanted = Wanted::of(query, &end.keys);
         if let Record::Run(..) = record {
             let holdings = || self.authors.values().map(|it| &it.holding);
-            let shown = |key: &str| updates::shown_before(run, key, self.turns.roster?, holdings());
+            let is_alone = self.authors.len() == 1 && own.branches().len() == 1;
+            let shown = |key: &str, held: &Source| {
+                let roster = self
+                    .turns
+                    .roster
+                    .filter(|_| !(is_alone && held.is_empty() && run.base().is_some()))?;
+                updates::shown_before(run, key, roster, holdings())
+            };
             return updates::of(run, ends, |it| wanted.has(it), shown);
         }
         // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.

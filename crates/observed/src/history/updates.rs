@@ -51,11 +51,11 @@ pub fn of(
     run: &Run,
     [base, end]: [&Contribution; 2],
     is_wanted: impl Fn(Slot) -> bool,
-    kept: impl Fn(&str) -> Option<Source>,
+    kept: impl Fn(&str, &Source) -> Option<Source>,
 ) -> Vec<Past> {
     let before = |key| {
         let (held, given) = words_before(run, base, key);
-        (kept(key).unwrap_or(held), given)
+        (kept(key, &held).unwrap_or(held), given)
     };
     let (mut by_slot, mut found) = (BTreeMap::new(), Vec::new());
     let mut place = Place { start: run.start, sequence: base.vector.reached(run.start) };

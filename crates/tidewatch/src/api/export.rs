@@ -20,6 +20,8 @@ use super::history::{ANSWER_WITHIN, Position, read_on, resume};
 use super::trend::Format;
 use super::{Api, Gap, History, PastUpdate, Problem, Quality, Scalar, Time, Update, csv, observed};
 
+/// As they are packed: some 20,000 readings. Each page folds its segment again from the start, so they are large.
+const PAGE_BYTES: usize = 512 << 10;
 /// Carries `next` beside a page of CSV.
 const NEXT_HEADER: &str = "tidewatch-next";
 pub const EXPORT_COLUMNS: &str = "time,author,key,op,type,value,unit,quality,source_time,until\n";
@@ -103,7 +105,15 @@ pub async fn export(
             break;
         }
         let query = Question { author: Some(author), ..all.clone() };
-        if !read_on(&api, staleness, (&query, &roster), &mut progress.position, &mut page).await? {
+        if !read_on(
+            &api,
+            staleness,
+            (&query, &roster),
+            &mut progress.position,
+            (&mut page, PAGE_BYTES),
+        )
+        .await?
+        {
             (progress.author, progress.position) = (author.0 + 1, Position::default());
         }
     }

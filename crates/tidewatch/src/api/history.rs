@@ -37,8 +37,7 @@ const ALLOWANCE_MIN: u64 = 1 << 20;
 const INDEX_NEEDS_BYTES: u64 = 64 << 20;
 /// Pages of the disk's or of an author's that one answer may take.
 const STEPS_MAX: usize = 6;
-/// An answer ends at about this, which is some 8,000 readings, or once it has taken this long.
-const OWN_PAGE_BYTES: usize = STEPS_MAX * PAGE_BYTES_MAX;
+/// An answer ends once it has taken this long.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
 const COPIES_MAX: Duration = Duration::from_secs(5);
@@ -236,7 +235,14 @@ pub async fn history(
         incomplete: observed::incomplete(&api, &roster, &span.key),
         ..History::default()
     };
-    let has_more = read_on(&api, staleness, (&query, &roster), &mut position, &mut answer).await?;
+    let has_more = read_on(
+        &api,
+        staleness,
+        (&query, &roster),
+        &mut position,
+        (&mut answer, STEPS_MAX * PAGE_BYTES_MAX),
+    )
+    .await?;
     Ok(Json(History { next: has_more.then(|| hex::encode(codec::encode(&position))), ..answer }))
 }
 
@@ -254,7 +260,7 @@ pub(super) async fn read_on(
     staleness: Staleness,
     (query, roster): (&history::Query, &Roster),
     position: &mut Position,
-    answer: &mut History,
+    (answer, bytes_max): (&mut History, usize),
 ) -> Result<bool, Problem> {
     let is_first = position.start.is_none();
     if position.start.replace(*START) != Some(*START) {
@@ -279,13 +285,9 @@ pub(super) async fn read_on(
         let items = match position.gap.is_done() {
             false => position.gap.step(api, None).await?,
             true => {
-                let Page { mut items, next } = read(
-                    api,
-                    (query.clone(), Some(eras.clone())),
-                    position.here.take(),
-                    OWN_PAGE_BYTES,
-                )
-                .await?;
+                let Page { mut items, next } =
+                    read(api, (query.clone(), Some(eras.clone())), position.here.take(), bytes_max)
+                        .await?;
                 position.here = next;
                 if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
                     position.gap = Filling::of(gap);
@@ -299,8 +301,7 @@ pub(super) async fn read_on(
             return Ok(false);
         }
         // An author that gave no answer may have kept the client waiting already.
-        if answer.gaps.len() > absent || bytes >= OWN_PAGE_BYTES || began.elapsed() >= ANSWER_WITHIN
-        {
+        if answer.gaps.len() > absent || bytes >= bytes_max || began.elapsed() >= ANSWER_WITHIN {
             break;
         }
     }
