@@ -103,7 +103,7 @@ fn gaps_that_meet_take_one_question() {
     let links = network.links();
     for cut in 0..4 {
         network.cut_off(|node| node == 0);
-        (0..500).for_each(|at| _ = network.write(0, &[set("p001/r", cut * 500 + at)]));
+        (0..500).for_each(|at| network.write(0, &[set("p001/r", cut * 500 + at)]));
         network.link(links.clone());
         network.settle(all, 60);
     }

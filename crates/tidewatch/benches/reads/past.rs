@@ -23,7 +23,8 @@ use tidewatch_workload::{Change, Instruments, Mix};
 
 const UPDATES_S: f64 = 5000.0;
 const SEGMENT_BYTES: usize = 8 << 20;
-const THREADS: usize = 4;
+const THREADS: usize = 8;
+const SECONDS_AT_ONCE: u64 = 60;
 
 struct Author {
     id: MemberId,
@@ -106,14 +107,21 @@ pub fn write(folder: &Folder, authors: usize, (from, to): (Timestamp, Timestamp)
         records.insert(0, record::opening(Opening { name, wall: now }, records.len()));
         let mut bytes = 0;
         while bytes < SEGMENT_BYTES && now < to {
-            now.0 += 1000;
-            thread::scope(|scope| {
-                let write =
-                    |some: &mut [Author]| Vec::from_iter(some.iter_mut().map(|it| it.write(now)));
+            let write = |some: &mut [Author]| {
+                let second = |at| {
+                    Vec::from_iter(some.iter_mut().map(|it| it.write(Timestamp(now.0 + at * 1000))))
+                };
+                Vec::from_iter((1..=SECONDS_AT_ONCE).map(second)).into_iter()
+            };
+            let mut written = thread::scope(|scope| {
                 let threads = authors.chunks_mut(each).map(|some| scope.spawn(move || write(some)));
-                let written = Vec::from_iter(threads).into_iter().flat_map(|it| it.join().unwrap());
-                records.extend(written.inspect(|it| bytes += it.len()));
+                Vec::from_iter(Vec::from_iter(threads).into_iter().map(|it| it.join().unwrap()))
             });
+            for _ in 0..SECONDS_AT_ONCE {
+                let second = written.iter_mut().flat_map(|it| it.next().unwrap());
+                records.extend(second.inspect(|it| bytes += it.len()));
+                now.0 += 1000;
+            }
         }
         log.replace(&records).unwrap();
         if now < to {
