@@ -312,6 +312,9 @@ impl<P> Conduct<'_, P> {
             let lacks = lister != Some(list.author) || self.is_stuck_on_a_head() && lacks_candidacy;
             let times = if planted(Flaw::WaitsNoLongerThanListers) { 1 } else { 2 };
             lacks.then(|| self.patience() * times)
+        } else if round == 2 && beat.height.epoch > 0 && !self.cites_first_candidacy(beat) {
+            // A whole change of roster has waited for the first candidacies, which come just behind the first lists.
+            Some(2 * PATIENCE)
         } else {
             // Its own would be no better than one that names all who are here.
             let named = self.view.list(round - 2, list).map(|(list, _)| &list.members);
@@ -325,6 +328,13 @@ impl<P> Conduct<'_, P> {
             }
         };
         self.quorums.of(round - 1).zip(wait).map_or(Duration::ZERO, |(since, wait)| since + wait)
+    }
+
+    fn cites_first_candidacy(&self, beat: &Beat) -> bool {
+        let (below, role) = (beat.height.round - 1, Role::Candidacy);
+        let heard = self.heard(below);
+        let first = self.view.candidates(below).into_iter().find(|&it| heard.contains(it));
+        first.is_none_or(|author| beat.cargo.iter().any(|it| it.0 == Slot { role, author }))
     }
 
     /// When it is to list a round, or to think again whether it must.

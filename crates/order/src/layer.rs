@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, SignedClaim, Timestamp};
 
-use crate::ranking::{ranking, shuffle};
+use crate::ranking::{CANDIDATE, ranking, shuffle};
 use crate::room::Bombs;
 use crate::votes::Ballot;
 use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
@@ -59,7 +59,8 @@ pub(crate) fn candidates(roster: &Roster, round: Round) -> Vec<MemberId> {
 }
 
 pub(crate) fn listers(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
-    shuffle("lister", roster, round)
+    // Each can then stand in round 1 on its own list, without waiting for another's to come.
+    if round == 0 { shuffle(CANDIDATE, roster, 1) } else { shuffle("lister", roster, round) }
 }
 
 impl<P> Layer<P> {

@@ -2,11 +2,13 @@
 
 use tidewatch_fleet::{Hash, MemberId, Roster, Round, Weight};
 
+pub(crate) const CANDIDATE: &str = "rank";
+
 /// A round's candidates, best first: the voters, shuffled by weight.
 ///
 /// The shuffle depends only on the epoch, the round and the weights, so nobody can grind it.
 pub fn ranking(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
-    shuffle("rank", roster, round)
+    shuffle(CANDIDATE, roster, round)
 }
 
 /// Each `label` gives a ranking that has nothing to do with another's.

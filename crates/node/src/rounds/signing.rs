@@ -21,7 +21,8 @@ use crate::tuning::HEARTBEAT;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// Cargo needs a list, and an epoch's first comes too late for any earlier round.
+/// Cargo needs a list, and an epoch's first comes too late for any earlier round. But the candidates of
+/// round 1 are the listers of round 0, so after a change of roster they stand on their own.
 const FIRST_IN_REACH: Round = 3;
 /// A certificate normally comes within one.
 const ATTEST_AGAIN_ROUNDS: Round = 2;
@@ -128,6 +129,7 @@ impl Rounds {
             .into_iter()
             .chain(early)
             .filter(is_in_time)
+            .chain(Some(1).filter(|_| frontier == 1 && cited.epoch > 0))
             .filter(|&it| conduct.stands_in(it));
         let candidacies =
             stands.filter_map(|it| conduct.cargo(it, Role::Candidacy, loading.candidacy(it)));
