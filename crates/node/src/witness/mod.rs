@@ -28,7 +28,7 @@ use self::accusations::Accusations;
 pub(crate) use self::accusations::{PATIENCE, wait_for_turn};
 use self::dissents::Dissents;
 use self::judged::Judged;
-pub(crate) use self::proposals::{Expulsions, evidence_in, is_needless};
+pub(crate) use self::proposals::{Expulsions, evidence_in, is_needless, lapses_with};
 use self::strays::Strays;
 use crate::Lane;
 use crate::agreement::Agreement;
@@ -172,7 +172,8 @@ impl Inquiry<'_> {
         for member in dropped.iter().filter_map(|id| ledger.roster().active(id)) {
             tracing::warn!(member.name, "equivocated under a key that convicts no longer");
         }
-        self.pool.remove_proposals(|it| is_needless(ledger, it));
+        let expelled = dropped.iter().filter(|&id| ledger.roster().active(id).is_none()).collect();
+        self.pool.remove_proposals(|it| is_needless(ledger, it) || lapses_with(&expelled, it));
         self.agreement.distrust(accusations.accused());
     }
 

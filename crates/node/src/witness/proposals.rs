@@ -44,6 +44,11 @@ pub(crate) fn is_needless(ledger: &Ledger, proposal: &Proposal) -> bool {
     matches!(proposal.decision(), Decision::Expel(_)) && would_expel(ledger, proposal).is_empty()
 }
 
+/// Whether it is nobody's to carry, once these members are convicted. What protects a crew is carried for anyone.
+pub(crate) fn lapses_with(convicted: &MemberSet, proposal: &Proposal) -> bool {
+    convicted.contains(proposal.author()) && !proposal.decision().protects()
+}
+
 fn would_expel(ledger: &Ledger, proposal: &Proposal) -> MemberSet {
     evidence_in(proposal)
         .iter()

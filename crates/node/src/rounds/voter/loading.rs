@@ -16,6 +16,7 @@ use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
 use crate::pool::Pool;
+use crate::witness::lapses_with;
 
 /// For the lengths of a load's parts to grow in.
 const SLACK_BYTES: usize = 8;
@@ -58,7 +59,7 @@ impl Loading<'_> {
         view: &View<Payload>,
         underway: &Underway,
     ) -> Option<Origin> {
-        let firsts = places(waiting(pool, None), pool).filter(|&((turn, _), _)| turn == 1);
+        let firsts = places(waiting(pool, view, None), pool).filter(|&((turn, _), _)| turn == 1);
         let firsts = firsts.map(|((_, since), it)| (it, since));
         let due = firsts.chain(expulsions::ripe(now, pool, view.forkers()));
         let due = due.map(|(it, since)| (Some(it.origin()) != last, since, it.origin()));
@@ -98,7 +99,7 @@ impl Loading<'_> {
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
         let Forecast { sure, likely, bidden } = self.forecast(round);
-        let mut queue = in_turns(waiting(self.pool, Some(self.me)), self.pool);
+        let mut queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
         queue.retain(|it| !sure.contains(&it.origin()));
         // Whoever has missed a bid would hold up its beat to fetch what a mention of it means. But an
         // author's other proposals must not overtake it.
@@ -137,7 +138,7 @@ impl Loading<'_> {
         let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen =
             if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
-        let queue = in_turns(waiting(self.pool, Some(self.me)), self.pool);
+        let queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
         chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
         load.proposals = chosen.into_iter().map(Into::into).collect();
         load
@@ -159,7 +160,7 @@ impl Loading<'_> {
             (self.view.floor()..round.saturating_sub(1)).flat_map(|it| self.view.lists(it));
         let listed = earlier.flat_map(|list| &list.load.proposals).map(|it| it.claimed_origin());
         let listed = BTreeSet::from_iter(listed);
-        let mut queue = in_turns(waiting(self.pool, None), self.pool);
+        let mut queue = in_turns(waiting(self.pool, self.view, None), self.pool);
         queue.retain(|it| self.pool.has_spread(it.origin()) && !listed.contains(&it.origin()));
         within(queue, room, 0, |_| false)
     }
@@ -192,11 +193,13 @@ pub(crate) fn is_headless(order: &Order) -> bool {
 }
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
-fn waiting(pool: &Pool, me: Option<MemberId>) -> Vec<Pending<'_>> {
+/// A forker's may be in few pools, and whoever can't read a mention can't cite the candidacy.
+fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Vec<Pending<'a>> {
     let withheld = pool.withheld();
     let may_go = |(it, _): &Pending| {
         !expulsions::is_one(it)
             && !withheld.contains(&it.origin())
+            && (Some(it.author()) == me || !lapses_with(view.forkers(), it))
             && (Some(it.author()) == me
                 || pool.is_welcome(it.author())
                 || pool.backlog().contains(&it.origin()))
