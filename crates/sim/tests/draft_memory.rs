@@ -50,7 +50,7 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let abridged = Abridged { hash: Hash([3; 32]), mentions: vec![Mention::of(origin); mentions] };
     let header = Checked::sign(Claim { content: abridged.hash, ..event.claim() }, &crypto, &key);
     let event = Solo::Cargo(Signed { event, signature: header.signed().signature });
-    let bid = Parcel { event, abridged: Some(abridged), total: None };
+    let bid = Parcel { abridged: Some(abridged), ..Parcel::whole(event) };
 
     let (before, began) = (peak_megabytes(), Instant::now());
     for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Parcel(bid.into())]

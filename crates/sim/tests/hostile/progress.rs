@@ -205,7 +205,7 @@ fn padded_bid(config: &Config, author: MemberId, height: Height, names: u16) -> 
     let bid = Cargo { height, slot, time, list_round, list, load: Payload::default() };
     let event = Solo::Cargo(Checked::sign(bid, &config.crypto, &config.key).signed().clone());
     let total = Some(beat(config, author, height, names));
-    Message::Parcel(Parcel { event, abridged: None, total }.into())
+    Message::Parcel(Parcel { total, ..Parcel::whole(event) }.into())
 }
 
 fn word(config: &Config, author: MemberId, serial: u32) -> Word {

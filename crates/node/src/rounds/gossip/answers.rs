@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberSet, Round, Sum, codec};
-use tidewatch_order::{Beat, CARGO_REACH, Checked, List, Parents, Role, Signed, Slot, View};
+use tidewatch_order::{
+    Beat, CARGO_REACH, Checked, Citation, List, Parents, Role, Signed, Slot, View,
+};
 
 use super::receiving::SUMS_MAX;
 use super::sums::{Sums, is_fanciful};
-use crate::rounds::message::{Beats, Place, Wanted};
+use crate::rounds::message::{Beats, Place, Solo, Spelling, Wanted};
 use crate::{Events, MESSAGE_BYTES_MAX, Payload};
 
 /// An answer ends with the first event that takes it past this. The rest is asked for again.
@@ -118,6 +120,16 @@ impl Held<'_> {
         let head = head.into_iter().find(|slot| cargo.iter().any(|it| it.0 == *slot));
         cargo.retain(|&(slot, _)| slot.role == Role::Bid || Some(slot) == head);
         cargo
+    }
+
+    /// For a list that may name a fork which its author has yet to see.
+    pub fn spelling(&self, event: &Solo) -> Option<Spelling> {
+        let list = Citation { author: event.place().author(), hash: event.hash() };
+        let (_, parents) = self
+            .view
+            .list(self.round, list)
+            .filter(|_| !self.sums.signatures.forkers().is_empty())?;
+        Some(Spelling { parents: parents.clone(), totals: self.totals(parents) })
     }
 
     pub fn best_lists(&self) -> impl Iterator<Item = &Checked<List<Payload>>> {

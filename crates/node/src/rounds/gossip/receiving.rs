@@ -13,7 +13,7 @@ use super::sums::{self, Source, Way};
 use super::{Admitted, Gossip, ROUNDS_KEPT, solos};
 use crate::agreement::Agreement;
 use crate::pool::{Hop, Pool};
-use crate::rounds::message::{Beats, Parcel, Place, Solo, Unread};
+use crate::rounds::message::{Beats, Parcel, Place, Solo, Spelling, Unread};
 use crate::{Events, Payload};
 
 /// How far above its frontier a node keeps what comes,
@@ -303,13 +303,20 @@ impl Gossip {
             None if is_own => self.forward(&parcel, view, grid),
             _ => self.passing.note_copy((height, place), peer),
         }
-        if let Some(total) = parcel.total.take().filter(|it| it.height == height && !is_held) {
+        let (parents, totals) = parcel.spelling.take().map(|it| (it.parents, it.totals)).unzip();
+        let totals = parcel
+            .total
+            .take()
+            .into_iter()
+            .chain(totals.unwrap_or_default())
+            .take(Spelling::TOTALS_MAX);
+        for total in totals.filter(|it| it.height == height && !is_held) {
             self.read((now, Source { peer, way: Way::Attached }), total, view, grid);
         }
         if !is_held {
             solos::fill_in(&mut parcel, pool);
             let is_true = |it: &Parents| matches!(&parcel.event, Solo::List(list) if it.digest() == list.event.digest);
-            let spelt = spelt.filter(is_true);
+            let spelt = spelt.or(parents).filter(is_true);
             self.make_room(peer, solos::memory_bytes(&parcel, spelt.as_ref()));
             let waiting =
                 self.rounds.entry(height).or_default().solos.hold(now, peer, hash, parcel);

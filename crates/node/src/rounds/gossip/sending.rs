@@ -83,9 +83,13 @@ impl Gossip {
         let pack = |event: Solo| {
             let mut parcel = abridge(event.clone(), pool);
             if codec::encoded_len(&parcel) > PUSHED_BYTES_MAX {
-                parcel = Parcel::mentioning(event, |_| true);
+                parcel = Parcel::mentioning(event.clone(), |_| true);
             }
+            parcel.spelling = held
+                .spelling(&event)
+                .filter(|it| codec::encoded_len(&(&parcel, it)) < PUSHED_BYTES_MAX);
             if let Solo::List(list) = &parcel.event
+                && parcel.spelling.is_none()
                 && (is_dear || self.is_among_listers((held.round, self.me), 1, view))
                 && let [total] = &held.totals(&held.beats_of(&list.event.members))[..]
                 && codec::encoded_len(&(&parcel, total))

@@ -11,7 +11,7 @@ use super::Admitted;
 use super::sums::{named_under, parts_bytes};
 use crate::Payload;
 use crate::pool::{Entrusted, Mention, Pool};
-use crate::rounds::message::{Abridged, Parcel, Place, Solo};
+use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo};
 
 #[derive(Default)]
 pub(super) struct Solos {
@@ -162,5 +162,8 @@ pub(super) fn memory_bytes(parcel: &Parcel, spelt: Option<&Parents>) -> usize {
     let proposals =
         proposals.len() * size_of::<tidewatch_ledger::Proposal>() + evidence.sum::<usize>();
     let spelt = spelt.map_or(0, |it| parts_bytes(&it.0));
-    size_of::<Waiting>() + codec::encoded_len(parcel) + proposals + mentions + spelt
+    let spelling = parcel.spelling.as_ref().map_or(0, |it| {
+        parts_bytes(&it.parents.0) + it.totals.iter().map(Beats::memory_bytes).sum::<usize>()
+    });
+    size_of::<Waiting>() + codec::encoded_len(parcel) + proposals + mentions + spelt + spelling
 }

@@ -13,7 +13,7 @@ use tidewatch_order::{Beat, Citation, Parents, Role, Slot, View};
 pub use self::beats::Beats;
 pub use self::bodies::Unread;
 pub(super) use self::bodies::{Bodies, Index};
-pub use self::parcel::{Abridged, Parcel, Solo};
+pub use self::parcel::{Abridged, Parcel, Solo, Spelling};
 use crate::Payload;
 
 /// One author's list, bid or candidacy, in a round that goes without saying.

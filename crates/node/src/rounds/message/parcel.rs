@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Claim, Hash, Height, Purpose, Signature, SignedClaim, codec};
 use tidewatch_ledger::UnverifiedProposal;
-use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
+use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Parents, Signed};
 
 use super::{Beats, Place};
 use crate::Payload;
@@ -22,6 +22,20 @@ pub struct Parcel {
     pub abridged: Option<Abridged>,
     /// Of the beats that a list names. It is passed on unchecked, so nobody answers for it.
     pub total: Option<Beats>,
+    /// In its place, for a round with forks. Each reader would otherwise have to ask.
+    pub spelling: Option<Spelling>,
+}
+
+/// Which beat of each member a list names, and sums that list those.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spelling {
+    pub parents: Parents,
+    pub totals: Vec<Beats>,
+}
+
+impl Spelling {
+    /// Each may take a check. Forks with two branches need two.
+    pub const TOTALS_MAX: usize = 3;
 }
 
 /// What an event's load has been cut by.
@@ -77,7 +91,7 @@ impl Solo {
 
 impl Parcel {
     pub fn whole(event: Solo) -> Parcel {
-        Parcel { event, abridged: None, total: None }
+        Parcel { event, abridged: None, total: None, spelling: None }
     }
 
     /// It only mentions each proposal that `has_spread`.
@@ -90,7 +104,7 @@ impl Parcel {
         });
         let abridged =
             mentions.iter().any(|&it| it != Mention::NONE).then_some(Abridged { hash, mentions });
-        Parcel { event, abridged, total: None }
+        Parcel { event, abridged, total: None, spelling: None }
     }
 
     /// It can be checked before the mentions are filled in.
