@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, Sum, codec};
 use tidewatch_ledger::Act;
 use tidewatch_liars::Step;
-use tidewatch_node::wire::{Exhibit, Message};
+use tidewatch_node::wire::{Exhibit, Message, Rumour};
 use tidewatch_node::{Effect, Events, Input};
 use tidewatch_order::Beat;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
@@ -39,6 +39,7 @@ fn beats_in(bytes: &[u8]) -> Vec<(Round, MemberSet)> {
         Ok(Message::Parcel(it)) => {
             Vec::from_iter(it.total.map(|it| (it.height.round, it.signers())))
         }
+        Ok(Message::Orphans(Rumour::Terms(terms))) => terms.iter().map(of_sum).collect(),
         Ok(Message::Events(it) | Message::Round(it)) => it.sums.iter().map(of_sum).collect(),
         Ok(Message::Exhibits(all) | Message::LastRounds(all)) => all
             .iter()
@@ -67,7 +68,13 @@ fn silence_from(fleet: &mut Fleet, host: usize, round: Round) {
 
 /// The victim hears nothing that has the forker's beat of this round, and is served the `shown`.
 fn misled(round: Round, shown: Vec<Events>) -> Step {
-    Box::new(move |node, now, input, out| {
+    Box::new(move |node, now, mut input, out| {
+        if let Input::Received { bytes, .. } = &mut input
+            && let Ok(Message::Parcel(mut parcel)) = codec::decode(bytes)
+        {
+            parcel.spelling = None;
+            *bytes = codec::encode(&Message::Parcel(parcel));
+        }
         let is_hidden =
             |(of, signers): &(Round, MemberSet)| *of == round && signers.contains(FORKER);
         if !matches!(&input, Input::Received { bytes, .. } if beats_in(bytes).iter().any(is_hidden))

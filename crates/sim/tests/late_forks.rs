@@ -549,3 +549,24 @@ fn two_bids_that_two_halves_cite_are_proven_with_no_rumour() -> Outcome {
     assert_eq!(story.expelled_in_the_end()?, [HIDER]);
     Ok(())
 }
+
+/// As if liars had seen to it that no term holds by itself.
+#[test]
+fn two_late_branches_meet_though_no_term_is_of_any_use() -> Outcome {
+    let mut story = Story::begin()?;
+    story.suppress(|effect| {
+        let Effect::Send { bytes, .. } = effect else { return false };
+        matches!(codec::decode(bytes), Ok(Message::Orphans(Rumour::Terms(_))))
+    });
+    // Its late beat is checked in one total with each of the hider's.
+    story.fleet.hosts[ISLAND].is_captured = true;
+    story.fleet.hosts[ISLAND].crash();
+    story.reach(story.frontier() + 10)?;
+    let round = story.frontier() - 6;
+    for (branch, half) in [0, 1].into_iter().zip(HALVES) {
+        story.show(&story.sign(Kind::Beat, HIDER, round, branch), [half.start]);
+        story.show(&story.sign(Kind::Beat, MemberId(ISLAND as u16), round, 2), [half.start]);
+    }
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
+    Ok(())
+}

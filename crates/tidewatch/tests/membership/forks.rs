@@ -12,14 +12,19 @@ use crate::support::{lockout, until};
 
 const FOUNDERS: [&str; 4] = ["a", "b", "c", "d"];
 
+/// Where evidence has the two things that were signed.
+const SUMS: [&str; 2] = ["/evidence/sums/0", "/evidence/sums/1"];
+const CLAIMS: [&str; 2] = ["/evidence/claims/first", "/evidence/claims/second"];
+
+/// It forks its beats and its bids together, and either proof may be the first.
 #[test]
 fn a_later_member_that_forks_its_events_is_proven_with_genesis_alone() {
-    a_later_member_is_proven("fork", "two events", ["sums/0", "sums/1"]);
+    a_later_member_is_proven("fork", &[("two events", SUMS), ("two bids", CLAIMS)]);
 }
 
 #[test]
 fn a_later_member_that_forks_its_observed_stream_is_proven_with_genesis_alone() {
-    a_later_member_is_proven("fork-stream", "two histories", ["claims/first", "claims/second"]);
+    a_later_member_is_proven("fork-stream", &[("two histories", CLAIMS)]);
 }
 
 #[test]
@@ -74,8 +79,7 @@ fn a_refounding_leaves_out_a_proven_forker_unless_it_is_told_to_keep_it() {
     );
 }
 
-/// `sides` are where the evidence has the two things that were signed.
-fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 2]) {
+fn a_later_member_is_proven(character: &str, forks: &[(&str, [&str; 2])]) {
     let mut office = Office::found(&FOUNDERS);
     let load = office.load(&["a", "b"]);
     office.new_node("e", "");
@@ -100,16 +104,17 @@ fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 
     FOUNDERS.iter().for_each(|name| office.kill(name));
     let verify = "proof verify fork.json --genesis genesis.json";
     let verdict = office.run(verify);
-    assert!(verdict.contains("e equivocated") && verdict.contains(having_signed), "{verdict}");
+    assert!(verdict.contains("e equivocated"), "{verdict}");
+    let (_, [first, second]) = *forks.iter().find(|it| verdict.contains(it.0)).expect(&verdict);
 
     let proof: Value =
         serde_json::from_slice(&fs::read(office.path("fork.json")).unwrap()).unwrap();
-    let [first, second] = sides.map(|side| format!("/evidence/{side}"));
+
     let (first, second_signature) = (proof.pointer(&first).unwrap(), format!("{second}/signature"));
     let tamperings = [
         ("/member", json!("a")),
         ("/successions", json!([])),
-        (&second, first.clone()),
+        (second, first.clone()),
         (&second_signature, first["signature"].clone()),
     ];
     for (path, value) in tamperings {

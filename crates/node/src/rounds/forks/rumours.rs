@@ -347,3 +347,41 @@ impl Rumours {
         self.wanted = self.wanted.split_off(&(height, MemberId(0)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tidewatch_fleet::{Purpose, SumSignature};
+
+    use super::*;
+
+    const PEER: MemberId = MemberId(0);
+
+    /// Each member has a body of its own.
+    fn sum(members: Range<u8>) -> Sum {
+        let part = |it| (Hash([it; 32]), MemberSet::from_iter([MemberId(it.into())]));
+        let (parts, signature) = (members.map(part).collect(), SumSignature([0; 48]));
+        Sum { purpose: Purpose::Event, height: Height::default(), parts, signature }
+    }
+
+    #[test]
+    fn a_beat_is_sent_in_its_term_at_first_and_in_a_checked_total_if_it_is_wanted_again() {
+        let mut terms = Terms { sums: vec![sum(0..9), sum(9..10)], ..Terms::default() };
+        let (total, wanted) = (sum(0..10), sum(9..10).signers());
+        let answers = [(); 2].map(|_| terms.shorten(&[&total], (PEER, &wanted)));
+        assert_eq!(answers, [Some(vec![sum(9..10)]), None]);
+    }
+
+    #[test]
+    fn a_neighbour_has_only_so_many_terms_checked_for_each_want() {
+        let (mut rumours, height) = (Rumours::default(), Height::default());
+        let (authors, headers) = (sum(0..1).signers(), Vec::new());
+        rumours.receive_offer(PEER, 0, Inventory { height, authors, bodies: [0; 2], headers });
+        let taken = [false, true, false].map(|is_asked| {
+            rumours.offers.values_mut().for_each(|it| it.is_answer_due |= is_asked);
+            rumours.awaited(PEER, vec![sum(0..1); 99]).len()
+        });
+        assert_eq!(taken, [0, TERMS_SENT_MAX, 0]);
+    }
+}
