@@ -41,6 +41,8 @@ struct Asked {
     count: u32,
     again_at: Duration,
     peers: MemberSet,
+    /// Those who have been asked for the whole round.
+    for_round: MemberSet,
 }
 
 pub(super) struct Question {
@@ -101,8 +103,7 @@ impl Asking {
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
             let is_failing = asked.count > 2 && (asked.count - 1).is_power_of_two();
-            let above = Height { round: need.height.round + 1, ..need.height };
-            let whole = is_failing.then(|| around.holders(above).choose(rng).copied()).flatten();
+            let whole = is_failing.then(|| asked.choose_for_round(&need, around, rng)).flatten();
             for peer in peers.iter().copied().chain(whole) {
                 let (count, until) = self.awaited.entry((need.height, peer)).or_default();
                 // A want for beats may be answered again, when its round has a quorum there.
@@ -115,6 +116,20 @@ impl Asking {
 }
 
 impl Asked {
+    /// A neighbour that has left a round behind need not hold all of it.
+    fn choose_for_round(
+        &mut self,
+        need: &Need,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+    ) -> Option<MemberId> {
+        let ahead = around.holders(Height { round: need.height.round + 1, ..need.height });
+        let rank = |&it: &MemberId| {
+            (self.for_round.contains(it), !need.holders.contains(it), rng.random::<u32>())
+        };
+        ahead.into_iter().min_by_key(rank).inspect(|&it| _ = self.for_round.insert(it))
+    }
+
     fn choose(&mut self, need: &Need, around: &Surroundings, rng: &mut impl Rng) -> Vec<MemberId> {
         let neighbours = around.mesh.responsive();
         if neighbours.is_subset(&self.peers) {
