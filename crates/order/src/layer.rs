@@ -60,7 +60,11 @@ pub(crate) fn candidates(roster: &Roster, round: Round) -> Vec<MemberId> {
 
 pub(crate) fn listers(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
     // Each can then stand in round 1 on its own list, without waiting for another's to come.
-    if round == 0 { shuffle(CANDIDATE, roster, 1) } else { shuffle("lister", roster, round) }
+    if round == 0 && roster.epoch > 0 {
+        shuffle(CANDIDATE, roster, 1)
+    } else {
+        shuffle("lister", roster, round)
+    }
 }
 
 impl<P> Layer<P> {
