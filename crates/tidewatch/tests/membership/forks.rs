@@ -110,7 +110,7 @@ fn a_later_member_is_proven(character: &str, forks: &[(&str, [&str; 2])]) {
     let proof: Value =
         serde_json::from_slice(&fs::read(office.path("fork.json")).unwrap()).unwrap();
 
-    let (first, second_signature) = (proof.pointer(&first).unwrap(), format!("{second}/signature"));
+    let (first, second_signature) = (proof.pointer(first).unwrap(), format!("{second}/signature"));
     let tamperings = [
         ("/member", json!("a")),
         ("/successions", json!([])),
