@@ -30,3 +30,8 @@ so a node with interests lets it wait ten seconds. We did not write 512-byte sec
 the journal but writes every byte twice, and changes how a torn tail is told from damage.
 
 The price of longer segments is that a start replays up to 24 MB, and not 8.
+
+## A real vessel
+
+Seven vessels among 56 real processes, each with a farm of 25 and as many writes of its own as at 480, wrote 18.8 kB a second by the kernel's count, or 1.6 GB a day: 11.4 to the observed log and 7.3 to the decision log.
+In those 100 s no segment closed and the archive was not flushed. With the model's archive that is 2.2 GB on the first day and 3.4 after a week, before the rounds' signatures. **So the goal of 2 is missed.**

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
-use tidewatch_observed::{Content, Interests, Message, Signatures};
+use tidewatch_observed::{Content, Interests, Message, Sequels, Signatures};
 
 use crate::network::{Network, ring};
 use crate::{add, delete, insert, remove, seeds, set};
@@ -67,7 +67,7 @@ fn an_urgent_update_costs_less_than_a_signature_however_large_its_cell() {
 fn a_feed_that_alters_or_drops_sequels_costs_only_time() {
     let tricks: [fn(&mut Message); 4] = [
         |it| {
-            if let Message::Sequels(it) = it {
+            if let Message::Sequels(it @ Sequels { signatures: Signatures::Together(_), .. }) = it {
                 *it.packed.last_chunk_mut::<2>().map(|it| &mut it[0]).unwrap() ^= 2
             }
         },
@@ -89,6 +89,7 @@ fn a_feed_that_alters_or_drops_sequels_costs_only_time() {
     ];
     for trick in tricks {
         let mut network = fleet(0);
+        network.run(2.0);
         network.nodes[0].tampers = trick;
         // Every honest count is even, and the first trick would make one odd.
         for step in 0..500 {
