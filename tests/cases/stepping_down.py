@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 import urllib.request
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import interests
@@ -66,7 +66,9 @@ def kernels_count(node):
     rules = "".join(f"ip {end}addr {address} udp {end}port {port} counter name ip_bytes\n" for end in "sd")
     chain = f"chain tally {{\ntype filter hook output priority 0\n{rules}}}"
     sh("nft", "-f", "-", stdin=f"table ip tally {{\ncounter ip_bytes {{\n}}\n{chain}\n}}\n")
-    return lambda: json.loads(subprocess.check_output(["nft", "-j", "list", "counters"]))["nftables"][-1]["counter"]["bytes"]
+    return lambda: json.loads(subprocess.check_output(["nft", "-j", "list", "counters"]))["nftables"][-1]["counter"][
+        "bytes"
+    ]
 
 
 def steps_down_by_its_forecast(fleet, measured_s):
@@ -78,7 +80,7 @@ def steps_down_by_its_forecast(fleet, measured_s):
         time.sleep(65)
         month, exact, scraped = status(vessel)["month"], counted(), metrics(vessel)
         assert abs(month["used_bytes"] - before - exact) < exact / 10, (month, before, exact)
-        now = datetime.now(timezone.utc)
+        now = datetime.now(UTC)
         ends = (now.replace(day=28) + timedelta(days=4)).replace(day=1, hour=0, minute=0, second=0)
         forecast = month["used_bytes"] + exact / 65 * (ends - now).total_seconds()
         assert abs(month["forecast_bytes"] - forecast) < forecast / 3, (month, forecast)
@@ -100,7 +102,9 @@ def steps_down_by_its_forecast(fleet, measured_s):
         assert until(lambda: shown(vessel, "p001/alarm").get("value") == 2, LIVE_WITHIN_S)
         assert metrics(vessel)["tidewatch_observed_authors_periodic"] == status(vessel)["observed_periodic"]["members"]
         over = f"OVER its budget of {budget:.1f} GB"
-        expect_displays(fleet, vessel, [over, "every 240 s: its budget is too small"], [over, "240 s, because of its budget"])
+        expect_displays(
+            fleet, vessel, [over, "every 240 s: its budget is too small"], [over, "240 s, because of its budget"]
+        )
     return True, f"it counted {month['used_bytes'] - before} bytes of the kernel's {exact}"
 
 
