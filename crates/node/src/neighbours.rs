@@ -28,6 +28,8 @@ pub(crate) struct Neighbours {
     links: BTreeMap<MemberId, Link>,
     members: MemberSet,
     typical: Typical,
+    /// Of the links by the sky, when there last were any.
+    sky_round_trip: Option<Duration>,
     survey_due: Duration,
 }
 
@@ -90,7 +92,13 @@ impl Neighbours {
         if now >= self.survey_due {
             self.survey_due = now + SURVEY_INTERVAL;
             let frontier = median(self.responsive(mesh).map(|(_, summary)| summary.frontier));
-            let round_trip = median(self.members.iter().filter_map(|peer| mesh.round_trip(peer)));
+            let among =
+                |peers: &MemberSet| median(peers.iter().filter_map(|it| mesh.round_trip(it)));
+            self.sky_round_trip =
+                among(&self.members.difference(&mesh.local())).or(self.sky_round_trip);
+            // A carried node's own links say nothing of how long the fleet takes.
+            let round_trip =
+                if mesh.is_carried() { self.sky_round_trip } else { among(&self.members) };
             self.typical = Typical {
                 frontier: frontier.unwrap_or_default(),
                 round_trip: round_trip.unwrap_or(ROUND_TRIP_GUESS).min(ROUND_TRIP_MAX),
