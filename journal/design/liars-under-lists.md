@@ -1,7 +1,7 @@
 # Liars under the rounds of lists
 
 **The problem.** The rule of lists had been attacked only in a model, whose gossip is free. The old liars lied about hints and
-parents, which are gone. The goal is a p99 of 20 s with 159 liars of 480. **It is missed.** Every figure here is simulated, on geo,
+parents, which are gone. The goal is a p99 of 20 s with 159 liars of 480. This entry is the first attempt, which missed that. [The next](what-a-liars-beat-costs.md) took up what is open here. Every figure here is simulated, on geo,
 from one run. With 200 to 400 decisions in a run, a p99 moves by several seconds from one change to the next.
 
 ## How they are built

@@ -23,6 +23,8 @@ const SWAP_PARTNERS: usize = 6;
 const ASKED_AT_ONCE: usize = 2;
 /// The wait between askings doubles after each so many.
 const ASKS_PER_DOUBLING: u32 = 3;
+/// After so many askings with no answer at all, it asks for whole rounds without waiting.
+const IN_VAIN_MAX: u32 = 12;
 const WAIT_MAX: Duration = Duration::from_secs(12);
 /// Liars can make hundreds of needs, and the link must still carry the round.
 const WANTS_PER_TICK_MAX: usize = 24;
@@ -34,6 +36,8 @@ pub(super) struct Asking {
     asked: BTreeMap<(Height, Why), Asked>,
     /// How many answers each neighbour may still send for a round, and until when.
     awaited: BTreeMap<(Height, MemberId), (u32, Duration)>,
+    /// How often it has asked since a want was last answered by itself.
+    in_vain: u32,
 }
 
 #[derive(Default)]
@@ -58,6 +62,10 @@ impl Asking {
     pub fn answered(&mut self, peer: MemberId, height: Height) -> bool {
         let awaited = self.awaited.get_mut(&(height, peer)).filter(|(count, _)| *count > 0);
         awaited.map(|(count, _)| *count -= 1).is_some()
+    }
+
+    pub fn wants_work(&mut self) {
+        self.in_vain = 0;
     }
 
     /// A new neighbour may have all that the others lack.
@@ -102,7 +110,11 @@ impl Asking {
             let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
-            let is_failing = asked.count > 2 && (asked.count - 1).is_power_of_two();
+            self.in_vain = self.in_vain.saturating_add(u32::from(!is_optional));
+            let is_failing = match asked.count {
+                1 => self.in_vain > IN_VAIN_MAX && !is_optional && !around.is_lean,
+                count => count > 2 && (count - 1).is_power_of_two(),
+            };
             let whole = is_failing.then(|| asked.choose_for_round(&need, around, rng)).flatten();
             for peer in peers.iter().copied().chain(whole) {
                 let (count, until) = self.awaited.entry((need.height, peer)).or_default();

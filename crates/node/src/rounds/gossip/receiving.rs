@@ -166,6 +166,7 @@ impl Gossip {
         view: &View<Payload>,
     ) {
         if self.is_in_reach(answer.height, view) && self.asking.answered(peer, answer.height) {
+            self.asking.wants_work();
             self.hold_events((now, peer), answer, view);
         }
     }
@@ -177,9 +178,9 @@ impl Gossip {
         view: &View<Payload>,
     ) {
         let bytes = codec::encoded_len(&round);
-        if !self.catch_up.answered(peer, round.height, bytes) {
-            self.receive_answer((now, peer), round, view);
-        } else if self.is_in_reach(round.height, view) {
+        let was_asked = self.catch_up.answered(peer, round.height, bytes)
+            || self.asking.answered(peer, round.height);
+        if was_asked && self.is_in_reach(round.height, view) {
             self.hold_events((now, peer), round, view);
         }
     }
