@@ -58,7 +58,7 @@ is 15 of waiting, as on a gateway. That thread took 33 ms a second, of which 12 
 To reach a p99 of 4.5 s a round must take under 0.88 s, so the work between a packet's arrival and the next beat must about halve. One direction of the grid in a calm would halve the rounds' packets. That is untried.
 
 Two more gave nothing in simulation. Checking a round's remaining lines in the lull, before its lists need them, gave 4.27 / 4.95 and 4.30 / 4.87 against 4.35 / 4.95 and 4.26 / 4.81, on 0.04 of a core.
-It was six lines in `check_at`, and was not committed. Bids that left 10% or 20% of a crossing later took the p99 from 4.20 to 4.74 and 5.88.
+It is kept as [a patch](checks-in-the-lull.patch) on ea129dc7. Bids that left 10% or 20% of a crossing later took the p99 from 4.20 to 4.74 and 5.88.
 
 ## Reckoned, and not built
 
