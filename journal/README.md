@@ -31,6 +31,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Searching the rounds of lists](design/searching-the-rounds-of-lists.md)
 - [The node on the rule of lists: epochs, freshness and clearance](design/the-node-on-lists.md)
 - [What a member signs, and when](design/what-a-member-signs-and-when.md)
+- [What a round takes above its two hops](design/lines-on-trust.md)
 
 ## The ledger
 
@@ -50,6 +51,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [People speak for a turbine](design/people-speak-for-a-turbine.md)
 - [Setting the time](design/setting-the-time.md)
 - [Silence is unknown](design/silence-is-unknown.md)
+- [A median stands only if known clocks bear it out](design/a-median-that-known-clocks-bear-out.md)
+- [Signs date the list of sessions](design/signs-date-the-list-of-sessions.md)
 
 ## The mesh
 
@@ -59,6 +62,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [QUIC on the node's own tick](design/quic-on-the-nodes-own-tick.md). *Partly superseded.* For congestion, see [measuring the link](design/measuring-the-link.md).
 - [Two hops by design](design/two-hops-by-design.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md).
 - [Losing packets, and losing a third of the fleet](design/losing-packets-and-neighbours.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md).
+- [Any member carries](design/any-member-carries.md)
+- [Paths belong to the member](design/paths-belong-to-the-member.md)
 
 ## Coming back
 
@@ -74,6 +79,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A return at a thousand](design/a-return-at-a-thousand.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md) and [one way to fetch](design/one-way-to-fetch.md).
 - [A ceiling on the downlink](design/a-ceiling-on-the-downlink.md). *Superseded* by [measuring the link](design/measuring-the-link.md).
 - [A node on a lost disk takes no proposal](design/a-lost-disk-waits.md)
+- [A host for a thin link, and for a node that comes back](design/a-host-for-a-thin-link.md)
 
 ## Observed state
 
@@ -94,6 +100,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Old snapshots stay as they are](design/old-snapshots-stay-as-they-are.md)
 - [A shared register lends its rate](design/a-busy-register-lends-its-rate.md)
 - [Take only what you need](design/take-only-what-you-need.md)
+- [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
+- [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)
+- [What telemetry costs a processor](design/what-telemetry-costs-a-processor.md)
 
 ## Liars
 
@@ -103,6 +112,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Relays that forge](design/relays-that-forge.md)
 - [A share for each author](design/a-share-for-each-author.md)
 - [A liar wastes only its turn](design/a-liar-wastes-only-its-turn.md). *Partly superseded.* Its records of peers became [one way to fetch](design/one-way-to-fetch.md).
+- [Bounding the fork bomb](design/bounding-the-fork-bomb.md)
+- [What a liar's beat costs](design/what-a-liars-beat-costs.md)
+- [What forks cost, and what looking for them costs](design/what-forks-cost.md)
 
 ## The program
 
@@ -121,6 +133,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A page that signs what it shows](design/a-page-that-signs-what-it-shows.md)
 - [A stepping stone](design/a-stepping-stone.md)
 - [A bridge says what it hears, and takes nothing back](design/what-a-bridge-vouches-for.md)
+- [What wears the flash](design/what-wears-the-flash.md)
 
 ## Checking
 
@@ -638,3 +651,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A forker's unfit beat shut out its other](bugs/a-forkers-unfit-beat-shut-out-its-other.md)
 - [A node stopped answering after a pause (open, cause unknown)](bugs/a-node-ended-after-a-pause.md)
 - [A removed member missed its own removal](bugs/a-removed-member-missed-its-removal.md)
+- [A paused node died in silence when its shell ended](bugs/a-paused-node-whose-shell-ended.md)
+- [flooded-1: a liar's pages came slowly](bugs/flooded-1-a-liars-pages-came-slowly.md)
+- [returns-25: a quick return could hide a fork](bugs/returns-25-a-quick-return-hid-a-fork.md)
+- [review-4: a flaw that the model could not find](bugs/review-4-a-flaw-that-the-model-could-not-find.md)
