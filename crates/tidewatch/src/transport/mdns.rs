@@ -91,14 +91,27 @@ impl Mdns {
     fn sighting(&self, service: &ResolvedService) -> Option<(MemberId, Vec<SocketAddr>)> {
         service.get_property_val_str("fleet").filter(|tag| *tag == self.fleet_tag)?;
         let member = MemberId(service.get_property_val_str("member")?.parse().ok()?);
-        let addresses = service.addresses.iter().map(|ip| match ip {
+        let addresses = service.addresses.iter().filter_map(|ip| self.address(ip, service.port));
+        Some((member, addresses.collect()))
+    }
+
+    /// `None` unless it is on the LAN where it was heard, or a stranger on the Wi-Fi could aim our
+    /// dials at the plant's network.
+    fn address(&self, ip: &ScopedIp, port: u16) -> Option<SocketAddr> {
+        let heard_on = match ip {
+            ScopedIp::V4(ip) => ip.interface_ids(),
+            ScopedIp::V6(ip) => std::slice::from_ref(ip.scope_id()),
+            _ => &[],
+        };
+        let address = match ip {
             ScopedIp::V6(ip) if ip.addr().is_unicast_link_local() => {
-                SocketAddrV6::new(*ip.addr(), service.port, 0, ip.scope_id().index).into()
+                SocketAddrV6::new(*ip.addr(), port, 0, ip.scope_id().index).into()
             }
-            ip => SocketAddr::new(ip.to_ip_addr(), service.port),
-        });
-        let is_on_lan = |address: &SocketAddr| self.lans.iter().any(|lan| lan.contains(*address));
-        Some((member, addresses.filter(is_on_lan).collect()))
+            ip => SocketAddr::new(ip.to_ip_addr(), port),
+        };
+        let holders = self.lans.iter().filter(|lan| lan.contains(address));
+        let mut interfaces = holders.filter_map(|lan| lan.own.interface.as_ref());
+        interfaces.any(|(_, index)| heard_on.iter().any(|it| it.index == *index)).then_some(address)
     }
 }
 
