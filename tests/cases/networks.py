@@ -97,13 +97,13 @@ class Sea:
         """A dead one leaves its interface up."""
         sh(f"nft {'delete' if works else 'add'} element inet sky dead '{{ \"{name}-up1\" }}'")
 
-    def found(self, first=None, last=None, peers=None):
+    def found(self, first=None, last=None, peers=None, flags=()):
         """`first` and `last` are lines for some nodes' config.toml, which is otherwise as `fleet init` writes it."""
         addresses = [
             {"peer": (peers or {}).get(name, f"198.18.{n}.2:7400"), "api": f"10.9.{n}.2:7401"}
             for n, name in enumerate(self.names, 1)
         ]
-        init(self.site, addresses, self.vessels)
+        init(self.site, addresses, self.vessels, flags)
         for name in self.names:
             config = self.site.dir / f"fleet/{name}/config.toml"
             text = config.read_text().replace("allow_plain_http = false", "allow_plain_http = true")
@@ -123,10 +123,10 @@ class Sea:
         return sh(f"{edges.BIN}/tidewatch doctor --dir {self.site.dir}/fleet/{name} || true", name)
 
 
-def init(site, addresses, vessels):
+def init(site, addresses, vessels, flags=()):
     (site.dir / "at.json").write_text(json.dumps(addresses))
     said = site.must(
-        "fleet", "init", "fleet", "--nodes", len(addresses), "--vessels", vessels, "--addresses", "at.json"
+        "fleet", "init", "fleet", "--nodes", len(addresses), "--vessels", vessels, "--addresses", "at.json", *flags
     )
     site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}
     return said
