@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use tidewatch_node::sync::Answer;
-use tidewatch_node::wire::{Want, Wanted};
+use tidewatch_node::wire::{Rumour, Want, Wanted};
 use tidewatch_node::{Input, Lane};
 use tidewatch_sim::Weather;
 
@@ -143,6 +143,7 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
                 | Message::Events(_)
                 | Message::Round(_)
                 | Message::Exhibits(_)
+                | Message::Orphans(Rumour::Terms(_))
         )
     });
     crews.work(&mut fleet, seconds(1))?;
