@@ -9,4 +9,5 @@ mod newcomers;
 mod progress;
 mod short_cuts;
 mod thirds;
+mod trust;
 mod words;

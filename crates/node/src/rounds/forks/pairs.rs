@@ -14,7 +14,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Epoch, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, Sum,
+    CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
+    Sum,
 };
 
 use super::message::{Branch, Comparison};
@@ -33,6 +34,10 @@ const ROUNDS_KEPT: usize = 12;
 pub(super) struct Pairs {
     epoch: Epoch,
     relayed: BTreeMap<Round, BTreeMap<MemberId, Branch>>,
+    /// Those of them that a neighbour is to be shown if they hold. It would blame this node for a false one.
+    called_for: Vec<(MemberId, Branch)>,
+    /// Whether each did, by its hash.
+    verdicts: BTreeMap<Hash, bool>,
     peers: BTreeMap<MemberId, Peer>,
     /// They have sent a false branch.
     discredited: MemberSet,
@@ -71,7 +76,7 @@ impl Pairs {
         }
     }
 
-    /// Keeps a member's own signature, which this node has checked as part of its line.
+    /// Keeps a member's own signature, which this node has passed on as part of its line.
     pub fn keep(&mut self, author: MemberId, own: &Sum) {
         let (Height { epoch, round }, body) = (own.height, own.parts[0].0);
         if epoch == self.epoch {
@@ -101,7 +106,8 @@ impl Pairs {
             Comparison::Caught(round, members) => {
                 let relayed = self.relayed.get(&round).into_iter().flat_map(BTreeMap::values);
                 let new = members.difference(&peer.offered);
-                peer.to_show.extend(relayed.filter(|branch| new.contains(branch.author)));
+                let relayed = relayed.filter(|branch| new.contains(branch.author));
+                self.called_for.extend(relayed.map(|&branch| (from, branch)));
                 peer.offered = peer.offered.union(&new);
             }
             Comparison::Offer(members) => peer.offered = peer.offered.union(&members),
@@ -118,6 +124,12 @@ impl Pairs {
 
     /// Checks the new pairs, and gives all the evidence of each round that has one.
     pub fn check(&mut self, now: Duration, crypto: &Crypto, roster: &Roster) -> Vec<Evidence> {
+        for (peer, branch) in self.called_for.drain(..) {
+            let holds = || crypto.check_sums(roster, &[&branch.as_sum(self.epoch)]).is_some();
+            if *self.verdicts.entry(Hash::of("branch", &branch)).or_insert_with(holds) {
+                self.peers.entry(peer).or_default().to_show.push(branch);
+            }
+        }
         let mut evidence = Vec::new();
         if self.check_at.take_if(|at| now >= *at).is_none() {
             return evidence;
@@ -189,7 +201,7 @@ impl Pairs {
             match (check(same), same[0].0) {
                 (Some(total), _) => totals.push(total),
                 (None, Some(from)) => _ = self.discredited.insert(from),
-                // Their errors cancelled in the line's total.
+                // The line went on trust, or their errors cancelled in its total.
                 (None, None) => self.relayed.clear(),
             }
         }
@@ -273,7 +285,7 @@ impl Branch {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, trial};
+    use tidewatch_fleet::trial;
 
     use super::*;
 
@@ -368,6 +380,16 @@ mod tests {
         assert!((0..5).all(|node| rig.convicted_by(node) == set(&FORKERS)));
         let Some(Evidence::Sums(sums)) = rig.evidence[4].last() else { panic!() };
         assert!(sums.len() == 2 && sums.iter().all(|sum| sum.signers() == set(&FORKERS)));
+    }
+
+    #[test]
+    fn a_relay_is_not_discredited_by_a_false_branch_that_it_passed_on_trust() {
+        let mut rig = Rig::new(&[[0, 1], [0, 2]]);
+        rig.fork();
+        let spoilt = Sum { signature: rig.signed(7, 0).signature, ..rig.signed(7, 1) };
+        rig.nodes[1].keep(MemberId(7), &spoilt);
+        rig.run(6);
+        assert_eq!((rig.convicted_by(0), &rig.nodes[0].discredited), (set(&[8, 9]), &set(&[])));
     }
 
     #[test]

@@ -45,7 +45,8 @@ impl Gossip {
         });
         let Some((sum, bodies)) = read else { return self.read((now, source), beat, view, grid) };
         let sponsor = match hop {
-            Hop::Relay => peer,
+            // A line that lists only its relay is held against it, even on trust.
+            Hop::Relay if author != self.me => peer,
             Hop::Sponsor if self.may_hand_over(peer, (height, author), view) => {
                 if crypto.check_sums(view.roster(), &[&sum]).is_none() {
                     self.hosting.sponsored.entry(height).or_default().remove(author);
