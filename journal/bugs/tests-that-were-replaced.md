@@ -52,3 +52,29 @@ These were read by someone else again, who did not run them apart from CI.
 | The outside check: a withdrawal on a failed disk, the thief's lost disk, a token's floor | Each follows a change that was meant. The thief's probe had come to test nothing, and tests again. |
 | The case of mixed clocks takes any refusal of the release | What matters is that it is not granted. |
 | The storms of `entries.py` have seven nodes, not five | Judged from their author's account alone: with five they lost over a third of the disks, which stalls the order by design. |
+
+## Changed with hosting, paths and sequels
+
+A reader who wrote none of it compared 2c0da096 with 36ce1a17: every changed line of an existing test, checker, liar, case, scenario and planted bug. No limit or seed was loosened, no planted bug was deleted,
+and no test was newly ignored. Their authors had not declared those marked *. Verdicts are from reading, but what was put back was run, in simulation.
+
+| Weaker | How | Now |
+|---|---|---|
+| A follower's large ledger, and its minute beside misleaders | The vessel is now live, so neither had to go by certificates, which a node with no rounds still does. | Each is also told with the rounds dropped, under the old limits. Both pass. |
+| The minute among flooders on 76 kbit/s | It no longer said what kind of node it was testing. | It must be lean. It passes. |
+| Two thirds behind symmetric NAT | It failed on the slowest of five, and was landed on the median. | The first form is back beside it, and passes. Nobody mended it: it fails when a bid is lost, so the known issue stays. |
+| `bombs::offer`* | Honest events came under the same leave as the forker's. | They come unasked again. |
+| `own-farm`* | Its vessels were given a budget, and so few links. Its figures can't be compared with older ones. | The old load is `own-farm-no-budget`, which has not been run. |
+| The real cases of a follower's clock and its lockouts, and the rest of the followers' stories | They ask for a lean node, which is now live. | **Left.** No real process is tested on certificates alone, nor is a backlog or a flood. |
+
+| As strict | Why |
+|---|---|
+| `losing_the_first_three_lists_…` begins with an unpublished round | The old one was wrong: it kept from honest nodes for ever a list that most had cited, and no design outlasts that. The same rounds are judged, and two more, by the same limits. |
+| Thin links must be `Live`, where they had to follow or might | Stricter, on the same links, loads and deadlines. The outside check no longer reads with `stale`. |
+| Deleted: hearsay at a follower, a narrow link's feeds, the slowest quarter, when following begins* | Their subjects are gone. A liar's routes and replayed signs are still tested at a guest. |
+| The call for more listers at 450 ms, and a report of 13 bytes | They pin numbers that were changed on purpose. |
+| Either proof against a member that forks beats and bids | The old one was a race. All four tamperings stay, but a run now tries only the kind that it got. |
+| `hidden_ending` | Its mask covers two new messages, and its assertions are the same. |
+| The simulator's `Sessions`* | It judges each session by the rule that the API shows it by. |
+| The flooder asks for a host by its summary* | The want is gone. |
+| Eight expected failures | They are now expected to pass, with their bodies unchanged. |

@@ -18,15 +18,17 @@ fn chain(top: Round, number: usize) -> String {
     (0..=top).step_by(2).map(row).collect()
 }
 
-/// Offers the events that are `chosen`, under `leave`. Gives those that are taken.
+/// Offers the events that are `chosen`, with d's and other forkers' under `leave`. Gives those that are taken.
 fn offer<'a>(
     drawing: &'a Drawing,
     view: &mut View<Name>,
     leave: Leave,
     chosen: impl Fn(&str) -> bool,
 ) -> Vec<&'a str> {
+    let forkers = view.forkers().union(&members("d"));
+    let leave = |name| if forkers.contains(member(name)) { leave } else { Leave::Unasked };
     let chosen = drawing.names().filter(|it| chosen(it));
-    chosen.filter(|it| drawing.offer(view, it, leave).is_ok()).collect()
+    chosen.filter(|it| drawing.offer(view, it, leave(it)).is_ok()).collect()
 }
 
 #[test]

@@ -254,9 +254,18 @@ fn hide_two_thirds(sea: &mut Sea, nat: Nat) -> Outcome {
 
 #[test]
 fn two_thirds_of_the_platforms_behind_nat_hardly_slow_the_grid() -> Outcome {
+    assert_hardly_slowed(Nat::Cone)
+}
+
+#[test]
+fn nor_do_they_behind_symmetric_nat() {
+    assert_hardly_slowed(Nat::Symmetric).unwrap();
+}
+
+fn assert_hardly_slowed(nat: Nat) -> Outcome {
     let mut sea = Sea::calm()?;
     let calm = sea.slowest_lockout(DARK)?;
-    hide_two_thirds(&mut sea, Nat::Cone)?;
+    hide_two_thirds(&mut sea, nat)?;
     let hidden = sea.slowest_lockout(DARK)?;
     assert!(hidden * 2 <= calm * 3, "{hidden:?}, against {calm:?}");
     Ok(())

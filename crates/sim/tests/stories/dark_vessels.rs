@@ -284,13 +284,7 @@ fn a_node_that_has_only_certificates_forgets_that_its_clock_was_fast_at_a_start(
     let (mut fleet, mut crews) = fleet_with_a_guest()?;
     fleet.hosts[VESSEL].crash();
     fleet.hosts[VESSEL].clock_skew_ms = 86_400_000;
-    fleet.hosts[VESSEL].meddler = Some(Box::new(|node, now, input, out| {
-        use Message::{Beats, Events, Round};
-        let is_round = |bytes| matches!(codec::decode(bytes), Ok(Beats(_) | Events(_) | Round(_)));
-        if !matches!(&input, Input::Received { bytes, .. } if is_round(bytes)) {
-            node.step(now, input, out);
-        }
-    }));
+    fleet.hosts[VESSEL].meddler = Some(without_rounds());
     fleet.start(VESSEL);
     fleet.hosts[VESSEL].clock_skew_ms = 0;
     crews.work(&mut fleet, seconds(90))?;

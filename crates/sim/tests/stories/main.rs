@@ -94,3 +94,14 @@ fn carries_events(effect: &Effect) -> bool {
     let Effect::Send { bytes, .. } = effect else { return false };
     matches!(codec::decode(bytes), Ok(Beats(_) | Parcel(_) | Events(_) | Round(_)))
 }
+
+/// A node that gets no rounds, and so has only certificates to go by.
+fn without_rounds() -> tidewatch_liars::Step {
+    Box::new(|node, now, input, out| {
+        use Message::{Beats, Events, Round};
+        let is_round = |bytes| matches!(codec::decode(bytes), Ok(Beats(_) | Events(_) | Round(_)));
+        if !matches!(&input, tidewatch_node::Input::Received { bytes, .. } if is_round(bytes)) {
+            node.step(now, input, out);
+        }
+    })
+}

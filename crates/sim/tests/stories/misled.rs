@@ -24,6 +24,15 @@ fn with_a_large_ledger() -> Result<(Fleet, Crews), Violation> {
 
 #[test]
 fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outcome {
+    keep_the_minute_beside_misleaders(true)
+}
+
+#[test]
+fn with_only_certificates_the_minute_is_still_kept_beside_misleaders() -> Outcome {
+    keep_the_minute_beside_misleaders(false)
+}
+
+fn keep_the_minute_beside_misleaders(has_rounds: bool) -> Outcome {
     [&[FALSIFIER][..], &[FALSIFIER, DRIBBLER, STALLER, 6, 7]].into_par_iter().try_for_each(
         |liars| {
             let (mut fleet, mut crews) = with_a_large_ledger()?;
@@ -31,6 +40,7 @@ fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outc
             fleet.hosts[VESSEL].crash();
             fleet.hosts[VESSEL].set_capacity(THIN);
             crews.work(&mut fleet, seconds(20))?;
+            fleet.hosts[VESSEL].meddler = (!has_rounds).then(without_rounds);
             fleet.start(VESSEL);
 
             let mut due = Vec::new();
@@ -48,7 +58,7 @@ fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outc
                     assert_eq!(verdict(&fleet, VESSEL, ours), Some(Ok(())), "{liars:?}");
                 }
             }
-            assert!(status(&fleet, VESSEL).state == State::Live);
+            assert_eq!(status(&fleet, VESSEL).state == State::Live, has_rounds);
             assert_eq!(ledger_bytes_sent(&fleet), 0, "{liars:?}");
             Ok(())
         },

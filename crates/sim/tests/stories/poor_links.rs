@@ -97,6 +97,15 @@ fn a_follower_stays_within_the_minute_and_has_its_say_while_a_backlog_is_ordered
 
 #[test]
 fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome {
+    work_a_large_ledger_out(true)
+}
+
+#[test]
+fn with_only_certificates_a_large_ledger_is_still_worked_out() -> Outcome {
+    work_a_large_ledger_out(false)
+}
+
+fn work_a_large_ledger_out(has_rounds: bool) -> Outcome {
     let (mut fleet, mut crews) = settled(16)?;
     for turbine in 0..600 {
         lock_out(&mut fleet, turbine % 15, &format!("T{turbine}-far")).unwrap();
@@ -106,13 +115,14 @@ fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome 
     fleet.hosts[15].crash();
     fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
     crews.work(&mut fleet, seconds(20))?;
+    fleet.hosts[15].meddler = (!has_rounds).then(without_rounds);
     fleet.start(15);
     crews.work(&mut fleet, seconds(30))?;
 
     let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
     crews.work(&mut fleet, seconds(45))?;
     let Status { position, state, history_missing, .. } = status(&fleet, 15);
-    assert!(state == State::Live && position > due, "at {position} of {due}");
+    assert!((state == State::Live) == has_rounds && position > due, "at {position} of {due}");
     assert_eq!(history_missing.0, 0);
     assert_eq!(ledger_bytes_sent(&fleet), before);
     Ok(())
@@ -171,16 +181,16 @@ fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome
 
 #[test]
 fn a_follower_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
-    keep_the_minute_among_flooders(76_000)
+    keep_the_minute_among_flooders(76_000, true)
 }
 
 #[test]
 fn a_node_that_can_barely_vote_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
-    keep_the_minute_among_flooders(128_000)
+    keep_the_minute_among_flooders(128_000, false)
 }
 
 /// The first two push more than its link can bring, and the third fills the order.
-fn keep_the_minute_among_flooders(down_bits_s: u64) -> Outcome {
+fn keep_the_minute_among_flooders(down_bits_s: u64, must_be_lean: bool) -> Outcome {
     let mut layout = Layout { watches_signatures: false, ..Layout::new(42, Profile::GEO) };
     layout.tuning.mesh.degree = 6;
     let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
@@ -202,6 +212,7 @@ fn keep_the_minute_among_flooders(down_bits_s: u64) -> Outcome {
         let due = fleet.audit().position();
         crews.work(&mut fleet, seconds(60))?;
         let Status { position, .. } = status(&fleet, 41);
+        assert!(fleet.hosts[41].node().unwrap().mesh().is_lean() || !must_be_lean);
         assert!(position >= due, "at {position} of {due}");
         assert_eq!(verdict(&fleet, 41, ours), Some(Ok(())));
     }
