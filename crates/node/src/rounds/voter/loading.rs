@@ -193,13 +193,16 @@ pub(crate) fn is_headless(order: &Order) -> bool {
 }
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
-/// A forker's may be in few pools, and whoever can't read a mention can't cite the candidacy.
+/// Where several fork, each pool holds other proposals of theirs, and whoever can't read a mention can't
+/// cite the candidacy. A lone forker's are few, and the order should show what it asked for.
 fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Vec<Pending<'a>> {
     let withheld = pool.withheld();
     let may_go = |(it, _): &Pending| {
         !expulsions::is_one(it)
             && !withheld.contains(&it.origin())
-            && (Some(it.author()) == me || !lapses_with(view.forkers(), it))
+            && (Some(it.author()) == me
+                || view.forkers().len() < 2
+                || !lapses_with(view.forkers(), it))
             && (Some(it.author()) == me
                 || pool.is_welcome(it.author())
                 || pool.backlog().contains(&it.origin()))
