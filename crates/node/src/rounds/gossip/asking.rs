@@ -36,7 +36,8 @@ pub(super) struct Asking {
     asked: BTreeMap<(Height, Why), Asked>,
     /// How many answers each neighbour may still send for a round, and until when.
     awaited: BTreeMap<(Height, MemberId), (u32, Duration)>,
-    /// How often it has asked since a want was last answered by itself.
+    /// On how many ticks it has asked since a want was last answered by itself. Many wants at once count as
+    /// one, since none has had time to be answered.
     in_vain: u32,
 }
 
@@ -94,6 +95,7 @@ impl Asking {
             )
         });
         let (mut questions, mut room) = (Vec::new(), WANTS_PER_TICK_MAX);
+        let mut has_asked = false;
         for need in needs {
             if room == 0 {
                 break;
@@ -110,7 +112,7 @@ impl Asking {
             let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
-            self.in_vain = self.in_vain.saturating_add(u32::from(!is_optional));
+            has_asked |= !is_optional;
             let is_failing = match asked.count {
                 1 => self.in_vain > IN_VAIN_MAX && !is_optional && !around.is_lean,
                 count => count > 2 && (count - 1).is_power_of_two(),
@@ -123,6 +125,7 @@ impl Asking {
             }
             questions.push(Question { need, peers, is_first: asked.count == 1, whole });
         }
+        self.in_vain = self.in_vain.saturating_add(has_asked.into());
         questions
     }
 }
