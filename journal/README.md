@@ -655,3 +655,5 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [flooded-1: a liar's pages came slowly](bugs/flooded-1-a-liars-pages-came-slowly.md)
 - [returns-25: a quick return could hide a fork](bugs/returns-25-a-quick-return-hid-a-fork.md)
 - [review-4: a flaw that the model could not find](bugs/review-4-a-flaw-that-the-model-could-not-find.md)
+- [Strangers, modems and a forger](bugs/networks-1-strangers-modems-and-a-forger.md)
+- [trust-1: an honest relay was blamed for what it passed on trust](bugs/trust-1-an-honest-relay-was-blamed.md)
