@@ -424,3 +424,28 @@ Each was played once, with every fault and the sites, on one busy machine.
 | e4de99da+ | 414845220 | yes | Nothing. It examined 128. |
 
 All those are mended. e4de99da+ is that commit with the change that became 76bb1a6d.
+
+## The first runs with lists, guests and paths
+
+Real processes of d2c205f0 in the dev profile, under a load of 90 to 200 on 32 cores. Each seed was fresh, and played once. The two fleets of 13 shared out the 43 faults, and ten sites were not played.
+
+| Seed | Nodes | Register | Played | Calls | Held | Broken | Slowest return |
+|---|---|---|---|---|---|---|---|
+| 586568780 | 13 | yes | 22 faults; narrows, worksite | 181,816 | 74 | 0 | 6 s |
+| 880415208 | 13 | no | The other 21; liars, captured | 127,324 | 107 | **1** | 6 s |
+| 611209038 | 31 | yes | 15 faults | 192,460 | 53 | **1** | 13 s |
+
+Each breach is one call, under C5. We read both as faults of the check, which is unchanged, so both runs stand as not clean.
+
+- `writes_are_taken`: a write was sent to a node with a full disk at 173.11 s. The node was killed at 173.37 and started at 173.43, and the client noted its `disk_failed` at 173.72. The excuse looks only at that last time.
+- `a_lost_disk_takes_no_proposal`: a removed node, whose disk had been lost earlier, said 409 `not_a_member` at 587.58 s. A status that came at 587.59 had `has_been_live`. The check took the next,
+  which came after the node had started itself again under a new key.
+
+The lab played two mixes of nine liars among 30, with a register and two vessels on 128 kbit/s.
+
+| Seed | Liars | Outcome |
+|---|---|---|
+| 2659088932 | forge, spoil-total, garbage, false-citation, fork, fork-list | Held. The forkers were expelled in 16 s, and the p99 to final was 11.6 s. |
+| 3726251102 | halve, withhold, pad-hints, spoil-list, twin, fork-bomb | **Broken:** one of two twins was never expelled, and the other only after 108 s. We had marked twins as provable, which they need not be: that one logged that it had stopped voting. The p99 was 22.8 s. |
+
+Cases of our own found [five faults of paths](../bugs/networks-1-strangers-modems-and-a-forger.md), of which one is mended.
