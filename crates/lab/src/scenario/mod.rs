@@ -51,7 +51,7 @@ pub struct Scenario {
     groups: BTreeMap<String, Size>,
     #[serde(default)]
     links: Vec<OwnLink>,
-    /// A group whose links are too thin to vote on.
+    /// A group whose links are thin enough to be outrun.
     followers: Option<String>,
     /// A group of platforms at which crews go through a whole boarding, again and again.
     boarded: Option<String>,
