@@ -45,3 +45,27 @@ A push needs no round trip. The changes in each row were measured only together.
 - **A bid from a distant guest.** It would have to aim a round further ahead, which is what a candidacy costs.
 - **A second host that streams too.** It would double the bytes to save the few seconds that a change of host takes.
 
+## Figures
+
+| Simulated, 48 members of which six are guests (`sim/tests/guests.rs`) | |
+|---|---|
+| On 64 kbit/s down and 32 up: a dispatch until final; from then until it has all that a permit takes. The slowest of six. | 5.4 s; 6.7 s |
+| A vessel with a budget, both ways, with next to no telemetry: idle; 200 decisions a minute | 14; 45 kbit/s |
+| A lone proposal at a platform: idle; busy | 2.7 to 3.0 s; 2.9 to 3.4 s |
+| The same at a guest | 4.6 to 4.8 s; 4.6 to 6.3 s |
+| Rounds in half a minute: with votes to spare; when guests' are needed | 46; 25 |
+
+| Real processes, of a debug build on a crowded machine, with no telemetry | |
+|---|---|
+| `guests` at 32, seed 51404317: its four vessels, two of them on 64 kbit/s | Live in every sample. Their own decisions took 4.2 to 10.1 s, and plain reads up to 5.9 s. |
+| Their traffic, both ways: while the fleet was only read; at 200 decisions a minute | 22 to 25; 30 to 53 kbit/s |
+| Seven platforms that were down for 50 s | Back in 7.2 s |
+| An idle fleet of 28 on loopback: a vessel with a budget; one with none; a platform | 21 to 24; 85; 102 kbit/s |
+
+So only a node that has a host is nearly silent. The others' cost is some three small packets a second on each link.
+
+**At 480 the story of permits failed.** With all 60 vessels on 64 kbit/s, each sending out a crew, one stopped being live, and the run ended there with no figure (ea129dc7, `GUESTS_MEMBERS=480`).
+It was not traced. Our guess is signs of life: 60 vessels and 60 platforms give about 24 kbit/s of them, beside the rounds. A single thin vessel at 480 was not run, and nor was a return after three days.
+
+**After a short cut** of 6 to 25 s, a fifth of 64 members were level in 3 to 12 s, half of them on 300 to 500 kbit/s. That is far from two round trips. Handshakes and telemetry overfill the link for the first five seconds.
+Holding back the credit of peers that are only just back gained one or two seconds.
