@@ -37,6 +37,9 @@ A push needs no round trip. The changes in each row were measured only together.
   following: a lean node that is outrun takes only entries (`node/lag.rs`). It is a few lines, and has no messages of its own.
 - **Markers kept the fleet awake.** A guest that does not sign sends a marker every 7 s, and it signs only in an idle fleet. Six of them held 48 members at 70 rounds a minute, where idle is 21.
   A marker that nobody waits for is now *routine*, and wakes nobody.
+- **A link that fades to 40 kbit/s stayed full for half a minute**, though the node was lean in 4 s. Its terms could not get out, so hosts sent at once as if to a wide link, and those that it had shed
+  called again about once a second. A saved update was on one disk for up to 39 s. The guest now asks for its pace in every summary, dials nobody in place of a silent neighbour, and is left alone
+  by those that it has hung up on. The first two by themselves gained nothing. With all three, the worst of each of twelve seeds was 10 to 24 s, over the first 44 s of the fade.
 - **Telling its last rounds later.** They draw long answers, so we put them off until the node was level. By then it had signed again, the fleet had let go of what it kept for it, and a fork went unproven. That was undone.
 
 ## Not tried

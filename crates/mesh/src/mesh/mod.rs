@@ -93,6 +93,7 @@ pub struct Mesh {
     hang_ups: MemberSet,
     displaced_for: BTreeMap<MemberId, Duration>,
     banished_until: BTreeMap<MemberId, Duration>,
+    left_alone_until: BTreeMap<MemberId, Duration>,
 
     book: Book,
     uplinks: Uplinks,
@@ -144,6 +145,7 @@ impl Mesh {
             hang_ups: MemberSet::new(),
             displaced_for: BTreeMap::new(),
             banished_until: BTreeMap::new(),
+            left_alone_until: BTreeMap::new(),
             book: Book::default(),
             uplinks: Uplinks::default(),
             calls: Calls::default(),
@@ -395,6 +397,13 @@ impl Mesh {
             self.calls.note_sent(now, peer);
             if now >= link.connected_at + HANG_UP_AFTER {
                 self.dialer.reset_back_off(&MemberSet::from_iter([peer]));
+            }
+            if link.dialed
+                && now < link.connected_at + HANG_UP_AFTER * 2
+                && !self.partners.contains(peer)
+                && !self.feeds.contains(peer)
+            {
+                self.leave_alone(peer);
             }
             self.work_at = now;
         }

@@ -20,6 +20,7 @@ use crate::paths::Goal;
 
 /// After this much silence we look for a replacement.
 pub(super) const REPLACE_AFTER: Duration = Duration::from_secs(4);
+const EASILY_FILLED_BITS_S: u64 = 100_000;
 /// The grid is public, so liars could be all of a node's partners. It draws these beside them.
 const DRAWN_MIN: usize = 2;
 const SHED_EVERY: Duration = Duration::from_secs(3);
@@ -30,6 +31,7 @@ const SHED_SURPLUS_MIN: usize = 3;
 const DISPLACE_EVERY: Duration = Duration::from_secs(2);
 /// and for any one caller this often, so that liars can neither hold every place nor churn them.
 const DISPLACE_FOR_ONE_EVERY: Duration = Duration::from_secs(600);
+const LEFT_ALONE_FOR: Duration = Duration::from_secs(45);
 const BANISHED_FOR: Duration = Duration::from_secs(300);
 
 impl Mesh {
@@ -38,6 +40,13 @@ impl Mesh {
     pub fn banish(&mut self, now: Now, peer: MemberId) {
         self.banished_until.insert(peer, now.uptime + BANISHED_FOR);
         self.hang_up(now.uptime, peer);
+    }
+
+    /// For a neighbour that may have hung up because its link is full, before it could say so. Calls would
+    /// keep it full, so it is not called for a while unless this node is in need. It may call.
+    pub fn leave_alone(&mut self, peer: MemberId) {
+        self.left_alone_until
+            .insert(peer, self.work_at + LEFT_ALONE_FOR.mul_f64(self.rng.random_range(0.7..2.0)));
     }
 
     pub(super) fn banished(&self, now: Duration) -> MemberSet {
@@ -204,7 +213,12 @@ impl Mesh {
     }
 
     pub(super) fn dial(&mut self, now: Duration) {
-        let (links, drawn) = self.count(now);
+        let (mut links, mut drawn) = self.count(now);
+        // Silence on such a link most likely means that it is full, and handshakes would keep it so.
+        if self.measured.down_bits_s < EASILY_FILLED_BITS_S {
+            links = self.links.iter().filter(|it| !it.is_leaving() && !it.is_local()).count();
+            drawn = self.links.iter().filter(|it| !it.is_leaving() && self.is_drawn(it)).count();
+        }
         let (out_of_reach, mut usual) = (self.out_of_reach(), self.usual_target());
         // The platforms that take calls have no room for all the links that the rest would like.
         if self.others > self.tuning.degree && !out_of_reach.is_empty() {
@@ -221,9 +235,15 @@ impl Mesh {
         let partners = self.partners_to_call().difference(&out_of_reach);
         // A lean node finds its own links. But one that is in need may call on anyone.
         let is_at_ease = self.others > self.tuning.degree && !self.starved && links >= usual / 2;
+        self.left_alone_until.retain(|_, until| now < *until);
+        let mut dialable = self.dialable.difference(&self.banished(now));
+        if is_at_ease && (self.reaches_quorum() || self.measured.down_bits_s < EASILY_FILLED_BITS_S)
+        {
+            dialable = dialable.difference(&self.left_alone_until.keys().copied().collect());
+        }
         let outlook = Outlook {
             roster: &self.roster,
-            dialable: &self.dialable.difference(&self.banished(now)),
+            dialable: &dialable,
             linked: &self.linked().union(&self.calls.members()),
             reached: self.routes.reached(),
             stand_ins: &self

@@ -438,7 +438,7 @@ impl Gossip {
 
     /// The relays that this node takes sums from, and whether it takes each one's row and column.
     pub fn subscriptions(&self, mesh: &Mesh) -> [MemberSet; 2] {
-        let mut feeds = [(); 2].map(|()| MemberSet::from_iter(self.host()));
+        let mut feeds = self.hosting.lines();
         for (line, relay) in self.feeds.relays() {
             feeds[mesh.grid().direction(line)].insert(relay);
         }

@@ -13,7 +13,7 @@ use tidewatch_order::{CARGO_REACH, Citation};
 
 use super::super::answers::Held;
 use super::super::{Inbox, held};
-use super::{NEAR_ROUNDS, ROOMY_BITS_S};
+use super::NEAR_ROUNDS;
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::wire::presence::{self, Sign};
@@ -43,6 +43,7 @@ struct Guest {
     /// It is on this node's LAN, and takes none of its uplink.
     is_local: bool,
     /// As it has said.
+    is_roomy: bool,
     frontier: Height,
     certified: Height,
     /// The lowest round that it is sent.
@@ -63,6 +64,7 @@ impl Guests {
         if is_local || self.remote() < GUESTS_MAX || self.contains(peer) {
             let guest = self.0.entry(peer).or_default();
             (guest.is_local, guest.frontier) = (is_local, theirs.frontier);
+            guest.is_roomy = theirs.lines == [true; 2];
             guest.certified = theirs.certified.max(guest.certified);
         }
     }
@@ -97,15 +99,16 @@ impl Guests {
         mesh: &Mesh,
         post: &mut Post,
     ) -> MemberSet {
-        let (now, informed) = (post.now.uptime, post.informed.clone());
+        // One that has fallen silent may have a full link, or another host by now.
+        let (now, informed) = (post.now.uptime, post.informed.intersection(mesh.responsive()));
         let up_bits_s = post.budget.capacity().up_bits_s / self.remote().max(1) as u64;
         for (&peer, guest) in self.0.iter_mut().filter(|it| informed.contains(*it.0)) {
             let down_bits_s = mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
-            let pace = match down_bits_s {
+            let pace = match guest.is_roomy {
                 _ if guest.is_local => Pace::BitsS(f64::INFINITY),
                 // They take so much of such a link that whatever had to be sent again would overfill it.
-                ..ROOMY_BITS_S => Pace::Credit,
-                _ => Pace::BitsS(down_bits_s.min(up_bits_s).max(1) as f64 * LINK_SHARE),
+                false => Pace::Credit,
+                true => Pace::BitsS(down_bits_s.min(up_bits_s).max(1) as f64 * LINK_SHARE),
             };
             Serving { peer, guest, pace, sent_bytes: 0, agreement, rounds, post }.serve();
         }

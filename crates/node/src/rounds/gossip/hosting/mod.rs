@@ -48,6 +48,8 @@ pub(super) struct Hosting {
     /// Whose beats this node has spread.
     sponsored: BTreeMap<Height, MemberSet>,
     is_guest: bool,
+    /// Its link has room for rounds that do not wait for its credit.
+    is_roomy: bool,
     /// While it is coming back, when it was last behind.
     behind_at: Option<Duration>,
     host: Option<Host>,
@@ -82,6 +84,13 @@ impl Hosting {
     pub fn unlink(&mut self, peer: MemberId) {
         self.guests.dismiss(peer);
         self.host.take_if(|host| host.peer == peer);
+    }
+
+    /// A guest asks its host for a row, and for a column too if the rounds may be sent at once. That goes
+    /// in every summary, so it gets out of a link that is too full for news of its capacity to.
+    pub fn lines(&self) -> [MemberSet; 2] {
+        let host = self.host.as_ref().map(|it| it.peer);
+        [host, host.filter(|_| self.is_roomy)].map(MemberSet::from_iter)
     }
 
     /// What the host always has credit for.
@@ -169,6 +178,7 @@ impl Gossip {
         rng: &mut impl Rng,
     ) {
         self.review_return(now, is_direct, around);
+        self.hosting.is_roomy = around.down_bits_s >= ROOMY_BITS_S;
         let excused_until = now + NOTICE.max(around.timing.round_trip() * 4);
         self.hosting.excused_until.extend(self.host().map(|host| (host, excused_until)));
         if !around.is_lean || around.is_open_to_all() {
