@@ -206,7 +206,11 @@ impl Mesh {
             )
         };
         let spares = (0..self.links.len()).filter(|&at| spare(&self.links[at]) == Some(true));
-        if let Some(at) = spares.max_by_key(|&at| self.links[at].seniority) {
+        // One that kept only lean neighbours would have no host, and no sound route.
+        let is_useless = |link: &Link| self.is_lean && self.lean_peers.contains(link.peer);
+        if let Some(at) =
+            spares.max_by_key(|&at| (is_useless(&self.links[at]), self.links[at].seniority))
+        {
             self.links[at].leave_at = Some(now + LEAVE_NOTICE);
             self.are_routes_stale = true;
         }
