@@ -190,10 +190,13 @@ fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox
     let is_here = |(place, hash): (Place, _)| {
         place.is_in(view, round, hash) || solos.waiting.contains_key(&(place, hash))
     };
-    let has_cited = |above| {
+    let count_lacking = |above| {
         let cited = bodies(above).flatten().flat_map(Place::cited_by);
-        cited.filter(|(place, _)| place.below(view.at(above)) == Some(view.at(round))).all(is_here)
+        let cited = cited.filter(|(place, _)| place.below(view.at(above)) == Some(view.at(round)));
+        BTreeSet::from_iter(cited.filter(|&it| !is_here(it))).len()
     };
+    // No round waits for cargo, so one piece that the pushes missed is asked for by itself, if it wins.
+    let has_cargo = solos.firsts.keys().any(|place| place.slot().is_some());
     let is_readable = |parcel: &Parcel| match &parcel.event {
         _ if parcel.abridged.is_some() => false,
         Solo::List(list) => list.event.members.is_subset(sums.signatures.authors()),
@@ -205,8 +208,8 @@ fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox
         .any(|(&place, &hash)| matches!(place, Place::List(_)) && is_here((place, hash)))
         && solos.waiting.values().all(|it| is_readable(&it.parcel))
         && bodies(round).all(|it| it.is_some())
-        && has_cited(round + 1)
-        && has_cited(round + 2)
+        && count_lacking(round + 1) <= usize::from(has_cargo)
+        && count_lacking(round + 2) == 0
 }
 
 impl Ord for Lack {
