@@ -159,6 +159,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [What the fixes of 0.1.0 cost](design/what-the-fixes-of-0.1.0-cost.md)
 - [0.2.0 beside 0.1.0, at 480](design/0.2.0-beside-0.1.0.md)
 - [A price on computing](design/a-price-on-computing.md)
+- [The figures of the old rounds](design/figures-of-the-old-rounds.md)
+- [The rounds of lists on 480 real processes: every run](design/lists-at-480.md)
 
 ## Bugs
 
@@ -657,3 +659,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [review-4: a flaw that the model could not find](bugs/review-4-a-flaw-that-the-model-could-not-find.md)
 - [Strangers, modems and a forger](bugs/networks-1-strangers-modems-and-a-forger.md)
 - [trust-1: an honest relay was blamed for what it passed on trust](bugs/trust-1-an-honest-relay-was-blamed.md)
+- [A node that came back fetched rounds that it already held](bugs/a-returner-fetched-rounds-that-it-held.md)

@@ -60,9 +60,9 @@ The whole of `fade-third` was then run once on that machine, with the four chang
 with 7 bodies and at most 25, and every tested promise held. **That is still over the mark**, and the last node learnt a verdict 43 s late at the p99. But the collapse is gone,
 and the counts show what to cut next, so we go on with this design and do not build full citations.
 
-## Why main still has the old rounds
+## Why main kept the old rounds for a time
 
-The branch has never passed the whole of CI, and the four changes have had little but the runs above. These are open on it. All but the last are simulated.
+This is how it stood then. [It has since been merged](lists-at-480.md). The branch has never passed the whole of CI, and the four changes have had little but the runs above. These are open on it. All but the last are simulated.
 
 - 159 liars who send each event to half of the fleet all but halt it: four rounds in 30 s. 159 forkers give a p99 of 22 to 32 s.
 - Nodes that return on 180 to 300 kbit/s behind deep queues stay 20 to 50 rounds behind, which fails two stories of `deadlines`.
