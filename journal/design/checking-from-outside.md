@@ -435,7 +435,7 @@ Real processes of d2c205f0 in the dev profile, under a load of 90 to 200 on 32 c
 | 880415208 | 13 | no | The other 21; liars, captured | 127,324 | 107 | **1** | 6 s |
 | 611209038 | 31 | yes | 15 faults | 192,460 | 53 | **1** | 13 s |
 
-Each breach is one call, under C5. We read both as faults of the check, which is unchanged, so both runs stand as not clean.
+Each breach is one call, under C5. Two readers of the records each took both for faults of the check, which is unchanged, so both runs stand as not clean.
 
 - `writes_are_taken`: a write was sent to a node with a full disk at 173.11 s. The node was killed at 173.37 and started at 173.43, and the client noted its `disk_failed` at 173.72. The excuse looks only at that last time.
 - `a_lost_disk_takes_no_proposal`: a removed node, whose disk had been lost earlier, said 409 `not_a_member` at 587.58 s. A status that came at 587.59 had `has_been_live`. The check took the next,

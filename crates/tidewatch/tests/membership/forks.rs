@@ -16,15 +16,20 @@ const FOUNDERS: [&str; 4] = ["a", "b", "c", "d"];
 const SUMS: [&str; 2] = ["/evidence/sums/0", "/evidence/sums/1"];
 const CLAIMS: [&str; 2] = ["/evidence/claims/first", "/evidence/claims/second"];
 
-/// It forks its beats and its bids together, and either proof may be the first.
+#[test]
+fn a_later_member_that_forks_only_its_beats_is_proven_by_two_sums() {
+    a_later_member_is_proven("fork", "d", &[("two events", SUMS)]);
+}
+
+/// One that holds a turbine forks its beats and its bids together, and either proof may be the first.
 #[test]
 fn a_later_member_that_forks_its_events_is_proven_with_genesis_alone() {
-    a_later_member_is_proven("fork", &[("two events", SUMS), ("two bids", CLAIMS)]);
+    a_later_member_is_proven("fork", "e", &[("two events", SUMS), ("two bids", CLAIMS)]);
 }
 
 #[test]
 fn a_later_member_that_forks_its_observed_stream_is_proven_with_genesis_alone() {
-    a_later_member_is_proven("fork-stream", &[("two histories", CLAIMS)]);
+    a_later_member_is_proven("fork-stream", "e", &[("two histories", CLAIMS)]);
 }
 
 #[test]
@@ -79,12 +84,12 @@ fn a_refounding_leaves_out_a_proven_forker_unless_it_is_told_to_keep_it() {
     );
 }
 
-fn a_later_member_is_proven(character: &str, forks: &[(&str, [&str; 2])]) {
+fn a_later_member_is_proven(character: &str, holder: &str, forks: &[(&str, [&str; 2])]) {
     let mut office = Office::found(&FOUNDERS);
     let load = office.load(&["a", "b"]);
     office.new_node("e", "");
     office.take_in("e", "a");
-    let held = office.grant("e", lockout("T1"));
+    let held = office.grant(holder, lockout("T1"));
 
     office.start_liar("e", character);
     for name in FOUNDERS {

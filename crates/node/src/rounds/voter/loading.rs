@@ -194,7 +194,7 @@ pub(crate) fn is_headless(order: &Order) -> bool {
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
 /// Where several fork, each pool holds other proposals of theirs, and whoever can't read a mention can't
-/// cite the candidacy. A lone forker's are few, and the order should show what it asked for.
+/// cite the candidacy. A lone forker is soon expelled, and the order should show what it asked for.
 fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Vec<Pending<'a>> {
     let withheld = pool.withheld();
     let may_go = |(it, _): &Pending| {
