@@ -43,12 +43,23 @@ impl Frames {
         self.at(std::slice::from_ref(&(HEADER_BYTES..HEADER_BYTES + FRAME_BYTES + length)))
     }
 
-    /// Shows each record as it is stored, with where its frame lies, up to any flaw. Says whether nothing
+    /// Shows each record in the newest form, with where its frame lies, up to any flaw. Says whether nothing
     /// sound comes after that, as when a write is under way.
     pub fn walk(&self, mut visit: impl FnMut(Range<usize>, &[u8])) -> io::Result<bool> {
         let (bytes, mut at) = (self.bytes(0..self.identity.1)?, HEADER_BYTES);
         while let Some(frame) = self.salt.frame(&bytes, at) {
-            visit(at..frame.end, frame.record);
+            match self
+                .form
+                .format
+                .translation
+                .as_ref()
+                .map(|it| (it.read)(self.form.item, frame.record))
+            {
+                None => visit(at..frame.end, frame.record),
+                Some(Some(record)) if !record.is_empty() => visit(at..frame.end, &record),
+                Some(Some(_left_out)) => {}
+                Some(None) => return Ok(false),
+            }
             at = frame.end;
         }
         Ok((at..bytes.len()).all(|at| self.salt.frame(&bytes, at).is_none()))
