@@ -7,6 +7,7 @@
 mod browse;
 mod clock;
 mod config;
+mod dating;
 mod identity;
 mod isolation;
 mod readings;

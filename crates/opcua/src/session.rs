@@ -18,6 +18,7 @@ use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
 use crate::config::Source;
+use crate::dating::Dating;
 use crate::identity::{APPLICATION, Identity};
 
 /// Best first. The older ones rest on SHA-1.
@@ -71,7 +72,12 @@ pub async fn run(
     let user = source.login.as_ref().map_or(IdentityToken::Anonymous, |login| {
         IdentityToken::new_user_name(&login.user, login.password.as_str())
     });
-    let (session, connection) = client.connect_to_endpoint_directly(endpoint, user)?;
+    let (session, connection) = client
+        .session_builder()
+        .connect_to_endpoint_directly(endpoint)?
+        .user_identity_token(user)
+        .with_connector(Dating)
+        .build(client.certificate_store().clone())?;
 
     let work = async {
         timeout(SILENCE_MAX, session.wait_for_connection()).await.context("no session")?;
