@@ -51,7 +51,6 @@ impl Transport for DatingTransport {
         let polled = self.tcp.poll().await;
         let mut channel = self.state.secure_channel().write();
         if channel.token_created_at().is_null() {
-            tracing::warn!("DATED");
             let dated = ChannelSecurityToken {
                 channel_id: channel.secure_channel_id(),
                 token_id: channel.token_id(),

@@ -55,6 +55,14 @@ impl Rounds {
                 None => packets.push(vec![proposal.into()]),
             }
         }
+        // In an idle fleet no packet follows to show that this one was lost, which would cost a second.
+        if let ([packet], Some(host)) = (&packets[..], host)
+            && self.voter.cadence.is_idle()
+        {
+            let mut others = scene.neighbours.responsive(scene.mesh);
+            let second = others.find(|(peer, summary)| *peer != host && summary.relays);
+            second.inspect(|&(peer, _)| self.gossip.entrust(peer, packet.clone()));
+        }
         let sponsors = sponsors.into_iter().choose_multiple(scene.rng, packets.len());
         for (packet, &sponsor) in packets.into_iter().zip(sponsors.iter().cycle()) {
             self.gossip.entrust(sponsor, packet);

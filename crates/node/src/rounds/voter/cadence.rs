@@ -95,8 +95,11 @@ impl Cadence {
 
     /// An idle fleet may be woken at any moment, so the candidates of the rounds below this stand now.
     pub fn may_begin_below(&self) -> Round {
-        let is_idle = self.pace.period > self.pace.busy_period;
-        if is_idle { self.frontier.round + 1 + Round::from(self.has_begun()) } else { 0 }
+        if self.is_idle() { self.frontier.round + 1 + Round::from(self.has_begun()) } else { 0 }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pace.period > self.pace.busy_period
     }
 
     pub fn frontier(&self) -> Height {
