@@ -660,3 +660,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Strangers, modems and a forger](bugs/networks-1-strangers-modems-and-a-forger.md)
 - [trust-1: an honest relay was blamed for what it passed on trust](bugs/trust-1-an-honest-relay-was-blamed.md)
 - [A node that came back fetched rounds that it already held](bugs/a-returner-fetched-rounds-that-it-held.md)
+- [Four failures in the first whole run of the merged rounds](bugs/four-failures-of-the-merged-rounds.md)

@@ -46,7 +46,7 @@ pub async fn run(
     identity: &Identity,
     job: impl AsyncFnOnce(&Session) -> Result<Infallible>,
 ) -> Result<Infallible> {
-    let mut client = ClientBuilder::new()
+    let client = ClientBuilder::new()
         .application_name(APPLICATION)
         .application_uri(&identity.uri)
         .pki_dir(&identity.pki)
