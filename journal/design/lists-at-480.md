@@ -87,3 +87,23 @@ Leaving early shows no gain here. In the two undisturbed pairs the calm's p50 is
 | leo 33342797 | steady | 9.2/24.0 | 29.6 | 15+ | 6/19 | .063 | 979 | | **23.98**; 11 held; 31.4 busy, so out of processor; p99 to save 11.7; settled in 116 |
 
 cgnat did not fit.
+
+## 4. 8b359eb0, one run each
+| scenario, seed | phase | final | last | read | bodies | cores | kbit | whole run |
+|---|---|---|---|---|---|---|---|---|
+| thin-links 24796314 | steady | 5.1/6.5 | 6.9 | 4.8 | 3/6 | .044 | 677 | 6.50; **BROKEN: saved updates survive (6133), one observed state (4)**; never settled; 22.3 busy, 0.6 stolen |
+| own-farm 647567171, **settling cut from 900 s to 30** | warm-up | 5.4/8.5 | 9.1 | 5.1 | 5/12 | .048 | 770 | 7.67; **BROKEN: saved updates survive (586497), one observed state (65)**; never settled; 23.0 busy |
+| | steady | 5.0/7.5 | 8.0 | 5.3 | 3/10 | .045 | 605 | 603 kbit in, 64 kB/s written |
+
+thin-links, unchanged: "fleet/e567/transfers/5 is 1363 at v027, after 1372 writes"; "v027 and p352 differ in 0 keys whose writers' last batches both hold, and 323 of 1 authors of whom one lacks batches".
+Guests were 0.8/4.1 behind, and knew their own verdicts in 7.7/10.5.
+
+own-farm was a copy with its settling cut to get costs. The cut may be why it broke ("v005 and p001 differ in ... 118703 of 430 authors of whom one lacks batches"), so it neither passes nor fails the real scenario.
+Its costs are the whole fleet's means. The vessels' own were not kept.
+
+At **120 nodes**, three at once, each with 12 promises held and every goal met (figure, then goal). Only these lines were kept.
+- vessel-alongside 2504916933: p99 5.23. Live 4.5 and 1.8 (20); final 5.4 (10.6); the platform's word 5.4 (10.7); a permit 10.1 (20.1); at another node 10.3 (18.6).
+- cgnat 3247279119: **p99 15.12 over the whole run**. Behind NAT 5.1 (5.9).
+- one-uplink-farm 2013448523: p99 4.78. The eight: live 1.2 (5), final 4.0 (6.2). All: 4.2 (6.2).
+
+No time for: halvers, spoilers, minglers, three-days-dark, provider-outage at 120, fibre, two-uplinks, new-address, cgnat-symmetric.
