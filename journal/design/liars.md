@@ -284,3 +284,39 @@ Four nodes, eight seeds: one member could hear but not be heard while another fo
 minute. The forker was killed before the heal. It lost its vote in all eight, and the order stayed one. But that is
 the easy case. An honest node held both branches early in the cut, and the rest had stalled and pruned nothing. A
 fork that comes to light only after pruning is still tested in the simulator alone.
+
+## The bounds on what they can still do, as they stood at f7e1ea2f
+
+- **Use their own authority badly.** A member may write false readings, to `fleet/` keys too, and say falsely that its own
+  turbines are isolated. In a trial fleet it may lock out any free turbine and dispatch any free crew. All of it is signed. The stewards can remove the
+  member and override its grants. Nothing here checks that a reading is true.
+- **Misuse a touch of an older passkey**, which was made at a console. A captured node can turn it into a lockout, a dispatch, a lock on, a retraction, a revocation or the withdrawal
+  of what frees, or end a grant from before rules 6. It can replay a person's retraction once the fleet has forgotten it, about once a day. It can also hold back what was signed at it until that expires, and tell its own clients anything.
+- **Slow decisions down**, by several times when they are close to a third. Any member may
+  bid in any round, so it needs no high rank to hold the order up with a close election.
+  While rounds take over 2.5 s, a proposal that is about to expire does the same.
+- **Hold turbines in a refounded fleet**, some 4,000 times among all liars. That stops work there, and frees nothing. It can have a key made void once for each enrolment or removal of its owner that controllers or stewards have signed since about then. It can put each key and row of the register in doubt once, out of the same 4,000, which stops work and no lockout, lock or revocation. If it drafts or extends the refounding, it can add requests that were truly signed and never
+  ordered, beyond what any honest survivor has seen. The stewards are shown each.
+- **Fill the disk, at a bounded rate.** The order is kept for ever, and a liar can add 2.5 kB of proposals to
+  it in each round, or 88 kB when it ranks high, until it is removed. Liars can also use what the honest leave
+  of the 8 kB/s at which proposals are spread. Memory is bounded, but not tightly: each liar can make every
+  node hold 20 MiB of observed state in each of up to eight streams, and the ledger can be grown to some
+  16,000 lockouts. 39 of 120 that fill their events do that in about a minute, at some 400 entries a second.
+  Marks of made-up starts and vouches add 11 MB for 159 liars, all of which a node with an empty disk must fetch. While they stay in the fleet they can add 23 kB more
+  for each key that is replaced, so after some 800 new keys it takes over two minutes at 2 Mbit/s.
+  What they leave in the pools, 8,192 proposals at most, is ordered at some eight a round.
+- **Spoil `fleet/` keys.** Any member can overwrite, remove or delete what it has seen there. It can't reach a later write,
+  except that once a node has removed 20,480 insertions which it never drops, that node can remove no more of the liar's, and only a few at a time of each other member's. It can still delete the set.
+- **Fork a stream unproven**, by signing no place twice, if no node holds the batches between. All nodes still end with the same state.
+- **Have events held.** What a neighbour sends that is unchecked or can't be taken may fill some 4 MB, and is then dropped. An event of false evidence can take
+  seventeen times its length in every node's memory for as long, which comes to about 1.5 MB for each liar.
+- **Waste a neighbour's link.** A member can send as fast as its own link allows, whatever credit it was granted. A lean node hangs up on one that
+  pushes to it, but not on one whose flood looks like answers.
+- **Outrun a thin link.** It fetches every entry, and 128 kbit/s brings 140 a second at most. Two members that fill
+  their events stay under that, and many do not.
+- **Keep the honest from agreeing on its own readings**, by never ceasing to write. They fall behind it, now and then by
+  over a minute, and a node that starts may hold its reads for two.
+- **Hold back new rules**, with over a fifth of the weight, by never announcing them, until the stewards remove them.
+  Or announce rules and then fall silent, so that fewer are ready than it seemed: check that the honest have all upgraded.
+- **Delay a roll call**, for 20 s by claiming to be ahead, unless the caller's other neighbours are a quorum. If an honest member's clock is over 45 s from its neighbours', then by replaying
+  enough of its old words it can keep them from fetching the new ones, so that only those which are pushed get through. That matters only while the whole fleet is stalled after restarts.

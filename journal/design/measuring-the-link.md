@@ -81,3 +81,26 @@ buffer overflowing. That is the repair of rounds, which no credit holds back. A 
   the time that the link allows, so the stories of thin vessels still set caps.
 - A link that is never filled is often overstated: 2,000 for one of 650 kbit/s under full telemetry, and for one of 96 that carried 50. Such a node keeps its part
   in the rounds until it overflows, though its bursts are slower than its neighbours'.
+
+## The estimate and the credit, as they stood at f7e1ea2f
+
+| Most peers' samples show | The estimate |
+|---|---|
+| More delay than the bytes ahead and jitter explain | Falls to what was delivered. Nine tenths of it are used, so the queue drains. |
+| A queue that stays when we give way | It is another's, or a longer route. The node takes back up to half of the link. |
+| Loss, but no queue | Stays, unless under half of it arrives. |
+| Bursts that went through faster | Rises at once. |
+| Nothing either way | Creeps up near the last limit, and climbs elsewhere. |
+
+The rest of the node, and its neighbours, go by a steadier *capacity*, which falls only on repeated evidence, or when a deep queue shows that it has halved. It is taken for
+2 Mbit/s until the link has shown otherwise, and again when a low figure has gone untested for a while. `up_kbit` and
+`down_kbit` in `config.toml` only cap it. `tidewatch status`, the console and `tidewatch_link_*` in `/metrics` show it.
+
+**The downlink belongs to the receiver.** It grants each sender a rate, by what that has used and the class that it says is waiting.
+Credit lapses after four seconds, so a node that can't be heard is sent only decisions. While senders wait and the link has room, the
+grants may add up to three times what is spare, because a grant takes a round trip to follow its demand. A queue ends that.
+
+**A request carries its own credit.** Spread over fifty neighbours, a faded link's credit is some 200 bytes a second for each, and a
+certificate took ten seconds to come. So the node tells its shaper who owes it a certificate, entries, a ledger's pieces or a round, and
+those peers are granted their rate in the packet that asks, and keep it if they are late. Such answers may take a third of the downlink however full it is.
+While the node is behind and waits for them, that credit serves for nothing else, all other senders keep a tenth of theirs, and its own telemetry keeps a twentieth of the uplink.

@@ -38,93 +38,137 @@ use crate::stage::staged;
 /// Stands in for [`Node::step`].
 pub type Step = Box<dyn FnMut(&mut Node, Now, Input, &mut Vec<Effect>) + Send>;
 
+// Under what each does is what stops it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Character {
     /// Shows each half of its neighbours a different beat in every round.
+    // Both branches are kept, and the proof takes its vote.
     Fork,
     /// Runs two whole nodes on one key, each with half of the neighbours.
+    // A node that sees an event of its own which it did not sign stops voting.
     Twin,
     /// Shows every neighbour hundreds of beats of its own in every round.
+    // Past two branches, one is taken only on the account of a member whose event rests on it.
     ForkBomb,
     /// Shows each half of its neighbours a different stream of observed state.
+    // Both branches are kept, and the proof takes its vote.
     ForkStream,
     /// Sends each half of its neighbours a different proposal under one origin.
+    // Any node that holds both has a proof.
     ForkProposal,
     /// Attests to two checkpoints at one height.
+    // Any node that holds both has a proof.
     ForkAttestation,
     /// Takes links, and says nothing on them.
+    // Rounds go at the pace of the first quorum, and silent links are replaced.
     Silence,
     /// Claims the best route to everyone, and passes on nothing.
+    // What a feed fails to bring is asked for elsewhere, and the feed is dropped.
     Withhold,
     /// Claims the best route to everyone, and passes everything on three seconds late.
+    // What a feed fails to bring is asked for elsewhere, and the feed is dropped.
     Delay,
     /// Claims the best route to everyone, and passes on forgeries.
+    // After one false sum it is distrusted, and is asked last.
     Forge,
     /// Relays and carries no proposals, and avoids citing the events that do.
+    // Every list carries the overdue proposals, and any head orders those lists.
     Censor,
     /// Times its events so that only some name or cite them, which keeps its slots undecided.
+    // While an election stays open all cite the first-ranked list, which ends it.
     Straddle,
     /// Lives ten years in the future.
+    // Agreed time is a weighted median.
     FalseClock,
     /// Claims to be far ahead, and offers false checkpoints to those who believe it.
+    // A certificate commits to each piece of its ledger.
     Bluff,
     /// Sends fifty proposals a second, and different ones to different neighbours.
+    // Authors share one rate evenly, and two proposals under one origin are a proof.
     ProposalFlood,
     /// Fills each event of its own with as many proposals as the rules allow.
+    // An event over its size limit is not valid.
     PayloadFlood,
     /// Writes hundreds of new keys a second.
+    // Authors take turns, on what decisions leave of the link.
     UpdateFlood,
     /// Asks for everything, all the time.
+    // Each neighbour has an allowance of answers.
     RequestFlood,
     /// Dials every member, hangs up, and dials again.
+    // Links are capped, and a caller can displace another only once in ten minutes.
     ConnectionFlood,
     /// Follows each message with damaged copies, and with noise.
+    // Every decoder refuses with an error.
     Garbage,
     /// Bids in every round, so late that the election is close, and the order must wait for it.
+    // Bidding then closes.
     Heckle,
     /// Falsifies, withholds or dribbles its answers to those who are catching up.
+    // Each answer is checked on its own, and whoever fails is asked last.
     Mislead,
     /// Sends each event and sum to half of those who should have it, so that no two hold the same.
+    // A list comes with a total that proves it, or is answered with one.
     Scatter,
     /// Tries to free every turbine: by token, by forgery, and with signatures that it has seen.
+    // A signature names one node, and any verdict spends it.
     Usurp,
     /// Has half of the fleet fill in a mention with the wrong proposal, and falls silent.
+    // What is misread has the wrong hash, and is asked for spelt out.
     FalseMention,
     /// Forks once, passes on that round's lists with false totals and spellings, and falls silent.
+    // In the end every neighbour is asked, and the whole round is fetched on a stream.
     FalseHint,
     /// Pads the unsigned totals that go with its lists and cargo, for its relays to multiply.
+    // A relay passes on no parcel that is too large.
     PadHints,
     /// Signs each round long before its time, to take up its relays' places.
+    // A relay gathers nothing far above its frontier.
     SignEarly,
     /// Says the longest words of a roll call, as often as they are taken.
+    // None is passed on while rounds go on, and in a stall members have even shares.
     WordFlood,
     /// Gives the rounds that it is asked for in part, or late.
+    // A round is then asked of another neighbour.
     Dribble,
     /// Tells each neighbour that it is a little ahead or behind.
+    // A claim only steers whom a node asks.
     Pose,
     /// Sends old messages of every kind again, and old certificates to those who ask for the latest.
+    // What is old is known by its height, its serial or its tag, and is charged to its sender.
     Replay,
     /// Shows each half of its neighbours a different list, when its turn comes.
+    // The signed headers meet, cited or not, and are a proof.
     ForkList,
     /// Shows each half of its neighbours a different bid in every round.
+    // The signed headers meet, cited or not, and are a proof.
     ForkBid,
     /// Shows each half of its neighbours a different candidacy, when its turn comes.
+    // The signed headers meet, cited or not, and are a proof.
     ForkCandidacy,
     /// Signs every beat, and never takes its turn to list or to stand.
+    // If the three listers are silent, the next three list.
     Truant,
     /// Cites nothing honest that it need not, and carries nothing.
+    // While elections are close, listers ask for latecomers and wait for them.
     Shun,
     /// Shuns, and lists a bare quorum of the beats that cite least.
+    // Members cite the list that elects most.
     SpoilList,
     /// Passes on sums that nothing can be added to, and lists with false totals.
+    // A total may be several sums, and each is checked.
     SpoilTotal,
     /// Bids in every round, sends each of its events to half of the fleet, and answers nobody.
+    // No bid is taken unasked while bidding is closed, and rare bodies are checked last.
     Halve,
     /// Cites lists and cargo by hashes that nobody signed.
+    // A beat that cites over two unknown hashes is not relayed.
     FalseCitation,
     /// Lists every round out of turn, with a full load, and cites its own lists.
+    // A list out of turn is fetched only if something rests on it, or its round is overdue.
     ListFlood,
     /// Halves and spoils lists at once, and shares its bodies just enough not to be set aside.
+    // Checks of many bodies are paced by what they cost.
     Mingle,
 }
 

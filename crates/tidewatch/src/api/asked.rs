@@ -61,17 +61,18 @@ enum Kind {
     LockOff {
         lock: ShortId,
     },
-    /// Another crew takes the place of this dispatch's.
+    /// Another crew takes the place of this dispatch's, under this decision's id. Locks stay on.
     Relieve {
         dispatch: ShortId,
         crew: String,
     },
-    /// A lockout or a dispatch goes to another person. Both sign.
+    /// A lockout or a dispatch goes to a supervisor, and keeps its id. Both sign.
     Handover {
         grant: ShortId,
         to: String,
     },
-    /// Two controllers act for people who can't be reached.
+    /// Two controllers act for people who can't be reached. It is refused if who is aboard has
+    /// changed since the draft, even if it has changed back.
     Override {
         lockout: ShortId,
         /// The people whose locks come off.
@@ -95,7 +96,8 @@ enum Kind {
         isolated: bool,
         /// False needs this or `lockout`, and nothing else.
         turbine: Option<String>,
-        /// True needs it.
+        /// True needs it. A false with an id that nobody knows stands for every turbine that this
+        /// node speaks for, and for a lockout that is later granted under that id.
         lockout: Option<ShortId>,
         /// For true: the lockout's `retraction`, as it was before the speaker made sure.
         after: Option<u64>,
@@ -117,7 +119,8 @@ enum Kind {
         /// The lockout's `retraction`, as it was before they made sure.
         after: Option<u64>,
     },
-    /// Have a pending decision refused, if this is ordered before it.
+    /// Have a pending decision refused, if this is ordered before it. If not, this is `too_late`.
+    /// It also voids the signer's other tries at the same, but for a lockout, a lock or a revocation.
     Withdraw {
         decision: ShortId,
     },
