@@ -1,4 +1,4 @@
-//! A liar's proposals, judged as a head's payload is, and as a follower judges a neighbour's entries.
+//! A liar's proposals, judged as a head's payload is, and as a returning node judges fetched entries.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;

@@ -303,7 +303,7 @@ fn a_vessel_too_busy_to_push_to_every_neighbour_stays_fresh_everywhere() {
     }
 }
 
-/// It once gained less in a round trip than the author wrote, so it never got back to the pushes.
+/// It must gain more in a round trip than the author writes, or it never gets back to the pushes.
 #[test]
 fn a_node_that_missed_a_few_runs_of_a_busy_author_overtakes_it() {
     let mut network = Network::ring(3, &[1]);

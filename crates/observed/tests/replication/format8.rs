@@ -1,4 +1,4 @@
-//! Disks of format 8, each held to the answers that release da2b0bd gave from it.
+//! Disks of format 8, each held to the answers that release 0.1.0 gave from it.
 //!
 //! They are whole fleets, as that release's own tests left them amid lost disks, backups, new keys, repeats and marks.
 //! journal/design/old-snapshots-stay-as-they-are.md says how to record more, and `DISKS_8=FOLDER` reads those.
@@ -349,7 +349,7 @@ fn write_on_each(network: &mut Network, disks: [Disk; 2]) {
     }
 }
 
-/// What da2b0bd answered for `key` at each member, without what was said about it.
+/// What 0.1.0 answered for `key` at each member, without what was said about it.
 fn old_values<'a>(fleet: &'a Fleet, key: &str) -> Vec<Option<&'a str>> {
     let answer = |it: &'a Member| it.answers.iter().find(|it| it.key == key).unwrap();
     fleet.members.iter().map(|it| answer(it).reading.first().map(String::as_str)).collect()

@@ -231,7 +231,7 @@ fn a_node_that_is_far_behind_is_not_pushed_what_it_cannot_use() {
     network.settle(all, 120);
 }
 
-/// Each asker once gave up on the requests at the back of the holder's queue, which then spent its
+/// If askers gave up on the requests at the back of the holder's queue, it would spend its
 /// whole link on answering them.
 #[test]
 fn a_large_state_that_only_a_vessel_holds_reaches_all_who_ask_at_once() {

@@ -216,7 +216,7 @@ fn a_feed_that_goes_on_withholding_is_left_for_one_that_pushes() {
     assert!(late < 30, "it was late at {late} steps in 300");
 }
 
-/// One restarted node once held back its reads for two minutes, waiting on such claims.
+/// A restarted node that waited on such claims would hold back its reads for minutes.
 #[test]
 fn liars_that_answer_first_hold_back_reads_for_seconds() {
     let mut network = Network::ring(10, &[]);

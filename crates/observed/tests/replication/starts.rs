@@ -16,7 +16,7 @@ fn set(value: i64) -> [Update; 1] {
     [Update { key: "p001/r".into(), action: Action::Set(Value::Int(value)) }]
 }
 
-/// What the lab's seed 21621742 met. The first clock is the control.
+/// The first clock is the control.
 #[test]
 fn a_saved_reading_stands_over_its_own_authors_older_one_whatever_the_clock_said_then() {
     for ahead_s in [0, 600] {

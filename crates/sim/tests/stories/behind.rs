@@ -23,7 +23,7 @@ fn lose(
     }));
 }
 
-/// Each once fetched a checkpoint, was behind again when it had it, and started over.
+/// Each is behind again by the time that it has fetched a checkpoint, and must not start over.
 #[test]
 fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_near() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(48, Profile::GEO) };

@@ -302,7 +302,7 @@ fn full_backlogs_at_most_members_of_a_fleet_of_narrow_uplinks_are_final_within_t
     assert!(pending == 0, "{pending} are still pending");
 }
 
-/// Its author has written some 1.4 MB, and goes on. Seed 7400001138 with liars was this.
+/// Its author has written some 1.4 MB, and goes on.
 #[test]
 fn an_empty_disk_on_a_lossy_double_hop_has_a_busy_authors_state_within_two_minutes() -> Outcome {
     let mut fleet = settled(4, Profile { loss: 0.02, ..Profile::GEO2 }, 1)?;

@@ -64,7 +64,7 @@ fn a_copied_disk_is_still_suspect_after_another_crash() -> Outcome {
     Ok(())
 }
 
-/// The ledger once took it for a replay from a start that it had forgotten, and never judged it.
+/// The ledger must not take it for a replay from a start that it has forgotten.
 #[test]
 fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_starts() -> Outcome {
     let (mut fleet, _) = settled(4)?;

@@ -65,7 +65,7 @@ fn the_fleet_restarts_just_as_a_key_that_it_needs_is_replaced() -> Outcome {
     Ok(())
 }
 
-/// Its own attestation is a certificate, but it once gave that only to neighbours, and had none.
+/// Its own attestation is a certificate, which it must keep though it has no neighbour to give it to.
 #[test]
 fn a_fleet_of_one_that_restarts_as_it_admits_a_second_can_still_prove_the_roster() -> Outcome {
     let layout = Layout { flush_time: Duration::from_millis(300), ..Layout::new(1, Profile::GEO) };

@@ -148,7 +148,7 @@ impl Clients {
         Record { load_lag, watch_lag, ended: self.clock.now(), ..record }
     }
 
-    /// A follower is never current, so it answers only those who will take what it has.
+    /// While it is outrun it is not current, and answers only those who will take what it has.
     fn is_follower(&self, node: usize) -> bool {
         self.notes().record.followers.contains(&node)
     }
