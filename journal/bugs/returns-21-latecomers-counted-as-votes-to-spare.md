@@ -19,6 +19,6 @@ We had first counted as spare only what that member cited. At 480 simulated node
 
 **Cost.** When votes are short, more of the faded sign, so rounds have more bodies.
 
-**What is left (open).** On real processes at da85c0f0 that seed held, with a slowest return of 111 s. Seed 542391724 missed by up to four minutes, on a machine that had lost 9 of its 32 cores: [the runs](../design/figures-of-the-old-rounds.md).
+**What is left (open).** On real processes at da85c0f0 that seed held, with a slowest return of 111 s. Seed 542391724 missed by up to four minutes, on a machine that had lost 9 of its 32 cores: [the runs](../design/what-the-fixes-of-0.1.0-cost.md).
 No node was live for over two minutes, and the order moved in steps. That fits the limit of returns-12, but the record has no rounds to prove it. Evidence must lapse in 25 s, for a cut to be admitted in 30, and takes two rounds to prove.
 So no node can be live while a round takes over about 12 s, and nothing was tried. `a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_two` shows that in small, and is expected to fail. Its node has the whole order, and can't know it.
