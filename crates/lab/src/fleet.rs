@@ -189,6 +189,9 @@ impl Node {
             } else if shared {
                 config.insert("shared".into(), true.into());
             }
+        } else {
+            // Nodes of one machine would meet on its other interfaces, and bypass the emulator.
+            config.extend(toml::toml! { lans = [] });
         }
         Ok(fs::write(path, config.to_string())?)
     }

@@ -320,6 +320,7 @@ impl Setup {
             seed: plan.seed,
             register: scenario.register,
             names: fleet.nodes.iter().map(|node| node.name.clone()).collect(),
+            vessels: (0..fleet.nodes.len()).filter(|&node| fleet.nodes[node].vessel).collect(),
             followers: plan.followers.clone(),
             budget_kbit: scenario.budget_kbit,
             farms: scenario.farms,

@@ -37,6 +37,9 @@ pub struct Record {
     #[serde(default)]
     pub register: bool,
     pub names: Vec<String>,
+    /// In rising order.
+    #[serde(default)]
+    pub vessels: Vec<usize>,
     /// The nodes that are to follow by certificates, and so are never live.
     #[serde(default)]
     pub followers: Vec<usize>,

@@ -38,6 +38,27 @@ pub struct Cost {
     pub socket_drops_per_s: f64,
 }
 
+/// A vessel pays for its bytes, and takes less than a platform if it can.
+#[derive(Serialize)]
+pub struct VesselCost {
+    /// Both ways together, at the mean rate for thirty days.
+    pub gb_per_month: f64,
+    pub gb_written_per_day: f64,
+    pub cores: f64,
+}
+
+impl VesselCost {
+    pub fn of(record: &Record, during: &Range<Seconds>) -> Self {
+        const DAY: Seconds = 86_400.0;
+        let cost = Cost::of(record, during, |node| record.vessels.binary_search(&node).is_ok());
+        Self {
+            gb_per_month: (cost.kbit_out.mean + cost.kbit_in.mean) * 125.0 * 30.0 * DAY / 1e9,
+            gb_written_per_day: cost.disk_written_kb_per_s.mean * DAY / 1e6,
+            cores: cost.cores.mean,
+        }
+    }
+}
+
 impl MeanAndBusiest {
     fn of(values: impl ExactSizeIterator<Item = f64>) -> Self {
         let count = values.len() as f64;
@@ -57,12 +78,12 @@ fn intervals<'a>(
 }
 
 impl Cost {
-    pub fn of(record: &Record, during: &Range<Seconds>) -> Self {
+    pub fn of(record: &Record, during: &Range<Seconds>, counts: impl Fn(usize) -> bool) -> Self {
         let mut steps: BTreeMap<usize, Vec<(Seconds, &Usage, &Usage)>> = BTreeMap::new();
         for pair in record.machines.iter().flat_map(|machine| intervals(&machine.meters, during)) {
             let before: HashMap<_, _> =
                 pair[0].nodes.iter().map(|usage| (usage.node, usage)).collect();
-            for after in &pair[1].nodes {
+            for after in pair[1].nodes.iter().filter(|usage| counts(usage.node)) {
                 // A restart sets a process's totals back to zero.
                 if let Some(before) =
                     before.get(&after.node).filter(|before| before.cpu <= after.cpu)
@@ -98,7 +119,8 @@ impl Cost {
         };
 
         let mut statuses: BTreeMap<usize, Vec<_>> = BTreeMap::new();
-        for sample in record.statuses.iter().filter(|sample| during.contains(&sample.answered)) {
+        let samples = record.statuses.iter().filter(|sample| counts(sample.node));
+        for sample in samples.filter(|sample| during.contains(&sample.answered)) {
             statuses.entry(sample.node).or_default().push(&sample.answer);
         }
         let peers = statuses

@@ -23,7 +23,7 @@ use crate::record::{Fate, Record};
 use crate::timeline::Timeline;
 use crate::traffic::{self, Kbit};
 use absence::AbsenceFigures;
-use cost::Cost;
+use cost::{Cost, VesselCost};
 use waits::{Spread, Waits};
 
 const EMULATOR_LAG_P99_MAX_MS: f64 = LATE.as_millis() as f64;
@@ -38,6 +38,7 @@ pub struct Report {
     link: Profile,
     gateway: Gateway,
     seed: u64,
+    has_farms: bool,
     /// Why the figures cannot be trusted, if they cannot.
     pub invalid: Vec<String>,
     verdicts: Vec<Verdict>,
@@ -89,6 +90,7 @@ struct Figures {
     /// From a provable lie until each honest node has ordered the liar's expulsion.
     expulsion: Spread,
     cost: Cost,
+    vessel: VesselCost,
 }
 
 impl Report {
@@ -105,6 +107,7 @@ impl Report {
             link: record.link,
             gateway: record.gateway,
             seed: record.seed,
+            has_farms: record.farms.is_some(),
             invalid: invalid(record),
             verdicts: check::verdicts(&timeline),
             goals: goals::scores(&timeline),
@@ -156,7 +159,8 @@ impl Figures {
             following: Spread::of(&waits.following, &during),
             at_follower: Spread::of(&waits.at_follower, &during),
             expulsion: Spread::of(&waits.expulsion, &during),
-            cost: Cost::of(record, &during),
+            cost: Cost::of(record, &during, |_| true),
+            vessel: VesselCost::of(record, &during),
             during,
         }
     }
@@ -186,6 +190,8 @@ fn invalid(record: &Record) -> Vec<String> {
 mod tests {
     use super::*;
     use crate::check::tests::good_record;
+    use crate::meter::{Meter, Usage};
+    use crate::net::Traffic;
     use crate::record::Machine;
 
     #[test]
@@ -213,6 +219,24 @@ mod tests {
         (record.proposals[0].answer, record.proposals[0].settled) = (None, None);
         let waits = Report::of(&record).whole_run.at_proposer;
         assert_eq!((waits.missed, waits.p99), (1, Some(record.ended - 1.0)));
+    }
+
+    #[test]
+    fn a_vessels_month_counts_both_ways_and_no_platform() {
+        let usage = |node, bytes| Usage {
+            node,
+            traffic: Traffic { bytes_out: bytes, bytes_in: 4 * bytes, ..Traffic::default() },
+            ..Usage::default()
+        };
+        let meter = |at, bytes| Meter {
+            at,
+            nodes: vec![usage(0, 9 * bytes), usage(3, bytes)],
+            ..Meter::default()
+        };
+        let machine =
+            Machine { meters: vec![meter(0.0, 0), meter(2.0, 4_000)], ..Machine::default() };
+        let record = Record { vessels: vec![3], machines: vec![machine], ..good_record() };
+        assert_eq!(Report::of(&record).whole_run.vessel.gb_per_month, 25.92);
     }
 
     #[test]

@@ -37,6 +37,12 @@ const COSTS: [Column; 10] = [
     ("late %", |f| format!("{:.1}", f.cost.late_percent)),
 ];
 
+const VESSEL: [Column; 3] = [
+    ("GB a month", |f| format!("{:.0}", f.vessel.gb_per_month)),
+    ("GB written a day", |f| format!("{:.1}", f.vessel.gb_written_per_day)),
+    ("cores", |f| format!("{:.3}", f.vessel.cores)),
+];
+
 fn seconds(seconds: Option<Seconds>) -> String {
     seconds.map_or("-".into(), |seconds| format!("{seconds:.1}"))
 }
@@ -117,6 +123,9 @@ impl Display for Report {
         )?;
         self.table(f, "p50/p99/max s", &WAITS)?;
         self.table(f, "mean/busiest", &COSTS)?;
+        if self.has_farms {
+            self.table(f, "a vessel", &VESSEL)?;
+        }
         if let [Some(out), Some(into)] = self.worst_half_minute_kbit {
             let [out, into] = [out, into].map(|it| format!("{:.0}/{:.0}", it.mean, it.busiest));
             writeln!(f, "in the worst half minutes, kbit out {out}, in {into}")?;

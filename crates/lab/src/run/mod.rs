@@ -34,7 +34,8 @@ use crate::record::{Change, Record, State};
 use crate::scenario::Plan;
 use crate::system;
 
-const CLIENT_THREADS: usize = 3;
+const CLIENT_THREADS_MIN: usize = 3;
+const NODES_PER_CLIENT_THREAD: usize = 350;
 const FOUNDING_MAX: Duration = Duration::from_secs(120);
 /// Between the fleet's being live and the start of the load, for the watchers to connect.
 const LEAD_IN: Duration = Duration::from_secs(3);
@@ -66,8 +67,9 @@ impl Run<'_> {
     /// Fills in `record`, which so far only says what is to be run.
     pub fn play(&self, part: Part, mut record: Record) -> Result<Record> {
         system::allow_many_files()?;
+        let threads = self.fleet.nodes.len().div_ceil(NODES_PER_CLIENT_THREAD);
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(CLIENT_THREADS)
+            .worker_threads(threads.max(CLIENT_THREADS_MIN))
             .on_thread_start(system::favour_this_thread)
             .enable_all()
             .build()?;

@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::telemetry::Page;
@@ -22,6 +23,8 @@ const OBSERVED_STATES_READ: usize = 3;
 const DIGESTS_EXPLAINED: usize = 5;
 const ORDERS_READ_AGAIN: usize = 16;
 const FINALITY_PROOFS_TRIED: usize = 3;
+/// The rosters of 2,000 nodes come to a gigabyte, and would time out if all were asked for at once.
+const ASKED_AT_ONCE: usize = 64;
 
 #[derive(Deserialize)]
 struct Members {
@@ -130,9 +133,13 @@ impl Clients {
         nodes: Vec<usize>,
         ask: impl Fn(Arc<Self>, usize) -> F,
     ) -> Vec<(usize, T)> {
+        let turns = Arc::new(Semaphore::new(ASKED_AT_ONCE));
         let asking = JoinSet::from_iter(nodes.into_iter().map(|node| {
-            let answer = ask(self.clone(), node);
-            async move { Some((node, answer.await?)) }
+            let (answer, turns) = (ask(self.clone(), node), turns.clone());
+            async move {
+                let _turn = turns.acquire().await.ok()?;
+                Some((node, answer.await?))
+            }
         }));
         asking.join_all().await.into_iter().flatten().collect()
     }
