@@ -12,10 +12,21 @@ Each was seen at da2b0bd against a real server or client, and has cases in `test
 | opcua-long-unit, opcua-unnamed-unit | A long unit cost every value, and a null one became `[null]`. | The value is saved with no unit, by every protocol. |
 | opcua-name-order | The library takes a certificate's first name for its URI. | The bridge checks the names itself. |
 | opcua-limit | Requests had 100 items, whatever the server took. | A refusal halves the request, and a full subscription begins another. We don't read `OperationLimits`, which not all servers have. |
-| tls-self-signed | rustls lets no server use an authority's certificate. | The broker's own is taken if it is the very one given. |
+| tls-self-signed | rustls lets no server use an authority's certificate. | The broker's or the API's own is taken if it is the very one given. |
+| tls-bundle | The command read only the first certificate of `TIDEWATCH_CA`. | It shares the bridge's verifier. `ureq` takes no verifier, so `client/tls.rs` gives it a connector. The cases are in `offices.py`. |
 
 **A wrong guess.** We expected `ignore_clock_skew` to shift source times. It shifts every time but those, a variable's own
 value too, so a date of service would have moved with each renewal. `opcua/src/clock.rs` turns both round.
 
-**opcua-chain is open.** The library parses the server's certificate in three places, and takes no bytes after it. One is inside
-the encrypted answer to `CreateSession`, which nothing of ours can alter. 0.19 is its latest release. The bridge names the remedy.
+**opcua-chain.** The library parses the server's certificate in three places, and takes no bytes after it. 0.19 is its latest release. We first thought that nothing of ours could alter the
+encrypted answer to `CreateSession`. But a connector is handed each request with the channel for its decoded answer, and can stand between.
+
+That would have passed the first case, whose server has the chain only in its endpoints. A server may also put it in the signed header of the answer that opens a channel.
+
+| Option for that header | |
+|---|---|
+| Cut the chain short | The signature covers it. |
+| Keep a patched copy of the library | One line would differ, and we would own the rest. |
+| **Chosen:** check that one frame ourselves, by the library's primitives, and pass it on in the clear | Some 20 lines. It is checked against the trusted key. It leans on the library's taking such a frame unsealed, and `opcua_chain_in_every_answer` fails if a release stops that. |
+
+It has been tried against `asyncua` alone.

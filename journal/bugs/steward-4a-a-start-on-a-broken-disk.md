@@ -14,5 +14,11 @@ an event in it might not outlast a power cut, and must not be sent. Any answer f
 
 **Cost.** On such a disk the node fetches the ledger again, and does not send what is pending in its log until the disk is sound.
 
-**What is left.** A start needs the key, the configuration and the genesis. It waits for a disk that hangs, and so does a change of key, with the links closed.
-The case `a_start_on_a_disk_that_hangs` is expected to fail. To give such a start up would leave a thread that may yet write beside the node, and has not been tried.
+**A disk that hangs.** A start first has another thread flush a file with no name. With no answer in 16 s it reads nothing from `data/`, starts as on an empty disk that refuses writes,
+and starts afresh after three prompt flushes. That costs every start one flush. The cases are `a_start_on_a_disk_that_hangs` and `a_start_on_a_disk_whose_reads_hang`.
+
+We did not put a time limit on the recovery itself. Its thread could yet write beside the node, and a long but sound recovery would be given up at every start.
+
+**What is left.** A start still waits if its key, configuration or genesis can't be read, or if the hang begins between that flush and the end of recovery.
+A node whose key the fleet changes while its disk hangs can't save the roster that names the new one, and nobody hears the old. `a_change_of_key_on_a_disk_that_hangs` is expected to fail.
+In each the platform is silent, so its turbines turn `unknown`, and any other node takes NOT isolated.

@@ -3,6 +3,7 @@
 small controllers. They are played on the site of edges.py."""
 
 import asyncio
+import copy
 import datetime
 import gzip
 import json
@@ -12,6 +13,7 @@ import sys
 import threading
 import time
 import zlib
+from unittest import mock
 
 import edges
 from bridges import ROTOR_KEY, follow_wind, metric, metric_shown, reading, scada, send_metrics, shown
@@ -233,6 +235,55 @@ def opcua_chain(site):
     openssl(site, "req -x509 -nodes -keyout ca.key -out ca.pem -subj /CN=plant")
     openssl(site, "x509 -in ca.pem -outform der -out ca.der")
     return is_read(site, adapt=send_chain, signer="-CA ca.pem -CAkey ca.key")
+
+
+def chain_everywhere(site, is_forged=False):
+    """The chain is in its endpoints, its session's answer and its channel's headers, and a channel lasts 4 s."""
+
+    async def adapt(turbine):
+        from asyncua.common.connection import SecureConnection
+        from asyncua.server.uaprocessor import UaProcessor
+        from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+        issuer, send, open_token = (site.dir / "ca.der").read_bytes(), UaProcessor.send_response, SecureConnection.open
+        site.tokens = 0
+
+        def issue(channel, asked, server):
+            asked.RequestedLifetime, site.tokens = 4000, site.tokens + 1
+            channel.security_policy.host_certificate_chain = [issuer]
+            return open_token(channel, asked, server)
+
+        def send_chain(processor, handle, sequence, response, *rest, **named):
+            kind, response = type(response).__name__, copy.deepcopy(response)
+            for it in [response.Parameters] if kind == "CreateSessionResponse" else getattr(response, "Endpoints", []):
+                it.ServerCertificate += issuer
+            policy = processor._connection.security_policy
+            if not (is_forged and kind == "OpenSecureChannelResponse" and policy.host_certificate):
+                return send(processor, handle, sequence, response, *rest, **named)
+            issuers_key = load_pem_private_key((site.dir / "ca.key").read_bytes(), None)
+            with mock.patch.object(policy.asymmetric_cryptography.Signer, "host_privkey", issuers_key):
+                return send(processor, handle, sequence, response, *rest, **named)
+
+        UaProcessor.send_response, SecureConnection.open = send_chain, issue
+
+    openssl(site, "req -x509 -nodes -keyout ca.key -out ca.pem -subj /CN=plant")
+    openssl(site, "x509 -in ca.pem -outform der -out ca.der")
+    return is_read(site, adapt=adapt, signer="-CA ca.pem -CAkey ca.key")
+
+
+@case
+def opcua_chain_in_every_answer(site):
+    was_read, said = chain_everywhere(site)
+    tokens = site.tokens
+    is_renewed = was_read and within(60, lambda: site.tokens >= tokens + 3)
+    sessions = site.log("opcua").count("subscribed")
+    return bool(is_renewed) and sessions == 1, f"in {sessions} sessions and {site.tokens} tokens, {said}"
+
+
+@case
+def control_opcua_channel_that_the_issuer_signed(site):
+    was_read, said = chain_everywhere(site, is_forged=True)
+    return not was_read and "the session has ended" in said, said
 
 
 @case

@@ -558,6 +558,25 @@ def a_start_on_a_disk_that_hangs(site):
 
 
 @case
+def a_start_on_a_disk_whose_reads_hang(site):
+    names = ["data", *(f"data/{it}" for it in ("format", "decisions.log", "observed.log", "archive.sqlite", "spare.sqlite", "shares.json", "observed-history"))]
+    return start_with_errors(site, "open,openat,statx,statfs", *names, how="delay_enter=80s")
+
+
+@case
+def a_change_of_key_on_a_disk_that_hangs(site):
+    crew_aboard(site), site.make_key(), slow_down(site, AUTHOR, 2000), site.rotate(), time.sleep(15)
+
+    def is_heard():
+        with contextlib.suppress(*TROUBLE):
+            site.call("POST", "/v1/turbines/T1/isolation", dict(isolated=False), node=AUTHOR)
+        return is_t1_retracted(site)
+
+    was_heard = within(90, is_heard)
+    return bool(was_heard), f"the retraction at {AUTHOR} was {'' if was_heard else 'not '}ordered"
+
+
+@case
 def a_start_on_a_disk_that_can_not_be_opened(site):
     return start_with_errors(site, "openat,statx,statfs", "data", *[f"data/{it}" for it in (
         "format", "decisions.log", "observed.log", "archive.sqlite", "spare.sqlite")])

@@ -5,9 +5,10 @@
 //! waits behind another.
 
 mod browse;
+mod chains;
 mod clock;
 mod config;
-mod dating;
+mod connection;
 mod identity;
 mod isolation;
 mod readings;

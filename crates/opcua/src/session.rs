@@ -17,8 +17,9 @@ use tokio::time::timeout;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
+use crate::chains;
 use crate::config::Source;
-use crate::dating::Dating;
+use crate::connection::Adapted;
 use crate::identity::{APPLICATION, Identity};
 
 /// Best first. The older ones rest on SHA-1.
@@ -68,7 +69,9 @@ pub async fn run(
     let mut endpoint = best(offered.await.context("no answer")??)?;
     // Its certificate must name the host that we were given, not one that it chose.
     endpoint.endpoint_url = UAString::from(&source.url);
+    endpoint.server_certificate = chains::leaf(&endpoint.server_certificate);
     check_certificate(&endpoint, identity)?;
+    let own_key = client.certificate_store().read().read_own_pkey().map_err(|it| anyhow!(it))?;
     let user = source.login.as_ref().map_or(IdentityToken::Anonymous, |login| {
         IdentityToken::new_user_name(&login.user, login.password.as_str())
     });
@@ -76,7 +79,7 @@ pub async fn run(
         .session_builder()
         .connect_to_endpoint_directly(endpoint)?
         .user_identity_token(user)
-        .with_connector(Dating)
+        .with_connector(Adapted { own_key: own_key.into() })
         .build(client.certificate_store().clone())?;
 
     let work = async {
@@ -154,12 +157,7 @@ fn best(offered: Vec<EndpointDescription>) -> Result<EndpointDescription> {
 /// first of its names, and for the application's URI only in the first.
 fn check_certificate(endpoint: &EndpointDescription, identity: &Identity) -> Result<()> {
     let bytes = endpoint.server_certificate.as_ref();
-    let (issuers, parsed) = parse_x509_certificate(bytes).context("it has no certificate")?;
-    ensure!(
-        issuers.is_empty(),
-        "it sends its issuer's certificate after its own, which this bridge can't take. \
-         Give the server its own certificate alone"
-    );
+    let (_, parsed) = parse_x509_certificate(bytes).context("it has no certificate")?;
     let certificate = X509::from_byte_string(&endpoint.server_certificate)?;
     let policy = SecurityPolicy::from_uri(endpoint.security_policy_uri.as_ref());
     let store = CertificateStore::new(&identity.pki);

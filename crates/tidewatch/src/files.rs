@@ -2,7 +2,7 @@
 //! and an error names its file.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
@@ -11,7 +11,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+    File::open(path).and_then(read_text).with_context(|| format!("can't read {}", path.display()))
+}
+
+/// UTF-8, or what a byte-order mark says, as Notepad and PowerShell write one.
+pub fn read_text(mut source: impl Read) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    source.read_to_end(&mut bytes)?;
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not UTF-8. Save it as that")),
+    }
 }
 
 /// `what` ends the sentence "FILE is not ...".

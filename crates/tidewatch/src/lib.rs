@@ -38,3 +38,4 @@ pub mod meters;
 mod month;
 pub mod release;
 pub mod share;
+mod trust;

@@ -21,7 +21,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::{Shutdown, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
@@ -32,6 +32,7 @@ use tower::ServiceExt;
 
 use super::Problem;
 use super::connections::{Connection, Connections};
+use crate::files;
 use crate::folder::{Config, Folder, Tls};
 use crate::runtime::Stopped;
 
@@ -228,17 +229,24 @@ pub fn security(folder: &Folder, config: &Config) -> Result<Option<TlsAcceptor>>
 
 fn load(folder: &Folder, tls: &Tls) -> Result<TlsAcceptor> {
     let (certificate, key) = (folder.path().join(&tls.certificate), folder.path().join(&tls.key));
-    let chain = CertificateDer::pem_file_iter(&certificate)
-        .and_then(Iterator::collect)
+    let chain = CertificateDer::pem_slice_iter(files::read(&certificate)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
+        .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
         .with_context(|| format!("can't read a PEM certificate from {}", certificate.display()))?;
-    let secret = PrivateKeyDer::from_pem_file(&key)
-        .with_context(|| format!("can't read a PEM key from {}", key.display()))?;
+    let secret =
+        PrivateKeyDer::from_pem_slice(files::read(&key)?.as_bytes()).with_context(|| {
+            format!("can't read a PEM key with no passphrase from {}", key.display())
+        })?;
     let server = ServerConfig::builder_with_provider(crate::cryptography::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, secret)
         .with_context(|| {
-            format!("{} is not the key of {}", key.display(), certificate.display())
+            format!(
+                "{} is not the key of {}, which must begin with the node's own certificate",
+                key.display(),
+                certificate.display()
+            )
         })?;
     Ok(Arc::new(server).into())
 }

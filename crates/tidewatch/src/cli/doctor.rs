@@ -59,6 +59,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         ("disk", space(&folder)),
         ("history", history(&folder, &config)),
     ];
+    findings.extend(stray_interests(&folder, &config).map(|it| ("config", Ok(it))));
     match Metrics::scrape(&config) {
         Ok(metrics) => findings.extend([
             ("flushes", flushes(&metrics)),
@@ -92,6 +93,17 @@ fn files(folder: &Folder) -> Result<Finding> {
         Some(member) => format!("{} of {fleet}", member.name),
         None => format!("{fleet}, with a key that is newer than its genesis"),
     }))
+}
+
+/// A start can't refuse these, since the member may yet join.
+fn stray_interests(folder: &Folder, config: &Config) -> Option<Finding> {
+    let mut prefixes = config.interests().ok()?.prefixes?;
+    let chain = folder.chain(&folder.genesis().ok()?).ok()?;
+    for name in chain.roster().iter().map(|(_, it)| it.name.as_str()).chain(["fleet"]) {
+        let own = format!("{name}/");
+        prefixes.retain(|it| !it.starts_with(&own) && !own.starts_with(it));
+    }
+    (!prefixes.is_empty()).then(|| Note(format!("these interests match no member: {prefixes:?}")))
 }
 
 fn secrets(folder: &Folder, config: &Config) -> Result<Finding> {

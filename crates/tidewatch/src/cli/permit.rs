@@ -73,7 +73,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
 }
 
 fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
-    let text = if file == "-" { io::read_to_string(io::stdin())? } else { files::read(file)? };
+    let text = if file == "-" { files::read_text(io::stdin())? } else { files::read(file)? };
     let (permit, genesis) = (permit::decode(&text)?, folder::read_genesis(genesis)?);
     let chain = rosters.map(|file| files::read_json(file, "a chain of rosters")).transpose()?;
     let chain: Vec<Succession> = chain.unwrap_or_default();

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 pub use database::Database;
 pub use databases::Databases;
 pub use log::{Contents, Log};
-pub use room::{Keeper, Room};
+pub use room::{HANGS, Keeper, Room};
 pub use segments::{Arrivals, Limit, Outlook, Retention, Segments};
 pub use shares::SavedShares;
 pub use starts::Starts;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -32,6 +33,11 @@ const PROMPT_FLUSHES: usize = 3;
 const PROMPT: Duration = Duration::from_secs(2);
 /// One that stays slower is borne up to this, with which a node can still vote.
 const PROMPT_MAX: Duration = Duration::from_secs(8);
+/// A start does without a disk that takes longer. It is well over `PROMPT_MAX`, or starts could loop.
+const START_HANG_MAX_S: u64 = 2 * PROMPT_MAX.as_secs();
+
+/// The fault of a disk that does not answer. Nothing on it may be read, since a read can hang too.
+pub const HANGS: Errno = Errno::TIMEDOUT;
 
 #[derive(Debug, Clone)]
 pub struct Room {
@@ -136,9 +142,17 @@ impl Room {
         errors.iter().flatten().find_map(fault_in)
     }
 
-    /// The same, if the folder can't even be opened.
+    /// The same, if the folder can't even be opened, or [`HANGS`]. The thread that finds that out may
+    /// never return, so it touches only a file with no name.
     pub fn fault_of_folder(&self) -> Option<Errno> {
-        fault_in(&fs::File::open(&self.data).err()?)
+        let (room, (tell, told)) = (self.clone(), mpsc::channel());
+        thread::spawn(move || {
+            let _ = room.probe(1).and_then(|file| file.sync_data());
+            tell.send(fs::File::open(&room.data).err().as_ref().and_then(fault_in))
+        });
+        // A second at a time, so that a pause of the whole process counts for one.
+        let mut looks = (0..START_HANG_MAX_S).map(|_| told.recv_timeout(Duration::from_secs(1)));
+        looks.find_map(Result::ok).unwrap_or(Some(HANGS))
     }
 
     /// Finds out by writing, since a quota or a limit on file size does not show in the free space.

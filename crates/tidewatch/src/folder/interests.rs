@@ -35,8 +35,9 @@ impl Interests {
             let unlisted = || format!("list the members of the farm {farm:?} under [farms]");
             for members in farms.get(farm).with_context(unlisted)? {
                 let malformed = || format!("{members:?} is not a range such as \"p001..p030\"");
-                prefixes
-                    .extend(names(members).with_context(malformed)?.into_iter().map(|it| it + "/"));
+                prefixes.extend(
+                    names_in_range(members).with_context(malformed)?.into_iter().map(|it| it + "/"),
+                );
             }
         }
         let period = self.period_s.map(Duration::from_secs);
@@ -44,7 +45,8 @@ impl Interests {
     }
 }
 
-fn names(members: &str) -> Option<Vec<String>> {
+/// The members that a range such as `p001..p030` stands for, or the one that is named.
+pub fn names_in_range(members: &str) -> Option<Vec<String>> {
     let Some((first, last)) = members.split_once("..") else { return Some(vec![members.into()]) };
     let (stem, digits) =
         first.split_at(first.trim_end_matches(|it: char| it.is_ascii_digit()).len());

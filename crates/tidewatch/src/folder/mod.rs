@@ -34,7 +34,7 @@ use tidewatch_fleet::{Crypto, Genesis, PublicKey, RULES_OLDEST, SecretKey};
 use tidewatch_ledger::{Chain, Ledger, Succession};
 use tidewatch_mesh::Caps;
 
-pub use self::interests::{Farms, Interests};
+pub use self::interests::{Farms, Interests, names_in_range};
 pub use self::lock::Lock;
 pub use self::networks::UplinkConfig;
 pub use self::owner::become_owner;
@@ -242,11 +242,9 @@ impl Folder {
 
     pub fn config(&self) -> Result<Config> {
         let path = self.config_path();
-        let text = fs::read_to_string(&path).with_context(|| {
-            format!(
-                "can't read {}; give a node's folder, as `tidewatch fleet init` writes them",
-                path.display()
-            )
+        let text = files::read(&path).map_err(|error| match path.exists() {
+            true => error,
+            false => error.context("give a node's folder, as `tidewatch fleet init` writes them"),
         })?;
         let config: Config = toml::from_str(&text).map_err(|error| {
             let before = &text[..error.span().map_or(0, |span| span.start)];

@@ -1,12 +1,14 @@
 //! A table as a spreadsheet saves it: with commas, semicolons or tabs, perhaps under a title, with
 //! blank and short rows, and with its columns' names in any case.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
+use icu_normalizer::ComposingNormalizer;
 use serde::de::DeserializeOwned;
+
+use crate::files;
 
 const DELIMITERS: [u8; 3] = *b",;\t";
 
@@ -33,11 +35,7 @@ pub struct Sheet {
 impl Sheet {
     /// The header is the first row that has most of the `known` columns.
     pub fn read(path: &Path, known: Columns) -> Result<Sheet> {
-        let name = path.display();
-        let bytes = fs::read(path).with_context(|| format!("can't read {name}"))?;
-        let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-        ensure!(!is_malformed, "{name} is not UTF-8. Save it as \"CSV UTF-8\"");
-
+        let (name, text) = (path.display(), files::read(path)?);
         let known_in = |row: &StringRecord| {
             row.iter().filter(|cell| known.iter().any(|(it, _)| *it == spelt(cell))).count()
         };
@@ -120,7 +118,7 @@ impl Sheet {
 impl Cell {
     fn plain(self, text: &str) -> Result<String> {
         Ok(match self {
-            Cell::Text => text.into(),
+            Cell::Text => as_typed(text),
             Cell::Word => text.to_lowercase(),
             Cell::Degrees => {
                 let plain = text.replace(',', ".").replace('\u{2212}', "-");
@@ -146,5 +144,11 @@ fn rows_of(text: &str, delimiter: u8) -> Vec<StringRecord> {
 }
 
 fn spelt(column: &str) -> String {
-    column.to_lowercase().replace([' ', '-'], "_")
+    as_typed(column).to_lowercase().replace([' ', '-'], "_")
+}
+
+/// As someone who searches for it would type it: with composed accents, and one plain space between words.
+fn as_typed(text: &str) -> String {
+    let words = text.split(|it: char| it.is_whitespace() || it == '\0').filter(|it| !it.is_empty());
+    ComposingNormalizer::new_nfc().normalize(&Vec::from_iter(words).join(" ")).into()
 }

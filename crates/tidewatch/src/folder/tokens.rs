@@ -157,9 +157,10 @@ impl Tokens {
 
     /// None if there is no file, or nothing in it.
     pub fn issued(&self) -> Result<Option<Issued>, TokenError> {
-        let mut tokens: Vec<Token> = match fs::read(self.path()) {
-            Ok(bytes) if bytes.is_empty() => return Ok(None),
-            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|bad| self.failed(bad.into())),
+        let mut tokens: Vec<Token> = match File::open(self.path()).and_then(crate::files::read_text)
+        {
+            Ok(text) if text.is_empty() => return Ok(None),
+            Ok(text) => serde_json::from_str(&text).map_err(|bad| self.failed(bad.into())),
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(cause) => Err(self.failed(cause)),
         }?;

@@ -13,8 +13,9 @@ use bytes::Bytes;
 use rumqttc::Transport;
 use tidewatch_fleet::Hash;
 
-use super::{tls, v3, v5};
+use super::{v3, v5};
 use crate::cli::print;
+use crate::trust;
 
 /// How many messages the broker is asked to send ahead of their acknowledgements.
 pub const IN_FLIGHT_MAX: usize = 256;
@@ -73,7 +74,7 @@ impl Settings {
             })
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
         let transport = match &self.broker_ca {
-            Some(path) => Transport::tls_with_config(tls::trusting(path)?.into()),
+            Some(path) => Transport::tls_with_config(trust::trusting(path)?.into()),
             None => Transport::tcp(),
         };
         let password = self.broker_password.clone().unwrap_or_default();

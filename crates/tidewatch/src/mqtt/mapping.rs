@@ -50,8 +50,10 @@ impl FromStr for Mapping {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Mapping, Self::Err> {
-        let mut parts = text.split(';');
-        let (topics, keys) = (parts.next().and_then(|prefixes| prefixes.split_once('=')))
+        let mut parts = text
+            .split(';')
+            .map(|part| part.split_once('=').map(|(name, value)| (name.trim(), value.trim())));
+        let (topics, keys) = (parts.next().flatten())
             .filter(|(topics, keys)| topics.ends_with('/') && keys.ends_with('/'))
             .filter(|(topics, _)| !topics.contains(['+', '#']))
             .ok_or("give two prefixes that end in / and have no wildcards, as in scada/=p001/")?;
@@ -65,7 +67,7 @@ impl FromStr for Mapping {
             unit: "/unit".into(),
         };
         for part in parts {
-            match part.split_once('=').filter(|(_, pointer)| pointer.starts_with('/')) {
+            match part.filter(|(_, pointer)| pointer.starts_with('/')) {
                 Some(("value", pointer)) => mapping.value = pointer.into(),
                 Some(("field", pointer)) => mapping.fields.push(pointer.into()),
                 Some(("time", pointer)) => mapping.time = pointer.into(),
@@ -232,6 +234,13 @@ mod tests {
         let warning = json!({"key": "fleet/warnings", "insert": "gale"});
         assert_eq!(mapped("scada/shared/warnings", r#"{"insert": "gale"}"#), Some(warning));
         assert_eq!(mapped("scadax/WROT/RotSpd", "11.4"), None);
+    }
+
+    #[test]
+    fn space_around_the_parts_of_a_mapping_means_nothing() {
+        let parsed = |text: &str| format!("{:?}", text.parse::<Mapping>().unwrap());
+        let typed = " wtg/ = p001/; field=/active power ;time= /ts\r";
+        assert_eq!(parsed(typed), parsed("wtg/=p001/;field=/active power;time=/ts"));
     }
 
     #[test]

@@ -15,7 +15,6 @@ mod probes;
 mod replays;
 pub mod sparkplug;
 mod states;
-mod tls;
 mod turbines;
 mod v3;
 mod v5;
@@ -99,12 +98,13 @@ pub struct Args {
 }
 
 fn topic(text: &str) -> Result<String> {
+    let text = text.trim();
     ensure!(!text.is_empty() && !text.contains(['+', '#']), "{text:?} can't be part of a topic");
     Ok(text.into())
 }
 
 fn prefix(text: &str) -> Result<String> {
-    ensure!(text.ends_with('/'), "it must end in /");
+    ensure!(text.trim().ends_with('/'), "it must end in /");
     topic(text)
 }
 

@@ -47,16 +47,19 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     let (config, _) = (folder.config()?, folder.genesis()?);
     let fault = folder.room().fault_of_folder();
     let _lock = if fault.is_some() { Lock::take_without_data(folder) } else { Lock::take(folder) }?;
-    disk::version::check(&folder.data())?;
+    let answers = fault != Some(disk::HANGS);
+    if answers {
+        disk::version::check(&folder.data())?;
+    }
     successions::await_new_rules(folder)?;
     let listener = Listener::open(folder, &config)?;
     let socket = listener.socket()?;
     rotation::resume(folder)?;
-    if folder.room().is_full() {
+    if answers && folder.room().is_full() {
         folder.room().reclaim();
     }
     let runtime = match Runtime::start_on(folder, &config, step, fault) {
-        Err(error) if folder.room().is_full() => {
+        Err(error) if answers && folder.room().is_full() => {
             tracing::error!(
                 "the disk is full, and this node will start once it has room: {error:#}"
             );

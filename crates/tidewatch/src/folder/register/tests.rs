@@ -90,3 +90,14 @@ fn a_stray_quote_does_not_swallow_the_rows_after_it() {
     let two_lines = noted("\"old type,\nto be replaced, in May\"", "");
     assert_eq!(read(&[("turbines.csv", two_lines.as_bytes())]).unwrap().turbines.len(), 3);
 }
+
+#[test]
+fn a_full_name_is_kept_as_it_would_be_typed() {
+    for saved in ["Jo\u{308}rg Berg", "Jörg\u{a0}Berg", "Jörg \t Berg\0", "\"Jörg\nBerg\""] {
+        let text = format!("name,full\u{a0}name,role\nj,{saved},technician\n");
+        assert_eq!(
+            read(&[("people.csv", text.as_bytes())]).unwrap().people[0].full_name,
+            "Jörg Berg"
+        );
+    }
+}

@@ -1,4 +1,4 @@
-//! Trusting a broker by the certificates in one file: authorities, or the broker's own.
+//! Trusting a node's API or a broker by the certificates in one file: authorities, or its own.
 //!
 //! Plain `openssl req -x509` makes a certificate that calls itself an authority, and rustls lets no server
 //! use such a one. It is taken here if it is the very one that was given.
@@ -17,7 +17,7 @@ use rustls::{
 
 use crate::{cryptography, files};
 
-const REMEDY: &str = "the broker's certificate is of X.509 version 1, and so names no host. Make it \
+const REMEDY: &str = "the server's certificate is of X.509 version 1, and so names no host. Make it \
                       again with `-addext subjectAltName=...` and `-copy_extensions copy`";
 
 pub fn trusting(path: &Path) -> Result<ClientConfig> {
@@ -26,7 +26,11 @@ pub fn trusting(path: &Path) -> Result<ClientConfig> {
         .with_context(|| format!("{} is not PEM", path.display()))?;
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(given.iter().cloned());
-    ensure!(!roots.is_empty(), "{} has no certificate", path.display());
+    ensure!(
+        !roots.is_empty(),
+        "{} has no certificate in PEM, which Windows calls Base-64",
+        path.display()
+    );
     let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), cryptography::provider());
     Ok(ClientConfig::builder_with_provider(cryptography::provider())
         .with_safe_default_protocol_versions()?

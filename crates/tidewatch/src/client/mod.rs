@@ -1,22 +1,28 @@
 //! A blocking client of the HTTP API, and how a command finds the node to talk to.
 
+mod tls;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::Hash;
 use tidewatch_node::PROOF_WAIT;
 use ureq::http::Response;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::tls::{RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, Body, RequestBuilder};
 
+use self::tls::TlsConnector;
 use crate::api::{Draft, HEARTBEAT, Problem, Record, Saved, TICKET_HEADER, WAIT_MAX};
-use crate::files;
 use crate::folder::Folder;
 use crate::folder::trial::Manifest;
+use crate::trust;
 
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
 /// each heartbeat, and only a read that needs proof has it wait longer than one.
@@ -40,23 +46,17 @@ pub struct Connection {
     /// From `tidewatch token issue`. Other users can read a command line, so prefer the variable.
     #[arg(long, env = "TIDEWATCH_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
-    /// The PEM certificate to trust for https, in place of this machine's own list.
+    /// A PEM file of authorities, or of the node's own certificate, to trust in place of this machine's list.
     #[arg(long, env = "TIDEWATCH_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
 }
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        let roots = match &self.ca {
-            None => RootCerts::PlatformVerifier,
-            Some(path) => {
-                let certificate = Certificate::from_pem(files::read(path)?.as_bytes())
-                    .with_context(|| format!("{} is not a PEM certificate", path.display()))?;
-                RootCerts::new_with_certs(&[certificate])
-            }
-        };
+        let trusted = self.ca.as_deref().map(trust::trusting).transpose()?;
         let (url, token) = self.locate()?;
-        Ok(Client::trusting(roots, &url, &token))
+        // A file of variables that was saved on Windows leaves a carriage return on each.
+        Ok(Client::trusting(trusted, url.trim(), token.trim()))
     }
 
     fn locate(&self) -> Result<(String, String)> {
@@ -118,12 +118,12 @@ pub struct Client {
 
 impl Client {
     pub fn new(url: &str, token: &str) -> Client {
-        Client::trusting(RootCerts::PlatformVerifier, url, token)
+        Client::trusting(None, url, token)
     }
 
-    fn trusting(roots: RootCerts, url: &str, token: &str) -> Client {
+    fn trusting(trusted: Option<ClientConfig>, url: &str, token: &str) -> Client {
         let tls = TlsConfig::builder()
-            .root_certs(roots)
+            .root_certs(RootCerts::PlatformVerifier)
             .unversioned_rustls_crypto_provider(crate::cryptography::provider());
         let config = Agent::config_builder()
             .tls_config(tls.build())
@@ -131,9 +131,18 @@ impl Client {
             .proxy(None)
             .timeout_connect(Some(SILENCE_MAX))
             .timeout_per_read(Some(SILENCE_MAX))
-            .timeout_per_write(Some(SILENCE_MAX));
+            .timeout_per_write(Some(SILENCE_MAX))
+            .build();
+        let agent = match trusted {
+            None => config.new_agent(),
+            Some(trusted) => {
+                let connector =
+                    ().chain(TcpConnector::default()).chain(TlsConnector(trusted.into()));
+                Agent::with_parts(config, connector, DefaultResolver::default())
+            }
+        };
         Client {
-            agent: config.build().new_agent(),
+            agent,
             url: url.trim_end_matches('/').into(),
             authorization: format!("Bearer {token}"),
         }
