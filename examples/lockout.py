@@ -1,32 +1,38 @@
 #!/usr/bin/env python3
 """Locks out a turbine and sends a crew to it, then clears the crew and releases the turbine.
 
-    TIDEWATCH_URL=http://127.0.0.1:7401 TIDEWATCH_TOKEN=... examples/lockout.py T042 C3
+    TIDEWATCH_URL=http://127.0.0.1:7401 TIDEWATCH_TOKEN=... examples/lockout.py T042 C3 --key sam.key
+
+In a fleet with a register a supervisor signs each step, and whatever follows the crew is passed to `tidewatch sign`.
 """
 
 import json
 import os
+import subprocess
 import sys
 import time
 import urllib.error
 import urllib.request
 import uuid
+from typing import Any
+
+Json = dict[str, Any]
 
 
-def call(path, body=None, headers=()):
+def call(path: str, body: Json | None = None, headers: dict[str, str] | None = None) -> Json:
     """Asks until the node answers. A repeat is safe: reads change nothing, and writes carry a key."""
     request = urllib.request.Request(
         os.environ["TIDEWATCH_URL"] + path,
-        data=body and json.dumps(body).encode(),
-        headers={"Authorization": "Bearer " + os.environ["TIDEWATCH_TOKEN"], **dict(headers)},
+        data=json.dumps(body).encode() if body else None,
+        headers={"Authorization": "Bearer " + os.environ["TIDEWATCH_TOKEN"], **(headers or {})},
     )
     while True:
         try:
             with urllib.request.urlopen(request, timeout=40) as response:
-                return json.load(response)
+                return dict(json.load(response))
         except urllib.error.HTTPError as error:
             problem = json.load(error)
-            if error.code != 503:
+            if error.code not in (429, 503):
                 sys.exit(f"{problem['code']}: {problem['detail']}")
             print("waiting:", problem["detail"], file=sys.stderr)
         except OSError as error:
@@ -34,22 +40,35 @@ def call(path, body=None, headers=()):
         time.sleep(1)
 
 
-def decide(**decision):
+def propose(decision: Json, key: str) -> Json:
+    """A draft that needs no signature is proposed at once, and any other by its last signature."""
+    draft = call("/v1/drafts", decision, {"Idempotency-Key": key})
+    if not draft["decision"]:
+        # The node may be captured, so its challenge must not be signed as it comes. The command works that out from
+        # the request, shows the signer what it means, and keeps the key out of this program.
+        subprocess.run(["tidewatch", "sign", draft["id"], *sys.argv[3:]], stdout=sys.stderr, check=False)
+        draft = call(f"/v1/drafts/{draft['id']}")
+    if not draft["decision"]:
+        sys.exit(f"the {decision['kind']} is not proposed: it needs {' and '.join(draft['needs'])} to sign")
+    return call(f"/v1/decisions/{draft['decision']}")
+
+
+def decide(**decision: str) -> str:
     """Returns the decision's id once it is final. Pending grants nothing, so it keeps waiting."""
-    key = {"Idempotency-Key": str(uuid.uuid4())}
-    record = call("/v1/decisions", decision, key)
+    key = str(uuid.uuid4())
+    record = propose(decision, key)
     while record["status"] == "pending":
         record = call(f"/v1/decisions/{record['id']}?wait=30")
     if record["code"] == "repeated":  # An earlier try was judged first, and its verdict stands.
-        record = call("/v1/decisions", decision, key)
+        record = call(f"/v1/decisions?key={key}")
     if record["status"] != "final":
         sys.exit(f"{record['code']}: {record['detail']}")
     print(f"{record['kind']} is final at position {record['position']}")
-    return record["id"]
+    return str(record["id"])
 
 
 if __name__ == "__main__":
-    turbine, crew = sys.argv[1:]
+    turbine, crew = sys.argv[1:3]
     lockout = decide(kind="lockout", turbine=turbine, reason="gearbox inspection")
     dispatch = decide(kind="dispatch", lockout=lockout, crew=crew)
     decide(kind="clear", dispatch=dispatch)

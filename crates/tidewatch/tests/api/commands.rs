@@ -149,6 +149,24 @@ fn the_python_example_does_the_whole_job() {
 }
 
 #[test]
+fn the_python_example_has_each_step_signed_in_a_fleet_with_a_register() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let programs = std::path::Path::new(TIDEWATCH).with_file_name("");
+    let path = format!("{}:{}", programs.display(), std::env::var("PATH").unwrap());
+    let signed_by = |person: &str| {
+        let mut example = Command::new("python3");
+        example.arg(repository().join("examples/lockout.py")).args(["T042", "C3", "--yes"]);
+        example.arg(format!("--key=people/{person}.key")).current_dir(&fleet.dir);
+        example.env("TIDEWATCH_URL", Caller::outsider(&fleet, 0).url).env("no_proxy", "*");
+        example.env("TIDEWATCH_TOKEN", &fleet.nodes[0].token).env("PATH", &path);
+        example
+    };
+    assert!(finish(&mut signed_by("ada")).exits(1).contains("the lockout is not proposed"));
+    assert!(output_of(&mut signed_by("sam")).ends_with("release is final at position 4\n"));
+}
+
+#[test]
 fn a_retraction_needs_no_current_node_no_lockout_and_no_key() {
     let mut fleet = Fleet::found(2);
     fleet.start(0);
