@@ -46,6 +46,7 @@ mod trend;
 mod unions;
 mod values;
 mod vitals;
+pub mod what_if;
 
 use std::io;
 use std::sync::Arc;
@@ -168,6 +169,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(drafts::draft))
         .routes(routes!(drafts::sign))
         .routes(routes!(status::members))
+        .routes(routes!(what_if::what_if))
         .routes(routes!(proofs::finality))
         .routes(routes!(proofs::equivocations))
         .routes(routes!(proofs::checkpoint))

@@ -15,6 +15,7 @@ pub mod register;
 pub mod roll_back;
 mod signing;
 pub mod token;
+mod what_if;
 pub mod work;
 
 use std::process::ExitCode;

@@ -9,8 +9,9 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidewatch_fleet::Standing;
 
-use super::{Common, RETRY_PAUSE, lockouts, print};
+use super::{Common, RETRY_PAUSE, lockouts, print, what_if};
 use crate::api::freshness::Patience;
+use crate::api::what_if::{Outage, WhatIf};
 use crate::api::{
     Behind, Filter, Members, NodeState, OrderPage, PendingPage, Periodic, Record, Restraint,
     Status, Time, Traffic, csv_header, csv_row,
@@ -38,7 +39,13 @@ pub enum Command {
     /// List the alarms: a dark vessel, overdue work, people on a turbine that is not isolated.
     Alarms(View),
     /// List the fleet's members.
-    Members(View),
+    Members {
+        /// Say whether decisions would go on with these dark, such as p001..p150,v003.
+        #[arg(long, value_name = "NAMES", num_args = 1..)]
+        what_if: Vec<String>,
+        #[command(flatten)]
+        view: View,
+    },
     /// List the proposals that a node has heard of and that are not yet ordered.
     Pending(View),
     /// Print the order of decisions.
@@ -113,7 +120,20 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             view.show(&patience.on(&path), lockouts::one)?;
         }
         Command::Alarms(view) => view.show("/v1/alarms", lockouts::alarms)?,
-        Command::Members(view) => view.show("/v1/members", members)?,
+        Command::Members { what_if, view } if what_if.is_empty() => {
+            view.show("/v1/members", members)?
+        }
+        Command::Members { what_if: dark, view } => {
+            let outage = serde_urlencoded::to_string(Outage { dark: dark.join(",") })?;
+            view.show(&format!("/v1/members/what-if?{outage}"), |answer: WhatIf| {
+                warn_unless_current(
+                    answer.current,
+                    answer.as_of,
+                    "Weights may have changed since.",
+                );
+                what_if::show(&answer);
+            })?;
+        }
         Command::Pending(view) => pending(view)?,
         Command::Log { after, filter, csv, view } => log(view, *after, filter, *csv)?,
         Command::Watch { after, common } => watch(common, *after)?,

@@ -53,6 +53,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("trend.js", SCRIPT),
     asset!("verify.js", SCRIPT),
     asset!("view.js", SCRIPT),
+    asset!("what-if.js", SCRIPT),
     asset!("whereabouts.js", SCRIPT),
     asset!("words.js", SCRIPT),
     asset!("worker.js", SCRIPT),

@@ -14,6 +14,7 @@ import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
 import { refreshTelemetry, showTelemetry, watch } from "./telemetry.js";
 import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, trust, view } from "./view.js";
+import { refreshWhatIf } from "./what-if.js";
 
 function draw() {
   const trusted = trust();
@@ -48,6 +49,7 @@ async function signIn() {
   byId("open-record").onclick = openRecord;
   byId("turbine").oninput = byId("find-member").oninput = document.onvisibilitychange = draw;
   byId("watched").onchange = byId("find-key").oninput = () => watch(byId("watched").value);
+  byId("what-if").oninput = () => setText("what-if-answer", "");
   byId("ask").onsubmit = (event) => {
     event.preventDefault();
     if (role === "operator") propose(lockOut(byId("turbine").value.trim()));
@@ -59,6 +61,7 @@ async function signIn() {
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);
   keep(refreshMembers, 2000, draw);
+  keep(refreshWhatIf, 1000, () => {});
   keep(refreshTelemetry, 1000, draw);
   keep(keepNewRoster, 5000, draw);
   keepChecker().catch(console.info);

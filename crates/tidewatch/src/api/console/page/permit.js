@@ -7,12 +7,14 @@ import { permitTerms } from "./words.js";
 
 /** The node holds its answer back until it has proved itself current, and the lockout's last change has a certificate. */
 const ANSWER_MS_MAX = 60_000;
+/** A permit that is lacking only because the node or this view was behind is asked for again, after this long. */
+const AGAIN_MS = 2000;
 
 /** What was last asked for, so that a slow answer about another turbine is dropped. */
 let asked = null;
 
-export async function openPermit({ id, turbine }) {
-  const self = (asked = { id, permit: null });
+export function openPermit({ id, turbine }) {
+  asked = { id, permit: null, againAt: Infinity };
   setText("permit-title", `Permit for ${turbine}`);
   byId("permit-body").replaceChildren(element("p.hint", "Waiting for the fleet's signature…"));
   byId("permit-print").hidden = true;
@@ -22,8 +24,13 @@ export async function openPermit({ id, turbine }) {
   };
   byId("permit-close").onclick = () => byId("permit").close();
   byId("permit").showModal();
+  ask(asked);
+}
+
+async function ask(self) {
+  self.againAt = Infinity;
   try {
-    const permit = await read(`lockouts/${id}/permit`, { stale: false }, ANSWER_MS_MAX);
+    const permit = await read(`lockouts/${self.id}/permit`, { stale: false }, ANSWER_MS_MAX);
     if (asked !== self) return;
     byId("permit-body").replaceChildren(
       // As an image, an SVG document can run nothing.
@@ -35,15 +42,19 @@ export async function openPermit({ id, turbine }) {
     showPermit(trust());
   } catch (error) {
     const why = error instanceof Problem ? error.message : "the node does not answer";
+    if (!(error instanceof Problem) || error.status === 503) self.againAt = performance.now() + AGAIN_MS;
     if (asked === self) byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}.`));
   }
 }
 
 /** A permit stays on the screen only while the page knows that it stands. */
 export function showPermit({ current }) {
-  const permit = byId("permit").open && asked.permit;
+  if (!byId("permit").open) return;
+  if (current && performance.now() > asked.againAt) ask(asked);
+  const { permit } = asked;
   if (!permit || (current && !isOvertaken(permit))) return;
   asked.permit = null;
+  if (!current) asked.againAt = performance.now() + AGAIN_MS;
   byId("permit-print").hidden = true;
   const why = current ? `${permit.turbine} has changed since this permit was given` : "this view is old";
   byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
