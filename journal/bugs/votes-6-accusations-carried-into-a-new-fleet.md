@@ -12,3 +12,5 @@ that the node knows to have equivocated, so that the stewards can remove it.
 
 **Cost.** A member that forked only in the old fleet keeps its vote until the stewards act, as it did before.
 `a_fork_in_the_stall_before_a_refounding_costs_the_vote_in_the_new_fleet` is expected to fail. A cure would have the new ledger check the old fleet's evidence, by that fleet's epochs and keys. It has not been tried.
+
+**Since.** `refound draft` leaves proven forkers out, and that test holds.
