@@ -9,7 +9,9 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
+import threading
 import time
 
 import edges
@@ -117,6 +119,20 @@ def a_person_says_not_isolated_on_a_lost_disk_in_a_stall(site):
         process.send_signal(signal.SIGCONT)
     reporter = within(90, lambda: site.get("/v1/lockouts/T042", "p003")["lockout"]["reported_by"])
     return expect(("it is pending", code, 4), ("once the fleet is back, who has said it", reporter, "dag"))
+
+
+@case
+def a_key_that_was_offered_elsewhere_signs_at_a_node_that_lags(site):
+    found(site)
+    os.environ["TIDEWATCH_PASSPHRASE"] = "spray over the bow"
+    site.must("new", "person", "fleet/people/new.key")
+    deafness = ["INPUT", "-p", "udp", "-d", f"{site.block}.3", "-j", "DROP"]
+    subprocess.run(["iptables", "-A", *deafness], check=True)
+    site.must("register", "offer", "dag", "fleet/people/new.key.pub", node="p002")
+    threading.Timer(2, subprocess.run, [["iptables", "-D", *deafness]]).start()
+    enrol = "register", "enrol", "dag", "fleet/people/new.key.pub"
+    code, printed = site.command(*enrol, *keys("new", "cat", "cy"), node="p003")
+    return code == 0, printed.splitlines()[-1]
 
 
 @case

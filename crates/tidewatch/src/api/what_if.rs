@@ -15,7 +15,8 @@ use crate::folder::names_in_range;
 #[derive(Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Outage {
-    /// Members' names, or ranges such as `p001..p150`, with commas between them.
+    /// Members' names, or ranges such as `p001..p150`, with commas between them. With none, it is the margin now.
+    #[serde(default)]
     pub dark: String,
 }
 

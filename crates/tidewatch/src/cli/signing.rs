@@ -4,6 +4,7 @@
 //! here, from the request, and a request that this command made is first compared with what it
 //! asked for.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -41,31 +42,41 @@ impl Keys {
             Some((file, person)) => {
                 Ok(Some(Signer { person: person.clone(), key: Key::open(file)? }))
             }
-            None => Ok(self.open(client)?.into_iter().next()),
+            None => Ok(self.open_by(client, || false)?.into_iter().next()),
         }
     }
 
+    /// A key that is final at another node may be a moment from this one. A read of lockouts
+    /// returns once this node has all that was final anywhere.
     pub fn open(&self, client: &Client) -> Result<Vec<Signer>> {
+        self.open_by(client, || client.get::<Value>("/v1/lockouts?proof_wait=20").is_ok())
+    }
+
+    fn open_by(&self, client: &Client, catch_up: impl Fn() -> bool) -> Result<Vec<Signer>> {
         if self.files.is_empty() {
             return Ok(Vec::new());
         }
-        let Register { people, offers, .. } = client.get("/v1/register?stale=true")?;
-        let enrolled = people.iter().filter_map(|it| Some((&it.name, it.key.as_ref()?)));
-        let known: Vec<_> = enrolled.chain(offers.iter().map(|it| (&it.person, &it.key))).collect();
+        let mut known = owners(client)?;
         let open = |file: &PathBuf| {
             let key = Key::open(file)?;
             let public = key.public().to_string();
-            let (person, _) =
-                known.iter().find(|(_, known)| **known == public).with_context(|| {
-                    format!(
-                        "{} is nobody's key in the register, and was not offered",
-                        file.display()
-                    )
-                })?;
-            Ok(Signer { person: person.to_string(), key })
+            if !known.contains_key(&public) && catch_up() {
+                known = owners(client)?;
+            }
+            let person = known.get(&public).with_context(|| {
+                format!("{} is nobody's key in the register, and was not offered", file.display())
+            })?;
+            Ok(Signer { person: person.clone(), key })
         };
         self.files.iter().map(open).collect()
     }
+}
+
+/// By public key. One that is enrolled is its holder's, whoever it was offered for.
+fn owners(client: &Client) -> Result<HashMap<String, String>> {
+    let Register { people, offers, .. } = client.get("/v1/register?stale=true")?;
+    let enrolled = people.into_iter().filter_map(|it| Some((it.key?, it.name)));
+    Ok(enrolled.chain(offers.into_iter().map(|it| (it.key, it.person))).rev().collect())
 }
 
 impl Signer {
