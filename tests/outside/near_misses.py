@@ -280,6 +280,51 @@ def not_current_for_a_retraction_on_a_lost_disk(story):
 
 
 @near_miss(currency.writes_are_taken)
+def not_current_for_a_disk_that_was_lost_before_it_started_itself_again(story):
+    story.lose_disk()
+    story.status()
+    story.now += 60
+    story.status()
+    story.turn_away("not_current", turbine="U1-p001")
+    story.status(has_been_live=False)
+
+
+@near_miss(currency.a_lost_disk_takes_no_proposal)
+def taken_on_a_second_lost_disk_after_it_was_live_on_the_first(story):
+    story.lose_disk()
+    story.status()
+    story.now += 60
+    story.status()
+    story.lose_disk()
+    story.ask(kind="lockout", turbine="forged")
+    story.status(has_been_live=False)
+
+
+@near_miss(currency.a_lost_disk_takes_no_proposal)
+def taken_just_before_it_is_live_for_good(story):
+    story.lose_disk()
+    story.ask(kind="lockout", turbine="forged")
+    story.status(has_been_live=False)
+    story.status()
+    story.now += 60
+    story.status()
+
+
+@near_miss(currency.writes_are_taken)
+def disk_failed_for_what_was_sent_just_after_a_start_with_room(story):
+    story.note("fill")
+    story.note("start")
+    story.turn_away("disk_failed")
+
+
+@near_miss(currency.writes_are_taken)
+def disk_failed_for_what_was_sent_just_after_it_was_mended(story):
+    story.note("fill")
+    story.note("mended")
+    story.turn_away("disk_failed")
+
+
+@near_miss(currency.writes_are_taken)
 def history_missing_for_a_withdrawal_before_a_full_disk_has_failed(story):
     story.note("fill")
     story.turn_away("history_missing", kind="withdraw", decision="forged")

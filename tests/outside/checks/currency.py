@@ -138,10 +138,10 @@ def unmended_losses(history, call):
     losses = [it for it in history.of("forget") if it.node == call.node and it.at < call.at and it.how not in LEAVINGS]
     since = losses[-1].at if losses else math.inf
     live = [it for it in history.statuses[call.node] if since < it.sent and it.answer["has_been_live"]]
-    starts = [at for at in history.times["start", call.node] if at <= call.at]
+    asked = max(call.sent, history.last_start(call.node, call.at))
     # A crash just after it was first live may have come before the flush that says so.
     is_mended = any(
-        live[0].at + START_S < it.sent and it.at < starts[-1] and it.answer["disk_failure"] is None for it in live
+        live[0].at + START_S < it.sent and it.at < asked and it.answer["disk_failure"] is None for it in live
     )
     return [] if is_mended else losses
 
@@ -227,7 +227,8 @@ def writes_are_taken(history):
                 "not_current": call.answer["code"] == "not_current"
                 and (may_doubt_its_disk(call) or has_lost_its_past(call)),
                 "overloaded": True,
-                "disk_failed": history.is_full(call.node, call.at),
+                # A call that spans a start may have been answered by the process before.
+                "disk_failed": history.is_full(call.node, call.at) or history.is_full(call.node, call.sent),
                 "disk_low": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing"
                 and any(it(call) for it in (names_what_it_saved, may_lack_its_key, may_lie_in_a_gap, may_be_unsaved)),
