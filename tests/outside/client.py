@@ -9,8 +9,8 @@ import time
 from urllib.parse import urlencode
 
 PATIENCE_S = 10
-# A plain read of lockouts may wait 25 s for proof that it is current.
-PROOF_PATIENCE_S = 25 + PATIENCE_S
+# A plain read of lockouts may wait this long for proof that it is current, unless it asks for longer.
+PROOF_WAIT_S = 25
 LONG_BYTES = 50_000
 NO_ANSWER = (OSError, http.client.HTTPException, ValueError)
 
@@ -58,7 +58,8 @@ class Client:
             headers["Authorization"] = f"Bearer {self.token}"
         sent, status, answer = self.record.now(), None, None
         awaits_proof = path.startswith("/v1/lockouts") and "stale" not in query
-        connection = http.client.HTTPConnection(self.address, timeout=PROOF_PATIENCE_S if awaits_proof else PATIENCE_S)
+        patience = PATIENCE_S + awaits_proof * query.get("proof_wait", PROOF_WAIT_S)
+        connection = http.client.HTTPConnection(self.address, timeout=patience)
         try:
             target = f"{path}?{urlencode(query)}" if query else path
             connection.request(method, target, body and json.dumps(body), headers)
@@ -120,11 +121,11 @@ class Client:
         request = word | {"kind": "isolation", "turbine": turbine}
         return self.record.note_as_proposal(call, **as_fields(call) | {"path": "/v1/decisions", "body": request})
 
-    def permit(self, turbine):
+    def permit(self, turbine, **query):
         def without_picture(response):
             return json.load(response) | {"svg": None}
 
-        call = self.call("GET", f"/v1/lockouts/{turbine}/permit", read=without_picture)
+        call = self.call("GET", f"/v1/lockouts/{turbine}/permit", query, read=without_picture)
         return call.answer if call.status == 200 else {}
 
     def lock_out_unused_turbine(self):

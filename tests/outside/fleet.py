@@ -55,13 +55,13 @@ class Node(Client):
             # In a session of its own, no hang-up meant for whoever started us can reach it.
             self.process = subprocess.Popen(command, **streams, env=environment, start_new_session=True)
 
-    def kill(self):
+    def kill(self, by=signal.SIGKILL):
         if self.process is None:
             return
         if self.process.poll() is not None:
             self.record.note("exit", node=self.name, code=self.process.returncode)
         self.record.note("kill", node=self.name)
-        self.process.kill()
+        self.process.send_signal(by)
         self.process.wait()
         self.process = None
 
@@ -156,8 +156,11 @@ class Fleet:
 
     def command(self, *words, at=None, **variables):
         environment = (at.environment() if at else {"PATH": os.environ["PATH"]}) | variables
-        words = [self.programs / "tidewatch", *map(str, words)]
+        words = [self.programs_at(at) / "tidewatch", *map(str, words)]
         return subprocess.run(words, capture_output=True, text=True, env=environment)
+
+    def programs_at(self, node):
+        return self.programs
 
     def names(self):
         return [node.name for node in self.everyone]
@@ -201,13 +204,18 @@ class Fleet:
     def others(self, nodes):
         return [node for node in self.members if node not in nodes]
 
-    def set_cut(self, name, *blocked):
-        """Drops what each (senders, receivers) pair would carry. With no pairs, that cut is healed."""
-
+    def between(self, senders, receivers):
         def addresses(nodes):
             return "{" + ", ".join(node.ip for node in nodes) + "}"
 
-        rules = "".join(f"ip saddr {addresses(a)} ip daddr {addresses(b)} drop\n" for a, b in blocked)
+        return f"ip saddr {addresses(senders)} ip daddr {addresses(receivers)}"
+
+    def set_cut(self, name, *blocked):
+        """Drops what each (senders, receivers) pair would carry. With no pairs, that cut is healed."""
+        self.drop(name, *(self.between(*pair) for pair in blocked))
+
+    def drop(self, name, *matches):
+        rules = "".join(f"{match} drop\n" for match in matches)
         chain = f"chain cut {{ type filter hook input priority 0\n{rules}}}"
         script = f"table ip {name}\ndelete table ip {name}\ntable ip {name} {{\n{chain}\n}}\n"
         shell("nft", "-f", "-", input=script)

@@ -148,9 +148,11 @@ def stale_reading(record):
 
 
 def shut_out_a_member(record):
-    call = copy.copy(last_call(record, "/v1/observed", lambda call: not call.query["prefix"] and lasts_in(call)))
-    call.node = "intruder"
-    record.notes += [call, Note(kind="shut_out", at=call.at + 1, node=call.node, since=0, epoch=0)]
+    """It has every page of a member's last state, since one page may have only what was written just after a start."""
+    history = History(record)
+    for page in filter(lasts_in, history.last_reads("/v1/observed", history.ended.nodes[0])):
+        record.notes.append(Note(**vars(page) | {"node": "intruder"}))
+    record.notes.append(Note(kind="shut_out", at=history.calls[-1].at + 1, node="intruder", since=0, epoch=0))
 
 
 def lasts_in(call):
@@ -264,6 +266,16 @@ def list_twice(record):
     review.listed.append(review.listed[0])
 
 
+def export_too_little(record):
+    review = last_review(record, "exported")
+    review.exported, review.export_gaps = [number for number in review.exported if number != review.shown[0]], []
+
+
+def last_wait(record):
+    judged = {id(call) for call in currency.waits(History(record))}
+    return last_call(record, "/v1/lockouts", lambda call: id(call) in judged)
+
+
 def count_twice(record):
     last_review(record, "buckets").buckets[0] |= {"count": 2 * batches.PER_PAGE, "mean": 0}
 
@@ -321,6 +333,7 @@ FORGERIES = {
     currency.current_is_recent: lambda record: old_view(record, after_start=False),
     currency.catches_up_before_answering: lambda record: old_view(record, after_start=True),
     currency.rejoins_in_two_minutes: lambda record: record.notes.append(Note(kind="healed", at=1, nodes=["absent"])),
+    currency.waits_are_proved: lambda record: last_wait(record).answer.update(as_of="2001-01-01T00:00:00Z"),
     currency.followers_keep_up: lagging_follower,
     currency.writes_are_taken: turn_away,
     currency.a_lost_disk_takes_no_proposal: take_on_a_lost_disk,
@@ -336,6 +349,7 @@ FORGERIES = {
     observed.gauges_are_right: stale_reading,
     observed.reads_wait_for_a_start: blank_after_start,
     past.history_is_exact: list_twice,
+    past.exports_are_exact: export_too_little,
     past.trends_are_exact: count_twice,
     access.outsiders_leave_no_trace: lambda record: record.notes.append(
         Note(kind="outsider", at=1, node=last_page(record)[0]["author"])

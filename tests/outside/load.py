@@ -10,8 +10,20 @@ from checks.order import SHORT_ID_DIGITS
 from people import is_for_a_story
 
 RACE_GAP_S = 0.5
+# Longer than most cuts, and shorter than some.
+PROOF_WAITS_S = 60, 10
 # Wider than any clock is set wrong.
 TREND_REACH = timedelta(days=2)
+
+
+def inserted(node, path, **query):
+    """The numbers that all the pages list as inserted, or None if one got no answer, and their gaps."""
+    listed, gaps = [], []
+    while query and (past := node.get(path, **query)):
+        listed += [int(one["update"]["insert"]) for one in past["updates"] if "insert" in one["update"]]
+        gaps += past["gaps"]
+        query = past["next"] and query | {"after": past["next"]}
+    return None if query else listed, gaps
 
 
 class Reporter:
@@ -64,7 +76,7 @@ class Load:
     def add(self, node):
         for threads, clients in [
             (self.writers, [self.decide, self.report, self.give_words]),
-            (self.readers, [self.watch, self.follow, self.board, self.recall, self.review]),
+            (self.readers, [self.watch, self.follow, self.board, self.wait_for_proof, self.recall, self.review]),
         ]:
             for client in clients:
                 chance = random.Random(f"{self.seed} {node.name} {client.__name__}")
@@ -201,6 +213,17 @@ class Load:
             else:
                 node.permit(chance.choice([lockout for lockout in live if lockout["dispatch"]] or live)["turbine"])
 
+    def wait_for_proof(self, node, chance):
+        """Asks the same, and would rather wait through a cut or a stall than be turned away."""
+        for _ in self.turns(node, chance, self.reads_end, 10 * self.plain_read_gap_s):
+            live, query = self.lockouts.get(node.name), {"proof_wait": chance.choice(PROOF_WAITS_S)}
+            if not live or (draw := chance.random()) < 0.5:
+                node.get("/v1/lockouts", **query)
+            elif draw < 0.8:
+                node.get(f"/v1/lockouts/{chance.choice(live)['turbine']}", **query)
+            else:
+                node.permit(chance.choice(live)["turbine"], **query)
+
     def recall(self, node, chance):
         for _ in self.turns(node, chance, self.reads_end, self.recall_gap_s):
             if self.decisions:
@@ -213,20 +236,18 @@ class Load:
             self.review_page(node, author.name, number // batches.PER_PAGE)
 
     def review_page(self, node, author, page):
-        """Reads a page of an author's batches three ways: as state, as history and as a trend."""
+        """Reads a page of an author's batches four ways: as state, as history, as an export and as a trend."""
         sent, prefix = node.record.now(), batches.prefix(author, page * batches.PER_PAGE)
         if not (state := node.get("/v1/observed", prefix=prefix)):
             return
-        listed, gaps, query = [], [], {"key": prefix + "numbers"}
-        while query and (past := node.get("/v1/observed/history", **query)):
-            listed += [int(one["update"]["insert"]) for one in past["updates"]]
-            gaps += past["gaps"]
-            query = past["next"] and query | {"after": past["next"]}
+        listed, gaps = inserted(node, "/v1/observed/history", key=prefix + "numbers")
+        exported, export_gaps = inserted(node, "/v1/observed/export", prefix=prefix)
         now = datetime.now(timezone.utc)
         span = {"from": (now - TREND_REACH).isoformat(), "to": (now + TREND_REACH).isoformat()}
         trend = node.get("/v1/observed/trend", key=prefix + "sum", bucket_s=86400, **span)
         shown = sorted(number for _, number in batches.shown_by(state["values"]))
-        found = {"shown": shown, "listed": None if query else listed, "gaps": gaps, "buckets": trend.get("buckets")}
+        found = {"shown": shown, "listed": listed, "gaps": gaps, "buckets": trend.get("buckets")}
+        found |= {"exported": exported, "export_gaps": export_gaps}
         node.record.note("review", node=node.name, sent=sent, author=author, page=page, **found)
 
     def follow(self, node, chance):

@@ -252,6 +252,12 @@ def not_current_with_no_status_to_show_it(story):
     story.turn_away("not_current")
 
 
+@near_miss(currency.waits_are_proved)
+def a_wait_is_cut_short(story):
+    story.call("GET", "/v1/lockouts", 503, {"code": "not_current"})
+    story.record.notes[-1].query = {"proof_wait": 1}
+
+
 def turn_away_after_a_start(story):
     story.note("start")
     story.turn_away("not_current", turbine="U1-p001")
@@ -270,13 +276,6 @@ def not_current_for_a_disk_that_was_lost_before_it_was_last_live(story):
     story.now += 60
     story.status()
     turn_away_after_a_start(story)
-
-
-@near_miss(currency.writes_are_taken)
-def not_current_for_a_retraction_on_a_lost_disk(story):
-    story.lose_disk()
-    story.turn_away("not_current", kind="isolation", isolated=False)
-    story.status(has_been_live=False)
 
 
 @near_miss(currency.writes_are_taken)
@@ -322,6 +321,13 @@ def disk_failed_for_what_was_sent_just_after_it_was_mended(story):
     story.note("fill")
     story.note("mended")
     story.turn_away("disk_failed")
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_for_a_retraction_on_a_lost_disk(story):
+    story.lose_disk()
+    story.turn_away("not_current", kind="isolation", isolated=False)
+    story.status(has_been_live=False)
 
 
 @near_miss(currency.writes_are_taken)

@@ -23,7 +23,7 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     mended    node: its disk has had room again for long enough
     rekey     node: about to get a new key, with which it will start itself again
     rekeyed   node: it has
-    handover  node, since: until now the stepping stone was to start the new program in its place
+    handover  node, since: until now it was to stop, so that another release could take its place
     liar      node: from here on, not honest
     outsider  node: it was never admitted
     shut_out  node, since, epoch: until now it ran with a key that this epoch does not have
@@ -34,7 +34,8 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     ended     nodes, followers: writes have stopped, and the calls that follow to these nodes read everything
     episode   name: it is about to be played
     review    node, sent, author, page: what its state had `shown` of that page of batches, then what its history
-              `listed`, with its `gaps`, and then the `buckets` of its trend. None where there was no answer
+              `listed`, with its `gaps`, what it `exported`, with the `export_gaps`, and then the `buckets` of its trend.
+              None where there was no answer
     probe     promise, what, wanted, got: one experiment, with the outcomes that the promise allows
     powered   a machine whose power will be cut has had it until now
     stall     seconds: this program was itself held up, so the machine was starved

@@ -2,17 +2,19 @@
 
     scripts/try-upgrade [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
 
-One vessel is dark throughout, and one platform is cut off while the rules change. One node is given the new program
-too soon, and one goes back. `--kills` says who is killed as the rules change: nobody, a few again and again, or all.
+Each node has its own installation of the packages, and its commands are run from that. One vessel is dark throughout,
+and one platform is cut off while the rules change. One node is given the new package too soon, and one goes back.
+`--kills` says who is killed as the rules change: nobody, a few again and again, or all. Unless it is nobody, nodes are
+also killed as they first start on a package.
 """
 
 import argparse
 import contextlib
-import json
 import os
 import random
+import re
 import shutil
-import subprocess
+import signal
 import sys
 import tempfile
 import threading
@@ -22,19 +24,24 @@ from pathlib import Path
 import faults
 import proofs
 import verdict
+from boarding import their_platform, try_permit
 from client import until
 from faults import FINAL_WITHIN_S, stopped
-from fleet import Fleet, shell
+from fleet import Fleet
+from geo import FROM_A_SPARE_PORT, GeoFleet
 from membership import AGREED_WITHIN_S, approve
+from packages import Package, programs_of
 from people import SUPERVISORS, TECHNICIANS, story_crew, story_turbine
 from record import Record
 from sites import LightLoad
-from sites.common import Program, comes_to, contents
+from sites.common import Program, comes_to, contents, is_safe, save
 from sites.common import verdict as outcome_of
 from trial import Trial
 
 PAUSE_S_MAX = 120
-MACHINE = "10.9.0.1"
+LIVE, READY = r" is live\.", r"\b[pv]\d{3}\b.* 6\b"
+# Together they are more than a segment of history holds.
+BULKY_BATCHES, BULKY_KEYS, BULKY_BYTES = 100, 50, 2000
 
 
 class OldFleet(Fleet):
@@ -42,47 +49,23 @@ class OldFleet(Fleet):
 
     pages = "--domain", "localhost"
 
-
-class GeoFleet(OldFleet):
-    """Behind the lab's emulator of geostationary links, which tells nodes apart by their ports."""
-
-    def __init__(self, programs, folder, record, count, has_register):
-        shell("ip", "address", "add", f"{MACHINE}/32", "dev", "lo")
-        addresses = [{"peer": f"{MACHINE}:{7400 + n}", "api": f"127.0.0.1:{9400 + n}"} for n in range(count)]
-        self.addresses = folder / "addresses.json"
-        self.addresses.write_text(json.dumps(addresses))
-        super().__init__(programs, folder, record, count, has_register)
-        rates = [(node, {"up_kbit": 512 if node.is_vessel else 2000, "down_kbit": 2000}) for node in self.members]
-        links = folder / "links.json"
-        links.write_text(json.dumps([{"peer": node.peer, "vessel": node.is_vessel} | rate for node, rate in rates]))
-        emulator = [programs / "tidewatch-lab", "links", links, "--machine", MACHINE]
-        self.beside += (subprocess.Popen(emulator, stdin=subprocess.PIPE, stdout=subprocess.PIPE),)
-        assert self.beside[-1].stdout.readline(), "the links could not be set up"
-        # The emulator would drop what comes from a port of the moment.
-        knocks = "type filter hook prerouting priority -200\nudp sport > 9400 udp dport 7400-9400 meta mark set 0"
-        shell("nft", "-f", "-", input=f"table ip knocks {{\nchain knocks {{\n{knocks}\n}}\n}}\n")
-
-    def command(self, *words, **how):
-        is_founding = words[:3] == ("fleet", "init", self.folder)
-        return super().command(*words, *(["--addresses", self.addresses] if is_founding else []), **how)
-
-    def set_cut(self, name, *blocked):
-        def ports(nodes):
-            return "{" + ", ".join(node.peer.split(":")[1] for node in nodes) + "}"
-
-        rules = "".join(f"udp sport {ports(a)} udp dport {ports(b)} drop\n" for a, b in blocked)
-        # While the rules change, a filter lets each node send only from its own port, as some sites' do.
-        rules += "udp sport > 9400 udp dport 7400-9400 drop\n" * bool(blocked and name == "late")
-        chain = f"chain cut {{ type filter hook input priority 0\n{rules}}}"
-        shell("nft", "-f", "-", input=f"table ip {name}\ndelete table ip {name}\ntable ip {name} {{\n{chain}\n}}\n")
+    def programs_at(self, node):
+        return programs_of(node) if node else self.programs
 
 
-class OldTrial(Trial):
-    kind_of_fleet = OldFleet
+class OldLoad(LightLoad):
+    def wait_for_proof(self, node, chance):
+        """Release 0.1.0 has no `proof_wait`."""
+        while node.get("/v1/status").get("version", "0.1.0").startswith("0.1.0"):
+            if self.reads_end.wait(1):
+                return
+        super().wait_for_proof(node, chance)
 
 
-class GeoTrial(Trial):
-    kind_of_fleet = GeoFleet
+class OldGeoFleet(OldFleet, GeoFleet):
+    def drop(self, name, *matches):
+        """While the rules change, a filter lets each node send only from its own port, as some sites' do."""
+        super().drop(name, *matches, *[FROM_A_SPARE_PORT] * bool(matches and name == "late"))
 
 
 @contextlib.contextmanager
@@ -93,29 +76,76 @@ def away(trial, name, node):
     trial.away.remove(node)
 
 
-def install(trial, node, folder):
-    with stopped([node]):
-        node.release = (folder / "tidewatch",)
+def stop(node):
+    since = node.record.now()
+    node.kill(signal.SIGTERM)
+    node.record.note("handover", node=node.name, since=since)
+
+
+def says(node, command, pattern):
+    """How many lines of what its own command prints have that in them."""
+    return len(re.findall(rf"^.*{pattern}.*$", node.fleet.command(*command.split(), at=node).stdout, re.M))
+
+
+def install(trial, node, package, kills):
+    package.unpack(node)
+    stop(node)
+    node.start()
+    for _ in range(0 if kills == "none" else trial.side_chance.randrange(4)):
+        time.sleep(trial.side_chance.uniform(0, 1) ** 2)
+        with stopped([node]):
+            pass
+    trial.recover()
+    comes_to(trial, "moved up", f"the command says that {node.name} is live", lambda: says(node, "status", LIVE), 1)
+
+
+def install_too_soon(trial, node, chosen):
+    chosen.new.unpack(node)
+    stop(node)
+    before = contents(node.folder)
+    program = Program(trial, *node.release, "run", "--dir", node.folder)
+    trial.record.probe("upgraded", "too soon, it says what to do", program.has_said("stepping stone"), True)
+    time.sleep(10)
+    program.kill()
+    trial.record.probe("upgraded", "that folder afterwards", contents(node.folder), before)
+    install(trial, node, chosen.stone, chosen.kills)
+
+
+def go_back(trial, node, old):
+    stop(node)
+    rolled = trial.fleet.command("roll-back", "--dir", node.folder, at=node)
+    trial.record.probe("upgraded", f"{node.name} is rolled back {rolled.stderr}", rolled.returncode, 0)
+    old.unpack(node)
+    node.start()
     trial.recover()
 
 
-def install_too_soon(trial, node, new):
-    with stopped([node]):
-        before = contents(node.folder)
-        program = Program(trial, new / "tidewatch", "run", "--dir", node.folder)
-        trial.record.probe("upgraded", "too soon, it says what to do", program.has_said("stepping stone"), True)
-        time.sleep(10)
-        program.kill()
-        trial.record.probe("upgraded", "that folder afterwards", contents(node.folder), before)
-    trial.recover()
+def close_a_segment(node):
+    for _ in range(BULKY_BATCHES):
+        updates = [{"key": f"{node.name}/bulk{n}", "set": os.urandom(BULKY_BYTES).hex()} for n in range(BULKY_KEYS)]
+        until(lambda: save(node, *updates).status == 200, FINAL_WITHIN_S)
 
 
-def go_back(trial, node, chosen):
-    with stopped([node]):
-        rolled = subprocess.run([chosen.stone / "tidewatch", "roll-back", "--dir", node.folder], capture_output=True)
-        trial.record.probe("upgraded", f"{node.name} is rolled back {rolled.stderr}", rolled.returncode, 0)
-        node.release = (chosen.programs / "tidewatch",)
-    trial.recover()
+def own_history(node):
+    """Of two keys: each update with its time, and the gaps."""
+    found = {}
+    for key in f"{node.name}/last", f"{node.name}/bulk0":
+        listed, gaps, query = [], [], {"key": key, "stale": "true"}
+        while query:
+            page = until(lambda: node.get("/v1/observed/history", **query), FINAL_WITHIN_S)
+            listed += [(one["time"], one["update"]["set"]) for one in page["updates"]]
+            gaps += page["gaps"]
+            query = page["next"] and query | {"after": page["next"]}
+        found[key] = listed, gaps
+    return found
+
+
+def try_history(trial, node, before):
+    trial.record.probe("moved up", f"{node.name} had some history", any(it for it, _ in before.values()), True)
+    for key, (listed, gaps) in own_history(node).items():
+        had, _ = before[key]
+        trial.record.probe("moved up", f"{key} begins with its {len(had)} updates", listed[: len(had)] == had, True)
+        trial.record.probe("moved up", f"the gaps in {key}", gaps, [])
 
 
 def granted(trial, node, **request):
@@ -125,7 +155,7 @@ def granted(trial, node, **request):
 
 
 def begin_work(trial, node):
-    """Puts a crew on a turbine, and gives what takes it off again."""
+    """Puts a crew on a turbine. Gives a proof, a permit, and what takes the crew off again."""
     turbine, person, by = story_turbine(0), TECHNICIANS[0], {"by": SUPERVISORS[:1]} if node.people else {}
     lockout = granted(trial, node, kind="lockout", turbine=turbine, **by)
     dispatch = granted(trial, node, kind="dispatch", lockout=lockout, crew=story_crew(0), **by)
@@ -133,8 +163,9 @@ def begin_work(trial, node):
     if node.people:
         lock = granted(trial, node, kind="lock_on", lockout=lockout, person=person, by=[person])
         ending.insert(0, {"kind": "lock_off", "lock": lock, "by": [person]})
+        their_platform(trial).say(turbine, lockout, isolated=True)
     proof = until(lambda: node.get(f"/v1/decisions/{lockout}/proof"), AGREED_WITHIN_S)
-    return proof, ending
+    return proof, until(lambda: node.permit(turbine), AGREED_WITHIN_S), ending
 
 
 class Watch:
@@ -188,37 +219,47 @@ def upgrade(trial, chosen):
     fleet, probe = trial.fleet, trial.record.probe
     *present, vessel = fleet.members
     office, late, hasty = trial.chance.sample([node for node in fleet.members if not node.is_vessel], 3)
-    proof, ending = begin_work(trial, office)
+    old, stone, new, kills = chosen.old, chosen.stone, chosen.new, chosen.kills
+    probe("moved up", "apt takes each step for an upgrade", old.is_older_than(stone) and stone.is_older_than(new), True)
+    proof, permit, ending = begin_work(trial, office)
     with away(trial, "dark", vessel):
         waiting = vessel.lock_out_unused_turbine()
-        install_too_soon(trial, hasty, chosen.new)
-        install(trial, hasty, chosen.stone)
-        go_back(trial, hasty, chosen)
+        # A satellite link would take minutes over these.
+        for node in [] if chosen.geo else [office, vessel]:
+            close_a_segment(node)
+        histories = {node: own_history(node) for node in present}
+        install_too_soon(trial, hasty, chosen)
+        go_back(trial, hasty, old)
         trial.say("the stepping stone")
         for node in present:
-            install(trial, node, chosen.stone)
-
-        def ready():
-            return sum(member["rules"] == 6 for member in office.get("/v1/members").get("members", []))
-
-        comes_to(trial, "new rules", "members that have announced them", ready, len(present))
+            install(trial, node, stone, kills)
+        comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", READY), len(present))
         watch = Watch(trial, present)
         with away(trial, "late", late):
-            bring_in_rules(trial, office, watch, chosen.kills)
+            bring_in_rules(trial, office, watch, kills)
         trial.say(f"{late.name} comes back on the stepping stone")
         trial.recover()
         comes_to(trial, "new rules", f"{late.name} is on the new program", lambda: late in watch.moved, True)
         watch.is_over.set()
-        fleet.programs = chosen.new
+        fleet.programs = new.programs
         trial.say("the new release")
         for node in present:
-            install(trial, node, chosen.new)
+            shown = says(node, "status --json", f'"version":"{new.version}"')
+            probe("moved up", f"the old command shows {node.name}'s version", shown, 1)
+            comes_to(trial, "moved up", f"and that {node.name} is live", lambda: says(node, "status", LIVE), 1)
+            install(trial, node, new, kills)
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
-    install(trial, vessel, chosen.new)
-    probe("upgraded", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
-    proofs.try_proof(trial, "upgraded", proof)
+    histories[vessel] = own_history(vessel)
+    install(trial, vessel, new, kills)
+    probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
+    proofs.try_proof(trial, "moved up", proof)
+    try_permit(trial, permit["code"])
+    for node, before in histories.items():
+        try_history(trial, node, before)
+        comes_to(trial, "moved up", f"safe to board at {node.name}", lambda: is_safe(node, story_turbine(0)), True)
+    try_permit(trial, until(lambda: vessel.permit(story_turbine(0)), AGREED_WITHIN_S)["code"])
     for request in ending:
         granted(trial, office, **request)
 
@@ -226,12 +267,17 @@ def upgrade(trial, chosen):
 def play(chosen, folder):
     record = Record()
     record.begin()
-    record.note("site", name="upgrade", is_loaded=True)
-    trial = (GeoTrial if chosen.geo else OldTrial)(chosen, folder, record)
-    trial.load = LightLoad(trial.fleet, chosen.seed)
+    record.note("site", name="stepping stone", is_loaded=True)
+    chosen.old, chosen.stone, chosen.new = (Package(path, folder) for path in chosen.packages)
+    chosen.programs = chosen.old.programs
+    if chosen.geo:
+        chosen.programs = shutil.copytree(chosen.programs, folder / "with-the-lab", copy_function=os.link)
+        (chosen.programs / "tidewatch-lab").symlink_to(chosen.lab.resolve())
+    trial = Trial(chosen, folder, record, OldGeoFleet if chosen.geo else OldFleet)
+    trial.load = OldLoad(trial.fleet, chosen.seed)
     try:
         for node in trial.fleet.members:
-            node.release = (chosen.programs / "tidewatch",)
+            chosen.old.unpack(node)
             node.start()
             trial.load.add(node)
         trial.recover()
@@ -264,9 +310,8 @@ def in_todays_words(record):
 
 def main():
     parser = argparse.ArgumentParser(prog="scripts/try-upgrade", description=__doc__.splitlines()[0])
-    parser.add_argument("programs", type=Path, help="a folder with the programs of release 0.1.0")
-    parser.add_argument("stone", type=Path, help="one with the stepping stone, and tidewatch-next")
-    parser.add_argument("new", type=Path, help="one with this release")
+    parser.add_argument("packages", type=Path, nargs=3, help="of release 0.1.0, the stepping stone and this release")
+    parser.add_argument("lab", type=Path, help="tidewatch-lab, for its links")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--nodes", type=int, default=13, help="at least 10, so that two may be away")
     parser.add_argument("--register", action="store_true", help="people sign, and hang locks")

@@ -23,14 +23,13 @@ class Trial:
     title = ""
     # Members that `recover` does not wait for, since they are cut off.
     away = ()
-    kind_of_fleet = Fleet
 
-    def __init__(self, chosen, folder, record):
+    def __init__(self, chosen, folder, record, kind_of_fleet=Fleet):
         self.record, self.folder = record, folder
         self.chance = random.Random(chosen.seed)
         # For draws whose number depends on timing, so that they don't disturb the seed's story.
         self.side_chance = random.Random(f"side {chosen.seed}")
-        self.fleet = self.kind_of_fleet(chosen.programs, folder, record, chosen.nodes, chosen.register)
+        self.fleet = kind_of_fleet(chosen.programs, folder, record, chosen.nodes, chosen.register)
         self.load = Load(self.fleet, chosen.seed)
         self.stories = itertools.count()
 

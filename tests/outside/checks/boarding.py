@@ -29,7 +29,7 @@ def boarding_is_safe(history):
                 yield f"{where(call)} calls {unsafe} safe to board, which position {position} does not"
 
 
-@check("B19 C3 L7 D23")
+@check("B19 C3 C17 L7 D23")
 def lists_are_fresh(history):
     """A plain read of the lockouts shows all that any node had called final when it was sent."""
     for call in history.each(call for call in history.reads("/v1/lockouts") if "stale" not in call.query):

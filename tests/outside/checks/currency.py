@@ -7,7 +7,7 @@ from collections import defaultdict
 from people import is_unused
 
 from . import after, after_episode, always, at_full_size, check
-from .history import LEAVINGS, STATUS_GAP_S, where
+from .history import LEAVINGS, STATUS_GAP_S, seconds, where
 
 NOTICE_S = 30
 REJOIN_S = 120
@@ -15,6 +15,8 @@ FOLLOW_S = 60
 # The ledger knows the idempotency keys of this many entries.
 LEDGER_KEYS = 4096
 START_S = 5
+# Times are given in milliseconds, and a node reads its clock once in a tick.
+TICK_S = 0.05
 
 
 def claims_to_be_current(history):
@@ -91,6 +93,25 @@ def catches_up_before_answering(history):
         # A call that spans a start may have been answered by the process before.
         if started < call.sent and position < (due := history.position_by(started)):
             yield f"{where(call)} answers {call.path} up to {position}, though {due} was final when it started"
+
+
+def waits(history):
+    """The reads with `proof_wait` that an honest node answered."""
+    asked = (call for call in history.calls if "proof_wait" in call.query and call.status)
+    return (call for call in asked if not history.is_lying(call.node, call.at))
+
+
+@check("C15")
+def waits_are_proved(history):
+    """A read with `proof_wait` is not called `not_current` before that is over, and is no older than its request."""
+    for call in history.each(waits(history)):
+        what, took = f"{where(call)} answers {call.path} {call.query}", call.at - call.sent
+        if call.status == 503 and call.answer["code"] == "not_current" and took < call.query["proof_wait"] - TICK_S:
+            yield f"{what} after {took:.1f} s with {call.answer}"
+        elif call.status == 200 and not call.path.endswith("/permit"):
+            behind = min([0, *(it.ahead for it in history.of("clock") if it.node == call.node and it.at < call.at)])
+            if (age := history.wall + call.sent + behind - seconds(call.answer["as_of"])) > TICK_S + history.slack:
+                yield f"{what} as of {age:.2f} s before it was sent"
 
 
 def rejoins(history):

@@ -32,19 +32,30 @@ def is_in_gap(history, write, gaps):
     )
 
 
+def inexact(history, kind, listing):
+    """`listing` gives what a review found of that kind, and its gaps."""
+    sent = writes(history)
+    for note in history.each(note for note in reviews(history) if listing(note)[0] is not None and note.shown):
+        (listed, gaps), what = listing(note), f"{where(note)} gives the {kind} of page {note.page} of {note.author}"
+        if twice := [number for number, count in Counter(listed).items() if count > 1]:
+            yield f"{what} with {twice} more than once"
+        if unsent := set(listed) - sent_by(sent, note):
+            yield f"{what} with {unsent}, which nobody had sent"
+        missing = sorted(set(note.shown) - set(listed))
+        if silent := [number for number in missing if not is_in_gap(history, sent[note.author, number], gaps)]:
+            yield f"{what} without {silent}, and with the gaps {gaps}"
+
+
 @check("O10 O17", only=when_small)
 def history_is_exact(history):
     """History lists no update twice, and each that its node's state shows unless it lists a gap there."""
-    sent = writes(history)
-    for note in history.each(note for note in reviews(history) if note.listed is not None and note.shown):
-        what = f"{where(note)} gives the history of page {note.page} of {note.author}"
-        if twice := [number for number, count in Counter(note.listed).items() if count > 1]:
-            yield f"{what} with {twice} more than once"
-        if unsent := set(note.listed) - sent_by(sent, note):
-            yield f"{what} with {unsent}, which nobody had sent"
-        missing = sorted(set(note.shown) - set(note.listed))
-        if silent := [number for number in missing if not is_in_gap(history, sent[note.author, number], note.gaps)]:
-            yield f"{what} without {silent}, and with the gaps {note.gaps}"
+    yield from inexact(history, "history", lambda note: (note.listed, note.gaps))
+
+
+@check("O27", only=when_small)
+def exports_are_exact(history):
+    """So does an export."""
+    yield from inexact(history, "export", lambda note: (note.exported, note.export_gaps))
 
 
 @check("O10 O17", only=when_small)

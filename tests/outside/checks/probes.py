@@ -37,11 +37,19 @@ OF_FULL_SIZE = {"power": "", "timetable": ""}
 OF_SITES = {
     "refounding": {"refounded": "M13"},
     "upgrade": {"upgraded": "K7", "new rules": "M14"},
+    "stepping stone": {"upgraded": "K7", "moved up": "K8", "new rules": "K8 M14"},
     "mqtt": {"plant's state": "T4", "plant's word": "T5"},
     "opcua": {"plant's reading": "T3", "plant's state": "T4", "plant's word": "T5", "sessions": "T6"},
     "retention": {"retained": "B23 K3 O17"},
-    "persons": {"signatures": "L3", "keys": "L9", "passkeys": "L10", "roles": "L11", "alarms": "L12", "names": "D15",
-                "silence": "L13"},
+    "persons": {
+        "signatures": "L3",
+        "keys": "L9",
+        "passkeys": "L10",
+        "roles": "L11",
+        "alarms": "L12",
+        "names": "D15",
+        "silence": "L13",
+    },
     "office": {
         "names": "D15",
         "commands": "T2",
@@ -68,6 +76,9 @@ OF_SITES = {
     "worksite": {"person's word": "L14", "proved dead": "L15", "stray locks": "L16"},
     "amnesia": {"tickets": "O23", "doubt": "O24"},
     "clocks": {"clocks": "D24"},
+    "interests": {"delayed": "O25", "urgent": "O26"},
+    "historian": {"exported": "O27"},
+    "guests": {"guest": "C9", "host": "C16"},
 }
 
 

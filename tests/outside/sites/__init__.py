@@ -7,6 +7,7 @@ import ctypes
 import traceback
 from types import SimpleNamespace
 
+from fleet import Fleet
 from load import Load
 from record import Record
 from trial import Trial
@@ -16,6 +17,9 @@ from . import (
     captured,
     clocks,
     demo,
+    guests,
+    historian,
+    interests,
     liars,
     mqtt,
     narrows,
@@ -32,9 +36,14 @@ CLONE_NEWNET = 0x40000000
 QUIET_NODES = 6
 
 
-def site(story, nodes=QUIET_NODES, is_loaded=False, register=None):
+class LightLoad(Load):
+    decisions_a_second, batches_a_second = 10, 20
+    plain_read_gap_s = 1
+
+
+def site(story, nodes=QUIET_NODES, is_loaded=False, register=None, fleet=Fleet, load=LightLoad):
     """Under load, a site's record is held against every check. `register` overrides the run's choice."""
-    return SimpleNamespace(story=story, nodes=nodes, is_loaded=is_loaded, register=register)
+    return SimpleNamespace(story=story, nodes=nodes, is_loaded=is_loaded, register=register, fleet=fleet, load=load)
 
 
 SITES = {
@@ -52,12 +61,11 @@ SITES = {
     "worksite": site(worksite.worksite, register=True),
     "amnesia": site(amnesia.amnesia, register=False),
     "clocks": site(clocks.clocks, register=False),
+    "interests": site(interests.interests, nodes=7, register=False),
+    "historian": site(historian.historian, register=False),
+    # It comes last, since the emulator's rules stay in the firewall.
+    "guests": site(guests.guests, 13, is_loaded=True, register=False, fleet=guests.ThinFleet, load=guests.ThinLoad),
 }
-
-
-class LightLoad(Load):
-    decisions_a_second, batches_a_second = 10, 20
-    plain_read_gap_s = 1
 
 
 def chosen_ones(chosen):
@@ -71,8 +79,9 @@ def play(name, chosen, folder):
     folder.mkdir()
     record.begin()
     record.note("site", name=name, is_loaded=site.is_loaded)
-    trial = Trial(SimpleNamespace(**vars(chosen) | {"nodes": site.nodes, "register": has_register}), folder, record)
-    trial.load, trial.title = LightLoad(trial.fleet, chosen.seed), f"[{name}]"
+    choices = SimpleNamespace(**vars(chosen) | {"nodes": site.nodes, "register": has_register})
+    trial = Trial(choices, folder, record, site.fleet)
+    trial.load, trial.title = site.load(trial.fleet, chosen.seed), f"[{name}]"
     try:
         for node in trial.fleet.members:
             node.start()

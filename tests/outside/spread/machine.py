@@ -54,7 +54,8 @@ def found(programs, folder, count, machines, fragile):
     for number, node in enumerate(listed):
         node["follows"], node["fragile"] = number == count - 1, node["peer"].split(":")[0] in fragile
         node |= THIN_KBIT if node["follows"] else {"up_kbit": 512 if node["vessel"] else 2000, "down_kbit": 2000}
-        settings = {"allow_plain_http": "true"}
+        # By a LAN, nodes on one machine would go round the emulator.
+        settings = {"allow_plain_http": "true", "lans": "[]"}
         config = folder / node["name"] / "config.toml"
         kept = [line for line in config.read_text().splitlines() if line.split(" ")[0] not in settings]
         config.write_text("\n".join([f"{key} = {value}" for key, value in settings.items()] + kept) + "\n")
