@@ -319,7 +319,7 @@ last machine made it, but either excuses more. The check now runs at a higher pr
 
 It also followed the documents in two things. A node that restarts rests for a while, so a liar that always began with a restart never lied from amid a round: each now turns
 on cue or by a restart, as the seed says. And one of the two keys that are replaced is called stolen. No check or limit changed.
-[The two runs](../../docs/promises.md#what-it-found) found this:
+[The two runs](runs-and-misses-before-0.2.0.md#what-it-found) found this:
 
 | Found | In | Mended in |
 |---|---|---|

@@ -56,7 +56,7 @@ Nobody tells a node that its link has faded, and proposals made at faded nodes c
 | Faults and fades that overlap | `overlapping` | twice calm | **44.4**, **58.9** |
 
 **Weather is where Tidewatch is weakest.** With a third faded, the slowest node learnt a verdict 27 and 28 s late at the p99, and the p99 age of an update was over a minute.
-In `overlapping` every return was in time, the slowest in 113 s, but the lab called one of the two runs broken: see [the promises](../../docs/promises.md#where-one-has-been-missed).
+In `overlapping` every return was in time, the slowest in 113 s, but the lab called one of the two runs broken: see [the promises](runs-and-misses-before-0.2.0.md#where-one-has-been-missed).
 
 ![Time to final through runs with faults. Grey lines are the faults and their ends.](old-rounds-faults.svg)
 
