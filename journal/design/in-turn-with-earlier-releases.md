@@ -24,3 +24,21 @@ lagged 74 to 76 ms at p99 (limit 20), and its load 102 to 156 ms (limit 100).
 
 Where f7e1ea2f is worse: it takes twice the memory; an update's age during the rejoin is 21 to 29 s at p99, against 5.5 to 7.5;
 and the p99 to save an update is 555 to 855 ms, against 209 to 331. We did not check that both labs count the same updates in that age.
+
+## Forkers, against da2b0bd
+
+`tidewatch-lab run scenarios/forkers.toml --seed S`: 159 fork at once. Release profile with 16 codegen units. 87874726 has the node of f7e1ea2f.
+All six runs were valid, and held all 12 promises that they tested. Costs are of the forking phase.
+
+| Commit | Seed | p99, whole run | steady | forking | after | Last expulsion, s | Cores | kbit/s | Busy cores of 32 |
+|---|---|---|---|---|---|---|---|---|---|
+| da2b0bd | 2166324740 | 62.23 | 7.4 / 46.3 | 39.6 / 67.2 | 12.1 / 36.3 | 59.4 | .062 | 1,050 | 30.5 |
+| 87874726 | 2166324740 | 48.01 | 5.1 / 24.1 | 19.9 / 49.1 | 5.4 / 6.6 | 35.1 | .063 | 1,100 | 26.1 |
+| da2b0bd | 1559577028 | 39.94 | 6.6 / 29.8 | 19.0 / 40.7 | 4.7 / 9.6 | 31.6 | .066 | 1,085 | 28.7 |
+| 87874726 | 1559577028 | 26.85 | 5.3 / 21.8 | 9.6 / 37.9 | 4.5 / 6.1 | 31.1 | .060 | 1,012 | 25.1 |
+| da2b0bd | 2631807840 | 40.86 | 9.7 / 41.7 | 15.9 / 36.6 | 5.0 / 9.0 | 39.6 | .063 | 1,038 | 28.8 |
+| 87874726 | 2631807840 | 20.51 | 5.1 / 14.9 | 7.5 / 21.1 | 4.3 / 5.9 | 24.9 | .059 | 963 | 22.9 |
+
+We had guessed that the new rounds were worse here, from an older figure of 18 s. They are quicker in every pair, at 0.50 to 0.77 of da2b0bd.
+**The goal of 10 s is missed** by two to five times. While the liars fork, both are at or near all the processor that this machine has, about .063 a node.
+In the first two runs of 87874726, some plain reads in that phase got no answer in 15 s.
