@@ -251,3 +251,19 @@ fn the_log_replays_through_a_closed_epoch_in_which_a_member_went_unheard() -> Ou
     }
     fleet.settle(seconds(60)).map(drop)
 }
+
+/// One that lags a little has no other way to learn of its removal.
+#[test]
+fn a_removed_member_keeps_its_links_until_its_removal_is_certified() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
+    fleet.settle(seconds(40))?;
+    assert!(Stewards::default().propose(&mut fleet, 1, Act::Remove { member: "p001".into() }));
+    while status(&fleet, 1).position == 0 {
+        fleet.step()?;
+    }
+    fleet.run(seconds(1) / 20)?;
+    assert_eq!(status(&fleet, 1).peers, 6);
+    fleet.run(seconds(20))?;
+    assert_eq!(status(&fleet, 1).peers, 5);
+    Ok(())
+}

@@ -86,6 +86,24 @@ impl Site {
     }
 }
 
+/// Its platform has no doubt, so only the pending retraction speaks against the turbine.
+#[test]
+fn a_persons_pending_retraction_makes_a_turbine_unsafe_away_from_its_platform() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.isolate(None).unwrap();
+    site.settle()?;
+    site.fleet.run(seconds(10))?;
+    assert!(site.is_safe_at(1));
+    site.fleet.cut(&BTreeSet::from([1]));
+    let retraction = Request::by("crew", Decision::Retraction(Retracted::Turbine(TURBINE.into())));
+    let signed = site.fleet.signed(1, &[person(2)], retraction).unwrap();
+    site.fleet.propose(1, signed).unwrap().unwrap();
+    site.fleet.run(seconds(1) / 2)?;
+    assert_eq!((status(&site.fleet, 1).state, site.retraction_at(1)), (State::Live, None));
+    assert!(!site.is_safe_at(1));
+    Ok(())
+}
+
 #[test]
 fn a_retraction_is_ordered_once_though_its_platform_can_save_nothing() -> Outcome {
     for is_known_to_have_failed in [false, true] {
