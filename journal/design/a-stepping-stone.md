@@ -70,3 +70,24 @@ The run of 36 was timed, but not judged to its end. Nothing larger was tried.
 
 The check holds each position to one record across both releases. That found one value that had changed: the record of an old withdrawal named
 the crew that was to be sent, where 0.1.0 had named the crew aboard. Fields that were added, and refusals that were reworded, are let pass.
+
+## With the new rounds
+
+The script had differed from the guide. It swapped programs by path and by SIGKILL, ran its commands from 0.1.0's folder, and read the API where the guide gives a command. It checked no permit, and let history have gaps.
+Now each node has its own installation from the three packages, which are unpacked under the running process. It is stopped by SIGTERM, may be killed up to three times as it starts, and has only the kinds of socket that its unit allows.
+`apt`, systemd, bridges and passkeys are still not tried.
+
+These are real processes, from da2b0bd to f7e1ea2f in the dev profile, under a load of about 100 on 32 cores. Each seed was fresh, and played once.
+
+| Seed | Nodes | Links | Register | Killed | Pause | Outcome |
+|---|---|---|---|---|---|---|
+| 95591474 | 13 | geo | yes | all | 14.6 s | 48 checks held, and **2 broke** |
+| 183830471 | 13 | loopback | no | some | 14.9 s | 44 held, and **the same 2** |
+| 895324582 | 13 | loopback | yes | all | 14.1 s | All 50 held |
+| 406722252 | 36 | geo | no | some | 22.6 s | **Not judged:** the machine ran out of memory as the vessel came back |
+
+Nothing was lost in the three that were judged: the order, an old proof and permit, a live lockout with its lock and its word, pending proposals, observed state, and each node's own history, with closed segments on loopback.
+
+- **The guide was wrong** that `tidewatch status` shows the version. Only its JSON does.
+- **The changelog was wrong** that 0.1.0's list of lockouts took `proof_wait`, and the check had believed it. That client now waits for its node to be on 0.2.0.
+- Between steps 3 and 4 the new program runs under the old unit, which forbids `AF_NETLINK`. It warns, and works but for LANs and new uplinks. The guide now says so.
