@@ -69,19 +69,30 @@ impl MemberSet {
     }
 
     pub fn union(&self, other: &MemberSet) -> MemberSet {
-        self.combine(other, |ours, theirs| ours | theirs)
+        let (long, short) = self.by_length(other);
+        MemberSet::combine(&long.words, short, |long, short| long | short)
+    }
+
+    /// Makes this the union, with no new set.
+    pub fn insert_all(&mut self, other: &MemberSet) {
+        if other.words.len() > self.words.len() {
+            self.words.resize(other.words.len(), 0);
+        }
+        self.words.iter_mut().zip(&other.words).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
     pub fn intersection(&self, other: &MemberSet) -> MemberSet {
-        self.combine(other, |ours, theirs| ours & theirs)
+        let (long, short) = self.by_length(other);
+        MemberSet::combine(&short.words, long, |short, long| short & long)
     }
 
     pub fn difference(&self, other: &MemberSet) -> MemberSet {
-        self.combine(other, |ours, theirs| ours & !theirs)
+        MemberSet::combine(&self.words, other, |ours, theirs| ours & !theirs)
     }
 
     pub fn symmetric_difference(&self, other: &MemberSet) -> MemberSet {
-        self.combine(other, |ours, theirs| ours ^ theirs)
+        let (long, short) = self.by_length(other);
+        MemberSet::combine(&long.words, short, |long, short| long ^ short)
     }
 
     /// In ascending order.
@@ -93,12 +104,14 @@ impl MemberSet {
         })
     }
 
-    fn combine(&self, other: &MemberSet, op: impl Fn(u64, u64) -> u64) -> MemberSet {
-        let mut set = MemberSet { words: smallvec![0; self.words.len().max(other.words.len())] };
-        let (ours, theirs) = (self.words.as_slice(), other.words.as_slice());
-        for (at, word) in set.words.iter_mut().enumerate() {
-            *word = op(*ours.get(at).unwrap_or(&0), *theirs.get(at).unwrap_or(&0));
-        }
+    fn by_length<'a>(&'a self, other: &'a MemberSet) -> (&'a MemberSet, &'a MemberSet) {
+        if self.words.len() >= other.words.len() { (self, other) } else { (other, self) }
+    }
+
+    /// Those of `words` that are beyond the end of `other` stay as they are.
+    fn combine(words: &[u64], other: &MemberSet, op: impl Fn(u64, u64) -> u64) -> MemberSet {
+        let mut set = MemberSet { words: SmallVec::from_slice(words) };
+        set.words.iter_mut().zip(&other.words).for_each(|(word, &it)| *word = op(*word, it));
         set.trim();
         set
     }
@@ -221,6 +234,25 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn sets_of_any_two_lengths_combine_as_sets_do(
+            a in prop::collection::btree_set(0..700u16, 0..40),
+            b in prop::collection::btree_set(0..200u16, 0..150),
+        ) {
+            fn set<'a>(ids: impl IntoIterator<Item = &'a u16>) -> MemberSet {
+                ids.into_iter().copied().map(MemberId).collect()
+            }
+            for (a, b) in [(&a, &b), (&b, &a), (&a, &a)] {
+                let (mut ours, theirs) = (set(a), set(b));
+                prop_assert_eq!(ours.union(&theirs), set(a.union(b)));
+                prop_assert_eq!(ours.intersection(&theirs), set(a.intersection(b)));
+                prop_assert_eq!(ours.difference(&theirs), set(a.difference(b)));
+                prop_assert_eq!(ours.symmetric_difference(&theirs), set(a.symmetric_difference(b)));
+                ours.insert_all(&theirs);
+                prop_assert_eq!(ours, set(a.union(b)));
+            }
+        }
+
         #[test]
         fn a_set_and_its_complement_survive_the_wire(ids in prop::collection::btree_set(0..500u16, 0..300)) {
             let set: MemberSet = ids.iter().copied().map(MemberId).collect();

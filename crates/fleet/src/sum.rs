@@ -47,7 +47,9 @@ impl Sum {
     pub const BYTES_MAX: usize = Evidence::BYTES_MAX / 2 - 8;
 
     pub fn signers(&self) -> MemberSet {
-        self.parts.iter().fold(MemberSet::new(), |all, (_, signers)| all.union(signers))
+        let mut all = MemberSet::new();
+        self.parts.iter().for_each(|(_, signers)| all.insert_all(signers));
+        all
     }
 
     /// What `member` is listed under, once for each time.
@@ -97,8 +99,8 @@ impl Listing {
     }
 
     fn add(&mut self, (content, signers): &(Hash, MemberSet)) {
-        let listed = self.by_content.entry(*content).or_default();
-        (*listed, self.everyone) = (listed.union(signers), self.everyone.union(signers));
+        self.by_content.entry(*content).or_default().insert_all(signers);
+        self.everyone.insert_all(signers);
     }
 }
 
@@ -221,7 +223,11 @@ impl Contents {
             let (layers, mut carried) = (contents.entry(*content).or_default(), signers.clone());
             // A layer beyond the limit need only exist, so a liar's parts cost no more than this.
             for layer in layers.iter_mut().take(Sum::MULTIPLICITY_MAX) {
-                (*layer, carried) = (layer.union(&carried), layer.intersection(&carried));
+                let again = layer.intersection(&carried);
+                layer.insert_all(&std::mem::replace(&mut carried, again));
+                if carried.is_empty() {
+                    break;
+                }
             }
             layers.extend(Some(carried).filter(|carried| !carried.is_empty()));
         }
