@@ -10,3 +10,6 @@ They were written before any machine was borrowed. [480 nodes take 23 to 31 of o
 | How much of the 19 to 114 s of `overlapping`, `rush`, `forkers` and `leo` is the design's? | Each kept 30 cores busy. | Ten machines of eight cores: 2.5 times the processor. |
 | What do 1,000 and 2,000 nodes cost in time, processor, memory and bytes, beside 480? Does a grid of two dimensions collapse at 2,000 in a fade, as its model does? | They need over 60 and 120 cores. | 20 and 40 such machines, at 50 nodes each. |
 | Does `three-days-dark` hold at 480? | Its disks take 110 GB. | Eight such machines, for 35 minutes. |
+
+One more was written after 2,000 had collapsed in a calm: **which of bids, vessels with a budget and telemetry brings it down?**
+The simulator had not founded 2,000 after four minutes on our crowded machine. It takes the same 40 machines for ten minutes, and a build whose settings change during the run.
