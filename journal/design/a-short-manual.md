@@ -39,3 +39,9 @@ and the goals stand only in `docs/performance.md`. f7e1ea2f has the plots' code.
 - Motions that waited out a cut at one node are judged in one step, so in a small fleet the later ones can be refused as `too_much_weight`.
 - A phone checks permits under the last eight rosters that it saw at its node, and has their keys on that node's word.
 - A node keeps the receipts of a member's last 256 batches that add, 64 others, and a disk's first 64.
+
+## Following it
+
+From a fresh clone of ca988e10, `scripts/demo`, the README's five commands, `play` and `dish` all worked. So did `scripts/build-deb`. Its package was unpacked elsewhere, and
+the commands were taken from its own pages: the founding of six members, a lockout, a working day with a permit, a person's NOT isolated, a proving, and the admission of a vessel.
+Each member had a network namespace, and `sudo` and `systemctl` were stand-ins, so `apt` and the systemd unit were not tried.
