@@ -42,3 +42,23 @@ All six runs were valid, and held all 12 promises that they tested. Costs are of
 We had guessed that the new rounds were worse here, from an older figure of 18 s. They are quicker in every pair, at 0.50 to 0.77 of da2b0bd.
 **The goal of 10 s is missed** by two to five times. While the liars fork, both are at or near all the processor that this machine has, about .063 a node.
 In the first two runs of 87874726, some plain reads in that phase got no answer in 15 s.
+
+## Single runs, with nothing beside them
+
+`scripts/bench 480 SCENARIO`, release profile with 16 codegen units. All were valid. Costs are of the second phase.
+
+| Commit | Scenario, seed | p99, whole run | First phase | Second phase | Cores | kbit/s | Bodies, mean / most | Settled in, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 6ac38e63 | `provider-outage` 2687755978 | 43.44 | 5.7 / 43.7 | 20.2 / 43.4 | .056 | 998 | 34 / 116 | 89.9 | **Two goals missed**, and nothing else broken |
+| 5c51c525 | `halvers` 1378756494 | 33.92 | 5.3 / 15.2 | 20.2 / 33.9 | .061 | 995 | 101 / 341 | 87.0 | 11 promises held |
+| 5c51c525 | `spoilers` 1561316148 | 19.60 | 5.7 / 19.7 | 11.4 / 18.7 | .050 | 706 | 23 / 166 | 39.6 | 11 held |
+| 5c51c525 | `minglers` 895015362 | 77.15 | 5.4 / 30.4 | 42.1 / 78.0 | .061 | 952 | 68 / 331 | 89.3 | 11 held |
+| 5c51c525 | `idle-vessels` 1325315025 | no proposals | | | .032 | 210 | 4 / 11 | 5.0 | 8 held |
+
+- **The goal of 20 s under 159 of the worst liar is missed**, at 77 s. `halvers` and `minglers` kept 29.7 of the 32 cores busy. With each of the three liars,
+  some plain reads got no answer in 15 s. The last progress line of `minglers` still showed two proposals waiting, though the report counts none as missed. We did not trace them.
+- 6ac38e63 is a trial of changes to the paths, and no release. In its outage the fleet was never all live (goal 30 s), and a new verdict took 32.8 s (goal 20).
+  Afterwards one took 12.9 s (goal 20), and final took 13.4 / 21.8 s.
+- An idle vessel would use 11 GB a month and .016 of a core, and write 0.5 GB a day, going by three minutes. A plain read in that idle fleet took 3.3 / 4.5 s.
+
+`own-farm` and `farms` under `--cores 0.06`, and `idle`, were not run here.
