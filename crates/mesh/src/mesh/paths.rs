@@ -14,7 +14,7 @@ use crate::{Notice, Path, UplinkStatus, Via};
 /// More than an honest message has.
 const REMARKS_MAX: usize = 128;
 /// Of one member, on all our LANs.
-const SIGHTINGS_MAX: usize = 4;
+const SIGHTINGS_MAX: usize = 8;
 
 impl Mesh {
     /// Lets it sign its own list of addresses, and check those of others.

@@ -1,17 +1,19 @@
 //! Finding members on our LANs, by DNS-SD over multicast DNS (RFC 6762 and 6763).
 //!
-//! A node announces a tag of its fleet, its number in the roster and its address. Anyone on the LAN
-//! can read that, or say the same, so it is only a reason to dial: whoever answers must prove that
-//! member's key. An address outside the LAN's own subnet is not passed on.
+//! A node announces a tag of its fleet, its number in the roster and each of its addresses, signed. So
+//! a stranger can neither crowd out a member's address nor aim dials at another. It can repeat an old
+//! announcement, which is only a reason to dial: whoever answers must prove that member's key.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV6};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mdns_sd::{
     IfKind, Receiver, ResolvedService, Result, ScopedIp, ServiceDaemon, ServiceEvent, ServiceInfo,
 };
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Crypto, Hash, MemberId, Purpose, Roster, SecretKey, Statement};
+use tokio::sync::watch;
 
 use super::sockets::Lan;
 
@@ -21,21 +23,33 @@ const LIFETIME_S: u32 = 120;
 /// The protocol asks ever more seldom, but a vessel can come in range with no sign at either end.
 /// So the search begins afresh this often, or less where there are many to share the asking.
 const SEARCH_EVERY: Duration = Duration::from_secs(8);
-const SIGHTINGS_MAX: usize = 512;
+/// Of one member. Past it, the one that was heard longest ago is forgotten.
+const SIGHTINGS_MAX: usize = 8;
+
+/// As whom a node announces itself, and whose announcements it believes.
+#[derive(Clone)]
+pub(super) struct Identity {
+    pub crypto: Crypto,
+    pub me: MemberId,
+    pub key: SecretKey,
+    pub roster: watch::Receiver<Arc<Roster>>,
+}
 
 pub(super) struct Mdns {
     daemon: ServiceDaemon,
     events: Receiver<ServiceEvent>,
     searched_at: Instant,
+    identity: Identity,
     fleet_tag: String,
     lans: Vec<Lan>,
-    /// By the name of the service.
-    sightings: BTreeMap<String, (MemberId, Vec<SocketAddr>)>,
+    /// Each with the name of its service, the latest last.
+    sightings: BTreeMap<MemberId, Vec<(SocketAddr, String)>>,
 }
 
 impl Mdns {
     /// `lans` is not empty.
-    pub fn start((fleet, me): (Hash, MemberId), lans: &[Lan]) -> Result<Mdns> {
+    pub fn start(identity: &Identity, lans: &[Lan]) -> Result<Mdns> {
+        let Identity { crypto, me, key, .. } = identity;
         let daemon = ServiceDaemon::new()?;
         daemon.disable_interface(IfKind::All)?;
         let interfaces = lans.iter().filter_map(|lan| lan.own.interface.clone());
@@ -44,19 +58,26 @@ impl Mdns {
             events: daemon.browse(SERVICE)?,
             daemon,
             searched_at: Instant::now(),
-            fleet_tag: hex::encode(&Hash::of("fleet on a LAN", &fleet).0[..8]),
+            identity: identity.clone(),
+            fleet_tag: hex::encode(&Hash::of("fleet on a LAN", &crypto.fleet()).0[..8]),
             lans: lans.into(),
             sightings: BTreeMap::new(),
         };
-        let name = format!("tidewatch-{:016x}", rand::random::<u64>());
-        let ips = Vec::from_iter(lans.iter().map(|lan| lan.own.address.ip()));
-        let (host, port) = (format!("{name}.local."), lans[0].own.address.port());
-        let text = [("fleet", mdns.fleet_tag.clone()), ("member", me.0.to_string())];
-        let mut service = ServiceInfo::new(SERVICE, &name, &host, &ips[..], port, &text[..])?;
-        // Nobody else has drawn this name.
-        service.set_requires_probe(false);
-        service.set_other_ttl(LIFETIME_S)?;
-        mdns.daemon.register(service)?;
+        for address in lans.iter().map(|lan| lan.own.address) {
+            let name = format!("tidewatch-{:016x}", rand::random::<u64>());
+            let signature = crypto.sign(key, Purpose::Addresses, digest(address)).to_string();
+            let (host, ip, port) = (format!("{name}.local."), address.ip(), address.port());
+            let text = [
+                ("fleet", mdns.fleet_tag.clone()),
+                ("member", me.0.to_string()),
+                ("signature", signature),
+            ];
+            let mut service = ServiceInfo::new(SERVICE, &name, &host, ip, port, &text[..])?;
+            // Nobody else has drawn this name.
+            service.set_requires_probe(false);
+            service.set_other_ttl(LIFETIME_S)?;
+            mdns.daemon.register(service)?;
+        }
         Ok(mdns)
     }
 
@@ -72,11 +93,18 @@ impl Mdns {
             && let Ok(event) = self.events.recv_deadline(until)
         {
             match event {
-                ServiceEvent::ServiceResolved(service) if self.sightings.len() < SIGHTINGS_MAX => {
-                    let sighting = self.sighting(&service);
-                    self.sightings.extend(sighting.map(|it| (service.fullname, it)));
+                ServiceEvent::ServiceResolved(service) => {
+                    if let Some((member, address)) = self.sighting(&service) {
+                        let known = self.sightings.entry(member).or_default();
+                        known.retain(|(it, _)| *it != address);
+                        known.push((address, service.fullname));
+                        known.drain(..known.len().saturating_sub(SIGHTINGS_MAX));
+                    }
                 }
-                ServiceEvent::ServiceRemoved(_, name) => drop(self.sightings.remove(&name)),
+                ServiceEvent::ServiceRemoved(_, name) => self.sightings.retain(|_, known| {
+                    known.retain(|(_, it)| *it != name);
+                    !known.is_empty()
+                }),
                 _ => {}
             }
         }
@@ -84,15 +112,22 @@ impl Mdns {
     }
 
     pub fn nearby(&self) -> Vec<(MemberId, SocketAddr)> {
-        let each = self.sightings.values().flat_map(|(id, all)| all.iter().map(|&it| (*id, it)));
+        let each = self.sightings.iter().flat_map(|(id, all)| all.iter().map(|it| (*id, it.0)));
         std::collections::BTreeSet::from_iter(each).into_iter().collect()
     }
 
-    fn sighting(&self, service: &ResolvedService) -> Option<(MemberId, Vec<SocketAddr>)> {
+    fn sighting(&self, service: &ResolvedService) -> Option<(MemberId, SocketAddr)> {
         service.get_property_val_str("fleet").filter(|tag| *tag == self.fleet_tag)?;
         let member = MemberId(service.get_property_val_str("member")?.parse().ok()?);
-        let addresses = service.addresses.iter().filter_map(|ip| self.address(ip, service.port));
-        Some((member, addresses.collect()))
+        let signature = service.get_property_val_str("signature")?.parse().ok()?;
+        let (key, purpose) =
+            (self.identity.roster.borrow().active(member)?.key, Purpose::Addresses);
+        let is_signed = |&it: &SocketAddr| {
+            self.identity.crypto.verify(&Statement { key, purpose, digest: digest(it), signature })
+        };
+        let mut addresses =
+            service.addresses.iter().filter_map(|ip| self.address(ip, service.port));
+        Some((member, addresses.find(is_signed)?))
     }
 
     /// `None` unless it is on the LAN where it was heard, or a stranger on the Wi-Fi could aim our
@@ -113,6 +148,10 @@ impl Mdns {
         let mut interfaces = holders.filter_map(|lan| lan.own.interface.as_ref());
         interfaces.any(|(_, index)| heard_on.iter().any(|it| it.index == *index)).then_some(address)
     }
+}
+
+fn digest(address: SocketAddr) -> Hash {
+    Hash::of("address on a LAN", &(address.ip(), address.port()))
 }
 
 impl Drop for Mdns {

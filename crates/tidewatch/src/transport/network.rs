@@ -10,18 +10,20 @@ use std::time::Duration;
 
 use nix::libc;
 use nix::sys::socket::{self, AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockType};
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, SecretKey};
 use tidewatch_mesh::Notice;
+use tokio::sync::watch;
 use tracing::{info, warn};
 
 use super::Transport;
-use super::mdns::Mdns;
+use super::mdns::{Identity, Mdns};
 use super::survey::{Survey, Surveyor};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const LOOKUPS_MAX: usize = 64;
 
 pub struct Network {
+    roster: watch::Sender<Arc<Roster>>,
     survey: Survey,
     post: SyncSender<Finding>,
     findings: Receiver<Finding>,
@@ -36,7 +38,14 @@ enum Finding {
 
 impl Network {
     /// `survey` is the one that the transport was bound by.
-    pub fn watch(surveyor: Surveyor, survey: Survey, identity: (Hash, MemberId)) -> Network {
+    pub fn watch(
+        surveyor: Surveyor,
+        survey: Survey,
+        (fleet, me, key): (Hash, MemberId, SecretKey),
+        roster: Arc<Roster>,
+    ) -> Network {
+        let roster = watch::Sender::new(roster);
+        let identity = Identity { crypto: Crypto::new(fleet), me, key, roster: roster.subscribe() };
         let (post, findings) = mpsc::sync_channel(LOOKUPS_MAX);
         if surveyor.has_lost_address() {
             warn!(
@@ -47,7 +56,7 @@ impl Network {
             let (survey, post) = (survey.clone(), post.clone());
             let thread = thread::Builder::new().name("network".into());
             let watching = changes().map_err(Into::into).and_then(|changes| {
-                thread.spawn(move || _ = watch((&surveyor, &changes), survey, identity, &post))
+                thread.spawn(move || _ = watch((&surveyor, &changes), survey, &identity, &post))
             });
             if let Err(error) = watching {
                 warn!(
@@ -56,11 +65,18 @@ impl Network {
                 );
             }
         }
-        Network { survey, post, findings, lookups: Arc::default() }
+        Network { roster, survey, post, findings, lookups: Arc::default() }
     }
 
     pub fn survey(&self) -> &Survey {
         &self.survey
+    }
+
+    /// Only its members' announcements count.
+    pub fn follow_roster(&self, roster: &Arc<Roster>) {
+        if !Arc::ptr_eq(&self.roster.borrow(), roster) {
+            self.roster.send_replace(roster.clone());
+        }
     }
 
     /// The next thing to tell the node. The transport's sockets follow first.
@@ -94,7 +110,7 @@ impl Network {
 fn watch(
     (surveyor, changes): (&Surveyor, &OwnedFd),
     mut survey: Survey,
-    identity: (Hash, MemberId),
+    identity: &Identity,
     post: &SyncSender<Finding>,
 ) -> Result<(), SendError<Finding>> {
     let (mut mdns, mut told) = (search(identity, &survey), Vec::new());
@@ -123,7 +139,7 @@ fn watch(
     }
 }
 
-fn search(identity: (Hash, MemberId), survey: &Survey) -> Option<Mdns> {
+fn search(identity: &Identity, survey: &Survey) -> Option<Mdns> {
     let names = Some(survey.lans().join(", ")).filter(|names| !names.is_empty())?;
     info!("looking for members on {names}");
     Mdns::start(identity, &survey.plan.lans)
