@@ -55,7 +55,8 @@ pub struct LinkPath {
 impl Paths {
     pub(super) fn of(node: &Node, configured: &[UplinkConfig]) -> Paths {
         let mesh = node.mesh();
-        let name = |at: usize| configured.get(at).map_or("", UplinkConfig::name).to_owned();
+        let name =
+            |at: usize| configured.get(at).map_or("default-route", UplinkConfig::name).to_owned();
         let uplink = |(at, it): (usize, UplinkStatus)| Uplink {
             name: name(at),
             in_use: it.is_in_use,

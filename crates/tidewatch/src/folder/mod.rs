@@ -147,7 +147,8 @@ impl Config {
 
     /// Of each uplink.
     pub fn caps(&self) -> Vec<Caps> {
-        self.uplinks().iter().map(UplinkConfig::caps).collect()
+        let named = Vec::from_iter(self.uplinks().iter().map(UplinkConfig::caps));
+        named.repeat(1 + usize::from(self.has_default_route_as_standby()))
     }
 }
 

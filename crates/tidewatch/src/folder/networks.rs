@@ -59,6 +59,11 @@ impl Config {
         self.uplink.iter().map(capped).collect()
     }
 
+    /// Whether it names one address and no uplinks, so that the machine may have a way out besides.
+    pub fn has_default_route_as_standby(&self) -> bool {
+        self.uplink.is_empty() && !self.peer.ip().is_unspecified() && !self.peer.ip().is_loopback()
+    }
+
     pub(super) fn check_networks(&self) -> Result<()> {
         ensure!(
             self.uplink.is_empty() || self.addresses.is_empty() && !self.metered && !self.shared,

@@ -19,6 +19,7 @@ const LANDMARKS: usize = 8;
 pub struct Surveyor {
     peer: SocketAddr,
     uplinks: Vec<UplinkConfig>,
+    may_stand_by: bool,
     lans: Option<Vec<String>>,
     landmarks: Vec<SocketAddr>,
     /// It stays at its address, and says nothing on any network.
@@ -46,6 +47,7 @@ impl Surveyor {
         Surveyor {
             peer: config.peer,
             uplinks: config.uplinks(),
+            may_stand_by: config.has_default_route_as_standby(),
             lans: config.lans.clone(),
             landmarks: platforms.iter().copied().step_by(1 + platforms.len() / LANDMARKS).collect(),
             is_on_loopback: config.peer.ip().is_loopback() || is_on_one_machine(roster),
@@ -67,7 +69,7 @@ impl Surveyor {
             false => if_addrs::get_if_addrs().unwrap_or_default(),
         };
         all.sort_by_key(|it| (it.index, it.ip()));
-        let bindings = Vec::from_iter(self.uplinks.iter().map(|uplink| self.binding(uplink)));
+        let mut bindings = Vec::from_iter(self.uplinks.iter().map(|uplink| self.binding(uplink)));
         let uplink = |(config, binding): (&UplinkConfig, &Option<Binding>)| Uplink {
             local: match binding {
                 Some(binding) if !binding.address.ip().is_unspecified() => vec![binding.address],
@@ -84,6 +86,10 @@ impl Surveyor {
             is_shared: config.shared,
         };
         let mut uplinks = Vec::from_iter(self.uplinks.iter().zip(&bindings).map(uplink));
+        if let Some(address) = self.other_way_out(&all) {
+            bindings.push(Some(address.into()));
+            uplinks.push(Uplink { local: vec![address], stated: Vec::new(), ..uplinks[0].clone() });
+        }
         let outward = self.outward(&all);
         let is_lan = |it: &&Interface| match &self.lans {
             _ if self.is_on_loopback || it.is_loopback() || it.is_p2p() || !it.is_oper_up() => {
@@ -108,6 +114,19 @@ impl Surveyor {
         };
         let interface = Some((name.clone(), if_nametoindex(&name[..]).ok()?));
         Some(Binding { address: anywhere, interface })
+    }
+
+    /// Our address on the interface that leads to the fleet, if `peer` is on one that does not. It is
+    /// only a standby, since a rule may route `peer`'s packets by their source.
+    fn other_way_out(&self, all: &[Interface]) -> Option<SocketAddr> {
+        let interface = |at: &SocketAddr| all.iter().find(|it| it.ip() == at.ip())?.index;
+        let own = interface(&self.peer).filter(|_| self.may_stand_by && !self.is_on_loopback)?;
+        let is_alike = |it: &&SocketAddr| it.is_ipv4() == self.peer.is_ipv4();
+        let remote = self.landmarks.iter().filter(is_alike).filter(|it| interface(it).is_none());
+        let mut sources = Vec::from_iter(remote.flat_map(source).map(|it| it.ip()));
+        sources.sort_unstable();
+        let usual = SocketAddr::new(*sources.get(sources.len() / 2)?, self.peer.port());
+        (interface(&usual)? != own).then_some(usual)
     }
 
     /// The uplinks, and whatever else leads to the fleet.
