@@ -16,12 +16,15 @@ const DISTRUSTED_FOR: Duration = Duration::from_secs(3600);
 const IGNORED_FOR_EACH: Duration = Duration::from_secs(2);
 const IGNORED_FOR_MAX: Duration = Duration::from_secs(60);
 
+/// A forger that may be the only way to the fleet is tried again this long after it was caught.
+const PAROLE_AFTER: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Forgers(BTreeMap<MemberId, Forger>);
 
 #[derive(Default)]
 struct Forger {
-    distrusted_until: Duration,
+    caught_at: Duration,
     ignored_until: Duration,
 }
 
@@ -30,7 +33,7 @@ impl Forgers {
     pub fn catch(&mut self, now: Duration, peer: MemberId, was_own: bool) {
         let others = self.0.keys().filter(|&&it| it != peer).count() as u32;
         let forger = self.0.entry(peer).or_default();
-        forger.distrusted_until = now + DISTRUSTED_FOR;
+        forger.caught_at = now;
         if was_own {
             forger.ignored_until = now + IGNORED_FOR_MAX.min(IGNORED_FOR_EACH * (others + 1));
         }
@@ -45,8 +48,11 @@ impl Forgers {
         }
     }
 
-    pub fn forgive(&mut self, now: Duration) {
-        self.0.retain(|_, forger| now < forger.distrusted_until);
+    pub fn forgive(&mut self, now: Duration, last_resorts: &MemberSet) {
+        self.0.retain(|&peer, forger| {
+            now < forger.caught_at
+                + if last_resorts.contains(peer) { PAROLE_AFTER } else { DISTRUSTED_FOR }
+        });
     }
 
     pub fn members(&self) -> MemberSet {

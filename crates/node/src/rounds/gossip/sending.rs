@@ -420,7 +420,8 @@ impl Gossip {
             return;
         }
         self.review_at = now + REVIEW_EVERY;
-        self.forgers.forgive(now);
+        let last_resorts = around.is_stalled.then(|| around.mesh.carriers().clone());
+        self.forgers.forgive(now, &last_resorts.unwrap_or_default());
         self.narrow = around.narrow();
 
         if self.is_guest() {
