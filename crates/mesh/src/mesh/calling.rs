@@ -150,9 +150,13 @@ impl Mesh {
                 && self.may_redial(now, link)
         };
         let Some(at) = self.links.iter().position(is_due) else { return };
-        let Link { peer, path, .. } = self.links[at];
         (self.move_at, self.links[at].redial_at) = (now + MOVE_EVERY, now + MOVE_AGAIN_AFTER);
-        self.call_aside(now, peer, Goal::By(in_use));
+        self.dial_again_by(now, at, in_use);
+    }
+
+    fn dial_again_by(&mut self, now: Duration, at: usize, via: Via) {
+        let Link { peer, path, .. } = self.links[at];
+        self.call_aside(now, peer, Goal::By(via));
         self.calls.hint(peer, Some(path.address), peer);
         if !self.dialable.contains(peer) || self.behind_nat().contains(peer) {
             self.links[at].remarks.push(Remark::Call(self.me, None));
@@ -171,7 +175,18 @@ impl Mesh {
         let open = self.open_platforms().difference(&self.local());
         let unlinked = open.difference(&self.linked()).iter().choose(&mut self.rng);
         if let Some(peer) = unlinked.or_else(|| open.iter().choose(&mut self.rng)) {
-            self.call_aside(now, peer, Goal::By(via));
+            return self.call_aside(now, peer, Goal::By(via));
+        }
+        // All are behind NAT, so a neighbour must dial too.
+        let is_free = |link: &Link| {
+            link.is_responsive
+                && !link.is_local()
+                && self.dialable.contains(link.peer)
+                && self.may_redial(now, link)
+        };
+        let free = (0..self.links.len()).filter(|&at| is_free(&self.links[at]));
+        if let Some(at) = Vec::from_iter(free).into_iter().choose(&mut self.rng) {
+            self.dial_again_by(now, at, via);
         }
     }
 

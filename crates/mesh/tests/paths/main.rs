@@ -190,3 +190,16 @@ fn platforms_find_out_that_they_take_no_calls_and_link_all_the_same() {
         assert!(sea.hosts.iter().all(|it| it.crypto.take_work() == Work::default()), "{gate:?}");
     }
 }
+
+#[test]
+fn a_node_tries_its_other_uplink_though_every_other_platform_is_behind_nat() {
+    let hidden = |it| vec![Dish { gate: Gate::Cone, ..dish(it, 0) }];
+    let mut sea = settled(6, 0, |it| if it == 0 { two(it) } else { hidden(it) });
+    sea.run_until(120, |sea| sea.hosts[0].mesh.uplinks()[1].works == Some(true));
+    sea.run(30);
+    for (works, uplink) in [(false, 1), (true, 0)] {
+        sea.hosts[0].dishes[0].works = works;
+        sea.run_until(60, |sea| sea.links_by(0, uplink) == 5);
+        sea.run(30);
+    }
+}
