@@ -14,6 +14,7 @@ use tidewatch_sim::{
     Acknowledged, Crews, Fade, Fleet, Layout, Nat, PROMISED, Plants, Profile, Spent, Traffic,
     Trouble, Troubles, Violation, Weather,
 };
+use tidewatch_weather::Modem;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -52,6 +53,9 @@ struct Options {
     /// The same for so many platforms that lose their dishes, each with a vessel alongside.
     #[arg(long, default_value_t = 0)]
     carried: u8,
+    /// A phase in which every first uplink is dead, and one after it. All have a second.
+    #[arg(long)]
+    outage: bool,
     /// A phase of so many decisions a second, and half a phase after it.
     #[arg(long, default_value_t = 0)]
     rush: u32,
@@ -159,6 +163,12 @@ fn main() -> Result<(), Violation> {
     let (options, began) = (Options::parse(), Instant::now());
     let Options { nodes, seconds, seed, .. } = options;
     let mut fleet = Fleet::started(options.layout(), seed);
+    for index in (0..nodes).filter(|_| options.outage) {
+        let host = &mut fleet.hosts[index];
+        host.paths.second_uplink = Some(Modem::new(host.modem.link(), seed + index as u64));
+        host.crash();
+        fleet.start(index);
+    }
     println!("all were live and voting {:.1?} after founding", fleet.settle(PROMISED)?);
     // Founding is not what is measured, and is over sooner with free computing.
     let share = (options.cores > 0.0).then_some(options.cores);
@@ -188,6 +198,13 @@ fn main() -> Result<(), Violation> {
         run.cut(&options)?;
     }
     let moved = run.change_paths(&options)?;
+    if options.outage {
+        run.phase("just before", 8)?;
+        for (phase, is_dead) in [("outage", true), ("after the outage", false)] {
+            run.fleet.hosts.iter_mut().for_each(|host| host.paths.is_dish_dead = is_dead);
+            run.phase(phase, seconds)?;
+        }
+    }
     if options.burst > 0 {
         (0..options.burst).for_each(|it| drop(run.fleet.lock_out(nodes - 1, &format!("V{it}"))));
         run.phase("burst", 1)?;
