@@ -136,7 +136,7 @@ impl Mesh {
         if let Some(enrolled) = self.enrolled_address() {
             let none = Whereabouts::default();
             let listed = self.book.get(self.me).unwrap_or(&none);
-            if let Some(news) = self.uplinks.news(now, enrolled, listed) {
+            if let Some(news) = self.uplinks.news(now, (enrolled, self.way_out()), listed) {
                 self.book.publish(now, (self.me, news), &mut self.links, &mut self.rng);
             }
         }

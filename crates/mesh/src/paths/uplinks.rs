@@ -248,21 +248,26 @@ impl Uplinks {
     pub fn news(
         &mut self,
         now: Duration,
-        enrolled: SocketAddr,
+        (enrolled, way_out): (SocketAddr, Via),
         listed: &Whereabouts,
     ) -> Option<Whereabouts> {
         if now < self.look_at {
             return None;
         }
         self.look_at = now + LOOK_EVERY;
-        let news = self.whereabouts(enrolled, listed).filter(|it| it != listed);
+        let used = &self.all[self.in_use];
+        let is_unlisted =
+            |own: Address| own != Address::Ip(enrolled) && listed.addresses().all(|it| *it != own);
+        // Neighbours on a LAN can't see our uplink, and the rest may be waiting for its new address.
+        let is_known = used.seen_at.is_some() && used.sound_links > 0
+            || way_out == Via::Lan && used.addresses(true).any(is_unlisted);
+        let news = is_known.then(|| self.whereabouts(enrolled, listed)).filter(|it| it != listed);
         std::mem::replace(&mut self.unsettled, news)
             .filter(|it| Some(it) == self.unsettled.as_ref())
     }
 
-    fn whereabouts(&self, enrolled: SocketAddr, last: &Whereabouts) -> Option<Whereabouts> {
+    fn whereabouts(&self, enrolled: SocketAddr, last: &Whereabouts) -> Whereabouts {
         let used = &self.all[self.in_use];
-        used.seen_at.as_ref().filter(|_| used.sound_links > 0)?;
         let (mut in_use, mut standby) = (Vec::new(), Vec::new());
         let others = (0..self.all.len()).filter(|&at| at != self.in_use);
         for at in [self.in_use].into_iter().chain(others) {
@@ -281,7 +286,7 @@ impl Uplinks {
         if in_use == [Address::Ip(enrolled)] && standby.is_empty() && !is_behind_nat {
             in_use.clear();
         }
-        Some(Whereabouts { in_use, standby, is_behind_nat })
+        Whereabouts { in_use, standby, is_behind_nat }
     }
 
     pub fn status(&self, enrolled: Option<SocketAddr>) -> Vec<UplinkStatus> {
