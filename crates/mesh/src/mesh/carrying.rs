@@ -49,7 +49,9 @@ impl Mesh {
         // A fleet that is all on one LAN needs no sky.
         let has_partners = || {
             let partners = self.grid.partners(self.me);
+            let weight = self.roster.weight_of(&self.responsive) + self.roster.weight(self.me);
             partners.overlap(&self.responsive) * 3 > partners.len() * 2
+                || self.responsive.len() > 1 && weight >= self.roster.quorum()
         };
         let has_uplink = self.links.iter().any(|link| link.is_responsive && !link.is_local());
         let has_sky = !self.carrying.defers && (has_uplink || has_partners());

@@ -84,8 +84,18 @@ fn a_list_that_was_tampered_with_leads_no_dial_anywhere() {
 
 #[test]
 fn liars_can_not_aim_the_fleet_at_a_third_party() {
+    aim_at_one_subnet(|_| 7);
+}
+
+#[test]
+#[should_panic(expected = "dials by the minute")] // Open: docs/known-issues.md
+fn nor_at_its_subnet() {
+    aim_at_one_subnet(|port| port as u8);
+}
+
+fn aim_at_one_subnet(host: fn(u16) -> u8) {
     let (mut sea, liars) = (settled(14, 2, one), 0..5);
-    let victim = |port| SocketAddr::from(([203, 0, 113, 7], port));
+    let victim = |port| SocketAddr::from(([203, 0, 113, host(port)], port));
     let barred =
         ["127.0.0.1:53", "224.0.0.1:53", "255.255.255.255:53"].map(|it| it.parse().unwrap());
     let mut dials_by_minute = Vec::new();
@@ -102,13 +112,13 @@ fn liars_can_not_aim_the_fleet_at_a_third_party() {
         liars.clone().for_each(|liar| sea.stop(liar));
         sea.dials.retain(|to, _| barred.contains(to));
         sea.run(50);
-        let aimed = sea.dials.iter().filter(|(to, _)| to.ip() == victim(0).ip());
+        let aimed = sea.dials.iter().filter(|(to, _)| **to == victim(to.port()));
         dials_by_minute.push(aimed.map(|(_, count)| count).sum::<usize>());
     }
     // Each of eleven makes 24 at once, and then one in two minutes.
     assert!(
         dials_by_minute[0] > 0 && dials_by_minute.iter().sum::<usize>() <= 11 * (24 + 20),
-        "{dials_by_minute:?}"
+        "dials by the minute: {dials_by_minute:?}"
     );
     assert!(barred.iter().all(|address| !sea.dials.contains_key(address)));
 }
