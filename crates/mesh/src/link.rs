@@ -32,8 +32,6 @@ pub(crate) struct Link {
 
     /// `None` until it has accepted the link.
     pub terms: Option<Terms>,
-    /// Those of the link that this one replaced. They stand for its routes until it is accepted, or until then.
-    pub former_terms: Option<(Terms, Duration)>,
     pub reach: Reach,
 
     pub told_terms: Option<Terms>,
@@ -71,7 +69,6 @@ impl Link {
             round_trip: None,
             leave_at: None,
             terms: None,
-            former_terms: None,
             reach: Reach::default(),
             told_terms: None,
             told_reach: Reach::default(),

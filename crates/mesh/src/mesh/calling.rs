@@ -32,10 +32,8 @@ const MOVE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const LAN_AGAIN_AFTER: Duration = Duration::from_secs(9);
 /// Time for the far end to have our new list, or to say where it sees a standby.
 const MOVE_AFTER: Duration = Duration::from_secs(3);
-/// Links that work are moved one at a time, since each move interrupts a feed,
-const MOVE_EVERY: Duration = Duration::from_millis(800);
-/// but all within this long, or the uplink would be taken for one that reaches too few.
-const MOVE_ALL_WITHIN: Duration = MOVE_TAKES.saturating_mul(2);
+/// Links that work are moved one at a time, since each move interrupts a feed.
+const MOVE_EVERY: Duration = Duration::from_millis(200);
 /// Past this many on our LANs, only neighbours and members with no other route are joined there.
 const LOCAL_LINKS: usize = 8;
 const REDIALS_AT_ONCE: usize = 4;
@@ -152,8 +150,7 @@ impl Mesh {
                 && self.may_redial(now, link)
         };
         let Some(at) = self.links.iter().position(is_due) else { return };
-        let every = MOVE_EVERY.min(MOVE_ALL_WITHIN / self.links.len() as u32);
-        (self.move_at, self.links[at].redial_at) = (now + every, now + MOVE_AGAIN_AFTER);
+        (self.move_at, self.links[at].redial_at) = (now + MOVE_EVERY, now + MOVE_AGAIN_AFTER);
         self.dial_again_by(now, at, in_use);
     }
 

@@ -229,14 +229,12 @@ impl Mesh {
         self.starved = starved;
     }
 
-    /// A second link to one peer replaces the first, and both ends start afresh on it. Only its routes
-    /// are kept meanwhile, or each move would be told to every neighbour twice, and move their feeds.
+    /// A second link to one peer replaces the first, and both ends start afresh on it.
     pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool, path: Path) {
         let now = now.uptime;
         self.dialer.connected(peer);
         let dialed = self.end_call(now, peer, dialed, path);
-        let replaced = self.unlink(peer);
-        let seniority = replaced.as_ref().map_or(now, |replaced| replaced.seniority);
+        let seniority = self.unlink(peer).map_or(now, |replaced| replaced.seniority);
         // A way out must not be shed in favour of the links that starved us.
         let seniority = if dialed && self.doubts_routes() { Duration::ZERO } else { seniority };
         let is_member = peer != self.me && self.roster.active(peer).is_some();
@@ -246,10 +244,6 @@ impl Mesh {
         self.hang_ups.remove(peer);
         let at = self.links.partition_point(|link| link.peer < peer);
         self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
-        if let Some(Link { terms, former_terms, reach, .. }) = replaced {
-            (self.links[at].former_terms, self.links[at].reach) =
-                (terms.map(|it| (it, now + SILENCE)).or(former_terms), reach);
-        }
         let seen_at = (!self.links[at].is_local()).then_some(Remark::SeenAt(path.address));
         self.links[at].remarks.extend(seen_at.into_iter().chain([self.book.digest()]));
         self.work_at = now;
@@ -287,7 +281,7 @@ impl Mesh {
         link.terms = message.terms.or(link.terms);
         let Some(terms) = link.terms else { return };
         self.are_routes_stale |= message.terms.is_some() || message.reach.is_some();
-        if let Some(reach) = message.reach.or(link.former_terms.take().map(|_| Box::default())) {
+        if let Some(reach) = message.reach {
             link.reach = *reach;
             link.reach.carried = link.reach.carried.iter().take(CARRIED_MAX).collect();
         }
@@ -360,11 +354,6 @@ impl Mesh {
     /// The neighbours heard from in about the last two seconds.
     pub fn responsive(&self) -> &MemberSet {
         &self.responsive
-    }
-
-    /// Whether it was a neighbour a moment ago, and has yet to accept the link that replaced that one.
-    pub fn is_relinking(&self, peer: MemberId) -> bool {
-        self.position(peer).is_some_and(|at| self.links[at].former_terms.is_some())
     }
 
     pub fn round_trip(&self, peer: MemberId) -> Option<Duration> {
@@ -460,8 +449,6 @@ impl Mesh {
                     self.responsive.remove(link.peer);
                 }
             }
-            self.are_routes_stale |=
-                link.former_terms.take_if(|(_, until)| now >= *until).is_some();
             let last_sign = if link.terms.is_some() { link.heard_at } else { link.connected_at };
             // One that says it is leaving and never does would hold a place for nothing.
             if link.leave_at.is_none() && link.is_leaving() {

@@ -218,13 +218,6 @@ impl Mesh {
 
     pub(super) fn dial(&mut self, now: Duration) {
         let (mut links, mut drawn) = self.count(now);
-        // When a whole fleet changes uplink, replacements would be as many handshakes again.
-        let is_redialed = |it: &&Link| {
-            it.silence(now) >= REPLACE_AFTER && !it.is_local() && self.calls.is_calling(it.peer)
-        };
-        for link in self.links.iter().filter(is_redialed) {
-            (links, drawn) = (links + 1, drawn + usize::from(self.is_drawn(link)));
-        }
         // Silence on such a link most likely means that it is full, and handshakes would keep it so.
         if self.measured.down_bits_s < EASILY_FILLED_BITS_S {
             links = self.links.iter().filter(|it| !it.is_leaving() && !it.is_local()).count();

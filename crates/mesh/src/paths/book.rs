@@ -27,10 +27,8 @@ pub(crate) const DIGEST_PARTS: usize = 32;
 const CHANGES: Pace = Pace { burst: 12, every: Duration::from_secs(60) };
 /// Less, since a restart forgets what was spent.
 const OWN_CHANGES: Pace = Pace { burst: 8, ..CHANGES };
-/// Wants and lists are gathered for this long,
+/// Offers are gathered for this long.
 const TURN: Duration = Duration::from_millis(300);
-/// and offers for longer, since they take a packet on every link.
-const OFFER_EVERY: Duration = Duration::from_millis(1500);
 /// Even when the whole fleet moves at once, lists take only one part in so many of the link.
 const LINK_SHARE_ONE_IN: u64 = 10;
 const USUAL_LIST_BYTES: i64 = 90;
@@ -60,7 +58,6 @@ pub(crate) struct Book {
 #[derive(Debug, Default)]
 pub(crate) struct Exchange {
     has_compared: bool,
-    offer_at: Duration,
     /// What it has that is newer than ours.
     offered: BTreeMap<MemberId, Version>,
     to_offer: MemberSet,
@@ -102,9 +99,6 @@ impl Book {
     ) {
         let is_news = |it: &&(_, _)| roster.active(it.0).is_some() && it.1 > self.version(it.0);
         exchange.offered.extend(offers.iter().filter(is_news).copied());
-        for (author, _) in offers.iter().filter(|it| it.1 >= self.version(it.0)) {
-            exchange.to_offer.remove(*author);
-        }
     }
 
     pub fn wanted(exchange: &mut Exchange, authors: &MemberSet) {
@@ -205,7 +199,7 @@ impl Book {
             link.remarks.extend((!wants.is_empty()).then_some(Remark::Wants(wants)));
             // On another roster it might take a good list for a forgery, and not be offered it again.
             if self.room_bytes > 0 && link.terms.is_some_and(|it| it.known == roster.epoch) {
-                for remark in self.serve(now, &mut link.exchange) {
+                for remark in self.serve(&mut link.exchange) {
                     self.room_bytes -= codec::encoded_len(&remark) as i64;
                     link.remarks.push(remark);
                 }
@@ -225,22 +219,14 @@ impl Book {
         wants
     }
 
-    fn serve(
-        &self,
-        now: Duration,
-        exchange: &mut Exchange,
-    ) -> impl Iterator<Item = Remark> + use<> {
+    fn serve(&self, exchange: &mut Exchange) -> impl Iterator<Item = Remark> + use<> {
         // Well within a message, however long each list is.
         let most = (1 + self.room_bytes / USUAL_LIST_BYTES).min(128) as usize;
         let sending: MemberSet = exchange.to_send.iter().take(most).collect();
         exchange.to_send = exchange.to_send.difference(&sending);
         let lists = Vec::from_iter(sending.iter().filter_map(|it| self.lists.get(&it).cloned()));
         lists.iter().for_each(|list| _ = exchange.sent.insert(list.author));
-        let mut offering = MemberSet::new();
-        if now >= exchange.offer_at && !exchange.to_offer.is_empty() {
-            (offering, exchange.offer_at) =
-                (std::mem::take(&mut exchange.to_offer), now + OFFER_EVERY);
-        }
+        let offering = std::mem::take(&mut exchange.to_offer);
         let offers = Vec::from_iter(offering.iter().map(|it| (it, self.version(it))));
         let lists = (!lists.is_empty()).then_some(Remark::Lists(lists));
         lists.into_iter().chain((!offers.is_empty()).then_some(Remark::Offers(offers)))
