@@ -64,6 +64,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Losing packets, and losing a third of the fleet](design/losing-packets-and-neighbours.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md).
 - [Any member carries](design/any-member-carries.md)
 - [Paths belong to the member](design/paths-belong-to-the-member.md)
+- [Paths at size: the seeds, the eight scenarios, and a gentler outage that was taken out](design/paths-at-size.md)
 
 ## Coming back
 

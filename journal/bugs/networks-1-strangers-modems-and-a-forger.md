@@ -12,6 +12,18 @@ Found by the cases of `guests.py`, `moves.py` and `strangers.py`, on real proces
 
 Our first tries at networks-1, with 4 and 20 announcements, held only because the stranger's address sorted after the true ones.
 
+## The cures
+
+All five cases now hold, unchanged.
+
+| Bug | Cure | Not chosen |
+|---|---|---|
+| networks-1, networks-2 | Each address is announced by itself, with its member's signature. The thread that listens checks it against the roster, so a false one takes no place and draws no dial. | Trying more addresses only raises the number of announcements needed. Charging dials on a LAN would let a stranger use up the true vessel's allowance. |
+| networks-3 | If the way to the fleet leaves by another interface than `peer`'s, that is a standby, and links decide which works. | Following the route at once would break a machine that routes by source. |
+| networks-4 | A node that gets no rounds forgives its carriers 10 s after it last caught them. | A shorter distrust for all: every forger would cost the whole fleet its checks again. |
+
+A stranger can still repeat an address that a member once signed, or spoil mDNS itself with false records under a member's own service name. Neither was tried.
+
 ## What held
 
 - A host or carrier that was killed, paused or cut, and a carrier that withheld, forged, replayed or censored. No read or permit that was asked for after a NOT isolated was final said yes, and no proposal was lost.
