@@ -19,6 +19,10 @@ use tidewatch_fleet::{MemberId, MemberSet, Roster};
 const DIAL_HOPE: Duration = Duration::from_secs(2);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(250);
 const BACK_OFF_DOUBLINGS_MAX: u32 = 4;
+/// Two machines with one key take each other's links as fast as they can dial, and neither is then told anything.
+/// So after this many brief links in a row, a node pauses for half as long as a brief one may last.
+const BRIEF_LINKS: u32 = 4;
+const BRIEF: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 const PROBE_WITHOUT_QUORUM_EVERY: Duration = Duration::from_secs(1);
 /// A third of the fleet may return at once, and its handshakes should not fill the link.
@@ -53,6 +57,8 @@ pub(crate) struct Dialer {
     fills: BTreeMap<MemberId, Duration>,
     /// Failures in a row, and when to try again.
     back_off: BTreeMap<MemberId, (u32, Duration)>,
+    /// Brief links in a row, and when the last was lost.
+    brief: BTreeMap<MemberId, (u32, Duration)>,
     probe_at: Duration,
 }
 
@@ -67,6 +73,11 @@ impl Dialer {
         let wait = BACK_OFF_FIRST * (1 << *failures);
         *retry_at = now + wait.mul_f64(rng.random_range(0.5..1.0));
         *failures = (*failures + 1).min(BACK_OFF_DOUBLINGS_MAX);
+    }
+
+    pub fn lost(&mut self, now: Duration, peer: MemberId, connected_at: Duration) {
+        let earlier = self.brief.remove(&peer).map_or(0, |it| it.0.min(BRIEF_LINKS));
+        self.brief.extend((now < connected_at + BRIEF).then_some((peer, (earlier + 1, now))));
     }
 
     /// Whatever made dials to these members fail has probably passed.
@@ -93,6 +104,8 @@ impl Dialer {
         }
         let mut free = outlook.dialable.difference(outlook.linked);
         let waiting = self.back_off.iter().filter(|(_, (_, retry_at))| now < *retry_at);
+        let is_paused = |&(links, at): &_| links >= BRIEF_LINKS && now < at + BRIEF / 2;
+        let waiting = waiting.chain(self.brief.iter().filter(|it| is_paused(it.1)));
         for peer in self.dials.iter().chain(waiting.map(|(&peer, _)| peer)) {
             free.remove(peer);
         }

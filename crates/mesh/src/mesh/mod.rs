@@ -395,6 +395,7 @@ impl Mesh {
     fn lose(&mut self, now: Duration, peer: MemberId) {
         if let Some(link) = self.unlink(peer) {
             self.calls.note_sent(now, peer);
+            self.dialer.lost(now, peer, link.connected_at);
             if now >= link.connected_at + HANG_UP_AFTER {
                 self.dialer.reset_back_off(&MemberSet::from_iter([peer]));
             }

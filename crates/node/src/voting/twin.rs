@@ -11,6 +11,8 @@ use tidewatch_fleet::{MemberId, MemberSet};
 
 /// An original takes its links back within this of each other.
 const TOGETHER: Duration = Duration::from_secs(5);
+/// It begins to within this of losing them. On fast links a copy is cleared far sooner.
+const REDIAL: Duration = Duration::from_secs(2);
 /// It would have done so again by then.
 const QUIET: Duration = Duration::from_secs(15);
 /// One peer that hangs up shows nothing, even if it was the only one.
@@ -32,6 +34,12 @@ impl TwinWatch {
 
     pub fn is_likely(&self, now: Duration) -> bool {
         now < self.likely_until
+    }
+
+    pub fn note_linked(&mut self, now: Duration) {
+        if self.ends_at.is_none() && self.likely_until.is_zero() {
+            self.likely_until = now + REDIAL;
+        }
     }
 
     pub fn note_signed(&mut self, now: Duration) {
@@ -62,6 +70,15 @@ mod tests {
         let (now, linked) = (Duration::from_secs(second), (0..6).map(MemberId).collect());
         (0..links).for_each(|peer| watch.note_lost(now, MemberId(peer), &linked));
         watch.is_likely(now)
+    }
+
+    #[test]
+    fn a_copy_abstains_until_an_original_could_have_taken_its_first_links_back() {
+        let (mut copy, mut original) = (TwinWatch::new(true), TwinWatch::new(false));
+        for now in [TOGETHER, TOGETHER + REDIAL] {
+            [&mut copy, &mut original].into_iter().for_each(|it| it.note_linked(now));
+            assert_eq!([copy.is_likely(now), original.is_likely(now)], [now == TOGETHER, false]);
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ use tidewatch_fleet::{
     Crypto, Hash, MemberId, Now, Purpose, Roster, SecretKey, Signature, StartId,
 };
 
+use self::absorbing::Overlap;
 use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
@@ -81,6 +82,7 @@ pub struct Writer {
     /// A branch that was too large may now fit, and the uptime before which that is not tried.
     has_freed: bool,
     retry_at: Duration,
+    overlap: Overlap,
     /// The sweep under way has found garbage.
     has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
@@ -120,6 +122,7 @@ impl Writer {
             rates: Rates::default(),
             has_freed: false,
             retry_at: Duration::ZERO,
+            overlap: Overlap::None,
             has_swept: false,
             base: None,
             open: None,

@@ -25,6 +25,7 @@ mod saved;
 mod shared;
 mod starts;
 mod starved;
+mod twins;
 mod units;
 mod volumes;
 mod writes;

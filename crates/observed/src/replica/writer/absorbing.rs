@@ -2,7 +2,11 @@
 //!
 //! The first settles their order for every reader. The second only saves room, since readers make the same
 //! join, so a branch that does not fit is simply left apart.
+//!
+//! So, for a while, is one whose machine may still be running. Absorbing drops the entries that later ones hide,
+//! and a twin's prove not to be the earlier only once it has named us in turn.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +19,8 @@ use crate::replica::store::Store;
 use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::Owner;
-use crate::state::facts::{self, Fact, Facts, REPEATS};
+use crate::state::entry::Entry;
+use crate::state::facts::{self, Fact, Facts, REPEATS, STARTS};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, STARTS_MAX};
@@ -24,6 +29,18 @@ use crate::view::rivals::Rivals;
 
 /// Each try reads all of both branches.
 const RETRY_EVERY: Duration = Duration::from_secs(30);
+/// For a twin to hear of this start, and for its answer to come back. A wrong clock costs only this wait.
+const TWIN_WAIT: Duration = Duration::from_secs(3600);
+
+/// Of two starts that, by their clocks, were writing at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overlap {
+    None,
+    Found,
+    AwaitedUntil(Duration),
+    /// It was a wrong clock, so in this turn branches are absorbed whatever their times.
+    Dismissed,
+}
 
 impl Writer {
     /// Deals with whatever this member signed in other starts, be it from the log or from the fleet.
@@ -41,6 +58,8 @@ impl Writer {
             self.has_twin |= self.is_twin(branch);
             self.hear_of(branch);
         }
+        let running = branches.extract_if(.., |it| self.may_be_running(it, store)).count();
+        self.overlap = if running > 0 { Overlap::Found } else { self.overlap };
         for branch in branches {
             // A former key's snapshot must go on spreading until the fleet would take ours.
             if self.may_absorb(&branch) && (self.is_key_known || branch.key() == self.key_id()) {
@@ -55,8 +74,17 @@ impl Writer {
         self.review_facts(store);
     }
 
-    /// Has the branches that were left apart met again, if there may now be room for them.
+    /// Has the branches that were left apart met again, if there may now be room for them, or no twin has answered.
     pub fn reconsider(&mut self, now: Duration) {
+        self.overlap = match self.overlap {
+            Overlap::Found => Overlap::AwaitedUntil(now + TWIN_WAIT),
+            Overlap::AwaitedUntil(end) if now >= end => {
+                self.met.clear();
+                Overlap::Dismissed
+            }
+            Overlap::Dismissed => Overlap::None,
+            same => same,
+        };
         if now >= self.retry_at && std::mem::take(&mut self.has_freed) {
             self.met.clear();
             self.retry_at = now + RETRY_EVERY;
@@ -91,6 +119,21 @@ impl Writer {
         let is_former = |start| self.keys[..self.keys.len() - 1].contains(&KeyId::of_stream(start));
         let mut named = facts::named(&[&branch.contribution]).into_iter();
         named.any(|(by, starts)| !is_former(by) && starts.contains(&self.start))
+    }
+
+    /// Whether, by the clocks, its start went on writing after another had said that it had ended.
+    fn may_be_running(&self, branch: &Snapshot, store: &Store) -> bool {
+        let all = store.snapshots(Some(self.me)).map(|it| &it.contribution).chain([&self.tip]);
+        let (all, facts) = (Vec::from_iter(all), OnceCell::new());
+        let is_premature = |naming: Entry| {
+            let facts = || facts.get_or_init(|| Facts::of(&all, &self.keys));
+            naming.time < branch.contribution.time
+                && !branch.vector().covers(naming.place())
+                && facts().lineage.is_before(branch.seal.place, naming.place())
+        };
+        self.overlap != Overlap::Dismissed
+            && branch.key() == self.key_id()
+            && all.iter().flat_map(|it| it.entries_of(STARTS)).any(is_premature)
     }
 
     fn may_absorb(&self, branch: &Snapshot) -> bool {

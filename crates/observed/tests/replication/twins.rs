@@ -1,0 +1,81 @@
+//! Drawn stories of two machines that run as one member, and take each other's links.
+
+use tidewatch_fleet::{Crypto, Hash};
+
+use super::network::{Disk, Network, id};
+use super::*;
+
+const TWIN: usize = 1;
+const PEERS: std::ops::Range<usize> = 2..6;
+
+/// Each peer has one link to the member, and so to the one machine that `holder` names.
+fn link(network: &mut Network, holder: &[usize]) {
+    let among = PEERS.flat_map(|a| (PEERS.start..a).map(move |b| (a, b)));
+    network.link(among.chain(PEERS.zip(holder.iter().copied())).collect());
+    for (peer, &machine) in PEERS.zip(holder) {
+        network.nodes[peer].paths.feeds[0] = Some(id(machine));
+    }
+}
+
+fn play(seed: u64) {
+    let mut network = Network::new(PEERS.end, Crypto::simulated(Hash::ZERO), seed);
+    let (mut rng, mut holder) = (ChaCha8Rng::seed_from_u64(seed), [0; 4]);
+    link(&mut network, &holder);
+    network.write(0, &[set("p001/r", 0), add("p001/n", 1)]);
+    network.run(5.0);
+    network.twins.insert(TWIN, 0);
+    let backup = Disk { is_copy: true, ..network.nodes[0].disk.clone() };
+    network.restart_with(TWIN, backup, network.nodes[0].starts.clone());
+
+    let (turns, fickleness) = (rng.random_range(2..12), rng.random_range(0.0..0.6));
+    for turn in 1..=turns {
+        for machine in if rng.random() { [0, TWIN] } else { [TWIN, 0] } {
+            holder.iter_mut().for_each(|it| *it ^= usize::from(rng.random_bool(fickleness)));
+            link(&mut network, &holder);
+            let value = if machine == TWIN { -turn } else { turn };
+            network.write(machine, &[set("p001/r", value), add("p001/n", 1)]);
+        }
+        network.run(rng.random_range(0.0..3.0));
+    }
+    link(&mut network, &[0, TWIN, holder[2], holder[3]]);
+    network.run(30.0);
+    network.settle(all, 1);
+    let total = sure(counter(1 + 2 * i128::from(turns)));
+    assert!([0, TWIN].iter().all(|&it| network.nodes[it].replica.progress().has_twin), "not told");
+    assert_eq!(network.shown(2, "p001/n"), total);
+    let either =
+        [[turns, -turns], [-turns, turns]].map(|it| Shown::Either(it.map(Value::Int).into()));
+    let shown = network.shown(2, "p001/r");
+    assert!(either.contains(&shown), "it shows {shown:?}");
+
+    let left = rng.random_range(0..=TWIN);
+    network.restart(left);
+    link(&mut network, &[left; 4]);
+    network.settle(|it| it != left ^ 1, 20);
+    network.run(10.0);
+    network.write(left, &[set("p001/r", 100)]);
+    network.settle(|it| it != left ^ 1, 20);
+    assert_eq!(network.shown(2, "p001/r"), sure(register(100)));
+    assert_eq!(network.shown(2, "p001/n"), total);
+}
+
+#[test]
+fn twins_that_take_each_others_links_leave_both_values_in_doubt_until_one_stops() {
+    let failed = seeds(0..100).filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err());
+    assert_eq!(Vec::from_iter(failed), [0; 0]);
+}
+
+#[test]
+fn a_lost_disk_whose_clock_was_ahead_is_outranked_at_once_and_absorbed_in_an_hour() {
+    let mut network = Network::ring(2, &[1]);
+    network.nodes[0].clock_ahead = std::time::Duration::from_secs(86_400);
+    network.write(0, &[set("p001/r", 1)]);
+    network.settle(all, 5);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[set("p001/r", 2)]);
+    for (seconds, branches) in [(20.0, 2), (3600.0, 1)] {
+        network.run(seconds);
+        assert_eq!(network.shown(1, "p001/r"), sure(register(2)));
+        assert_eq!(network.nodes[1].replica.view().roots().count(), branches);
+    }
+}
