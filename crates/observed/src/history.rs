@@ -16,6 +16,7 @@
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
 mod carried;
+mod forks;
 mod pager;
 mod scan;
 mod shelf;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp};
 
 pub use self::carried::{CARRIED_BYTES_MAX, Carried, carried};
+pub use self::forks::OldSeal;
 use self::pager::Pager;
 use self::scan::Scan;
 use self::shelf::Shelf;

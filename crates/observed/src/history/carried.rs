@@ -40,13 +40,7 @@ pub fn carried(
         return Vec::new();
     };
     let mut own = |name| record::thin(read(name), author);
-    let opens_past_it = |records: &[Vec<u8>]| {
-        let opening = records.iter().skip(1).take(record::opening_snapshots(records));
-        opening.filter_map(|it| record::decode(it)).any(|(record, _)| {
-            matches!(record, Record::Snapshot(it) if it.vector.reached(start) > after)
-        })
-    };
-    let first = segments.partition_point(|&name| !opens_past_it(&own(name))).saturating_sub(1);
+    let first = last_before(Place { start, sequence: after.saturating_add(1) }, segments, &mut own);
     let (mut found, mut room) = (Vec::new(), CARRIED_BYTES_MAX);
     // The carrier may have been sent a patch at first, and runs only from the next segment on.
     for &name in segments.iter().skip(first).take(2) {
@@ -77,6 +71,20 @@ pub fn carried(
         }
     }
     found
+}
+
+/// The last of the `segments` that opens short of a `place`. `own` gives its author's records.
+pub(super) fn last_before(
+    place: Place,
+    segments: &[Timestamp],
+    own: &mut impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+) -> usize {
+    let opens_past_it = |records: &[Vec<u8>]| {
+        let opening = records.iter().skip(1).take(record::opening_snapshots(records));
+        let mut opening = opening.filter_map(|it| record::decode(it));
+        opening.any(|(record, _)| matches!(record, Record::Snapshot(it) if it.vector.covers(place)))
+    };
+    segments.partition_point(|&name| !opens_past_it(&own(name))).saturating_sub(1)
 }
 
 impl Carried {

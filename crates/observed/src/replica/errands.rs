@@ -1,16 +1,18 @@
 //! The work on closed segments that a replica asks of its host, and what it does with the answers.
 //!
-//! It has its own segments copied to keepers, the oldest first, writes down the copies that neighbours send, and
-//! lets old history expire. At most one errand of each of those three kinds is under way, and none holds up another.
+//! It has its own segments copied to keepers, the oldest first, writes down the copies that neighbours send,
+//! lets old history expire, and looks up neighbours' old seals. At most one errand of each of those four kinds is
+//! under way, and none holds up another.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_fleet::{Evidence, MemberId, Timestamp};
 
 use super::copies::{Label, Parcel, Part};
 use super::{Output, Replica};
+use crate::history::OldSeal;
 
 const LIST_EVERY: Duration = Duration::from_millis(500);
 /// Each listing wakes three threads. So while no segment is closed and none is found, they slow down to this.
@@ -23,6 +25,11 @@ const RETRY_EVERY: Duration = Duration::from_secs(5);
 /// After a segment has been sent again, and is still doubted.
 const DOUBT_LASTS: Duration = Duration::from_secs(600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(60);
+/// Nearly every old seal is honest, so looking them up takes no more than this part of the time.
+const LOOKING_ONE_IN: u32 = 1000;
+const LOOKING_REST: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(120)];
+/// That wait, from one neighbour. One that returns from a cut has a seal of every author's, and asks many of us.
+const OLD_SEALS_MAX: usize = 256;
 
 /// Each is answered once, by [`Replica::done`].
 #[derive(Debug, Clone)]
@@ -38,6 +45,8 @@ pub enum Errand {
     Keep(BTreeMap<MemberId, Part>),
     /// Apply the limits on how much history is kept.
     Expire,
+    /// [Look this up](OldSeal::look_up) in the log and the closed segments.
+    LookUp(Box<OldSeal>),
 }
 
 #[derive(Debug)]
@@ -57,6 +66,7 @@ pub enum Done {
     /// How many bytes of each copy are held. All of them means flushed.
     Kept(BTreeMap<MemberId, (Label, u64)>),
     Expired,
+    LookedUp(Option<Evidence>),
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +83,11 @@ pub struct Errands {
     is_keeping: bool,
     is_expiring: bool,
     expire_at: Duration,
+    /// By the neighbour that showed them. Those take turns, and `looked_for` had the last.
+    old_seals: BTreeMap<MemberId, VecDeque<OldSeal>>,
+    looked_for: Option<MemberId>,
+    looking: Option<(OldSeal, Duration)>,
+    look_at: Duration,
 }
 
 #[derive(Debug)]
@@ -84,6 +99,27 @@ struct Sending {
 }
 
 impl Errands {
+    /// One that `is_suspect` goes first.
+    pub fn look_up(&mut self, peer: MemberId, old: OldSeal, is_suspect: bool) {
+        let waiting = self.old_seals.entry(peer).or_default();
+        if is_suspect || waiting.iter().all(|it| it.author != old.author) {
+            waiting.retain(|it| it.seal != old.seal);
+            waiting.insert(if is_suspect { 0 } else { waiting.len() }, old);
+            waiting.truncate(OLD_SEALS_MAX);
+        }
+    }
+
+    pub fn forget(&mut self, peer: MemberId) {
+        self.old_seals.remove(&peer);
+    }
+
+    fn next_old_seal(&mut self) -> Option<OldSeal> {
+        let waiting = self.old_seals.iter_mut().filter(|it| !it.1.is_empty());
+        let (&peer, seals) = waiting.min_by_key(|it| Some(*it.0) <= self.looked_for)?;
+        self.looked_for = Some(peer);
+        seals.pop_front()
+    }
+
     pub fn segment_closed(&mut self, now: Duration) {
         (self.busy_at, self.list_at) = (now, self.list_at.min(now + LIST_EVERY));
     }
@@ -92,7 +128,7 @@ impl Errands {
 impl Replica {
     pub fn done(&mut self, now: Duration, done: Done, out: &mut Vec<Output>) {
         let errands = &mut self.errands;
-        let is_of_sharing = !matches!(done, Done::Kept(_) | Done::Expired);
+        let is_of_sharing = !matches!(done, Done::Kept(_) | Done::Expired | Done::LookedUp(_));
         let took = errands.asked_at.take_if(|_| is_of_sharing).map(|it| now.saturating_sub(it));
         match done {
             Done::Listed { unshared, doubted } => {
@@ -126,6 +162,18 @@ impl Replica {
                 self.copies.receipts.extend(receipts);
             }
             Done::Expired => (errands.is_expiring, errands.expire_at) = (false, now + EXPIRE_EVERY),
+            Done::LookedUp(proof) => {
+                let Some((old, since)) = errands.looking.take() else { return };
+                let took = now.saturating_sub(since);
+                let [least, most] = LOOKING_REST;
+                errands.look_at = now + (took * LOOKING_ONE_IN).clamp(least, most);
+                // A patch may have brought us past its place.
+                if !proof.is_some_and(|it| self.convict(it))
+                    && self.signer(old.author, &old.seal).is_some()
+                {
+                    self.skipped.pass_back(old.author, old.seal);
+                }
+            }
         }
         self.ask_errands(now, out);
     }
@@ -137,6 +185,13 @@ impl Replica {
         }
         if !self.copies.unwritten.is_empty() && !mem::replace(&mut errands.is_keeping, true) {
             out.push(Output::Errand(Errand::Keep(mem::take(&mut self.copies.unwritten))));
+        }
+        if errands.looking.is_none()
+            && now >= errands.look_at
+            && let Some(old) = errands.next_old_seal()
+        {
+            errands.looking = Some((old, now));
+            out.push(Output::Errand(Errand::LookUp(old.into())));
         }
         if errands.asked_at.is_none()
             && let Some(errand) = self.next_in_sharing(now)

@@ -8,7 +8,7 @@
 //! is. Each probe has a fresh salt, so a collision of its short fingerprints does not recur.
 //!
 //! A forker could push a branch to each of two neighbours, and never fall quiet. So with each probe
-//! goes the seal of one author that is not quiet.
+//! goes the seal of one author that is not quiet, or else one that a patch has replaced.
 
 use std::time::Duration;
 
@@ -81,8 +81,13 @@ impl Replica {
             self.store.holding(author).branches().iter().map(move |it| (author, it.seal))
         });
         let busy = Vec::from_iter(busy);
-        if let Some(at) = salt.checked_rem(busy.len() as u64) {
-            outbox.send(peer, Class::Observed, &Message::Skipped(vec![busy[at as usize]]));
+        let draw = |count: usize| (salt as usize).checked_rem(count);
+        let overtaken = &mut self.skipped.overtaken;
+        let old = draw(overtaken.len()).filter(|_| salt >> 63 == 0);
+        let old = old.and_then(|at| overtaken.keys().nth(at).copied());
+        let old = old.and_then(|author| overtaken.remove_entry(&author));
+        if let Some(seal) = old.or(draw(busy.len()).map(|at| busy[at])) {
+            outbox.send(peer, Class::Observed, &Message::Skipped(vec![seal]));
         }
         let wants_seals = self.readiness.wants_seals();
         let probe = Request::Probe(Probe { salt, quiet, fingerprints, wants_seals });

@@ -1,9 +1,9 @@
 //! Showing neighbours the seals that a patch or pages replaced.
 //!
 //! Neither brings the batches in between, so neither shows that the new snapshot grew from the old.
-//! A neighbour that holds the runs can tell. It holds them for long only if the author writes no
-//! more, so only then is it asked. It may be the only one, so a seal also goes back the way that the
-//! patch came.
+//! A neighbour that holds the runs can tell. If the author writes no more, several are shown the seal, and
+//! otherwise it waits to go beside a probe. Only one node may have the runs, so a seal also goes back the way that
+//! the patch came.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,9 @@ pub struct Skipped {
     /// What each author's last change replaced unproven, and when.
     seals: BTreeMap<MemberId, (Seal, Duration)>,
     show_at: Duration,
-    /// For the authors whose last change came without its runs.
+    /// The first such seal of each author that has since written more.
+    pub overtaken: BTreeMap<MemberId, Seal>,
+    /// By author, of the last change that came without its runs.
     sources: BTreeMap<MemberId, Source>,
     to_pass_back: BTreeMap<MemberId, Vec<(MemberId, Seal)>>,
 }
@@ -35,6 +37,7 @@ pub struct Skipped {
 #[derive(Debug)]
 struct Source {
     peer: MemberId,
+    is_followed: bool,
     /// Each goes back once, since the sources of two branches may be each other.
     passed_back: Vec<Seal>,
 }
@@ -42,25 +45,27 @@ struct Source {
 impl Skipped {
     /// A run has brought the author's last change.
     pub fn followed(&mut self, author: MemberId) {
-        self.seals.remove(&author);
-        self.sources.remove(&author);
+        if let Some((seal, _)) = self.seals.remove(&author) {
+            self.overtaken.entry(author).or_insert(seal);
+        }
+        self.sources.entry(author).and_modify(|it| it.is_followed = true);
     }
 
     /// A patch or pages from `peer` have, perhaps in the place of a seal of the same stream.
     pub fn leapt(&mut self, now: Duration, author: MemberId, peer: MemberId, over: Option<Seal>) {
         self.followed(author);
         self.seals.extend(over.map(|seal| (author, (seal, now))));
-        self.sources.insert(author, Source { peer, passed_back: Vec::new() });
+        self.sources.insert(author, Source { peer, is_followed: false, passed_back: Vec::new() });
     }
 
     /// The neighbour that brought the author's last change, if that came without its runs.
     pub fn source(&self, author: MemberId) -> Option<MemberId> {
-        self.sources.get(&author).map(|it| it.peer)
+        self.sources.get(&author).filter(|it| !it.is_followed).map(|it| it.peer)
     }
 
     /// Takes a seal whose signature holds.
     pub fn pass_back(&mut self, author: MemberId, seal: Seal) {
-        if let Some(Source { peer, passed_back }) = self.sources.get_mut(&author)
+        if let Some(Source { peer, passed_back, .. }) = self.sources.get_mut(&author)
             && passed_back.len() < SEALS_MAX
             && !passed_back.contains(&seal)
         {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
+use super::replay::{Unfolded, replay};
 use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
 use crate::idempotency::{Entry, Head, Memory};
@@ -32,6 +33,8 @@ const SEGMENT_BYTES: usize = 8 << 20;
 /// Each segment opens with the whole state. It goes on for so many times that, but for no more bytes than these.
 const SEGMENT_STATES: usize = 4;
 const SEGMENT_BYTES_MAX: usize = 24 << 20;
+/// The last so many records are replayed singly, since neighbours are likely to stand at their seals.
+const RECENT_RECORDS: usize = 512;
 
 #[derive(Debug, Default)]
 struct Kept {
@@ -112,7 +115,8 @@ impl Store {
         };
         let (mut authors, mut keyed, mut head) = (Vec::new(), Vec::new(), None::<Head>);
         let mut delayed = (MemberSet::new(), Duration::ZERO);
-        for bytes in records {
+        let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
+        for (later, bytes) in (0..records.len()).rev().zip(records) {
             let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
             match (record::decode(&bytes), author) {
                 (Some((Record::Keyed(entries), _)), _) => keyed.extend(entries),
@@ -126,17 +130,23 @@ impl Store {
                     head = Some(next);
                 }
                 (Some((Record::Delayed(authors, period), _)), _) => delayed = (authors, period),
-                (Some((Record::Discard(content), _)), Some(author)) => {
-                    kept_mut(&mut authors, author).holding.discard(content);
+                (Some((run @ Record::Run(..), _)), Some(author)) if later >= RECENT_RECORDS => {
+                    let holding = &mut kept_mut(&mut authors, author).holding;
+                    unfolded.entry(author).or_default().push(run, holding);
                 }
                 (Some((record, pages)), Some(author)) => {
                     let holding = &mut kept_mut(&mut authors, author).holding;
-                    if let Some(snapshot) = record.replay(pages, holding) {
-                        holding.admit(&snapshot, record.as_run());
+                    unfolded.entry(author).and_modify(|it| it.fold_into(holding));
+                    match record {
+                        Record::Discard(content) => _ = holding.discard(content),
+                        record => _ = replay(&record, pages, holding),
                     }
                 }
                 _ => {}
             }
+        }
+        for (author, mut runs) in unfolded {
+            runs.fold_into(&mut kept_mut(&mut authors, author).holding);
         }
         keyed.retain(|it| kept_mut(&mut authors, me).holding.covers(it.0.place));
         authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());

@@ -121,6 +121,12 @@ impl Holding {
         Some(Evidence::Chain(trail.fork(run, key, seal, to)?.into()))
     }
 
+    /// Whether it has passed a place, and has nothing left in memory to hold a seal for it against.
+    pub fn has_forgotten(&self, place: Place) -> bool {
+        let passes = |it: &Recent| it.run.start == place.start && it.run.follows(place);
+        self.covers(place) && self.seal_at(place).is_none() && !self.tail.iter().any(passes)
+    }
+
     pub fn holds(&self, mark: &Mark) -> bool {
         self.branches.iter().any(|ours| mark.names(ours.seal.content))
     }

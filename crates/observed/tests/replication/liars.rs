@@ -80,16 +80,16 @@ const TURNS_LINKED: u32 = 20;
 /// Member 0 pushes one branch to 1 and a quicker one to 3, and never falls quiet. The sides are
 /// linked after so many turns.
 fn write_to_both_sides(turns_apart: u32) -> Network {
-    write_to_both_sides_of(Network::ring(5, &[]), turns_apart)
+    write_to_both_sides_of(Network::ring(5, &[]), turns_apart, TURNS_LINKED)
 }
 
 /// Any further members are linked to 1, and write in every turn.
-fn write_to_both_sides_of(mut network: Network, turns_apart: u32) -> Network {
+fn write_to_both_sides_of(mut network: Network, turns_apart: u32, turns_linked: u32) -> Network {
     let busy = 5..network.nodes.len();
     let apart = || busy.clone().map(|other| (1, other)).chain([(1, 2), (3, 4)]);
     network.link(apart().collect());
     let mut sides = [1, 3].map(|side| (side, 0, Contribution::default()));
-    for turn in 0..turns_apart + TURNS_LINKED {
+    for turn in 0..turns_apart + turns_linked {
         if turn == turns_apart {
             network.link(apart().chain([(2, 3)]).collect());
         }
@@ -105,6 +105,10 @@ fn write_to_both_sides_of(mut network: Network, turns_apart: u32) -> Network {
             }
         }
         network.run(0.5);
+        let is_proven = network.nodes.iter().any(|node| !node.proofs.is_empty());
+        if is_proven && turn >= turns_apart + TURNS_LINKED {
+            break;
+        }
     }
     network
 }
@@ -121,9 +125,27 @@ fn a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides() {
 fn so_it_is_though_a_hundred_others_are_writing_too() {
     for seed in 0..8 {
         let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
-        let network = write_to_both_sides_of(network, 20);
+        let network = write_to_both_sides_of(network, 20, TURNS_LINKED);
         assert!(network.nodes.iter().any(|node| !node.proofs.is_empty()), "no proof");
     }
+}
+
+/// No node is a neighbour of both sides, and the shorter branch is at one whose uplink is full.
+#[test]
+fn among_a_hundred_that_are_writing_it_is_proven_within_a_minute() {
+    for seed in seeds(0..8) {
+        let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
+        let network = write_to_both_sides_of(network, 20, 120);
+        assert!(network.nodes.iter().any(|node| !node.proofs.is_empty()), "no proof");
+    }
+}
+
+#[test]
+fn so_it_is_though_one_branch_is_thousands_of_batches_longer() {
+    let mut network = write_to_both_sides(1500);
+    network.run(10.0);
+    let proof = network.nodes.iter().find_map(|node| node.proofs.first()).expect("a proof");
+    assert_convicts(&network, proof);
 }
 
 /// Runs of the longer are on offer at first, and do not fit the shorter.

@@ -16,7 +16,7 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port,
+    Chore, Config, Content, Done, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port,
     Receipt, Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched,
     WriteError,
 };
@@ -557,6 +557,12 @@ impl Network {
             let node = &mut self.nodes[index];
             match output {
                 Output::Saved(receipt) => node.saved = node.saved.max(Some(receipt)),
+                Output::Errand(Errand::LookUp(old)) => {
+                    let ((segments, read), mut out) = (node.disk.segments(), Vec::new());
+                    let done = Done::LookedUp(old.look_up(&segments, read));
+                    node.replica.done(self.uptime, done, &mut out);
+                    self.carry_out(index, out);
+                }
                 Output::Errand(errand) => node.errands.push(errand),
                 Output::Question(question) if question.is_for_a_carrier() => {
                     let (segments, read) = node.disk.segments();

@@ -106,3 +106,23 @@ fn the_room_of_keys_that_another_member_has_deleted_can_be_used_at_once() {
         }
     }
 }
+
+#[test]
+fn until_those_deletions_have_come_a_node_shows_the_keys_and_says_that_it_is_full() {
+    let mut network = Network::ring(2, &[1]);
+    let keys = Vec::from_iter((0..QUOTA.bytes / 4100).map(|key| format!("fleet/{key}")));
+    let fill =
+        |key: &str| Update { key: key.into(), action: Action::Set(Value::Text("x".repeat(4000))) };
+    for batch in keys.chunks(200) {
+        network.write(0, &Vec::from_iter(batch.iter().map(|it| fill(it))));
+    }
+    network.settle(all, 300);
+    network.link(Vec::new());
+    network.write(1, &Vec::from_iter(keys.iter().map(|it| delete(it))));
+    let more = Vec::from_iter((0..200).map(|key| fill(&format!("fleet/more/{key}"))));
+    assert!(matches!(network.try_write(0, &more), Err(WriteError::Full(_))));
+    assert!(network.read(0, &keys[0]).is_some());
+    network.link(vec![(0, 1)]);
+    network.run(15.0);
+    network.write(0, &more);
+}

@@ -248,6 +248,9 @@ impl Run {
                 self.fleet.lock_out(vessel, &format!("V{second}"));
             }
             self.work(1)?;
+            if second % 20 == 0 {
+                self.report_lack(vessel, began);
+            }
             let status = self.fleet.hosts[vessel].status(self.fleet.now());
             live_seconds += u64::from(status.is_some_and(|it| it.state == State::Live));
         }
@@ -256,6 +259,7 @@ impl Run {
             |fleet: &Fleet, host: usize| Some(fleet.hosts[host].replica()?.view().digest());
         while self.fleet.now() < stopped + PROMISED * 3 {
             self.fleet.run(Duration::from_secs(5))?;
+            self.report_lack(vessel, stopped);
             if digest(&self.fleet, hosts[0]) == digest(&self.fleet, hosts[1]) {
                 break;
             }
@@ -270,6 +274,27 @@ impl Run {
         println!("and after that: {}", spread(later.into_iter().map(wait)));
         println!("it held the same state {:.0?} after writes stopped", self.fleet.now() - stopped);
         Ok(())
+    }
+
+    /// Against the first host.
+    fn report_lack(&self, host: usize, since: Duration) {
+        let [Some(first), Some(replica)] = [0, host].map(|it| self.fleet.hosts[it].replica())
+        else {
+            return;
+        };
+        let (held, it) = (BTreeSet::from_iter(replica.view().roots()), replica.progress());
+        println!(
+            "{:>4} s: behind on {} authors, fetching {}, {} on a period. {} kB came: {} runs, {} patches, {} by pages, {} bulletins",
+            (self.fleet.now() - since).as_secs(),
+            first.view().roots().filter(|it| !held.contains(it)).count(),
+            it.authors_behind,
+            it.authors_periodic,
+            it.received_bytes / 1000,
+            it.runs,
+            it.patches,
+            it.snapshots,
+            it.bulletins,
+        );
     }
 
     /// Whether the host was away at any time in this span, or was cut off soon into it.

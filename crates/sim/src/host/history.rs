@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::{Done, Errand, Label, Parcel, record};
 
+use crate::disk::Log;
+
 /// A simulated disk is small: it keeps only the host's own records, and only so many segments that are shared.
 const SHARED_KEPT: usize = 2;
 
@@ -18,12 +20,8 @@ pub struct History {
 }
 
 impl History {
-    pub(super) fn run(
-        &mut self,
-        errand: Errand,
-        me: MemberId,
-        closed: &mut BTreeMap<Timestamp, Vec<Vec<u8>>>,
-    ) -> Done {
+    pub(super) fn run(&mut self, errand: Errand, me: MemberId, log: &mut Log) -> Done {
+        let (closed, open) = (&mut log.closed, &log.durable.records);
         match errand {
             Errand::List { wants_doubted } => {
                 let is_sent =
@@ -56,6 +54,10 @@ impl History {
                     (author, (part.label, held))
                 });
                 Done::Kept(receipts.collect())
+            }
+            Errand::LookUp(old) => {
+                let names = Vec::from_iter(closed.keys().copied().chain(record::opened(open)));
+                Done::LookedUp(old.look_up(&names, |it| closed.get(&it).unwrap_or(open).clone()))
             }
             Errand::Expire => {
                 self.shared

@@ -299,7 +299,7 @@ impl Host {
                     self.observed_log.write(Write::Roll(closed, opening));
                 }
                 Output::Errand(errand) => {
-                    let done = self.history.run(errand, self.member, &mut self.observed_log.closed);
+                    let done = self.history.run(errand, self.member, &mut self.observed_log);
                     let (uptime, mut outputs) = (self.clock(now).uptime, Vec::new());
                     if let Some(Process { replica, .. }) = &mut self.process {
                         replica.done(uptime, done, &mut outputs);

@@ -70,6 +70,10 @@ impl Runner {
                 self.share(segment, note).await
             }
             Errand::Keep(parts) => self.keep(parts).await,
+            Errand::LookUp(old) => {
+                let proof = spawn_blocking(move || segments.look_up(&old));
+                Done::LookedUp(proof.await.unwrap_or_default())
+            }
             Errand::Expire => {
                 self.api.history.expire_soon();
                 Done::Expired

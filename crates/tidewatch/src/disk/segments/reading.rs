@@ -4,8 +4,8 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewatch_fleet::{MemberId, Roster, Timestamp};
-use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
+use tidewatch_fleet::{Evidence, MemberId, Roster, Timestamp};
+use tidewatch_observed::history::{self, Bookmark, Eras, OldSeal, Page, Query};
 use tidewatch_observed::record;
 
 use super::index::Index;
@@ -46,6 +46,10 @@ impl Segments {
     pub fn carried(&self, gap: &Query) -> Vec<Vec<u8>> {
         self.reading(gap.author, false, |names, read| history::carried(gap, names, read))
             .unwrap_or_default()
+    }
+
+    pub fn look_up(&self, old: &OldSeal) -> Option<Evidence> {
+        self.reading(Some(old.author), false, |names, read| old.look_up(names, read)).ok()?
     }
 
     /// Lends `work` the segments. With an `author`, it may be given no other's records.
