@@ -116,6 +116,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Bounding the fork bomb](design/bounding-the-fork-bomb.md)
 - [What a liar's beat costs](design/what-a-liars-beat-costs.md)
 - [What forks cost, and what looking for them costs](design/what-forks-cost.md)
+- [A third that fork, and a third that mingle](design/a-third-that-fork.md)
 
 ## The program
 

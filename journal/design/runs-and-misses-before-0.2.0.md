@@ -51,6 +51,6 @@ A fleet with no vote to spare stands for some 20 s at each new key. None of thes
 - *Lockout rules*, twice. A node with a fast clock had proposals refused as `dated_ahead`, which the lab's checker did not then expect. Nothing was granted wrongly.
 
 Liars can still cost more time than a deadline allows. Many that flood at once can outrun a follower, and a few of
-[the simulator's seeds](../../docs/simulator.md#the-last-search) do not settle while a flooder or a bluffer goes on.
+[the simulator's seeds](why-the-seeds-did-not-settle.md) do not settle while a flooder or a bluffer goes on.
 Large backlogs on narrow uplinks can take over two minutes with no liar at all.
 [The threat model](../../docs/threat-model.md#what-liars-under-a-third-can-still-do) lists what they can do.

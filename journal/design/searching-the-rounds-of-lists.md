@@ -19,3 +19,20 @@ And a split order now shows first as an old read, so a plan that meets one is pl
 | ca790508 | Seeds from 20010000000, with liars | 1,500 | Nothing |
 
 The one miscount that was traced was the audit's own mistake, which is mended. At e4e69905 three more of them pass, and 20004001157 settles in 111 s.
+
+## Towards 50,000
+
+At f7e1ea2f, seeds from 31000000000 were run. No order split, and no rule of safety broke. These are all that failed of the first 32,300, of which 15,200 had liars. Two more were outrun.
+
+| Seed | Liars | What happened |
+|---|---|---|
+| 31000010284, 31000011212, 31000027433 | Yes | Bursts of 1,000 or more proposals, after thin links had left many members a vessel's uplink. The order was still moving at 120 s, and in 31000011212 at 240. We take these for the known slowness of long backlogs. |
+| 31000020476, 31000024417 | No | The same |
+| 31000007634 | Yes | A fleet with a backlog, on two satellite hops, took 78 s over its first nine rounds. Observed state agreed, but one node had not yet called it current. Not traced further. |
+| 31000030996 | Yes | At 5% loss, one node voted for two minutes without being live, and was live 6 s after three liars were stopped. Not traced. |
+| 31000014244 | Yes | The simulator restarted a host under a key that its saved roster had just replaced, and the node rightly refused. At 5be8544f the simulator waits for the new key. |
+
+**One character at a time finds more.** After seed 100000201944 had halted beside a `false-citation` liar, a few minutes of seeds with only that liar gave two more halts, which the mixed seeds above had missed.
+In both, the liar had restarted and so forked. Most members held its signature on a body that they had not taken, while two had gone on to the next round. In the seed where we saw their views, they had a quorum with another beat of the liar's.
+`Sums::choose` drops a known forker's further beats unless a list names them, so the rest can never complete that round. One fleet stayed halted with the liars stopped.
+a743d995 checks such a beat if it answers a stalled round. It has been neither built nor run, and is not in 0.2.0. A lying neighbour could then add 16 sums to that round with each answer.
