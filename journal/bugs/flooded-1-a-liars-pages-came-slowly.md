@@ -5,3 +5,5 @@ and is level 37 s after the liars stop. Any change to the wire may move the draw
 
 **The cause is not traced.** From reading: a page that is longer than a span is fetched only from the peer that gave the manifest, which is left only if it is late. One that is slow but in time keeps the whole assembly.
 Giving each large page a holder of its own would cure that.
+
+It still fails on f7e1ea2f: the node has 2.1 MB after two minutes, has finished no assembly, and is level 14 s after the liars stop.

@@ -38,3 +38,8 @@ These held too, and are in the commit before this entry's but not in CI:
 - In two runs the nodes that were paused vanished, in one just as the shell that had started it in the background ended. Both seeds held in the foreground. A storm now prints a dead node's exit code.
 
 Not tried: a power cut that drops unflushed writes, flushes that fail during a storm, slow links, and fleets of over seven.
+
+## entries-3, traced
+
+In each of four failures among twelve runs on a loaded machine, the writer still showed twenty lots or more, and said that it was behind. So the deletions had not come, as guessed. In three it took writes again within 10 s, and in one not within 40.
+Why they took so long was not traced. It is now among the limits, with `until_those_deletions_have_come_a_node_shows_the_keys_and_says_that_it_is_full`.

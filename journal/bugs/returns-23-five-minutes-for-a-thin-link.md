@@ -14,3 +14,19 @@ Its digest still changed at the end, but had stood for 100 s of the lab's wait. 
 Both voted, and agreed 285 s after the last write, with pauses of up to 64 s. The pauses were not traced, and that the first would have agreed in the end was not shown.
 
 **Test.** `a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write`, which is expected to fail. It has four members, and fewer and longer readings.
+
+## Slow, and once stuck
+
+That test's values alone were 300 s of its link, so it could not pass. `a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share` has the same load, and allows 720 s.
+
+| A vessel on 128 kbit/s, under 5,000 updates a second | After the last write |
+|---|---|
+| Replicas alone, 420 authors (`replication/thin_links.rs`) | Level in 110 s |
+| Simulated whole nodes, 100 (`freshness thin-vessel`) | One author short at 110 s, with no pause on the way |
+| Real, `thin-links --nodes 48`, seed 1919380498, f7e1ea2f: one vessel | Four authors short at 300 s, and gaining |
+| The other | **26 short, with its digest still for 194 s** |
+
+The second had offered its 8 kB/s uplink ever more under load: 42, 98, 143, 288 and 344 kB/s in successive 40 s. The first offered 7 to 14. So the fault seems to lie below the replica, in what is sent unpaced or in the estimate of the uplink.
+The record has no classes of traffic, so that is untraced. Next, read `link.sent_kbit` at that vessel. Whether the run at 480 was slow or stuck is not known.
+
+The unchanged `own-farm` at 56 real processes, seed 3994537764, held every promise and settled in 588 s, within its period of 600.

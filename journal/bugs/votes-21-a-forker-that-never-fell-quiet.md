@@ -18,3 +18,12 @@ Five seals with each probe, which is all that a neighbour takes, were tried. Tha
 **Glimpses** were tried too, in the commit "Try glimpses of many busy authors with each probe": two bytes for each of 128 authors, a place and a salted byte of its chain, with an exchange of seals on a mismatch.
 That proved the fork in none of 24 seeds, though in all of them the node at the seam had taken the longer branch. So that test may not fail for want of probes at all, as we had supposed.
 Next, look at how that node comes by the longer branch, and what becomes of the seal that it gives up.
+
+## Looking old seals up on disk
+
+Memory keeps only some 4 kB of an author's runs, so a much shorter branch's seal had nothing to be held against. Hashes of the last 1,024 batches would take 15 MB at 480, and still miss a long cut.
+The runs are in history, so an errand now replays the one segment, for at most a thousandth of the time or once in two minutes, with neighbours taking turns. A seal that a patch replaced also waits to go beside a probe.
+
+We guessed that this would cure the hundred writers, and it proved one seed of eight. There the node between the sides seems never to hold the shorter branch. So a seal that the disk can't settle goes back the way that
+the last patch came. All eight are now proven: four within 10 s of the link, and the rest within 27 s (simulated). The old test allows 10 s, and is still expected to fail.
+The sweep in which one run of sixty went unproven was not repeated, and no real process has been shown such a fork.
