@@ -663,4 +663,5 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [trust-1: an honest relay was blamed for what it passed on trust](bugs/trust-1-an-honest-relay-was-blamed.md)
 - [A node that came back fetched rounds that it already held](bugs/a-returner-fetched-rounds-that-it-held.md)
 - [Four failures in the first whole run of the merged rounds](bugs/four-failures-of-the-merged-rounds.md)
-- [twins-1: no one digest after a twin had stopped (open)](bugs/twins-1-no-one-digest-after-a-twin.md)
+- [twins-1: a twin's write was lost, and its member expelled](bugs/twins-1-no-one-digest-after-a-twin.md)
+- [A start folded each run alone](bugs/a-start-folded-each-run-alone.md)

@@ -5,3 +5,5 @@
 **Cause.** A fold unpacks and packs every cell that it touches, and most of the profile was that. A segment is bounded by its bytes, and not by the work.
 
 **Fix.** An author's runs that meet are joined, up to 8 kB, and folded once. If that does not fit, they are tried singly. The last 512 records stay single, for their seals. The tests are in `replication/long_logs.rs`.
+
+That log was not timed again.

@@ -17,7 +17,7 @@ Both voted, and agreed 285 s after the last write, with pauses of up to 64 s. Th
 
 ## Slow, and once stuck
 
-That test's values alone were 300 s of its link, so it could not pass. `a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share` has the same load, and allows 720 s.
+That test's values alone are 300 s of its link. It stays as it was, and beside it `a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share` has the same load, and allows 720 s.
 
 | A vessel on 128 kbit/s, under 5,000 updates a second | After the last write |
 |---|---|

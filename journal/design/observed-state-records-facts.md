@@ -76,3 +76,13 @@ The aim was 12,500 lines, and the estimate 12,000. The estimate left out what th
 may take, twins, and the rate limit. Reading format 8 takes 693.
 A later search for dead and repeated code found only 58 lines, which format 8 now shares with the present one. Every module is used by the program, so the aim takes dropping a feature.
 
+## Against da2b0bd, at the end
+
+| On a loaded machine | da2b0bd | Now |
+|---|---|---|
+| `--bench cost -- 100`, one run: bytes an update on the wire, and on disk | 7.59, 14.56 | 7.92, 8.57 |
+| A node's cores, and its memory | 0.0142, 10.9 MB | 0.0135, 11.0 MB |
+| After a cut, and until digests are equal, both coarsely rounded | 7 s, 0.5 MB, 4 s | 8 s, 0.6 MB, 6 s |
+| The four loads of `--bench ingest` from one client, on f7e1ea2f: µs of processor an update, median of three | 1,135, 21.1, 10.2, 3.55 | 1,215, 22.1, 10.0, 3.53 |
+
+Another 200,000 stories, from seed 9,000,000, had nothing wrong. That build had the fixes for twins and forks, but not the joined replay. The crate has 17,019 lines, so the aim of 12,500 is missed.
