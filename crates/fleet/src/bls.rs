@@ -10,7 +10,8 @@
 //! No library has that scheme, so `sign` and `pairings_agree` put it together from `blst`'s calls.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::fmt;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use blst::min_sig::{AggregateSignature, PublicKey as Point, Signature};
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
@@ -24,6 +25,10 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const FACTOR_BYTES: usize = 24;
 /// The rounds whose sums are still being checked.
 const BASES_KEPT: usize = 8;
+/// Up to so many bodies are cheaper to put together among the signatures, and to pair one by one.
+const PAIRED_BODIES_MAX: usize = 2;
+/// Keys are added in blocks of so many neighbouring members. It takes 2 kB for each member.
+const BLOCK: usize = 6;
 /// Of a packed point's first byte.
 const SIGN_BIT: u8 = 0x20;
 
@@ -48,6 +53,10 @@ impl Secret {
     pub fn from_seed(seed: &[u8; 32]) -> Secret {
         let material = blake3::derive_key("tidewatch sum key", seed);
         Secret(blst::min_sig::SecretKey::key_gen(&material, &[]).expect("32 bytes are enough"))
+    }
+
+    fn sign(&self, message: Hash) -> Signature {
+        self.0.sign(&message.0, SIGNING_SUITE, &[])
     }
 
     /// The public half, and the proof that whoever holds this secret wants it to go with `owner`.
@@ -85,15 +94,23 @@ pub(crate) enum Scheme {
 
 impl Scheme {
     pub fn sign(&self, key: &SecretKey, bases: Option<Bases>, message: Hash) -> SumSignature {
-        let sign = |message: Hash| key.bls.0.sign(&message.0, SIGNING_SUITE, &[]);
         match (self, bases) {
-            (Scheme::Bls(_), None) => SumSignature(sign(message).compress()),
-            (Scheme::Bls(_), Some(bases)) => {
-                SumSignature(combine(bases.map(sign), message).compress())
+            (Scheme::Bls(_), None) => SumSignature(key.bls.sign(message).compress()),
+            (Scheme::Bls(keyring), Some(bases)) => {
+                SumSignature(combine(lock(keyring).signed(key, bases), message).compress())
             }
             (Scheme::StandIn, _) => {
                 stand_in::write(stand_in::sign(&key.publics().sum_key, message))
             }
+        }
+    }
+
+    /// Does the part of signing and checking on `bases` that no message bears on.
+    pub fn prepare(&self, key: &SecretKey, bases: Bases) {
+        if let Scheme::Bls(keyring) = self {
+            let mut keyring = lock(keyring);
+            keyring.signed(key, bases);
+            keyring.points_of(bases);
         }
     }
 
@@ -138,7 +155,7 @@ fn pairings_agree(
     signed: &[Signed],
 ) -> Option<bool> {
     let signature = Signature::uncompress(&signature.0).ok()?;
-    let mut keyring = keyring.lock().expect("no holder of this lock panics");
+    let mut keyring = lock(keyring);
     let pairs = signed.iter().map(|(message, signers)| Some((*message, keyring.add(signers)?)));
     // The library refuses a key of zero. But liars whose keys cancel could then have an honest
     // member add two sums that hold, and be blamed for a total that does not.
@@ -146,9 +163,10 @@ fn pairings_agree(
     let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
     pairs.retain(is_nonzero);
     let mut pairs = match (bases.map(|it| keyring.points_of(it)), &pairs[..]) {
-        (None, _) | (_, []) => Vec::from_iter(pairs.iter().map(|&(it, key)| (point_of(it), key))),
-        // One body is cheaper to put together on this side, and saves a pairing.
-        (Some(bases), &[(message, key)]) => vec![(combine(bases, message), key)],
+        (None, _) => Vec::from_iter(pairs.iter().map(|&(it, key)| (point_of(it), key))),
+        (Some(bases), few) if few.len() <= PAIRED_BODIES_MAX => {
+            Vec::from_iter(few.iter().map(|&(message, key)| (combine(bases, message), key)))
+        }
         (Some(bases), _) => {
             let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
             let (factors, keys) =
@@ -182,11 +200,30 @@ fn point_of(message: Hash) -> Signature {
     ONE.sign(&message.0, SIGNING_SUITE, &[])
 }
 
-#[derive(Debug, Default)]
+/// What is worth keeping from one signing or check to the next.
+#[derive(Default)]
 pub(crate) struct Keyring {
-    /// Each member's key as last used, unpacked. Unpacking one costs as much as fifty additions.
-    keys: Vec<Option<(SumKey, Point)>>,
+    blocks: Vec<Block>,
     bases: VecDeque<(Bases, [Signature; 2])>,
+    /// The last bases that were signed, and by whom. Whoever learns these can sign anything on them.
+    signed: Option<((SumKey, Bases), [Signature; 2])>,
+}
+
+/// The keys of [`BLOCK`] members as last used. Unpacking one costs as much as fifty additions.
+struct Block {
+    packed: [Option<SumKey>; BLOCK],
+    /// By bitmap, the total of each subset that has been needed.
+    totals: Box<[Option<Point>]>,
+}
+
+impl fmt::Debug for Keyring {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Keyring").finish_non_exhaustive()
+    }
+}
+
+fn lock(keyring: &Mutex<Keyring>) -> MutexGuard<'_, Keyring> {
+    keyring.lock().expect("no holder of this lock panics")
 }
 
 impl Keyring {
@@ -200,21 +237,58 @@ impl Keyring {
         points
     }
 
-    fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
-        let points = signers.iter().map(|&(id, key)| self.unpack(id, key));
-        match &points.collect::<Option<Vec<_>>>()?[..] {
-            [] => None,
-            [only] => Some(*only),
-            points => Some(points.add().to_public_key()),
-        }
+    fn signed(&mut self, key: &SecretKey, bases: Bases) -> [Signature; 2] {
+        let subject = (key.publics().sum_key, bases);
+        self.signed.take_if(|it| it.0 != subject);
+        self.signed.get_or_insert_with(|| (subject, bases.map(|it| key.bls.sign(it)))).1
     }
 
-    fn unpack(&mut self, id: MemberId, key: &SumKey) -> Option<Point> {
-        self.keys.resize(self.keys.len().max(id.index() + 1), None);
-        match &mut self.keys[id.index()] {
-            Some((packed, point)) if packed == key => Some(*point),
-            place => Some(place.insert((*key, Point::uncompress(&key.0).ok()?)).1),
+    fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
+        let block_of = |id: MemberId| id.index() / BLOCK;
+        let runs =
+            signers.chunk_by(|one, next| one.0 < next.0 && block_of(one.0) == block_of(next.0));
+        let totals = runs.map(|run| {
+            let at = block_of(run[0].0);
+            self.blocks.resize_with(self.blocks.len().max(at + 1), Block::new);
+            self.blocks[at].add(run)
+        });
+        total_of(totals)
+    }
+}
+
+impl Block {
+    fn new() -> Block {
+        Block { packed: [None; BLOCK], totals: vec![None; 1 << BLOCK].into() }
+    }
+
+    /// They are all of this block, and none is given twice.
+    fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
+        let mut subset = 0;
+        for &(id, key) in signers {
+            let at = id.index() % BLOCK;
+            subset |= 1 << at;
+            if self.packed[at].as_ref() != Some(key) {
+                self.packed[at] = Some(*key);
+                let stale = self.totals.iter_mut().enumerate().filter(|(it, _)| it >> at & 1 == 1);
+                stale.for_each(|(_, total)| *total = None);
+            }
         }
+        if self.totals[subset].is_none() {
+            self.totals[subset] = match signers {
+                [(_, key)] => Point::uncompress(&key.0).ok(),
+                _ => total_of(signers.chunks(1).map(|one| self.add(one))),
+            };
+        }
+        self.totals[subset]
+    }
+}
+
+/// None if there are none, or any is missing.
+fn total_of(points: impl Iterator<Item = Option<Point>>) -> Option<Point> {
+    match &points.collect::<Option<Vec<_>>>()?[..] {
+        [] => None,
+        [only] => Some(*only),
+        points => Some(points.add().to_public_key()),
     }
 }
 
@@ -264,5 +338,38 @@ mod tests {
         assert!(!holds(&[&Sum { signature: honest.signature, ..framing.clone() }]));
         framing.parts[0].1.insert(MemberId(2));
         assert!(!holds(&[&framing]));
+    }
+
+    #[test]
+    fn blocks_give_the_plain_total_though_keys_change_cancel_and_count_twice() {
+        use rand::{RngExt, SeedableRng};
+        let mut keys = Vec::from_iter((0..8).map(|it| trial::member_key(it / 2).publics().sum_key));
+        keys.iter_mut().step_by(2).for_each(|key| key.0[0] ^= SIGN_BIT);
+        let (mut rng, mut keyring) = (rand::rngs::StdRng::seed_from_u64(1), Keyring::default());
+        let mut held = Vec::from_iter((0..70).map(|id| id % keys.len()));
+        for _ in 0..500 {
+            held[rng.random_range(0..70)] = rng.random_range(0..keys.len());
+            let ids = (0..70).chain(0..70).filter(|_| rng.random_bool(0.4)).chain([19]);
+            let signers =
+                Vec::from_iter(ids.map(|id| (MemberId(id), &keys[held[usize::from(id)]])));
+            let mut points = signers.iter().map(|(_, key)| Point::uncompress(&key.0).unwrap());
+            let mut plain =
+                blst::min_sig::AggregatePublicKey::from_public_key(&points.next().unwrap());
+            points.for_each(|point| plain.add_public_key(&point, false).unwrap());
+            assert_eq!(keyring.add(&signers), Some(plain.to_public_key()));
+        }
+    }
+
+    #[test]
+    fn what_was_prepared_serves_only_its_own_key_and_round() {
+        let sign = |crypto: &Crypto, (id, round): (u16, _)| {
+            let (key, height) = (trial::member_key(id.into()), Height { epoch: 0, round });
+            crypto.sign_sum(&key, MemberId(id), Purpose::Event, height, Hash::ZERO)
+        };
+        for signer in [(0, 5), (1, 5), (0, 6)] {
+            let prepared = Crypto::new(Hash::ZERO);
+            prepared.prepare_for_beats(&trial::member_key(0), Height { epoch: 0, round: 5 });
+            assert_eq!(sign(&prepared, signer), sign(&Crypto::new(Hash::ZERO), signer));
+        }
     }
 }

@@ -144,6 +144,11 @@ impl Crypto {
         CheckedSum(Sum { purpose, height, parts, signature })
     }
 
+    /// Does ahead of time most of the work of signing a beat at `height`, and some of checking others'.
+    pub fn prepare_for_beats(&self, key: &SecretKey, height: Height) {
+        self.bases(Purpose::Event, height).inspect(|&bases| self.scheme.prepare(key, bases));
+    }
+
     /// Adds sums of one purpose and height, and checks the total.
     /// None if it fails, lists nobody, lists a stranger, or is beyond the limits of a
     /// [`Sum`]. Only the total is vouched for, never its terms.
