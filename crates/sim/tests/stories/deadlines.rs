@@ -446,9 +446,8 @@ fn a_follower_keeps_its_minute_though_rounds_take_six_seconds() {
     }
 }
 
-/// The values alone are all that 128 kbit/s carry in five minutes, and fetching has half of a link.
-#[test]
-fn a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share() {
+/// At 480 members the readings are shorter, and there are more of them.
+fn burst_beside_a_thin_link() -> (Fleet, usize) {
     let (mut fleet, vessel) = (settled(4, Profile::GEO, 1).unwrap(), 3);
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     fleet.hosts[vessel].crash();
@@ -463,6 +462,22 @@ fn a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share()
         assert!(fleet.write_uncounted(host, &Vec::from_iter((0..200).map(set))));
         fleet.run(Duration::from_millis(250)).unwrap();
     }
+    (fleet, vessel)
+}
+
+#[test]
+#[should_panic(expected = "five minutes after the last write")] // Open: returns-23
+fn a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write() {
+    let (mut fleet, vessel) = burst_beside_a_thin_link();
+    fleet.run(seconds(300)).unwrap();
+    let [all, held] = [0, vessel].map(|host| fleet.hosts[host].replica().unwrap().view().cells());
+    assert!(held == all, "it has {held} of {all}, five minutes after the last write");
+}
+
+/// The values alone are all that 128 kbit/s carry in five minutes, and fetching has half of a link.
+#[test]
+fn a_thin_link_says_that_it_is_behind_until_it_agrees_at_the_pace_of_its_share() {
+    let (mut fleet, vessel) = burst_beside_a_thin_link();
     for _ in 0..720 / 5 {
         fleet.run(seconds(5)).unwrap();
         let [wide, thin] = [0, vessel].map(|host| fleet.hosts[host].replica().unwrap());
