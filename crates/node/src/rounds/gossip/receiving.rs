@@ -193,13 +193,18 @@ impl Gossip {
     ) {
         let Events { sums, beats, lists, cargo, .. } = events;
         let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
+        let is_stalled = now > self.reached.1 + self.timing.answer() * 2;
         for sum in sums.into_iter().take(SUMS_MAX) {
             // A stall may be for want of a forger's beat, which is pushed only once. So its answer is then
             // heard, and held against it, as that beat would be.
-            let is_for_its_vote = now > self.reached.1 + self.timing.answer() * 2
+            let is_for_its_vote = is_stalled
                 && self.forgers.refuses(now, peer, false)
                 && sum.signers().contains(peer);
-            let way = if is_for_its_vote { Way::Own } else { Way::Vouched };
+            let way = match () {
+                () if is_for_its_vote => Way::Own,
+                () if is_stalled && sum.height == view.at(view.frontier()) => Way::Sought,
+                () => Way::Vouched,
+            };
             self.hold_sum((now, Source { peer, way }), sum, bodies.clone(), view);
         }
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
@@ -365,7 +370,7 @@ impl Gossip {
         if way != Way::Attached {
             self.wariness.arouse(now);
         }
-        if matches!(way, Way::Own | Way::Vouched) {
+        if matches!(way, Way::Own | Way::Vouched | Way::Sought) {
             self.forgers.catch(now, peer, way == Way::Own);
             let is_relayed = |it: Source| it.peer == peer && it.way != Way::Own;
             self.rounds.values_mut().for_each(|inbox| inbox.sums.discard(is_relayed));

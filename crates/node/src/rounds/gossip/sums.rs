@@ -59,6 +59,8 @@ pub(super) enum Way {
     Own,
     /// The peer has checked it, if it is honest.
     Vouched,
+    /// The same, and it answers a want for a round that has stalled short of a quorum.
+    Sought,
     /// The peer has added it up, and not checked it.
     OnTrust,
     /// It came with a list.
@@ -293,8 +295,11 @@ impl Sums {
             let new = signers.difference(self.signatures.signers_of(hash));
             named.iter().any(|parents| new.overlap(named_under(parents, hash)) > 0)
         };
-        self.unchecked.retain(|Arrival { sum, .. }| {
-            !self.signatures.news_in(sum).is_subset(&convicted) || sum.parts.iter().any(is_named)
+        self.unchecked.retain(|Arrival { sum, source, .. }| {
+            let news = self.signatures.news_in(sum);
+            // The quorum that others have gone on from may need another branch than the one that is here.
+            let may_be_needed = source.way == Way::Sought && !news.is_empty();
+            may_be_needed || !news.is_subset(&convicted) || sum.parts.iter().any(is_named)
         });
         let offers = Vec::from_iter(
             self.unchecked
