@@ -32,6 +32,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The node on the rule of lists: epochs, freshness and clearance](design/the-node-on-lists.md)
 - [What a member signs, and when](design/what-a-member-signs-and-when.md)
 - [What a round takes above its two hops](design/lines-on-trust.md)
+- [A round, hop by hop, and six cures for slow ones that we did not keep](design/a-round-hop-by-hop.md)
 
 ## The ledger
 
@@ -53,6 +54,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Silence is unknown](design/silence-is-unknown.md)
 - [A median stands only if known clocks bear it out](design/a-median-that-known-clocks-bear-out.md)
 - [Signs date the list of sessions](design/signs-date-the-list-of-sessions.md)
+- [How the example client signs](design/an-example-that-signs.md)
 
 ## The mesh
 
@@ -65,6 +67,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Any member carries](design/any-member-carries.md)
 - [Paths belong to the member](design/paths-belong-to-the-member.md)
 - [Paths at size: the seeds, the eight scenarios, and a gentler outage that was taken out](design/paths-at-size.md)
+- [Runs and misses before 0.2.0](design/runs-and-misses-before-0.2.0.md)
+- [What if these members go dark](design/what-if-members-go-dark.md)
 
 ## Coming back
 
@@ -136,6 +140,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A stepping stone](design/a-stepping-stone.md)
 - [A bridge says what it hears, and takes nothing back](design/what-a-bridge-vouches-for.md)
 - [What wears the flash](design/what-wears-the-flash.md)
+- [A short manual](design/a-short-manual.md)
 
 ## Checking
 
@@ -149,6 +154,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Fuzzing past the signatures](design/fuzzing-past-the-signatures.md)
 - [Following the operator's guide, word for word](design/following-the-guide.md)
 - [CI, side by side](design/ci-side-by-side.md)
+- [The promises of 0.2.0](design/the-promises-of-0.2.0.md)
 
 ## Measuring
 
@@ -163,6 +169,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A price on computing](design/a-price-on-computing.md)
 - [The figures of the old rounds](design/figures-of-the-old-rounds.md)
 - [The rounds of lists on 480 real processes: every run](design/lists-at-480.md)
+- [Beyond one machine: a power cut, 2,000 nodes, and 480 with processor to spare](design/beyond-one-machine.md)
+- [In turn with earlier releases](design/in-turn-with-earlier-releases.md)
 
 ## Bugs
 
@@ -665,3 +673,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Four failures in the first whole run of the merged rounds](bugs/four-failures-of-the-merged-rounds.md)
 - [twins-1: a twin's write was lost, and its member expelled](bugs/twins-1-no-one-digest-after-a-twin.md)
 - [A start folded each run alone](bugs/a-start-folded-each-run-alone.md)
+- [The console asked for a permit only once](bugs/a-permit-that-was-asked-for-once.md)
+- ["Nobody's key", at a node that lagged](bugs/nobodys-key-at-a-node-that-lagged.md)
+- [What is open in 0.2.0](bugs/open-in-0.2.0.md)
+- [Two races in the check of writes](bugs/outside-29-two-races-in-the-check.md)
+- [Planted bugs under the new rounds](bugs/outside-30-planted-bugs-under-the-new-rounds.md)
