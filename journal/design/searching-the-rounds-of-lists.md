@@ -22,15 +22,18 @@ The one miscount that was traced was the audit's own mistake, which is mended. A
 
 ## Towards 50,000
 
-At f7e1ea2f, seeds from 31000000000 were run. No order split, and no rule of safety broke. These are all that failed of the first 32,300, of which 15,200 had liars. Two more were outrun.
+At f7e1ea2f, seeds from 31000000000 were run. No order split, and no rule of safety broke. These are all that failed of 48,700, of which 23,000 had liars. Two more were outrun.
 
 | Seed | Liars | What happened |
 |---|---|---|
-| 31000010284, 31000011212, 31000027433 | Yes | Bursts of 1,000 or more proposals, after thin links had left many members a vessel's uplink. The order was still moving at 120 s, and in 31000011212 at 240. We take these for the known slowness of long backlogs. |
-| 31000020476, 31000024417 | No | The same |
+| 31000010284, 31000011212, 31000027433, 31000044286 | Yes | Bursts of 1,000 or more proposals, after thin links had left many members a vessel's uplink. The order was still moving at 120 s, and in 31000011212 at 240. We take these for the known slowness of long backlogs. |
+| 31000020476, 31000024417, 31000043914 | No | The same |
 | 31000007634 | Yes | A fleet with a backlog, on two satellite hops, took 78 s over its first nine rounds. Observed state agreed, but one node had not yet called it current. Not traced further. |
 | 31000030996 | Yes | At 5% loss, one node voted for two minutes without being live, and was live 6 s after three liars were stopped. Not traced. |
 | 31000014244 | Yes | The simulator restarted a host under a key that its saved roster had just replaced, and the node rightly refused. At 5be8544f the simulator waits for the new key. |
+
+At 8fe8e34c, the code of 0.2.0, 4,050 seeds from 100031048700 were run, 1,950 with liars and half with changes of path. None broke a rule. Four with such changes and no liar
+left a node that was not live: 100031049526, 100031050668, 100031051512 and 100031052118. They are not traced.
 
 **One character at a time finds more.** After seed 100000201944 had halted beside a `false-citation` liar, a few minutes of seeds with only that liar gave two more halts, which the mixed seeds above had missed.
 In both, the liar had restarted and so forked. Most members held its signature on a body that they had not taken, while two had gone on to the next round. In the seed where we saw their views, they had a quorum with another beat of the liar's.
