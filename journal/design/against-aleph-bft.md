@@ -32,6 +32,25 @@ and 4.22 s at these four sizes, for 99, 134, 279 and 411 kbit/s. The first sums 
 link the square of the fleet. The link is full by 250, with nothing left for observed state, and at
 480 a round takes three seconds just to send. It also has no weights, changes of membership or catch-up from a checkpoint.
 
+## Again, with the rounds of lists
+
+The node of f7e1ea2f, and the library run afresh. Simulated, on seeds 11 to 13, and seed 11 alone from 250 up.
+The library was patient, at `--round-ms` 1, 300 and 500.
+
+| Members | `aleph-bft`: p50 s | p99 s, each seed | kbit/s out | Tidewatch: p50 s | p99 s, each seed | kbit/s out |
+|---|---|---|---|---|---|---|
+| 16 | 1.8 | 2.81, 2.79, 2.76 | **94** | **1.7** | **1.90, 2.02, 2.05** | 145 |
+| 64 | **2.6** | 3.84, 3.66, 3.75 | 461 | 3.2 | 3.64, 3.60, 3.56 | **121** |
+| 250 | 5.6 | 6.81 | 1,928 | **3.3** | **3.67** | **194** |
+| 480 | 18.5 | 22.64 | 2,000 | **3.4** | **3.79** | **260** |
+
+**The library now wins the median at 64**, and the p99 there is a tie, given how differently the two are sampled. At 16 it sends a third less.
+From 64 up, lists are 0.3 to 0.8 s slower than bb6666a's rounds on these calm links with free computing. Their gain is on
+[real processes](in-turn-with-earlier-releases.md).
+
+The library's row at 480 is still the earlier run: we had no 30 GB to spare. Tidewatch's first run at 480 was killed when the machine,
+busy with other work, ran out of memory. The row is the second run, of the same seed.
+
 ## How it was tuned
 
 The knob that matters is the least time between units. "Patient" also stops it from asking for and
