@@ -18,13 +18,13 @@ fb7283a7 replays runs many at a time. The check has not tried that cure.
 
 ## On 86b9766f, in the dev profile
 
-That commit lacks the last changes to observed state, and any later one. Six fleets of 13 each played all 43 faults. Judging was stopped, since the machine was needed. No larger fleet was run.
+That commit lacks the last changes to observed state, and any later one. Six fleets of 13 each played all 43 faults. The judging of five was stopped, since the machine was needed. No larger fleet was run.
 
 | Seed | Register | Checks held | Broken | Judged |
 |---|---|---|---|---|
 | 630547809 | no | 27 | 0 | In part, and none of its probes or sites |
 | 327450110 | no | 27 | 0 | In part, and none of its probes or sites |
-| 807196115 | no | 155 | 1 | The fleet whole, and its sites in part |
+| 807196115 | no | 155 | 1 | Whole, with five sites |
 | 193047551 | yes | 20 | 1 | In part, and none of its probes or sites |
 | 712559174 | yes | 20 | 1 | In part, and none of its probes or sites |
 | 626285921 | yes | 21 | 0 | In part, and none of its probes or sites |
@@ -38,4 +38,4 @@ None of the three breaches is traced, so each may be the product's or the check'
 ## Changed tests
 
 Those that changed between f7e1ea2f and 8fe8e34c, outside the source files, were read by a model that wrote none of them. All are as strict but one:
-the five minutes of a thin link's observed state became twelve. 88dbf2d4 puts the old test back beside the new.
+the five minutes of a thin link's observed state became twelve. 88dbf2d4 would put the old test back beside the new, and **has not been merged**.
