@@ -678,3 +678,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [What is open in 0.2.0](bugs/open-in-0.2.0.md)
 - [Two races in the check of writes](bugs/outside-29-two-races-in-the-check.md)
 - [Planted bugs under the new rounds](bugs/outside-30-planted-bugs-under-the-new-rounds.md)
+- [The last check of 0.2.0](bugs/outside-31-the-last-check-of-0.2.0.md)

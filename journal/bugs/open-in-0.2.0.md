@@ -49,3 +49,10 @@ under which this journal has its account. An item with no test that is expected 
 - Liars that stay through some 800 key changes can grow the ledger until an empty disk takes over two minutes to fetch it (rosters-4).
 - With all 60 vessels of 480 on 64 kbit/s and each sending out a crew, one stopped being live in [the one simulated run](../design/a-host-for-a-thin-link.md#figures). The cause is unknown, and no permit has been timed at that size †.
 - A thin link's observed state can take over five minutes to agree once writes stop, and among 48 nodes under full load a vessel on 128 kbit/s had not caught up with three days of it after 29 minutes (returns-23). Liars can fill the order faster than a thin link can fetch it (a23).
+
+## The last whole run of the tests
+
+It was of e89d580b, beside six other fleets, at a load of over 1,000 on 32 cores. 39 of 768 cases and 5 of 408 real-time tests failed, most of them because no node was current.
+Those 44 were run once more, unchanged, when the other fleets had stopped, and all held. There was no time for a second whole run.
+Among them were both of `restores.readings_at_a_node_whose_disk…`, where a starved node gave a plain read that was 90 s old. We did not trace that.
+That commit also has the five-minute test of a thin link again, as an expected failure.
