@@ -74,7 +74,7 @@ impl Checkpoint {
 
     /// A ledger that came from a peer must pass this before anything else is asked of it.
     pub fn matches(&self, ledger: &Ledger) -> bool {
-        ledger_hash(ledger) == self.ledger_hash
+        ledger_hash(ledger) == self.ledger_hash && ledger.is_what_it_is_hashed_as()
     }
 
     /// Its ledger, if these are its pieces end to end.

@@ -90,6 +90,26 @@ fn a_ledger_is_served_as_it_was_certified_even_after_a_restart() {
     }
 }
 
+/// A refounding's draft is JSON, and has these fields beside the bytes that were certified.
+#[test]
+fn a_ledger_whose_fields_are_not_what_its_bytes_give_is_not_the_certified_one() {
+    for sample in samples("ledgers") {
+        let (checkpoint, ledger) = certified(&sample);
+        let matches =
+            |it: &Value| checkpoint.matches(&serde_json::from_str(&it.to_string()).unwrap());
+        assert!(matches(&json!(ledger)));
+        for (field, edit) in [
+            ("/membership/roster/members/0/weight", json!(77)),
+            ("/work/lockouts/retracted", json!(["edited"])),
+            ("/agreed_time", json!(77)),
+        ] {
+            let mut edited = json!(ledger);
+            *edited.pointer_mut(field).unwrap() = edit;
+            assert!(!matches(&edited), "{field}");
+        }
+    }
+}
+
 #[test]
 fn a_ledger_takes_todays_form_with_its_first_head() {
     for sample in samples("ledgers") {

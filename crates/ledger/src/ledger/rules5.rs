@@ -175,6 +175,13 @@ impl super::Ledger {
             time_to_set: None,
         })
     }
+
+    /// While it is hashed as the bytes of rules 5, no hash covers its other fields. So they must be
+    /// just what those bytes give.
+    pub(crate) fn is_what_it_is_hashed_as(&self) -> bool {
+        let gives_it = |bytes: Vec<u8>| Self::from_rules_5(&bytes).is_ok_and(|it| it == *self);
+        self.under_rules_5.as_ref().is_none_or(|parts| gives_it(parts.concat()))
+    }
 }
 
 /// Reads what a genesis file of rules 5 holds.
