@@ -70,7 +70,7 @@ impl FromStr for PersonalKey {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Consent {
     /// When it was drafted. Its expiry counts from here, and it tells two like requests apart.

@@ -63,6 +63,12 @@ impl Basis {
 }
 
 impl Lockout {
+    /// A retraction stands under it, or a person's from before it, and no proving has followed.
+    pub fn is_barred(&self) -> bool {
+        let is_inherited = self.reported_by.is_some() && self.proved_dead.is_none();
+        self.isolation.as_ref().map_or(is_inherited, |word| !word.isolated)
+    }
+
     /// People's word comes first, since it holds while the platform is silent.
     pub fn basis(&self, now: Timestamp) -> Option<Basis> {
         match (&self.proved_dead, &self.isolation) {

@@ -84,6 +84,23 @@ impl Request {
         Request { decision, operator, reason: None, expires_in: None, due_in: None, consent, after }
     }
 
+    /// Marks a retraction that nobody has signed as a person's, and not a plant's. The mark has no
+    /// date, so repeats are alike.
+    pub fn by_hand(mut self) -> Request {
+        self.consent.get_or_insert_default();
+        self
+    }
+
+    /// Whether it is a person's retraction, signed or not. No plant can answer one.
+    pub fn is_by_a_person(&self) -> bool {
+        matches!(self.decision, Decision::Retraction(_)) && self.consent.is_some()
+    }
+
+    /// Whether it has the mark of [`Request::by_hand`], and so is no draft that waits for a signature.
+    pub(crate) fn is_by_hand(&self) -> bool {
+        self.is_by_a_person() && self.consent.as_deref() == Some(&Consent::default())
+    }
+
     pub fn signatures(&self) -> &[(String, PersonalSignature)] {
         self.consent.as_ref().map_or(&[], |consent| &consent.signatures)
     }

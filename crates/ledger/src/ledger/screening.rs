@@ -191,7 +191,11 @@ impl Ledger {
         // What a retraction does turns on who signs it.
         let is_unsigned =
             matches!(request.decision, Decision::Retraction(_)) && !signers.is_empty();
-        if is_unsigned { Ok(signers) } else { self.effect(&case).map(|_| signers) }
+        match is_unsigned {
+            true if request.is_by_hand() => Err(Refusal::NotPlatform),
+            true => Ok(signers),
+            false => self.effect(&case).map(|_| signers),
+        }
     }
 
     /// As `clash`, for two that act on one lockout. The rules themselves say, on a copy of it.
