@@ -15,7 +15,9 @@ pub type Weight = u64;
 /// A version of the ledger's rules, and of the form of all that is signed.
 pub type Rules = u16;
 
-/// The only ones that this code judges by.
+/// The newest that this code judges by, and those that a new fleet is founded on.
+pub const RULES_NEWEST: Rules = 7;
+/// The oldest that it judges by. A refounded fleet has at least these, so they enter its id.
 pub const RULES: Rules = 6;
 /// The oldest whose genesis files, entries, proofs and last ledger it still reads.
 pub const RULES_OLDEST: Rules = 5;

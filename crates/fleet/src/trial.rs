@@ -32,7 +32,7 @@ pub fn genesis(weights: &[u32]) -> Genesis {
             keys: (0..3).map(|index| steward_key(index).public()).collect(),
             needed: 2,
         },
-        rules: crate::RULES,
+        rules: crate::RULES_NEWEST,
         inheritance: None,
     }
 }

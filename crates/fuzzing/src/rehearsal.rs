@@ -182,7 +182,7 @@ impl Rehearsal {
 
     pub fn start(&self, index: usize, recovered: Recovered) -> Result<(Node, Archive), StartError> {
         let config = Config {
-            rules: tidewatch_fleet::RULES,
+            rules: tidewatch_fleet::RULES_NEWEST,
             genesis: self.genesis.clone(),
             successions: Vec::new(),
             key: trial::member_key(index),

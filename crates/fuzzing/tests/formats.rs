@@ -32,7 +32,7 @@ fn check(
 #[test]
 fn messages_mean_what_they_did_in_every_wire_format_that_is_spoken() {
     for format in THIS.wire {
-        let samples = format.translation.is_none().then_some(formats::messages as _);
+        let samples = (format.version == THIS.wire[0].version).then_some(formats::messages as _);
         let mean = |bytes| formats::message(&format.read(Item::Message, bytes)?);
         check(&format!("wire-{}.txt", format.version), samples, mean);
     }
@@ -40,6 +40,8 @@ fn messages_mean_what_they_did_in_every_wire_format_that_is_spoken() {
 
 #[test]
 fn orders_are_judged_as_they_were_when_the_rules_were_pinned() {
-    let name = format!("rules-{}.txt", THIS.rules);
-    check(&name, Some(formats::orders), |bytes| formats::order(&bytes));
+    for rules in tidewatch_fleet::RULES..=THIS.rules {
+        let samples = (rules == THIS.rules).then_some(formats::orders as _);
+        check(&format!("rules-{rules}.txt"), samples, |bytes| formats::order(&bytes));
+    }
 }

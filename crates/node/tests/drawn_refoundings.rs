@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
-    Crypto, Genesis, Hash, Height, MemberId, Now, RULES, SecretKey, StartId, Timestamp, codec,
-    trial,
+    Crypto, Genesis, Hash, Height, MemberId, Now, RULES_NEWEST, SecretKey, StartId, Timestamp,
+    codec, trial,
 };
 use tidewatch_ledger::{
     Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Origin,
@@ -260,7 +260,7 @@ fn survivor(old: &Fleet, member: u16, certified: &Ledger, held: &[Entry]) -> (No
         successions,
         key,
         crypto,
-        rules: RULES,
+        rules: RULES_NEWEST,
         tuning,
         seed: [member as u8; 32],
     };

@@ -11,7 +11,7 @@ fn lone_node() -> (Node, Archive) {
     let genesis = trial::genesis(&[1]);
     let records = vec![first_record(&genesis, &trial::member_key(0).public())];
     let config = Config {
-        rules: tidewatch_fleet::RULES,
+        rules: tidewatch_fleet::RULES_NEWEST,
         crypto: Crypto::new(genesis.fleet()),
         genesis,
         successions: Vec::new(),

@@ -136,7 +136,7 @@ impl Fleet {
         let link = self.layout.profile.link(capacity);
         let (genesis, crypto) = (self.genesis.clone(), self.crypto.clone());
         let config = Config {
-            rules: tidewatch_fleet::RULES,
+            rules: tidewatch_fleet::RULES_NEWEST,
             successions: Vec::new(),
             genesis,
             key,

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_fleet::{Hash, MemberId, RULES, Standing, StartId, codec, trial};
+use tidewatch_fleet::{Hash, MemberId, RULES_NEWEST, Standing, StartId, codec, trial};
 use tidewatch_ledger::{Decision, Entry, Origin, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::archive::Task;
@@ -202,7 +202,7 @@ fn a_rival_of_a_proposal_that_only_the_archive_holds_convicts_its_author() -> Re
 fn a_rival_of_a_proposal_that_left_no_entry_convicts_its_author() -> Result<(), Violation> {
     let (mut fleet, liar) = (live_fleet(&[1; 7])?, 3);
     fleet.hosts[liar].corrupt(Character::Silence);
-    slip_in_any(&mut fleet, 0, liar, Decision::Announce(RULES));
+    slip_in_any(&mut fleet, 0, liar, Decision::Announce(RULES_NEWEST));
     fleet.run(MINUTE / 2)?;
     assert_eq!(
         (fleet.hosts[0].node().unwrap().pending().count(), expelled_by(&fleet, liar)),

@@ -6,7 +6,7 @@
 
 use std::sync::OnceLock;
 
-use tidewatch_fleet::{RULES, Rules};
+use tidewatch_fleet::{RULES_NEWEST, Rules};
 
 pub struct Release {
     pub name: &'static str,
@@ -52,9 +52,14 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    wire: &[Format { version: 9, translation: None }],
-    disk: &[Format { version: 9, translation: None }, FORMAT_8],
-    rules: RULES,
+    // Formats 10 only append kinds of message and record, so the bytes of formats 9 read as they are.
+    wire: &[Format { version: 10, translation: None }, Format { version: 9, translation: None }],
+    disk: &[
+        Format { version: 10, translation: None },
+        Format { version: 9, translation: None },
+        FORMAT_8,
+    ],
+    rules: RULES_NEWEST,
     previous: None,
 };
 

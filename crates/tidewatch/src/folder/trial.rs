@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Genesis, Member, RULES, SecretKey, Stewards};
+use tidewatch_fleet::{Genesis, Member, RULES_NEWEST, SecretKey, Stewards};
 
 use super::tokens::{Role, Tokens};
 use super::{Config, Folder, register, write_key};
@@ -150,7 +150,7 @@ fn genesis(
             keys: steward_keys.iter().map(SecretKey::public).collect(),
             needed: STEWARDS_NEEDED,
         },
-        rules: RULES,
+        rules: RULES_NEWEST,
         inheritance: None,
     }
 }

@@ -103,7 +103,8 @@ fn a_folder_in_every_disk_format_that_is_read_gives_the_answers_that_it_did() {
     for format in THIS.disk.iter().filter(|it| it.version > 8) {
         let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
         let fixture = fixtures.join(format!("disk-{}", format.version));
-        if format.translation.is_none() && env::var_os("TIDEWATCH_PIN_FORMATS").is_some() {
+        if format.version == THIS.disk[0].version && env::var_os("TIDEWATCH_PIN_FORMATS").is_some()
+        {
             pin(&fixture);
         }
         let mut fleet = Fleet::found(1);

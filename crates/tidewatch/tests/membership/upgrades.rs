@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tidewatch_fleet::RULES;
+use tidewatch_fleet::RULES_NEWEST;
 
 use crate::office::{Office, REFUSED};
 use crate::support::{Process, TIDEWATCH, eventually, lockout, output_of, until};
@@ -74,7 +74,7 @@ fn a_node_keeps_all_that_it_saved_through_an_upgrade_and_back() {
 #[test]
 fn new_rules_come_in_once_enough_can_run_them_and_whoever_can_not_is_told_what_to_do() {
     let names = ["a", "b", "c", "d", "e", "f", "g", "h", "present", "absent"];
-    let (mut office, next) = (Office::found(&names), RULES + 1);
+    let (mut office, next) = (Office::found(&names), RULES_NEWEST + 1);
     office.kill("absent");
     for name in &names[..7] {
         office.upgrade(name, "");
@@ -120,7 +120,7 @@ fn new_rules_come_in_once_enough_can_run_them_and_whoever_can_not_is_told_what_t
 
 #[test]
 fn a_node_that_has_confirmed_new_rules_is_not_rolled_back() {
-    let (mut office, next) = (Office::found(&["a", "b", "c", "d"]), RULES + 1);
+    let (mut office, next) = (Office::found(&["a", "b", "c", "d"]), RULES_NEWEST + 1);
     for name in ["a", "b", "c", "d"] {
         office.upgrade(name, "");
         await_announcement(&office, "a", name, next);
@@ -136,7 +136,7 @@ fn a_node_that_has_confirmed_new_rules_is_not_rolled_back() {
     output_of(&mut office.next_release("roll-back --dir d"));
     office.start("d");
     office.upgrade("a", "");
-    await_announcement(&office, "a", "d", RULES);
+    await_announcement(&office, "a", "d", RULES_NEWEST);
     office.grant("d", lockout("T2"));
     office.grant("a", lockout("T3"));
     office.stop("a");

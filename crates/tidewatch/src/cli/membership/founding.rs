@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use tidewatch_fleet::{Genesis, Member, PublicKey, PublicKeys, RULES, Roster, SecretKey, Stewards};
+use tidewatch_fleet::{
+    Genesis, Member, PublicKey, PublicKeys, RULES_NEWEST, Roster, SecretKey, Stewards,
+};
 
 use crate::cli::print;
 use crate::clock;
@@ -171,7 +173,7 @@ fn new_node(node: &NewNode) -> Result<()> {
     let card = Member::new(node.name.clone(), key.publics(), 1, (!vessel).then_some(peer));
     // A roster of one, to hear of a bad name now and not from the stewards.
     let stewards = Stewards { keys: vec![card.key], needed: 1 };
-    Roster { epoch: 0, members: vec![card.clone()], stewards, rules: RULES }.validate()?;
+    Roster { epoch: 0, members: vec![card.clone()], stewards, rules: RULES_NEWEST }.validate()?;
     files::ensure_unused(&node.dir)?;
 
     let created = DirBuilder::new().recursive(true).mode(0o700).create(folder.data());
@@ -195,7 +197,7 @@ pub fn found(args: &Found) -> Result<ExitCode> {
         founded: clock::wall(),
         members,
         stewards: args.stewards.stewards(),
-        rules: RULES,
+        rules: RULES_NEWEST,
         inheritance: None,
     };
     let roster = genesis.roster();
