@@ -1,0 +1,11 @@
+# verdict-5: after a restart in a cut, a request has expired before it is made
+
+**Found by** an independent tester of the core.
+
+**How it showed.** A node restarted in a cut, with every clock right. It answered 202 to a release, with an `expires_at` that had already passed. The link came back at once,
+and seconds later the release was refused as `expired`. By the code so is all that expires, such as a dispatch or the revocation of a lost phone's key, once the cut is older than its span.
+No guide says so.
+
+**Cause.** What goes stale is dated by `FleetClock::read`, the last agreed time plus the uptime. A restart loses all the uptime since the cut began, and not only the time for which the node was down.
+
+**Open.** The case is `verdict_cases.a_fresh_release_after_a_restart_in_a_cut`.
