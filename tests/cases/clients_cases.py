@@ -15,15 +15,16 @@ import subprocess
 import sys
 import threading
 import time
+from datetime import datetime
 from functools import partial
 
 import edges
-from bridges import PLANT, cut, heal, metric, metric_shown, reading, send_metrics
-from edges import ADA, SAM, Unplayable, until, within
+from bridges import PLANT, cut, heal, metric, metric_shown, reading, send_metrics, start_turbine, tell
+from edges import ADA, SAM, Unplayable, start_opcua, trust_the_refused, until, within
 
 CASES = {}
 CAT, CY = ("--key", "fleet/people/cat.key"), ("--key", "fleet/people/cy.key")
-PENDING = 4
+REFUSED, PENDING = 3, 4
 
 
 def cases(story, **variants):
@@ -90,13 +91,17 @@ cases(
 )
 
 
-def enrolment_story(site, trouble):
-    """clients-5. Ada enrols a new key, and her command first sees that decision when it is final."""
-    site.found(4, register=True)
+def offer_new_key(site):
     os.environ["TIDEWATCH_PASSPHRASE"] = "spray over the bow"
     site.must("new", "person", "new.key")
     site.must("register", "offer", "ada", "new.key.pub", node="p001")
     site.must("lockouts", node="p002")
+
+
+def enrolment_story(site, trouble):
+    """clients-5. Ada enrols a new key, and her command first sees that decision when it is final."""
+    site.found(4, register=True)
+    offer_new_key(site)
     enrol = ["register", "enrol", "ada", "new.key.pub", "--key", "new.key", "--idempotency-key", "new-phone"]
     if trouble is None:
         code, printed = site.command(*enrol, *CAT, *CY, node="p002")
@@ -222,15 +227,21 @@ def start_relay(site, node, is_lost):
     return f"http://{site.block}.203:7401"
 
 
-def lost_signature_story(site, crashes):
-    """clients-2. Ada says NOT isolated a second time under her work order's key, and the node crashes as she signs."""
+NO_LONGER = ("isolated", "T042", "--no-longer", "--idempotency-key")
+
+
+def retracted_and_answered(site):
     site.found(4, register=True)
     site.crew_sent("T042", "C3")
-    no_longer = ["isolated", "T042", "--no-longer", *ADA, "--idempotency-key", "order-17"]
-    site.must(*no_longer, node="p003")
+    site.must(*NO_LONGER, "order-17", *ADA, node="p003")
     retraction = site.get("/v1/lockouts/T042")["lockout"]["retraction"]
     site.must("isolated", "T042", "--after", retraction, *SAM, node="p001")
     until("the word", lambda: site.is_safe("T042", "p003"))
+
+
+def lost_signature_story(site, crashes):
+    """clients-2. Ada says NOT isolated a second time under her work order's key, and the node crashes as she signs."""
+    retracted_and_answered(site)
     crashes_left = [True] * crashes
 
     def is_lost(path):
@@ -241,7 +252,7 @@ def lost_signature_story(site, crashes):
         until("p003 to answer", lambda: site.get("/v1/status", "p003"))
         return crashes_left.pop()
 
-    code, printed = site.command(*no_longer, node="p003", url=start_relay(site, "p003", is_lost))
+    code, printed = site.command(*NO_LONGER, "order-17", *ADA, node="p003", url=start_relay(site, "p003", is_lost))
     is_heard = within(20, lambda: not site.is_safe("T042", "p002"))
     said = f"her NOT isolated exits {code}, and p002 has {site.isolation('T042')}: {printed.splitlines()[0]}"
     return (code == 0 and bool(is_heard)) or (crashes and code == 1), said
@@ -251,6 +262,121 @@ cases(
     lost_signature_story,
     not_isolated_is_called_final_and_never_sent={"crashes": True},
     not_isolated_is_called_final_and_never_sent_control={"crashes": False},
+)
+
+
+def refused_renewal_story(site, key):
+    """clients-9. NOT isolated is said again away from the platform, this time with no signature."""
+    retracted_and_answered(site)
+    code, printed = site.command(*NO_LONGER, key, node="p003")
+    holds = code == REFUSED or bool(within(20, lambda: not site.is_safe("T042", "p002")))
+    return holds, f"NOT isolated exits {code}, and p002 has {site.isolation('T042')}: {printed.splitlines()[0]}"
+
+
+cases(
+    refused_renewal_story,
+    refused_not_isolated_is_called_final={"key": "order-17"},
+    refused_not_isolated_is_called_final_control={"key": "order-18"},
+)
+
+
+def follow_turbine(site, source):
+    start_opcua(site, source)
+    trust_the_refused(site)
+
+
+def paused_bridge_story(site, pauses):
+    """clients-10. The plant is NOT isolated for three seconds, while the OPC UA bridge is paused."""
+    site.found(4, register=True)
+    variable = "'nsu=urn:example:wind;s=Isolated'"
+    source = start_turbine(site) + f"isolated = {variable}\nnodes = [{variable}]"
+    tell(site, "turbine", "Isolated true")
+    follow_turbine(site, source)
+    site.crew_sent("T042", "C3")
+    until("the plant's word", lambda: site.is_safe("T042", "p002") and site.value("p001/T042/Isolated"))
+    if pauses:
+        site.running["opcua"].send_signal(signal.SIGSTOP)
+    time.sleep(0.3)
+    tell(site, "turbine", "Isolated false")
+    time.sleep(3)
+    tell(site, "turbine", "Isolated true")
+    time.sleep(0.5)
+    site.running["opcua"].send_signal(signal.SIGCONT)
+    history = lambda: site.get("/v1/observed/history?key=p001/T042/Isolated")["updates"]
+    until("the false in history", lambda: any(it["update"].get("set") is False for it in history()))
+    if within(20, lambda: site.plants_retractions("T042")):
+        return True, "the plant's false is retracted"
+    return False, f"the bridge saved the plant's false and retracted nothing, and p002 has {site.isolation('T042')}"
+
+
+cases(
+    paused_bridge_story,
+    opcua_false_in_a_short_pause={"pauses": True},
+    opcua_false_in_a_short_pause_control={"pauses": False},
+)
+
+# The example's turbine, on a clock that is ahead by the seconds in a file.
+SKEWED_TURBINE = """
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from asyncua.common import connection
+from asyncua.server.uaprocessor import UaProcessor
+
+now = lambda: datetime.now(UTC) + timedelta(seconds=int(Path("clock").read_text() or 0))
+send = UaProcessor.send_response
+
+def send_dated(processor, handle, sequence, response, *rest, **named):
+    response.ResponseHeader.Timestamp = now()
+    return send(processor, handle, sequence, response, *rest, **named)
+
+UaProcessor.send_response = send_dated
+connection.datetime = type("Wrong", (datetime,), {"now": lambda *_: now()})
+sys.path.insert(0, sys.argv.pop(1))
+exec(Path(sys.path[0], "turbine.py").read_text().replace("datetime.now(timezone.utc)", "now()"))
+"""
+
+
+def server_clock_story(site, is_put_right):
+    """clients-12. An OPC UA server's clock is an hour fast, and is then put right."""
+    site.found(1)
+    host, key = f"{site.block}.202", "p001/T042/WROT/RotSpd"
+    (site.dir / "clock").write_text("3600")
+    site.spawn("turbine", [sys.executable, "-c", SKEWED_TURBINE, PLANT, ".", host, 4841])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+    source = f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n"
+    follow_turbine(site, source + "nodes = ['nsu=urn:example:wind;s=WROT']")
+    until("the first speed", lambda: site.value(key))
+    if is_put_right:
+        (site.dir / "clock").write_text("0")
+    time.sleep(10)
+    tell(site, "turbine", "RotSpd 3.0")
+    until("the second speed", lambda: site.value(key) == 3)
+    it = reading(site, key)
+    minutes = round((time.time() - datetime.fromisoformat(it["source_time"]).timestamp()) / 60)
+    return minutes == 0 and not it["stale"], f"a new reading is dated {minutes} minutes back, stale: {it['stale']}"
+
+
+cases(
+    server_clock_story,
+    opcua_clock_that_is_put_right={"is_put_right": True},
+    opcua_clock_that_is_put_right_control={"is_put_right": False},
+)
+
+
+def serial_story(site, name):
+    """clients-11. A turbine that is locked out is asked for with one digit wrong."""
+    edges.REGISTER["turbines.csv"] += f"{name},54.3,6.5,p001,true\n"
+    site.found(1, register=True)
+    site.must("lockout", name, *SAM, node="p001")
+    answer = site.get(f"/v1/lockouts/{name[:-1]}9")
+    return answer["code"] == "unknown_turbine", f"the slip gets {answer['code']}: {answer['detail']}"
+
+
+cases(
+    serial_story,
+    mistyped_serial_number_has_no_lockout={"name": "57071501"},
+    mistyped_serial_number_has_no_lockout_control={"name": "5707151"},
 )
 
 
