@@ -1,0 +1,13 @@
+# tools-2: a dark survivor that saw the time set can't adopt
+
+Found by an independent tester of the operator's tools.
+
+**How it showed.** T9 is proved dead. The refounding leaves out a `set-time`, and the dispatch of C2 to T1. `adopt --abandon-later-decisions` says "its order is
+not the one that is final here", so the new fleet never hears of C2.
+
+**Cause.** `could_follow` wants each lockout with an old `changed_at` to equal the draft's. `Lockouts::redate` ends provings and moves dates, and leaves
+`changed_at` alone.
+
+**Open.**
+
+**Case.** `tools_cases.a_dark_survivor_that_saw_the_time_set_adopts`.
