@@ -89,6 +89,16 @@ def let_be_copied(log):
     log.write_bytes(data)
 
 
+def pack(folder, then, archive):
+    (folder / "answers.json").write_text(json.dumps(then | {"time": time.time()}))
+    for log in folder.glob("*/data/*.log"):
+        let_be_copied(log)
+    for needless in [*folder.glob("*.log"), *folder.glob("*/volumes.json"), *folder.glob("*/data/reserve*")]:
+        needless.unlink()
+    with tarfile.open(archive, "w:xz") as pinned:
+        pinned.add(folder, ".")
+
+
 def main(old, stone, scratch):
     folder, beside = scratch / "fleet", scratch / "tidewatch-next"
     for name, text in REGISTER.items():
@@ -121,14 +131,7 @@ def main(old, stone, scratch):
     then["pending"][VESSEL] = {propose(fleet, VESSEL, "T4"): "final", propose(fleet, VESSEL, "T3"): "refused"}
     assert None not in then["pending"][VESSEL]
     fleet.kill(VESSEL)
-
-    (folder / "answers.json").write_text(json.dumps(then | {"time": time.time()}))
-    for log in folder.glob("*/data/*.log"):
-        let_be_copied(log)
-    for needless in [*folder.glob("*.log"), *folder.glob("*/volumes.json"), *folder.glob("*/data/reserve*")]:
-        needless.unlink()
-    with tarfile.open(PINNED, "w:xz") as pinned:
-        pinned.add(folder, ".")
+    pack(folder, then, PINNED)
 
 
 if __name__ == "__main__":

@@ -72,8 +72,8 @@ class Fleet:
 
 
 @contextlib.contextmanager
-def handed_over(program):
-    with tempfile.TemporaryDirectory() as folder, tarfile.open(PINNED) as pinned:
+def handed_over(program, archive=PINNED):
+    with tempfile.TemporaryDirectory() as folder, tarfile.open(archive) as pinned:
         pinned.extractall(folder)
         fleet = Fleet(program, pathlib.Path(folder))
         then = json.loads((fleet.folder / "answers.json").read_text())
@@ -231,10 +231,10 @@ CASES = [
 ]
 
 
-def main():
+def main(cases=CASES):
     program, name = pathlib.Path(sys.argv[1]).resolve() / "tidewatch", sys.argv[2]
     try:
-        next(case for case in CASES if case.__name__ == name)(program)
+        next(case for case in cases if case.__name__ == name)(program)
     except (AssertionError, SystemExit) as error:
         print(f"BROKEN {name}: {error!r}")
         return 1
