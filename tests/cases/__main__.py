@@ -83,7 +83,9 @@ def play(case, programs, seconds_max):
     # mosquitto gives up root for a user that a user namespace does not have, so others keep their own id.
     user = [] if os.geteuid() == 0 else ["--map-current-user", "--keep-caps"]
     unshare = ["unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    inside = ["sh", "-ec", 'ip link set lo up; "$@"; exit', "sh", TOOLS_PYTHON, "-uB", HERE / f"{script}.py"]
+    # libfaketime names its shared memory by process ids, which are the same in every case.
+    setup = 'ip link set lo up; mount -t tmpfs none /dev/shm || true; "$@"; exit'
+    inside = ["sh", "-ec", setup, "sh", TOOLS_PYTHON, "-uB", HERE / f"{script}.py"]
     began = time.monotonic()
     with tempfile.TemporaryDirectory(prefix="case-", ignore_cleanup_errors=True) as folder:
         environment = os.environ | {"TMPDIR": folder, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
