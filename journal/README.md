@@ -72,6 +72,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 ## Coming back
 
+- [One verdict on the disk](design/one-verdict-on-the-disk.md)
 - [One way to fetch](design/one-way-to-fetch.md)
 - [Behind in bad weather](design/behind-in-bad-weather.md)
 - [Trust only moves forward](design/trust-only-moves-forward.md)

@@ -7,7 +7,6 @@ The second made `released.tar.xz`, and need not be run again. Its keys were made
 Its nodes were killed, so their logs end in heads that a start must judge again.
 """
 
-import json
 import os
 import subprocess
 import sys

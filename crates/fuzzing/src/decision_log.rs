@@ -13,7 +13,7 @@ pub fn run(input: &[u8]) {
         records.extend(log.by_ref().take(usize::from(byte >> 2)));
         log.by_ref().take(usize::from(byte & 3)).for_each(drop);
     }
-    let recovered = Recovered { records, suspect: true };
+    let recovered = Recovered { records, suspect: true, ..Recovered::default() };
     let (node, _) = REHEARSAL.start(0, recovered).expect("it is the node's own disk");
     let mut order = Peaks::default();
     let entries = &REHEARSAL.order[..node.ledger().position() as usize];

@@ -23,6 +23,7 @@ mod node;
 mod pool;
 pub mod presence;
 mod proposals;
+mod provenance;
 mod rounds;
 mod steady_clock;
 pub mod sync;
@@ -42,6 +43,7 @@ pub use node::{
     ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status,
 };
 pub use proposals::ProposeError;
+pub use provenance::LastDisks;
 pub use rounds::Events;
 pub use steady_clock::Skew;
 pub use tidewatch_mesh::{Capacity, Lane};

@@ -12,6 +12,7 @@ use tidewatch_fleet::{Epoch, Genesis, Hash, Member, MemberId, PublicKey, codec};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
 use tidewatch_order::Fences;
 
+use crate::provenance::{Findings, LastDisks, Provenance};
 use crate::rounds::Events;
 use crate::{Effect, Ticket};
 
@@ -51,6 +52,8 @@ pub enum Record {
     Diverged(u64),
     /// Another member's, which was pending here. Its author may be lost, and this be the only copy.
     Held(Arc<Proposal>),
+    /// Which disk this is, and how far it is trusted. With none, it is its member's first.
+    Provenance(Provenance),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -60,6 +63,10 @@ pub struct Recovered {
     /// The log is a copy, or was damaged before its tail. It must be reported so at every start
     /// until the node has rewritten it.
     pub suspect: bool,
+    /// The log is whole, but can't show that it is the very file that was written.
+    pub is_whole_copy: bool,
+    /// As [`Node::last_disks`](crate::Node::last_disks) last gave it, on whichever disk.
+    pub last_disks: Option<LastDisks>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -99,8 +106,13 @@ impl Record {
 }
 
 impl Recovered {
-    /// The readable records, and whether the disk is suspect.
-    pub(crate) fn read(self, fleet: Hash, me: &Member) -> Result<(Vec<Record>, bool), StartError> {
+    /// The readable records, and the verdict on their disk. `drawn` is fresh at every start.
+    pub(crate) fn read(
+        self,
+        fleet: Hash,
+        me: &Member,
+        drawn: Hash,
+    ) -> Result<(Vec<Record>, Provenance), StartError> {
         let records: Vec<Record> =
             self.records.iter().filter_map(|bytes| codec::decode(bytes).ok()).collect();
         let whole = match records.first() {
@@ -118,7 +130,15 @@ impl Recovered {
         {
             return Err(StartError::Diverged(position));
         }
-        Ok((records, self.suspect || !whole))
+        let found = Findings {
+            is_suspect: self.suspect || !whole,
+            is_whole_copy: self.is_whole_copy && whole,
+            has_former_key: !me.former_keys.is_empty(),
+            last: self.last_disks,
+        };
+        let name = u64::from_le_bytes(std::array::from_fn(|at| drawn.0[at]));
+        let disk = Provenance::judge(&records, found, name);
+        Ok((records, disk))
     }
 }
 

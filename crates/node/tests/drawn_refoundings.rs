@@ -264,7 +264,7 @@ fn survivor(old: &Fleet, member: u16, certified: &Ledger, held: &[Entry]) -> (No
         tuning,
         seed: [member as u8; 32],
     };
-    let (disk, store) = (Recovered { records, suspect: false }, Box::new(BTreeMap::new()));
+    let (disk, store) = (Recovered { records, ..Recovered::default() }, Box::new(BTreeMap::new()));
     let (node, mut archive) = Node::start(config, disk, store, Now::default()).unwrap();
     let mut order = Ledger::found(&old.genesis).order().clone();
     let before = &old.entries[..held.first().map_or(0, |it| it.position as usize - 1)];

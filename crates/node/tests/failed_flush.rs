@@ -19,7 +19,7 @@ fn lone_node() -> (Node, Archive) {
         tuning: Default::default(),
         seed: [0; 32],
     };
-    let disk = Recovered { records, suspect: false };
+    let disk = Recovered { records, ..Recovered::default() };
     Node::start(config, disk, Box::new(BTreeMap::new()), Now::default()).unwrap()
 }
 

@@ -24,7 +24,7 @@ fn lone_node(rules: Rules, records: &[Vec<u8>]) -> Result<(Node, Now), StartErro
         tuning: Default::default(),
         seed: [0; 32],
     };
-    let disk = Recovered { records, suspect: false };
+    let disk = Recovered { records, ..Recovered::default() };
     Ok((Node::start(config, disk, Box::new(BTreeMap::new()), now)?.0, now))
 }
 

@@ -227,8 +227,10 @@ mod tests {
 
     fn started(genesis: Genesis) -> Node {
         let key = trial::member_key(0);
-        let disk =
-            Recovered { records: vec![first_record(&genesis, &key.public())], suspect: false };
+        let disk = Recovered {
+            records: vec![first_record(&genesis, &key.public())],
+            ..Recovered::default()
+        };
         let config = Config {
             rules: RULES,
             crypto: Crypto::new(genesis.fleet()),

@@ -152,11 +152,6 @@ impl Node {
         self.freshness.proven().is_some()
     }
 
-    /// Whether its disk shows that, and it has yet to be live.
-    pub fn is_on_a_suspect_disk(&self) -> bool {
-        !self.has_been_live() && self.is_suspect()
-    }
-
     /// A refusal is taken for an answer, so it is not given on the disk's word alone.
     fn refusing(&self, refusal: Refusal) -> ProposeError {
         let is_own = refusal.conflicts_with().is_some_and(|id| self.proposals.is_since_start(id));

@@ -81,6 +81,7 @@ impl Node {
 
     /// To be called once all has been decided that can be.
     pub(super) fn take_proofs(&mut self, now: Now, found: &Found, out: &mut Vec<Effect>) {
+        self.review_disk(out);
         let Agreement { view, order, ledger, .. } = &self.agreement;
         if let Some(as_of) = found.proofs.reached_by(order)
             && let Some(clocks @ (median, _)) = self.agreement.last_clocks()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Now, StartId, Timestamp};
+use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
@@ -18,6 +18,7 @@ use crate::freshness::Freshness;
 use crate::log::Log;
 use crate::presence::Presence;
 use crate::proposals::Proposals;
+use crate::provenance::Verdict;
 use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
 use crate::voting::roll_call::{RollCall, first_serial};
@@ -39,7 +40,8 @@ impl Node {
         chain.extend(&crypto, successions)?;
         let roster = chain.roster().clone();
         let me = roster.by_key(&key.public()).ok_or(StartError::NotAMember(key.public()))?;
-        let (records, suspect) = recovered.read(crypto.fleet(), &roster.members[me.index()])?;
+        let member = &roster.members[me.index()];
+        let (records, disk) = recovered.read(crypto.fleet(), member, Hash::of("disk", &seed))?;
         let mut archive = Archive::open(store, &genesis, crypto.clone());
         archive.owner = Some(me);
         let agreement = Agreement::found(crypto.clone(), &genesis);
@@ -59,7 +61,8 @@ impl Node {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut node = Node {
             port: Default::default(),
-            log: Log::found(bytes, suspect),
+            log: Log::found(bytes, disk.verdict != Verdict::Same),
+            disk,
             witness: Witness::load(&archive),
             vouching: Default::default(),
             presence: Presence::start(ties, now.wall, seed),
@@ -88,12 +91,16 @@ impl Node {
             rules,
             rng,
         };
-        let (fences, was_suspect) = node.replay(now, records, &mut archive);
-        let suspect = was_suspect || suspect;
+        let fences = node.replay(now, records, &mut archive);
+        // The replay ran with no clearance, which says nothing of the disk.
+        node.disk = disk;
+        let suspect = disk.verdict == Verdict::Unknown;
         node.clearance = Clearance::at_start(fences, suspect);
         node.twin = TwinWatch::new(suspect);
         // A new machine under an old name has lost the old one's disk.
-        if suspect || is_blank && (is_successor || node.ledger().position() > 0) {
+        if disk.verdict != Verdict::Same
+            || is_blank && (is_successor || node.ledger().position() > 0)
+        {
             node.doubt_own_words();
         }
         node.mesh.set_roster(now, node.latest_roster().clone());
@@ -103,9 +110,9 @@ impl Node {
     }
 
     /// Runs the log through the code that wrote it. What that would do again is already done,
-    /// but for what a crash may have taken from the archive. Gives the fences, and whether the disk was suspect.
-    fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> (Fences, bool) {
-        let (mut fences, mut was_suspect) = (Fences::default(), false);
+    /// but for what a crash may have taken from the archive. Gives the fences.
+    fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> Fences {
+        let mut fences = Fences::default();
         let (mut held, done) = (Vec::new(), &mut Vec::new());
         let epochs = records.iter().filter_map(|record| match record {
             Record::Events(events) => Some(events.height.epoch),
@@ -115,16 +122,17 @@ impl Node {
         let last_epoch = epochs.max();
         for record in records {
             match record {
-                Record::Opening { .. } | Record::Entered(_) | Record::Diverged(_) => {}
+                Record::Opening { .. }
+                | Record::Entered(_)
+                | Record::Diverged(_)
+                | Record::Provenance(_) => {}
                 Record::Base(certificate, ledger) => {
                     let order = ledger.order().clone();
                     done.push(Effect::Archive(Task::Anchor(order, certificate.clone())));
                     self.sync.trust.certified(ledger.roster());
                     self.agreement.adopt(Certified { certificate: *certificate, ledger });
                 }
-                Record::Fences { fences: saved, is_suspect } => {
-                    (fences, was_suspect) = (saved, is_suspect)
-                }
+                Record::Fences { fences: saved, .. } => fences = saved,
                 Record::Events(events) => {
                     events.signed_by(self.me).for_each(|(lane, own)| fences.pass(lane, own));
                     let mut news = self.rounds.restore(events, &mut self.agreement);
@@ -184,14 +192,16 @@ impl Node {
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }
         self.pool.take_arrivals();
-        (fences, was_suspect)
+        fences
     }
 
     pub(super) fn mend_log(&mut self, out: &mut Vec<Effect>) {
         if self.log.unsound {
-            tracing::warn!(
-                "the disk is empty, old or damaged: not voting until the fleet shows this node to be current"
-            );
+            if self.is_suspect() {
+                tracing::warn!(
+                    "the disk is empty, old or damaged: not voting until the fleet shows this node to be current"
+                );
+            }
             self.rewrite_log(out);
         }
     }
@@ -200,6 +210,7 @@ impl Node {
         let agreement = &self.agreement;
         let mut records =
             vec![Record::opening(agreement.crypto.fleet(), self.key.public()), self.fences()];
+        records.push(Record::Provenance(self.disk));
         records.extend(self.proposals.records());
         let pending =
             self.proposals.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));

@@ -116,6 +116,7 @@ impl Node {
 
     pub(super) fn save_fences(&mut self, out: &mut Vec<Effect>) {
         self.log.append(&self.fences(), out);
+        self.review_disk(out);
         self.log.flush(out);
     }
 }

@@ -306,7 +306,7 @@ fn a_node_whose_ledger_differed_from_a_certificate_does_not_start_again() -> Out
     assert!(stop.contains("ledger differs"), "{stop}");
 
     let (host, records) = (&fleet.hosts[0], log.lock().unwrap().clone());
-    let (recovered, now) = (Recovered { records, suspect: false }, host.clock(fleet.now()));
+    let (recovered, now) = (Recovered { records, ..Recovered::default() }, host.clock(fleet.now()));
     let again = Node::start(host.config.clone(), recovered, Box::new(BTreeMap::new()), now);
     assert!(again.is_err_and(|why| why.to_string().contains("ledger differs")), "it started again");
     Ok(())

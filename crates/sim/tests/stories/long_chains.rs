@@ -119,7 +119,7 @@ fn survive(has_time_to_fetch_them: bool) -> Outcome {
     let (host, store) = (&fleet.hosts[survivor], Shared::default());
     // What `migrate` keeps of the order depends on the archive alone.
     let (nothing, now) =
-        (Recovered { records: Vec::new(), suspect: false }, host.clock(fleet.now()));
+        (Recovered { records: Vec::new(), ..Recovered::default() }, host.clock(fleet.now()));
     let (node, _) =
         Node::start(host.config.clone(), nothing, Box::new(BTreeMap::new()), now).unwrap();
     let old = fleet.hosts[survivor].archive().unwrap();

@@ -24,7 +24,7 @@ const ATTRIBUTE_NAMES_BYTES_MAX: usize = 64 << 10;
 pub struct Identity(pub [u8; 8]);
 
 impl Identity {
-    /// Of a log that no node has run on, and that may yet be copied to its platform.
+    /// Of a log that names no file: a segment of history, or one that was not written where it is used.
     pub const UNCLAIMED: Identity = Identity([0; 8]);
 
     pub fn of(file: &File) -> io::Result<Identity> {

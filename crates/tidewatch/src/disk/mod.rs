@@ -4,6 +4,7 @@ mod database;
 mod databases;
 mod format;
 mod identity;
+mod last_disks;
 mod log;
 mod room;
 mod segments;
@@ -17,6 +18,7 @@ use std::path::{Path, PathBuf};
 
 pub use database::Database;
 pub use databases::Databases;
+pub use last_disks::DiskNote;
 pub use log::{Contents, Log};
 pub use room::{HANGS, Keeper, Room};
 pub use segments::{Arrivals, Limit, Outlook, Retention, Segments};

@@ -125,7 +125,7 @@ impl<T: Send + 'static> Writer<T> {
         self.submit(Job::Replace(records, Box::new(first)));
     }
 
-    /// Runs `job` before any later append reaches the disk.
+    /// Runs `job` once all that was handed over is durable, and before any later append reaches the disk.
     pub fn run(&mut self, job: impl FnOnce() + Send + 'static) {
         self.submit(Job::Run(Box::new(job)));
     }
@@ -177,7 +177,10 @@ fn work<T>(
                     group.extend(records);
                     tickets.extend(ticket);
                 }
-                Job::Run(job) => job(),
+                Job::Run(job) => {
+                    log.append(&mem::take(&mut group))?;
+                    job();
+                }
                 Job::Replace(records, first) => {
                     // Earlier flushes must not wait for a replacement, which is slow.
                     log.append(&mem::take(&mut group))?;

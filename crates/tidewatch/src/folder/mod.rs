@@ -10,6 +10,7 @@
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
 //! starts.json       the node's last starts, on whichever `data/`
+//! disks.json        which `data/` it last ran on, and last voted on
 //! traffic.json      what the link has carried this month
 //! data/             all else that the running node writes
 //! ```
@@ -30,7 +31,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Genesis, PublicKey, RULES_OLDEST, SecretKey};
+use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, RULES_OLDEST, SecretKey};
 use tidewatch_ledger::{Chain, Ledger, Succession};
 use tidewatch_mesh::Caps;
 
@@ -38,7 +39,7 @@ pub use self::interests::{Farms, Interests, names_in_range};
 pub use self::lock::Lock;
 pub use self::networks::UplinkConfig;
 pub use self::owner::become_owner;
-use crate::disk::{DECISION_LOG, Log, Retention, Room};
+use crate::disk::{DECISION_LOG, DiskNote, Log, Retention, Room};
 use crate::files::{self, flush_folder_of};
 
 /// The folder that the package's service runs.
@@ -177,7 +178,7 @@ impl Folder {
         fs::create_dir(&data)
             .and_then(|()| flush_folder_of(&data))
             .with_context(|| format!("can't create {}", data.display()))?;
-        Ok(Log::create(&data.join(DECISION_LOG), &[tidewatch_node::first_record(genesis, key)])?)
+        Ok(Log::claim(&data.join(DECISION_LOG), &[tidewatch_node::first_record(genesis, key)])?)
     }
 
     pub fn path(&self) -> &Path {
@@ -220,7 +221,11 @@ impl Folder {
         self.path.join("starts.json")
     }
 
-    /// Stands for the log's first record, until the node has a fleet to name in it.
+    pub fn disk_note(&self, fleet: Hash) -> DiskNote {
+        DiskNote::read(self.path.join("disks.json"), fleet)
+    }
+
+    /// An empty log, which stands for the first until the node has a fleet to name in that.
     pub fn unused_key_path(&self) -> PathBuf {
         self.data().join("unused-key")
     }

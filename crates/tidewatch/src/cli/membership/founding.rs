@@ -13,6 +13,7 @@ use tidewatch_fleet::{
 
 use crate::cli::print;
 use crate::clock;
+use crate::disk::Log;
 use crate::files;
 use crate::folder::register::{self, Source};
 use crate::folder::trial::Rates;
@@ -180,7 +181,7 @@ fn new_node(node: &NewNode) -> Result<()> {
     created.with_context(|| format!("can't create {}", node.dir.display()))?;
     folder.write_config(&Config::new(peer, api, vessel, up_kbit, down_kbit))?;
     folder::write_key(&folder.key_path(), &key)?;
-    files::write(&folder.unused_key_path(), "This node's key has signed nothing.\n")?;
+    Log::claim(&folder.unused_key_path(), &[])?;
     files::create_json(&folder.card_path(), &card)?;
     let card = folder.card_path();
     print::line(format!("Send {} to the founders or the stewards.", card.display()));

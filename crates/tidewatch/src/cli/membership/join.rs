@@ -66,11 +66,14 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     }
     folder.save_chain(&chain)?;
     files::write_json(&folder.genesis_path(), &genesis)?;
+    // The original of a folder that was copied before it joined may have joined too, and run.
+    let is_copy = Log::open(&folder.unused_key_path())?.1.suspect;
+    let create = if is_copy { Log::create } else { Log::claim };
     // The mark goes first, so that no crash can leave it beside a log that has been used.
     if fs::remove_file(folder.unused_key_path()).is_ok() {
         files::flush_folder_of(&folder.unused_key_path())?;
         let log = folder.data().join(disk::DECISION_LOG);
-        Log::create(&log, &[first_record(&genesis, &key.public())])?;
+        create(&log, &[first_record(&genesis, &key.public())])?;
     }
     print::line(format!("Joined fleet {}, at epoch {}.", genesis.fleet(), chain.roster().epoch));
     print::line(format!("Start the node with: {}", folder.start_command()));

@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewatch_fleet::{Genesis, Member, Roster};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proof, Proposal, Refounding};
+use tidewatch_fleet::{Crypto, Genesis, Member, RULES, Roster};
+use tidewatch_ledger::{
+    CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proof, Proposal, Refounding, Succession,
+};
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
@@ -164,6 +166,7 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
     let draft: Refounding = files::read_json(file, "a refounding")?;
     let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
     draft.draft(&old).context("nothing was changed")?;
+    leave_old_rules(&draft, folder)?;
     rotation::resume(folder)?;
     let (node, archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
     let longer = node.extend_refounding(&archive, &draft).context("nothing was changed")?;
@@ -188,6 +191,30 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// A survivor that was dark while its fleet left rules 5 has nobody left to learn that from. It takes the
+/// certified successions from the file, as it would have from a member: each is checked from its own newest roster.
+fn leave_old_rules(refounding: &Refounding, folder: &Folder) -> Result<()> {
+    if !runtime::awaits_new_rules(folder)? {
+        return Ok(());
+    }
+    let genesis = folder.genesis()?;
+    let (mut chain, crypto) = (folder.chain(&genesis)?, Crypto::new(genesis.fleet()));
+    let unfit = "its rosters do not follow from this node's. Nothing was changed";
+    for next in &refounding.successions {
+        if chain.roster().rules < RULES {
+            chain.extend(&crypto, [next.clone()]).context(unfit)?;
+        }
+    }
+    // Its own ledger may be the last of those rules.
+    let (last, certificate) = (refounding.ledger.roster(), refounding.certificate.clone());
+    if chain.roster().rules < RULES && last.epoch == chain.roster().epoch + 1 {
+        chain
+            .extend(&crypto, [Succession::new(certificate, chain.roster(), last)])
+            .context(unfit)?;
+    }
+    if chain.roster().rules < RULES { Ok(()) } else { folder.save_chain(&chain) }
 }
 
 /// Gives the ledger that the new fleet inherits.
@@ -223,6 +250,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     }
     let new = refounding.approved(&folder.genesis()?).context("nothing was changed")?;
     let roster = new.roster();
+    leave_old_rules(refounding, folder)?;
     rotation::resume(folder)?;
     // A node whose key was replaced while it was away takes up the next as it starts.
     let (key, next) = (folder.key()?.public(), folder::read_key(&folder.next_key_path()).ok());
@@ -281,7 +309,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     let records = node.migrate(&mut archive, refounding, &new, Box::new(databases.clone()));
     databases.flush()?;
     drop((databases, archive));
-    Log::create(&data.join(disk::DECISION_LOG), &records)?;
+    Log::claim(&data.join(disk::DECISION_LOG), &records)?;
     disk::Segments::at(&folder.data()).link_into(&disk::Segments::at(data))?;
     files::write_json(&swap.genesis, &new)?;
     if !is_in {
