@@ -168,6 +168,7 @@ class Load:
             elif own:
                 lockout, is_isolated = chance.choice(own), chance.random() < 0.7
                 named = {"after": lockout["retraction"]} if is_isolated and lockout.get("retraction") else {}
+                named |= {} if is_isolated else {"bridge": "plant"}
                 call = node.say(lockout["turbine"], lockout["id"], isolated=is_isolated, **named)
                 said.append({field: value for field, value in call.body.items() if field != "kind"})
 

@@ -21,6 +21,7 @@ pub fn require(holds: bool, rule: &'static str) -> Verdict {
 pub enum Step<Id, Who> {
     Lockout {
         turbine: String,
+        position: u64,
     },
     Dispatch {
         lockout: Id,
@@ -58,7 +59,8 @@ pub enum Step<Id, Who> {
     Isolation {
         lockout: Id,
         after: Option<u64>,
-        is_signed: bool,
+        /// A supervisor signed it or, with no register, it was given by hand.
+        answers_people: bool,
     },
     /// `until` is by the caller's clock.
     ProveDead {
@@ -69,7 +71,8 @@ pub enum Step<Id, Who> {
     Retraction {
         turbine: String,
         position: u64,
-        is_signed: bool,
+        /// Signed or not.
+        is_a_persons: bool,
     },
 }
 
@@ -81,7 +84,7 @@ pub struct Lockout<Id, Who> {
     /// In the order in which they were hung.
     pub locks: Vec<(Id, Who)>,
     pub is_isolated: bool,
-    /// The position of its last.
+    /// The position of its last, or its own if it began under a person's.
     pub retraction: Option<u64>,
     /// By whom, and until when.
     pub proved_dead: Option<(Vec<Who>, u64)>,
@@ -106,7 +109,7 @@ pub struct Dispatch<Id, Who> {
 #[derive(Debug, Clone)]
 pub struct Lockouts<Id, Who> {
     live: BTreeMap<Id, Lockout<Id, Who>>,
-    /// The turbines that a person has retracted, and no person has answered for.
+    /// The turbines that a person has retracted, and no person has answered for. A proving does not.
     reported: BTreeSet<String>,
     /// Each person's, as far as the caller knows them.
     pub crews: Vec<(Who, String)>,
@@ -154,15 +157,16 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
     pub fn grant(&mut self, id: Id, step: Step<Id, Who>, askers: &[Who]) -> Verdict {
         let asker = askers.first().ok_or("somebody asks for each decision")?.clone();
         match step {
-            Step::Lockout { turbine } => {
+            Step::Lockout { turbine, position } => {
                 require(self.on(&turbine).is_none(), "a turbine has one live lockout")?;
+                let retraction = self.reported.contains(&turbine).then_some(position);
                 let lockout = Lockout {
                     turbine,
                     holder: asker,
                     dispatch: None,
                     locks: Vec::new(),
                     is_isolated: false,
-                    retraction: None,
+                    retraction,
                     proved_dead: None,
                 };
                 self.live.insert(id, lockout);
@@ -218,13 +222,13 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     self.end(&lockout)?;
                 }
             }
-            Step::Isolation { lockout, after, is_signed } => {
+            Step::Isolation { lockout, after, answers_people } => {
                 let live = self.live(&lockout)?;
                 let names_it = live.retraction.is_none_or(|last| after == Some(last));
                 require(names_it, "a word of isolation names the last retraction")?;
                 let turbine = live.turbine.clone();
                 let was_reported = self.reported.contains(&turbine);
-                require(is_signed || !was_reported, "only a person answers a person")?;
+                require(answers_people || !was_reported, "only a person answers a person")?;
                 self.reported.remove(&turbine);
                 self.live(&lockout)?.is_isolated = true;
             }
@@ -236,15 +240,13 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     "two people prove it dead",
                 )?;
                 live.proved_dead = Some((askers.into(), until));
-                let turbine = live.turbine.clone();
-                self.reported.remove(&turbine);
             }
-            Step::Retraction { turbine, position, is_signed } => {
+            Step::Retraction { turbine, position, is_a_persons } => {
                 for live in self.live.values_mut().filter(|it| it.turbine == turbine) {
                     (live.is_isolated, live.retraction) = (false, Some(position));
                     live.proved_dead = None;
                 }
-                self.reported.extend(is_signed.then_some(turbine));
+                self.reported.extend(is_a_persons.then_some(turbine));
             }
         }
         Ok(())

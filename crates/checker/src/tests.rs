@@ -7,12 +7,12 @@ type Step = super::Step<u8, &'static str>;
 /// Bob's lock (5), and 6, which has nothing.
 fn at_work() -> Lockouts<u8, &'static str> {
     let steps = [
-        (Lockout { turbine: "T1".into() }, "ann"),
+        (Lockout { turbine: "T1".into(), position: 1 }, "ann"),
         (Dispatch { lockout: 1, crew: "C1".into() }, "ann"),
         (LockOn { lockout: 1, person: "bob" }, "bob"),
-        (Lockout { turbine: "T2".into() }, "ann"),
+        (Lockout { turbine: "T2".into(), position: 1 }, "ann"),
         (LockOn { lockout: 4, person: "bob" }, "bob"),
-        (Lockout { turbine: "T3".into() }, "ann"),
+        (Lockout { turbine: "T3".into(), position: 1 }, "ann"),
     ];
     let mut lockouts = Lockouts::default();
     (1..).zip(steps).for_each(|(id, (step, by))| lockouts.grant(id, step, &[by]).unwrap());
@@ -31,7 +31,7 @@ fn overriding(seen: &[&'static str], remove: &[&'static str]) -> Step {
 #[test]
 fn what_the_rules_allow_is_taken() {
     for (step, askers) in [
-        (Lockout { turbine: "T4".into() }, &["bob"][..]),
+        (Lockout { turbine: "T4".into(), position: 1 }, &["bob"][..]),
         (Dispatch { lockout: 4, crew: "C2".into() }, &["bob"]),
         (Relieve { dispatch: 2, crew: "C2".into() }, &["ann"]),
         (Release { lockout: 6 }, &["ann"]),
@@ -46,7 +46,7 @@ fn what_the_rules_allow_is_taken() {
 #[test]
 fn each_rule_can_be_broken() {
     for (step, asker, rule) in [
-        (Lockout { turbine: "T1".into() }, "bob", "a turbine has one live lockout"),
+        (Lockout { turbine: "T1".into(), position: 1 }, "bob", "a turbine has one live lockout"),
         (Dispatch { lockout: 1, crew: "C2".into() }, "ann", "a lockout has one crew"),
         (Dispatch { lockout: 4, crew: "C1".into() }, "ann", "a crew has one place"),
         (Dispatch { lockout: 2, crew: "C2".into() }, "ann", "only a live lockout is acted on"),
@@ -84,10 +84,10 @@ fn a_stray_lock_keeps_its_crew_from_being_sent_and_is_on_no_permit() {
 #[test]
 fn a_persons_retraction_is_answered_only_by_people_who_name_it() {
     let mut lockouts = at_work();
-    let retraction = |position| Retraction { turbine: "T1".into(), position, is_signed: true };
+    let retraction = |position| Retraction { turbine: "T1".into(), position, is_a_persons: true };
     let proving = |after| ProveDead { lockout: 1, after, until: 100 };
     lockouts.grant(7, retraction(7), &["dag"]).unwrap();
-    let plants = Isolation { lockout: 1, after: Some(7), is_signed: false };
+    let plants = Isolation { lockout: 1, after: Some(7), answers_people: false };
     assert_eq!(lockouts.grant(8, plants, &["plant"]), Err("only a person answers a person"));
     assert!(lockouts.grant(8, proving(None), &["ann", "cy"]).is_err());
     assert!(lockouts.grant(8, proving(Some(7)), &["ann", "ann"]).is_err());
@@ -99,4 +99,18 @@ fn a_persons_retraction_is_answered_only_by_people_who_name_it() {
     assert!(!holds(&Word::Platform, 0) && !holds(&Word::None, 0));
     lockouts.grant(9, retraction(9), &["dag"]).unwrap();
     assert!(lockouts.permits("T1", &["bob"], &theirs, 0).is_err());
+}
+
+#[test]
+fn a_persons_retraction_outlasts_a_proving_and_the_next_lockout_shows_it() {
+    let mut lockouts = at_work();
+    let retraction = Retraction { turbine: "T3".into(), position: 7, is_a_persons: true };
+    lockouts.grant(7, retraction, &["dag"]).unwrap();
+    lockouts.grant(8, ProveDead { lockout: 6, after: Some(7), until: 9 }, &["ann", "cy"]).unwrap();
+    lockouts.grant(9, Release { lockout: 6 }, &["ann"]).unwrap();
+    lockouts.grant(10, Lockout { turbine: "T3".into(), position: 10 }, &["ann"]).unwrap();
+    let mut says = |after, answers_people| {
+        lockouts.grant(11, Isolation { lockout: 10, after, answers_people }, &["ann"]).is_ok()
+    };
+    assert!(!says(Some(10), false) && !says(None, true) && says(Some(10), true));
 }

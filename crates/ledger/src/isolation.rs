@@ -9,7 +9,8 @@
 //! position. Nobody knows that before the retraction is final, so whoever names it spoke after it.
 //!
 //! A plant may answer every retraction by itself, from the very sensor that a person has found to
-//! be wrong. So a person's retraction is answered only by a word that a supervisor has signed.
+//! be wrong. So a person's retraction is answered only by a word that a supervisor has signed or,
+//! where there is no register, by one that is given by hand.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use crate::Lockout;
+use crate::edition::Edition;
 
 /// An offshore shift. The next one proves it dead for itself.
 pub const PROVED_DEAD_MAX: Duration = Duration::from_secs(12 * 3600);
@@ -69,8 +71,17 @@ impl Lockout {
         self.isolation.as_ref().map_or(is_inherited, |word| !word.isolated)
     }
 
-    /// People's word comes first, since it holds while the platform is silent.
+    /// People's word comes first, since it holds while the platform is silent. So every permit names
+    /// a proving for as long as that lasts, and none outlasts it. Only a later word gives another.
     pub fn basis(&self, now: Timestamp) -> Option<Basis> {
+        let is_outlasted =
+            |it: &ProvedDead| self.isolation.as_ref().is_some_and(|word| word.said > it.until);
+        self.basis_by_rules_6(now).filter(|basis| {
+            basis.until().is_some() || self.proved_dead.as_ref().is_none_or(is_outlasted)
+        })
+    }
+
+    fn basis_by_rules_6(&self, now: Timestamp) -> Option<Basis> {
         match (&self.proved_dead, &self.isolation) {
             (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
             (_, Some(word)) => word.isolated.then_some(Basis::Platform),
@@ -80,6 +91,14 @@ impl Lockout {
 
     /// The same, if a crew is sent and nothing holds it.
     pub fn boarding(&self, now: Timestamp) -> Option<Basis> {
-        self.basis(now).filter(|_| self.dispatch.is_some() && self.holds.is_empty())
+        self.boarding_by(Edition::Rules7, now)
+    }
+
+    pub(crate) fn boarding_by(&self, edition: Edition, now: Timestamp) -> Option<Basis> {
+        let basis = match edition {
+            Edition::Rules6 => self.basis_by_rules_6(now),
+            Edition::Rules7 => self.basis(now),
+        };
+        basis.filter(|_| self.dispatch.is_some() && self.holds.is_empty())
     }
 }

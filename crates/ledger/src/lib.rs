@@ -12,6 +12,7 @@ mod chain;
 mod checkpoint;
 mod consent;
 mod decision;
+mod edition;
 mod entry;
 mod grown;
 mod isolation;

@@ -31,6 +31,16 @@ pub fn has_same_readings(one: &str, other: &str) -> bool {
     key(one) == key(other)
 }
 
+/// The same for two names exactly if they have the same readings. For most it is the canonical form.
+pub(crate) fn readings(name: &str) -> String {
+    let plain = canonical(name);
+    if has_same_readings(name, &plain) {
+        return plain;
+    }
+    let parts = String::from_iter(gaps(name).iter().map(|it| if it.is_parted { '-' } else { '.' }));
+    format!("{plain} {} {parts}", joined(name))
+}
+
 /// What every spelling of a name has.
 pub fn skeleton(name: &str) -> impl Iterator<Item = u8> {
     name.bytes().filter(|&it| !is_filler(it.into())).map(|it| it.to_ascii_uppercase())

@@ -176,6 +176,17 @@ pub enum Refusal {
          clocks, so its age can't be told; ask again"
     )]
     TimeWasSet,
+    #[error(
+        "{person} has said that it is NOT isolated, so the next word that it is must be given by hand"
+    )]
+    ReportedByHand { person: String },
+    #[error(
+        "{member} has given its word under this lockout, and so is the turbine's platform. Give it \
+         there, or say NOT isolated first"
+    )]
+    AnothersWord { member: String },
+    #[error("it may be an earlier try at something that its signer has withdrawn; sign again")]
+    SignerTookBack,
 }
 
 impl Refusal {
@@ -221,14 +232,14 @@ impl Refusal {
             Refusal::NotSupervisor => "not_supervisor",
             Refusal::NotController => "not_controller",
             Refusal::NotOwner => "not_owner",
-            Refusal::NotPlatform => "not_platform",
+            Refusal::NotPlatform | Refusal::AnothersWord { .. } => "not_platform",
             Refusal::SamePerson => "same_person",
             Refusal::LockOn { .. } => "lock_on",
             Refusal::NoSuchLock => "no_such_lock",
             Refusal::TooManyLocks => "too_many_locks",
             Refusal::Superseded => "superseded",
             Refusal::Withdrawn => "withdrawn",
-            Refusal::TakenBack => "taken_back",
+            Refusal::TakenBack | Refusal::SignerTookBack => "taken_back",
             Refusal::TooLate { .. } => "too_late",
             Refusal::NotWithdrawable => "not_withdrawable",
             Refusal::KeyReplaced => "key_replaced",
@@ -240,7 +251,7 @@ impl Refusal {
             Refusal::Held { .. } => "held",
             Refusal::NoSuchHold => "no_such_hold",
             Refusal::InDoubt { .. } => "in_doubt",
-            Refusal::ReportedLive { .. } => "reported_live",
+            Refusal::ReportedLive { .. } | Refusal::ReportedByHand { .. } => "reported_live",
             Refusal::CrewLockedOn { .. } => "crew_locked_on",
             Refusal::SigningPageNeeded { .. } => "signing_page_needed",
             Refusal::TooOld => "too_old",

@@ -126,6 +126,11 @@ pub enum Flaw {
     BadOrigin,
     #[error("is at, under or above the consoles' domain, so a node could hold it or use its keys")]
     NodesOrigin,
+    #[error(
+        "has a key that was revoked or replaced. Leave that cell empty to keep their present key, \
+         or have two controllers enrol the old one again"
+    )]
+    EndedKey,
 }
 
 impl Flaw {

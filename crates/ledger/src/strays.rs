@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, Timestamp};
 
 use crate::work::Work;
-use crate::{Lock, Lockout, Owner, Refusal, is_same_name};
+use crate::{Flaw, Lock, Lockout, Owner, Refusal, Register, is_same_name};
 
 /// For a crew that has been relieved to climb down and step across.
 const LEAVING_MAX: Duration = Duration::from_secs(3600);
@@ -30,27 +30,56 @@ pub enum Astray<'a> {
     AlsoOn(&'a Lockout),
 }
 
-impl Work {
+impl Register {
     /// As the register spells it.
     fn crew_of(&self, person: &str) -> Option<&String> {
-        let register = self.register.as_deref()?;
-        Some(&register.crew(register.person(person).ok()?.crew.as_ref()?).ok()?.name)
+        Some(&self.crew(self.person(person).ok()?.crew.as_ref()?).ok()?.name)
     }
 
     /// They are of its crew. One who is of none counts if they are in charge of it, or if the
     /// register does not say who is of it.
-    pub(crate) fn is_dispatched(&self, lockout: &Lockout, person: &String) -> bool {
+    fn is_dispatched(&self, lockout: &Lockout, person: &String) -> bool {
         let Some(sent) = &lockout.dispatch else { return false };
         let is_sent = |crew: &String| is_same_name(crew, &sent.crew);
         self.crew_of(person).map_or_else(
             || {
                 let in_charge = [&lockout.holder, &sent.dispatcher].map(Owner::person);
-                let mut people = self.register.iter().flat_map(|it| it.people());
                 in_charge.contains(&Some(person))
-                    || !people.any(|it| it.crew.as_ref().is_some_and(is_sent))
+                    || !self.people().any(|it| it.crew.as_ref().is_some_and(is_sent))
             },
             is_sent,
         )
+    }
+}
+
+impl Work {
+    fn crew_of(&self, person: &str) -> Option<&String> {
+        self.register.as_deref()?.crew_of(person)
+    }
+
+    pub(crate) fn is_dispatched(&self, lockout: &Lockout, person: &String) -> bool {
+        let register = self.register.as_deref();
+        register.map_or(lockout.dispatch.is_some(), |it| it.is_dispatched(lockout, person))
+    }
+
+    /// A change of the register makes no new permit, so it may not alter who is on one. Nor may it
+    /// free a crew to be sent away from one of its locks.
+    pub(crate) fn ensure_crews_stay(
+        &self,
+        before: &Register,
+        after: &Register,
+    ) -> Result<(), Refusal> {
+        for lockout in self.lockouts.iter() {
+            for (_, person) in lockout.locked_on() {
+                let stays = before.crew_of(person).is_none_or(|was| {
+                    after.crew_of(person).is_some_and(|it| is_same_name(it, was))
+                });
+                let [was_listed, is_listed] =
+                    [before, after].map(|it| it.is_dispatched(lockout, person));
+                Flaw::InUse.unless(stays && was_listed == is_listed, person)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn strays(&self, now: Timestamp) -> Vec<Stray<'_>> {

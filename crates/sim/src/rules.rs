@@ -85,6 +85,18 @@ impl Rules {
             );
             require(has_cause || !was_signed, "a withdrawal that comes first stands")?;
         }
+        if let Decision::Retraction(retracted) = proposal.decision() {
+            let bars = entry.scope.turbine.is_some() || !entry.scope.retracted.is_empty();
+            require(bars || entry.refusal.is_some(), "a retraction that is final bars a turbine")?;
+            if let (Retracted::Lockout(id), Some(Refusal::NoSuchLockout)) =
+                (retracted, &entry.refusal)
+            {
+                let mut live = self.lockouts.iter();
+                let bars = live.any(|(it, _)| !self.has_register || id.unpadded().contains(it));
+                require(!bars, "a retraction always stands")?;
+                self.retracted_ids.push(*id);
+            }
+        }
         if entry.refusal.is_some() {
             return require(entry.scope.boarding.is_none(), "a refusal is no permit");
         }
@@ -121,6 +133,7 @@ impl Rules {
 
     fn grant(&mut self, entry: &Entry, askers: &[Who], is_signed: bool) -> Verdict {
         let (proposal, is_person) = (&entry.proposal, matches!(askers[0], Who::Person(_)));
+        let is_a_persons = proposal.request().consent.is_some();
         if matches!(proposal.decision(), Decision::Lockout { .. })
             && self.retracted_ids.iter().any(|it| it.unpadded().contains(&proposal.id()))
         {
@@ -145,7 +158,7 @@ impl Rules {
                 self.retracted_ids.push(*id);
                 for turbine in entry.scope.retracted.iter().cloned() {
                     self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position, is_signed };
+                    let step = Step::Retraction { turbine, position: entry.position, is_a_persons };
                     self.lockouts.grant(proposal.id(), step, askers)?;
                 }
             }
@@ -158,7 +171,7 @@ impl Rules {
                 let live = Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone()));
                 for turbine in live {
                     self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position, is_signed };
+                    let step = Step::Retraction { turbine, position: entry.position, is_a_persons };
                     self.lockouts.grant(proposal.id(), step, askers)?;
                 }
             }
@@ -168,9 +181,9 @@ impl Rules {
                     Decision::Retraction(_) => self.retracted.insert(turbine),
                     _ => self.retracted.remove(&turbine),
                 };
-                let is_a_persons = is_signed && matches!(word, Decision::Retraction(_));
+                let is_anyones = is_signed && matches!(word, Decision::Retraction(_));
                 let may_speak =
-                    proposal.author() == MemberId(0) || !self.has_register || is_a_persons;
+                    proposal.author() == MemberId(0) || !self.has_register || is_anyones;
                 require(may_speak, "only its platform speaks for a turbine")?;
             }
             Decision::Motion(it) if matches!(it.motion.act, Act::SetTime { .. }) => {
@@ -182,8 +195,6 @@ impl Rules {
                 let are_both =
                     askers[0] == Who::Person(person.clone()) && is_controller(askers.get(1));
                 require(are_both, "whoever proved it dead signs, and a controller")?;
-                self.retracted
-                    .remove(entry.scope.turbine.as_ref().ok_or("a word is about a turbine")?);
             }
             Decision::Withdraw(enclosed) => {
                 self.withdrawn = enclosed.id().map(|id| (id, askers[0].clone()));
@@ -193,11 +204,13 @@ impl Rules {
         // A platform's leaving counts as a retraction, of all its turbines.
         if self.has_register && has_cost_the_platform(entry) {
             for turbine in Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone())) {
-                let step = Step::Retraction { turbine, position: entry.position, is_signed: false };
+                let step =
+                    Step::Retraction { turbine, position: entry.position, is_a_persons: false };
                 self.lockouts.grant(proposal.id(), step, askers)?;
             }
         }
-        let step = step(entry, is_signed, self.time);
+        let is_by_hand = matches!(proposal.decision(), Decision::Isolation { source: None, .. });
+        let step = step(entry, is_signed || is_by_hand && !self.has_register, self.time);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
 }
@@ -210,10 +223,10 @@ fn has_cost_the_platform(entry: &Entry) -> bool {
     (is_removed || is_expelled) && !entry.scope.retracted.is_empty()
 }
 
-fn step(entry: &Entry, is_signed: bool, now: Timestamp) -> Option<Step<Hash, Who>> {
+fn step(entry: &Entry, answers_people: bool, now: Timestamp) -> Option<Step<Hash, Who>> {
     let people = |names: Vec<String>| names.into_iter().map(Who::Person).collect();
     Some(match entry.proposal.decision().clone() {
-        Decision::Lockout { turbine } => Step::Lockout { turbine },
+        Decision::Lockout { turbine } => Step::Lockout { turbine, position: entry.position },
         Decision::Dispatch { lockout, crew } => Step::Dispatch { lockout, crew },
         Decision::Relieve { dispatch, crew } => Step::Relieve { dispatch, crew },
         Decision::Clear { dispatch } => Step::Clear { dispatch },
@@ -230,7 +243,9 @@ fn step(entry: &Entry, is_signed: bool, now: Timestamp) -> Option<Step<Hash, Who
             to: order.to.map(Who::Person),
             release: order.release,
         },
-        Decision::Isolation { lockout, after, .. } => Step::Isolation { lockout, after, is_signed },
+        Decision::Isolation { lockout, after, .. } => {
+            Step::Isolation { lockout, after, answers_people }
+        }
         Decision::ProveDead { lockout, after, lasts, .. } => {
             let signed = entry.proposal.request().consent.as_ref()?.at;
             Step::ProveDead { lockout, after, until: signed.min(now).after(lasts).0 }
@@ -238,7 +253,7 @@ fn step(entry: &Entry, is_signed: bool, now: Timestamp) -> Option<Step<Hash, Who
         Decision::Retraction(_) => Step::Retraction {
             turbine: entry.scope.turbine.clone()?,
             position: entry.position,
-            is_signed,
+            is_a_persons: entry.proposal.request().consent.is_some(),
         },
         _ => return None,
     })

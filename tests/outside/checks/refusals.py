@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from . import check
 from .history import where
-from .rules import plain, replay, signature_was_spent
+from .rules import plain, replay, signature_was_spent, signer_took_back
 
 CITING_FIELDS = "lockout", "dispatch", "lock", "grant"
 
@@ -104,6 +104,8 @@ def refusals_are_true(history):
                 if not rival_is_real(history, call, turbines, position):
                     yield f"{where(call)}, which knew position {position}, refuses {call.body} with {call.answer}"
             elif code == "signature_used" and signature_was_spent(history, call.body["reason"]):
+                pass
+            elif code == "taken_back" and signer_took_back(history, call.body["reason"]):
                 pass
             elif code == "not_a_member" and could_be_out(history, call, position):
                 pass

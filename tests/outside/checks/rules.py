@@ -50,6 +50,8 @@ class Turbines:
         self.lockouts, self.dispatches, self.locks = {}, {}, {}
         # The members that have been removed or expelled, and the turbines whose next lockout needs a word.
         self.out, self.doubted = set(), set()
+        # The turbines that a person has said to be NOT isolated. No proving or release ends that.
+        self.reported = set()
 
     def crew_at(self, lockout):
         return next((one for one in self.dispatches.values() if one["lockout"] == lockout), None)
@@ -98,6 +100,14 @@ class Turbines:
         turbine, aboard = self.lockouts.get(lockout, {}).get("turbine"), self.crew_at(lockout) or {}
         return turbine, entry["crew"] if entry["kind"] in ("dispatch", "relieve") else aboard.get("crew")
 
+    def objection_to_word(self, entry, lockout):
+        if not self.has_register:
+            is_anothers = lockout.get("word") and lockout["giver"] not in {entry["author"], *self.out}
+            return is_anothers and "another member's word stood"
+        takes_a_supervisor = entry["signed_by"] or plain(lockout["turbine"]) in self.reported
+        is_a_supervisors = set(entry["signed_by"]) & set(SUPERVISORS + CONTROLLERS)
+        return takes_a_supervisor and not is_a_supervisors and "no supervisor signed it"
+
     def objection(self, entry):
         kind, by, lockout = entry["kind"], askers(entry), self.lockout_of(entry)
         if entry["expires_at"] and seconds(entry["agreed_time"]) > seconds(entry["expires_at"]):
@@ -108,7 +118,7 @@ class Turbines:
             return None  # `withdrawals_are_exact` has its rule.
         if kind == "isolation" and not entry["isolated"]:
             return None
-        if kind in ("lockout", "dispatch") and self.has_register and by[0] not in SUPERVISORS + CONTROLLERS:
+        if kind in ("lockout", "dispatch", "relieve") and self.has_register and by[0] not in SUPERVISORS + CONTROLLERS:
             return "no supervisor signed it"
         if kind == "lockout":
             return self.lockout_at(entry["turbine"]) and "the turbine was locked out"
@@ -116,6 +126,8 @@ class Turbines:
             return "what it names was not live"
         if kind == "isolation" and self.is_superseded(entry):
             return "it did not name the last retraction"
+        if kind == "isolation" and (objection := self.objection_to_word(entry, self.lockouts[lockout])):
+            return objection
         locks, crews = self.locks_at(lockout), [plain(one["crew"]) for one in self.dispatches.values()]
         if kind in ("dispatch", "release") and self.crew_at(lockout):
             return "a crew was aboard"
@@ -148,6 +160,8 @@ class Turbines:
             if self.platform_of(entry["turbine"]) in self.out:
                 self.doubted.add(plain(entry["turbine"]))
             self.lockouts[entry["id"]] = kept | ({"word": False} if plain(entry["turbine"]) in self.doubted else {})
+            if plain(entry["turbine"]) in self.reported:
+                self.retract(entry["turbine"], entry["position"])
         elif kind in ("dispatch", "relieve"):
             self.dispatches[entry["id"]] = kept | {"lockout": lockout}
         elif kind == "release":
@@ -157,10 +171,13 @@ class Turbines:
         elif kind == "lock_off":
             self.locks.pop(entry["lock"], None)
         elif kind == "isolation" and entry["isolated"] and lockout in self.lockouts:
-            self.lockouts[lockout]["word"] = True
+            self.lockouts[lockout] |= {"word": True, "giver": entry["author"]}
+            self.reported.discard(plain(self.lockouts[lockout]["turbine"]))
             self.doubted.discard(plain(self.lockouts[lockout]["turbine"]))
         elif kind == "isolation" and not entry["isolated"]:
             self.retract(entry["turbine"], entry["position"])
+            if entry["signed_by"] or entry.get("by_hand"):
+                self.reported.add(plain(entry["turbine"]))
         elif kind == "handover" and lockout in self.lockouts:
             self.lockouts[lockout]["owner"] = entry["to"]
         elif kind == "override" and lockout in self.lockouts:
@@ -214,11 +231,19 @@ def signature_was_spent(history, reason, entry=None):
     theirs = [one for one in earlier if set(one["signed_by"]) & set(history.asked[reason].body["by"])]
     twins = set().union(*(reasons for reasons in drafts.values() if reason in reasons))
     overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs) if entry else 0
+    # Rules 6 gave this code for a try that went with a withdrawal too.
+    is_of_rules_6 = any(one["kind"] == "rules" for one in history.order.values())
     return (
         any(one["reason"] in twins for one in theirs)
         or overtaking >= OVERTAKING_SIGNATURES_MAX
-        or (any(withdraws_its_like(history, one, reason) for one in theirs))
+        or (is_of_rules_6 and signer_took_back(history, reason, entry))
     )
+
+
+def signer_took_back(history, reason, entry=None):
+    earlier = (one for one in history.order.values() if not entry or one["position"] < entry["position"])
+    signers = set(history.asked[reason].body.get("by", []))
+    return any(withdraws_its_like(history, one, reason) for one in earlier if signers & set(one["signed_by"]))
 
 
 def protects(request):
@@ -239,7 +264,9 @@ def withdraws_its_like(history, entry, reason):
 
 
 def was_taken_back(history, entry):
-    """A token's request, whose like was withdrawn at the same node."""
+    """A request whose like was withdrawn by one who signed it or, if it is a token's, at the same node."""
+    if entry["signed_by"]:
+        return entry["reason"] in history.asked and signer_took_back(history, entry["reason"], entry)
     earlier = (one for one in history.order.values() if one["position"] < entry["position"])
     own = (one for one in earlier if one["author"] == entry["author"] and not one["signed_by"])
     return entry["reason"] in history.asked and any(withdraws_its_like(history, one, entry["reason"]) for one in own)

@@ -24,7 +24,7 @@ fn is_dated_ahead(entry: &Entry) -> bool {
 /// Takes an entry as granted, or says which rule that breaks.
 fn grant(model: &mut Model, entry: &Entry) -> tidewatch_checker::Verdict {
     let step = match entry.decision.clone() {
-        Decision::Lockout { turbine } => Step::Lockout { turbine },
+        Decision::Lockout { turbine } => Step::Lockout { turbine, position: entry.position },
         Decision::Dispatch { lockout, crew } => Step::Dispatch { lockout, crew },
         Decision::Clear { dispatch } => Step::Clear { dispatch },
         Decision::Release { lockout } => Step::Release { lockout },

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
+use crate::edition::Edition;
 use crate::membership::Membership;
 use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
@@ -294,7 +295,19 @@ impl Ledger {
     ) -> Case<'a> {
         let (id, author, made) = (proposal.id(), proposal.author(), proposal.made());
         let (time, request) = (self.agreed_time, proposal.request());
-        Case { crypto, roster, time, id, author, made, request, enclosed: None, is_restored: false }
+        let edition = Edition::of(roster);
+        Case {
+            crypto,
+            roster,
+            edition,
+            time,
+            id,
+            author,
+            made,
+            request,
+            enclosed: None,
+            is_restored: false,
+        }
     }
 
     /// No honest member proposes one, and an entry for it would pass for the motion's verdict.
@@ -374,18 +387,27 @@ impl Ledger {
     ) -> Option<Entry> {
         let (position, agreed_time) = (self.position() + 1, case.time);
         let about = case.enclosed.unwrap_or(proposal).request();
-        let mut scope = self.work.scope(about);
+        let mut scope = self.work.scope(about, case.edition);
         let refusal = verdict.as_ref().err().cloned();
         if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
             let all = self.work.readings(it, case).unwrap_or_default();
+            // Its first reading may be a turbine that its author does not speak for.
+            if case.edition >= Edition::Rules7 && scope.turbine.iter().any(|it| !all.contains(it)) {
+                (scope.turbine, scope.crew) = (all.first().cloned(), None);
+            }
             scope.retracted.extend(all.into_iter().filter(|it| Some(it) != scope.turbine.as_ref()));
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
+        if let (Decision::Retraction(it), Some(Refusal::NoSuchLockout)) =
+            (proposal.decision(), &refusal)
+        {
+            self.work.await_lockout(it, case);
+        }
         scope.signed_by = self.work.spend_signatures(case);
         match verdict {
             Ok(Effect::Work(change)) => {
-                self.work.make(change, position, case.time);
+                self.work.make(change, position, case.time, case.edition);
                 Doubt::ended_by(proposal.decision())
                     .iter()
                     .for_each(|it| self.work.restored.end_doubt(it));
@@ -418,7 +440,7 @@ impl Ledger {
         let bars = bars.filter(|_| self.work.repeats.first(proposal).is_none());
         scope.earlier_keyed = bars.and_then(|it| self.work.repeats.insert(proposal, position, it));
         scope.boarding =
-            scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case.time));
+            scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
         self.order.push(entry.hash());
         Some(entry)
@@ -468,7 +490,7 @@ impl Ledger {
                 work.lockouts.hand_over(grant.id, Owner::Token(self.membership.active(to)?, None))
             }
             Act::Override { grant } => work.end(grant.id),
-            Act::Register(amendment) => return work.amend(amendment, before).map(Effect::Work),
+            Act::Register(amendment) => return work.amend(amendment, case).map(Effect::Work),
             &Act::SetTime { to } => return Ok(Effect::SetTime(to)),
             act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };

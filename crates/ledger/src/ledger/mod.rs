@@ -166,6 +166,11 @@ impl Ledger {
         self.work.strays(now)
     }
 
+    /// Those with a lock on it who are of its crew, as the register stands.
+    pub fn permitted(&self, lockout: &Lockout) -> Vec<String> {
+        self.work.permitted(lockout)
+    }
+
     /// Whether a passkey counts for it only if it is used on the signing page.
     pub fn needs_signing_page(&self, decision: &Decision) -> bool {
         self.work.needs_signing_page(decision)

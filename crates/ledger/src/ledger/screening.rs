@@ -7,6 +7,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, Timestamp};
 
 use super::Ledger;
 use super::judging::{Effect, enclosed};
+use crate::edition::Edition;
 use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
@@ -67,7 +68,8 @@ impl Ledger {
     /// What a request that is not yet ordered is about, as things stand.
     pub fn scope(&self, request: &Request) -> Scope {
         let enclosed = enclosed(self.roster(), request);
-        self.work.scope(enclosed.as_ref().map_or(request, Proposal::request))
+        let about = enclosed.as_ref().map_or(request, Proposal::request);
+        self.work.scope(about, Edition::of(self.roster()))
     }
 
     /// What people are to sign along with a request that is drafted at this time.
@@ -185,8 +187,19 @@ impl Ledger {
         let time = made.max(self.agreed_time);
         let enclosed = enclosed(roster, request);
         let enclosed = enclosed.as_ref();
-        let (id, is_restored) = (Hash::ZERO, false);
-        let case = Case { crypto, roster, time, id, author, made, request, enclosed, is_restored };
+        let (id, is_restored, edition) = (Hash::ZERO, false, Edition::of(roster));
+        let case = Case {
+            crypto,
+            roster,
+            edition,
+            time,
+            id,
+            author,
+            made,
+            request,
+            enclosed,
+            is_restored,
+        };
         let signers = self.work.still_to_sign(&case)?;
         // What a retraction does turns on who signs it.
         let is_unsigned =
@@ -219,7 +232,7 @@ impl Ledger {
             return None;
         };
         let mut work = self.work.with_only(lockout);
-        work.make(change, self.position(), self.agreed_time);
+        work.make(change, self.position(), self.agreed_time, Edition::of(roster));
         if work.lockouts.lockout(lockout.id).is_err() {
             return Some(Refusal::Releasing { release: rival.id() });
         }

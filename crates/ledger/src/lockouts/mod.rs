@@ -1,11 +1,14 @@
 //! The live lockouts, and how to find one.
 //!
-//! `grants` has what a lockout is, `rules` what may be done to one, and `retractions` what is said
-//! of its turbine's isolation. Each verdict yields a [`Change`], which is made here.
+//! `grants` has what a lockout is, `rules` what may be done to one, `retractions` what is said of its
+//! turbine's isolation, and `bars` what that leaves behind. Each verdict yields a [`Change`], which is
+//! made here.
 
+mod bars;
 mod grants;
 mod retractions;
 mod rules;
+mod rules6;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +17,7 @@ use tidewatch_fleet::{Hash, MemberId};
 
 pub use self::grants::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub(crate) use self::rules::LOCKS_MAX;
+use crate::edition::Edition;
 use crate::ledger::time::Fall;
 use crate::names::Index;
 use crate::{Hold, Isolation, Refusal, canonical};
@@ -23,9 +27,9 @@ use crate::{Hold, Isolation, Refusal, canonical};
 pub(crate) struct Lockouts {
     /// By the canonical name. One that came for a hold adds its own, if that was taken.
     by_turbine: BTreeMap<String, Lockout>,
-    /// The name of each turbine whose last word is a retraction. It outlasts a lockout.
+    /// The name of each turbine that has a bar,
     retracted: BTreeSet<String>,
-    /// By a turbine's canonical name, the person whose retraction nobody has answered. So does this.
+    /// and whose that is, if it is a person's.
     reported: BTreeMap<String, String>,
     /// A retraction can be ordered before the lockout that it names. Each member's, oldest first.
     retracted_ids: BTreeMap<MemberId, Vec<RetractedId>>,
@@ -84,7 +88,19 @@ pub(crate) enum Change {
         word: Isolation,
         named: RetractedId,
     },
-    ProvedDead(Box<Lockout>),
+    /// As `Put`, and its turbine's bar ends.
+    Lift(Box<Lockout>),
+}
+
+impl Change {
+    /// The turbine whose bar it ends.
+    pub fn lifts(&self) -> Option<&String> {
+        match self {
+            Change::Word { turbines, word, .. } if word.isolated => turbines.first(),
+            Change::Lift(lockout) => Some(&lockout.turbine),
+            _ => None,
+        }
+    }
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -112,34 +128,54 @@ impl Lockouts {
         self.iter().find(|lockout| lockout.grants().any(|id| id == grant))
     }
 
-    pub fn make(&mut self, change: Change, position: u64) {
+    pub fn make(&mut self, change: Change, position: u64, edition: Edition) {
+        let hear = match edition {
+            Edition::Rules6 => Lockouts::hear_by_rules_6,
+            Edition::Rules7 => Lockouts::hear,
+        };
         match change {
             Change::Put(mut lockout) => {
                 if self.on(&lockout.turbine).is_none_or(|it| it.id != lockout.id) {
-                    self.heed_retracted_ids(&mut lockout);
+                    match edition {
+                        Edition::Rules6 => self.inherit_by_rules_6(&mut lockout),
+                        Edition::Rules7 => self.inherit(&mut lockout, position),
+                    }
                 }
-                self.free(&lockout.turbine);
-                let mut key = canonical(&lockout.turbine);
-                if self.by_turbine.contains_key(&key) {
-                    key = format!("{key} {}", lockout.turbine);
-                }
-                self.index(&key, &lockout);
-                self.by_turbine.insert(key, Lockout { changed_at: position, ..*lockout });
+                self.put(Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
             Change::Word { turbines, word, person } => {
-                turbines.iter().for_each(|it| self.note(it, &word, &person, position))
+                turbines.iter().for_each(|it| hear(self, it, &word, &person, position))
             }
             Change::RetractId { turbines, word, named } => {
-                turbines.iter().for_each(|it| self.note(it, &word, &named.person, position));
+                turbines.iter().for_each(|it| hear(self, it, &word, &named.person, position));
                 self.remember_id(word.by, named);
             }
-            Change::ProvedDead(lockout) => {
-                self.remember(&lockout.turbine, false);
-                self.reported.remove(&canonical(&lockout.turbine));
-                self.make(Change::Put(lockout), position);
+            Change::Lift(lockout) => {
+                match edition {
+                    Edition::Rules6 => self.lift_by_rules_6(&lockout.turbine),
+                    Edition::Rules7 => self.set_bar(&lockout.turbine, None),
+                }
+                self.put(Lockout { changed_at: position, ..*lockout });
             }
         }
+    }
+
+    /// With this one just as it is, and nothing else.
+    pub fn only(lockout: Lockout) -> Lockouts {
+        let mut lockouts = Lockouts::default();
+        lockouts.put(lockout);
+        lockouts
+    }
+
+    fn put(&mut self, lockout: Lockout) {
+        self.free(&lockout.turbine);
+        let mut key = canonical(&lockout.turbine);
+        if self.by_turbine.contains_key(&key) {
+            key = format!("{key} {}", lockout.turbine);
+        }
+        self.index(&key, &lockout);
+        self.by_turbine.insert(key, lockout);
     }
 
     fn index(&mut self, key: &str, lockout @ Lockout { turbine, holder, .. }: &Lockout) {
@@ -198,9 +234,12 @@ impl Lockouts {
     }
 
     /// For a retraction, whose node may have been given only the first digits of the id.
-    pub fn all_like(&self, id: Hash) -> impl Iterator<Item = &Lockout> {
+    pub fn all_like(&self, id: Hash, edition: Edition) -> impl Iterator<Item = &Lockout> {
         let ids = id.unpadded();
-        self.iter().filter(move |lockout| ids.contains(&lockout.id))
+        self.iter().filter(move |lockout| match edition {
+            Edition::Rules6 => ids.contains(&lockout.id),
+            Edition::Rules7 => lockout.grants().any(|grant| ids.contains(&grant)),
+        })
     }
 
     pub fn live_dispatch(&self, id: Hash) -> Result<(&Lockout, &Dispatch), Refusal> {

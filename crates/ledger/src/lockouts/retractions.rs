@@ -1,12 +1,13 @@
 //! Words of isolation, and what takes them back.
 //!
-//! A retraction outlasts its lockout, and may come before it. Only a word that names the last one
-//! answers it, so none that was said earlier can undo it.
+//! Only a word that names a lockout's last retraction answers it, so none that was said earlier can
+//! undo it. What outlasts the lockout is in `bars`.
 
 use tidewatch_fleet::{Hash, MemberId, Roster};
 
+use super::bars::Bar;
 use super::{Change, Lockout, Lockouts, REFOUNDING_STEP, RetractedId, Verdict};
-use crate::{Isolation, ProvedDead, Refusal, canonical};
+use crate::{Isolation, ProvedDead, Refusal};
 
 /// As many turbines as a register can have. Only a trial fleet can make up more.
 const RETRACTED_MAX: usize = 16_384;
@@ -18,11 +19,7 @@ impl Lockouts {
         self.retracted_as.get(turbine).is_some()
     }
 
-    pub fn reported_by(&self, turbine: &str) -> Option<String> {
-        self.reported.get(&canonical(turbine)).cloned()
-    }
-
-    /// To name the lockout is to name every retraction that was ordered before it.
+    /// To name the lockout is to name every plant's retraction that was ordered before it.
     pub fn isolate(&self, lockout: Hash, after: Option<u64>, word: Isolation) -> Verdict {
         let Lockout { turbine, retraction, .. } = self.lockout(lockout)?;
         if retraction.is_some() && after != *retraction {
@@ -31,8 +28,14 @@ impl Lockouts {
         Ok(Change::Word { turbines: vec![turbine.clone()], word, person: None })
     }
 
-    /// It takes the place of a retraction, but a platform's "isolated" stands beside it.
-    pub fn prove_dead(&self, lockout: Hash, after: Option<u64>, word: ProvedDead) -> Verdict {
+    /// It suspends a bar, unless it `lifts` it. A platform's "isolated" stands beside it.
+    pub fn prove_dead(
+        &self,
+        lockout: Hash,
+        after: Option<u64>,
+        word: ProvedDead,
+        lifts: bool,
+    ) -> Verdict {
         let mut next = self.lockout(lockout)?.clone();
         if after != next.retraction {
             return Err(Refusal::Superseded);
@@ -41,8 +44,11 @@ impl Lockouts {
             return Err(Refusal::Expired);
         }
         next.needs_isolation |= next.isolation.take_if(|it| !it.isolated).is_some();
-        (next.proved_dead, next.reported_by) = (Some(word), None);
-        Ok(Change::ProvedDead(Box::new(next)))
+        next.proved_dead = Some(word);
+        Ok(match lifts {
+            true => Change::Lift(Box::new(Lockout { reported_by: None, ..next })),
+            false => Change::Put(Box::new(next)),
+        })
     }
 
     /// It needs no lockout, and then holds for the turbine's next. `others` could be meant too.
@@ -97,33 +103,21 @@ impl Lockouts {
         self.remember(turbine, true);
     }
 
-    /// A new lockout whose id has been retracted begins as if its turbine's name had been.
-    pub(super) fn heed_retracted_ids(&mut self, new: &mut Lockout) {
+    /// A retraction can be ordered before the lockout that it names.
+    pub(super) fn bar_on_id(&self, lockout: Hash) -> Option<Bar> {
         let all = self.retracted_ids.values().flatten();
-        let naming = all.filter(|it| it.id.unpadded().contains(&new.id));
-        // A person's takes more to answer than a node's.
-        let Some(person) = naming.map(|it| it.person.clone()).max() else { return };
-        if let Some(person) = person {
-            self.reported.insert(canonical(&new.turbine), person.clone());
-            new.reported_by = Some(person);
-        }
-        new.needs_isolation = true;
-        self.remember(&new.turbine, true);
+        let naming = all.filter(|it| it.id.unpadded().contains(&lockout));
+        naming.map(|it| Bar { person: it.person.clone() }).max()
     }
 
-    pub(super) fn note(
+    /// Puts a word on its turbine's live lockout, if there is one.
+    pub(super) fn show(
         &mut self,
         turbine: &str,
         word: &Isolation,
-        person: &Option<String>,
+        reported_by: Option<String>,
         position: u64,
     ) {
-        match person {
-            Some(person) => _ = self.reported.insert(canonical(turbine), person.clone()),
-            None if word.isolated => _ = self.reported.remove(&canonical(turbine)),
-            None => {}
-        }
-        let reported_by = self.reported_by(turbine);
         if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
             (lockout.isolation, lockout.changed_at) = (Some(word.clone()), position);
             lockout.reported_by = reported_by;
@@ -131,10 +125,8 @@ impl Lockouts {
                 lockout.retract_at(position);
             }
         }
-        self.remember(turbine, !word.isolated);
     }
 
-    /// A retraction that could be of another turbine too stays, until a word under its own spelling.
     pub(super) fn remember(&mut self, turbine: &str, is_retracted: bool) {
         if let Some(name) = self.retracted_as.remove(turbine) {
             self.retracted.remove(&name);
@@ -145,7 +137,7 @@ impl Lockouts {
         }
     }
 
-    pub(super) fn remember_id(&mut self, by: MemberId, named: RetractedId) {
+    pub fn remember_id(&mut self, by: MemberId, named: RetractedId) {
         let own = self.retracted_ids.entry(by).or_default();
         own.retain(|it| *it != named);
         if own.len() >= RETRACTED_IDS_MAX {
@@ -160,7 +152,7 @@ impl Lockout {
         self.needs_isolation || self.isolation.is_some() || self.proved_dead.is_some()
     }
 
-    fn retract_at(&mut self, position: u64) {
+    pub(super) fn retract_at(&mut self, position: u64) {
         let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
         self.retraction = Some(refoundings * REFOUNDING_STEP + position);
         self.proved_dead = None;

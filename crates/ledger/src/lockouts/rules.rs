@@ -191,6 +191,7 @@ mod tests {
     use tidewatch_fleet::{MemberId, Timestamp, codec};
 
     use super::*;
+    use crate::edition::Edition;
 
     fn id(number: usize) -> Hash {
         Hash::of("test", &number)
@@ -230,7 +231,7 @@ mod tests {
             let (mut lockouts, empty) = (Lockouts::default(), lockout(0, &holder));
             for number in 1..=crews {
                 let crewed = Lockout { dispatch: Some(crew(number)), ..lockout(number, &holder) };
-                lockouts.make(Change::Put(Box::new(crewed)), 0);
+                lockouts.make(Change::Put(Box::new(crewed)), 0, Edition::Rules7);
             }
             let time_one = |_| {
                 let began = Instant::now();
@@ -249,15 +250,17 @@ mod tests {
         let mut taken = 0..;
         let mut lock_out = |lockouts: &mut Lockouts, holder: &Owner| {
             let number = taken.next().unwrap();
-            lockouts.lock_out(lockout(number, holder)).map(|it| lockouts.make(it, 0))
+            lockouts
+                .lock_out(lockout(number, holder))
+                .map(|it| lockouts.make(it, 0, Edition::Rules7))
         };
         (0..CROWDED).for_each(|_| lock_out(&mut lockouts, &greedy).unwrap());
         assert_eq!(lock_out(&mut lockouts, &greedy), Err(Refusal::TooManyLockouts));
 
-        lockouts.make(lockouts.hand_over(id(0), modest.clone()).unwrap(), 0);
+        lockouts.make(lockouts.hand_over(id(0), modest.clone()).unwrap(), 0, Edition::Rules7);
         (1..SHARE).for_each(|_| lock_out(&mut lockouts, &modest).unwrap());
         assert_eq!(lock_out(&mut lockouts, &modest), Err(Refusal::TooManyLockouts));
-        lockouts.make(lockouts.release(id(0)).unwrap(), 0);
+        lockouts.make(lockouts.release(id(0)).unwrap(), 0, Edition::Rules7);
         assert_eq!(lock_out(&mut lockouts, &modest), Ok(()));
         assert!(codec::decode::<Lockouts>(&codec::encode(&lockouts)).unwrap() == lockouts);
     }

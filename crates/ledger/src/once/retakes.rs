@@ -3,7 +3,7 @@
 //! Whoever is told "try again" signs a second, there or at another node. Their dates are the nodes'
 //! to choose, so they can't show which came before a withdrawal. But nobody knows a withdrawal's id
 //! before its signer has signed. So each withdrawal makes a *receipt*, and its signer's next request
-//! of that kind on that grant must name that receipt or a later one.
+//! of that kind on that grant, and with that aim, must name that receipt or a later one.
 //!
 //! A token signs nothing, and what it asks at one node is its own there. So its node names the
 //! receipt for it, which stops a first try that the node's disk has forgotten. Once a node's receipt is
@@ -14,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
+use crate::edition::Edition;
 use crate::lockouts::Lockouts;
-use crate::{Decision, Lockout};
+use crate::{Decision, Lockout, is_same_name, words};
 
 /// Of each person's, so many are kept whose grants are not live. Those may yet be ordered.
 const IDLE_MAX: usize = 4;
@@ -24,6 +25,8 @@ const OF_TOKENS_MAX: usize = 32;
 /// A person's next receipt takes the place of their last. A draft names those of two people, so
 /// that one can't leave it with none that counts. Two could do the thing itself.
 const NAMED_MAX: usize = 2;
+/// Aims can be made up. Past this many of one kind on one grant, one receipt stands for every aim.
+const AIMS_MAX: usize = 4;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retakes {
@@ -35,6 +38,7 @@ pub(crate) struct Retakes {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Retake {
+    /// Then a space and its aim, unless it is for every aim.
     kind: String,
     grant: Option<Hash>,
     by: Asker,
@@ -60,8 +64,32 @@ impl Asker {
 }
 
 impl Retake {
+    fn aim(&self) -> Option<&str> {
+        self.kind.split_once(' ').map(|(_, aim)| aim)
+    }
+
+    fn is_of_its_kind(&self, decision: &Decision) -> bool {
+        self.grant == decision.cites() && self.kind.split(' ').next() == Some(decision.kind())
+    }
+
     fn is_of(&self, decision: &Decision) -> bool {
-        self.grant == decision.cites() && self.kind == decision.kind()
+        self.is_of_its_kind(decision)
+            && self.aim().is_none_or(|own| aim(decision).is_none_or(|it| is_same_name(own, &it)))
+    }
+}
+
+/// What tells it from another request of its kind on its grant: a handover to Sue is no second try
+/// at one to Sid. Whatever frees a turbine or takes a lock off has none, so all its like go with it.
+fn aim(decision: &Decision) -> Option<String> {
+    match decision {
+        Decision::Handover { to: name, .. } | Decision::Enrol { person: name, .. } => {
+            Some(name.clone())
+        }
+        Decision::Override(it) if it.remove.is_empty() => it.to.clone(),
+        Decision::Register(it) => {
+            Some(Hash::of("aim", &BTreeSet::from_iter(words::amendment(it))).to_string())
+        }
+        _ => decision.crew().cloned(),
     }
 }
 
@@ -86,11 +114,11 @@ impl Retakes {
 
     /// Whether they may have asked for it before they withdrew its like.
     pub fn voids(&self, decision: &Decision, by: &Asker, after: &[Hash]) -> bool {
-        let mut since = self.alike(decision, by.node()).skip_while(|it| it.by != *by).peekable();
+        let alike = Vec::from_iter(self.alike(decision, by.node()));
+        let since = alike.iter().rposition(|it| it.by == *by).map(|last| &alike[last..]);
         // A retraction is of one kind with the word that it takes back.
         !decision.protects()
-            && since.peek().is_some()
-            && !since.any(|it| after.contains(&it.receipt))
+            && since.is_some_and(|since| !since.iter().any(|it| after.contains(&it.receipt)))
     }
 
     /// The same for a node's tokens, by the receipts that have been let go.
@@ -103,16 +131,22 @@ impl Retakes {
         &mut self,
         withdrawn: &Decision,
         by: Asker,
-        (withdrawal, agreed): (Hash, Timestamp),
+        (withdrawal, agreed, edition): (Hash, Timestamp, Edition),
         live: &Lockouts,
     ) {
         // A second try at what only makes people safer may stand.
         if withdrawn.protects() {
             return;
         }
-        let receipt = Hash::of("withdrawal", &(self.last(withdrawn, by.node()), withdrawal));
+        let is_own = |it: &Retake| it.by == by && it.is_of_its_kind(withdrawn);
+        let own = || self.kept.iter().filter(|it| is_own(it));
+        let has_room = own().all(|it| it.aim().is_some()) && own().count() < AIMS_MAX;
+        let aim = aim(withdrawn).filter(|_| has_room && edition >= Edition::Rules7);
+        let mut covered = self.last(withdrawn, by.node());
+        covered.extend(own().filter(|it| it.aim().is_some()).map(|it| it.receipt));
+        let receipt = Hash::of("withdrawal", &(covered, withdrawal));
         let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
-        self.kept.retain(|it| !it.is_of(withdrawn) || it.by != by);
+        self.kept.retain(|it| !is_own(it) || aim.is_some() && !it.is_of(withdrawn));
         let is_token = by.node().is_some();
         let may_go = |it: &Retake| {
             it.by == by && (is_token || it.grant.is_some_and(|grant| !live.contains(&grant)))
@@ -121,7 +155,8 @@ impl Retakes {
         let surplus = self.kept.iter().filter(|it| may_go(it)).count().saturating_sub(kept);
         let gone = self.kept.extract_if(.., |it| may_go(it)).take(surplus);
         self.horizons.extend(gone.filter_map(|it| Some((it.by.node()?, it.agreed))));
-        let (kind, grant) = (withdrawn.kind().into(), withdrawn.cites());
+        let (kind, grant) = (withdrawn.kind(), withdrawn.cites());
+        let kind = aim.map_or(kind.into(), |aim| format!("{kind} {aim}"));
         self.kept.push(Retake { kind, grant, by, receipt, agreed });
     }
 }

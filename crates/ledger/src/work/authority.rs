@@ -7,11 +7,12 @@ use tidewatch_fleet::{Crypto, Hash, MemberId};
 
 use super::{Case, Work};
 use crate::consent::Signatory;
+use crate::edition::Edition::Rules7;
 use crate::once::retakes::Asker;
 use crate::once::spent::Signed;
 use crate::{
-    Approval, Decision, Doubt, Owner, Person, PersonalKey, PersonalSignature, Proposal, Refusal,
-    Request, Role, Signer, Void,
+    Approval, Decision, Doubt, Lockout, Owner, Person, PersonalKey, PersonalSignature, Proposal,
+    Refusal, Request, Role, Signer, Void,
 };
 
 enum Authority {
@@ -28,6 +29,24 @@ impl From<&Owner> for Authority {
             Owner::Person(name) => Authority::People(vec![Signer::OneOf(vec![name])]),
         }
     }
+}
+
+/// With no register any member gives a word, and readers then listen for that member's silence alone.
+/// So it may not take the place of another's, unless it has heard the plant and that one has not.
+fn ensure_may_speak_in_a_trial(
+    live: &Lockout,
+    is_a_plants: bool,
+    case: &Case,
+) -> Result<(), Refusal> {
+    if let Some(person) = live.reported_by.clone().filter(|_| is_a_plants) {
+        return Err(Refusal::ReportedByHand { person });
+    }
+    let stands = live
+        .isolation
+        .as_ref()
+        .filter(|it| it.isolated && it.by != case.author && (it.source.is_some() || !is_a_plants));
+    let giver = stands.and_then(|it| case.roster.active(it.by));
+    giver.map_or(Ok(()), |it| Err(Refusal::AnothersWord { member: it.name.clone() }))
 }
 
 impl Work {
@@ -53,8 +72,17 @@ impl Work {
             Decision::Lockout { .. } | Decision::Dispatch { .. } if self.register.is_some() => {
                 (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
             }
-            Decision::Clear { dispatch } | Decision::Relieve { dispatch, .. } => {
-                ((&lockouts.live_dispatch(*dispatch)?.1.dispatcher).into(), Refusal::NotDispatcher)
+            it @ (Decision::Clear { dispatch } | Decision::Relieve { dispatch, .. }) => {
+                let dispatcher = &lockouts.live_dispatch(*dispatch)?.1.dispatcher;
+                // A relief sends a crew, so it takes the role that a dispatch does.
+                if let Some(register) = &self.register
+                    && it.crew().is_some()
+                    && case.edition >= Rules7
+                {
+                    let row = dispatcher.person().and_then(|it| register.person(it).ok());
+                    row.filter(|it| it.role >= Role::Supervisor).ok_or(Refusal::NotSupervisor)?;
+                }
+                (dispatcher.into(), Refusal::NotDispatcher)
             }
             Decision::Release { lockout } => {
                 ((&lockouts.lockout(*lockout)?.holder).into(), Refusal::NotHolder)
@@ -89,16 +117,22 @@ impl Work {
                 let lockout = lockouts.lockout(*lockout)?;
                 let turbine = self.register()?.turbine(&lockout.turbine)?;
                 let platform = turbine.platform.as_ref().and_then(|it| case.roster.by_name(it));
+                let is_signed = case.edition >= Rules7 && !case.request.signatures().is_empty();
                 match &lockout.reported_by {
                     _ if platform != Some(case.author) => return Err(Refusal::NotPlatform),
-                    None => (AnyToken, Refusal::NotPlatform),
+                    None if !is_signed => (AnyToken, Refusal::NotPlatform),
                     Some(person) if case.request.consent.is_none() => {
                         return Err(Refusal::ReportedLive { person: person.clone() });
                     }
-                    Some(_) => {
-                        (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
-                    }
+                    _ => (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor),
                 }
+            }
+            Decision::Isolation { lockout, source, .. }
+                if case.edition >= Rules7
+                    && let Ok(live) = lockouts.lockout(*lockout) =>
+            {
+                ensure_may_speak_in_a_trial(live, source.is_some(), case)?;
+                (AnyToken, Refusal::NotOwner)
             }
             Decision::ProveDead { person, .. } => {
                 self.grantee(person)?;
@@ -185,7 +219,7 @@ impl Work {
             counted.push(signatory);
         }
         let about = case.enclosed.map_or(case.request, Proposal::request);
-        let turbine = self.scope(about).turbine;
+        let turbine = self.scope(about, case.edition).turbine;
         // The grant that names the turbine may have been unknown where a withdrawal was drafted, or
         // have ended while that was on its way.
         let is_unplaced =
@@ -196,7 +230,12 @@ impl Work {
         }
         let mut people = counted.iter().map(|it| Asker::Person(it.person.name.clone()));
         if people.any(|it| self.retakes.voids(decision, &it, &consent.after)) {
-            return Err(Refusal::SignatureUsed);
+            let is_told_apart = case.edition >= Rules7;
+            return Err(if is_told_apart {
+                Refusal::SignerTookBack
+            } else {
+                Refusal::SignatureUsed
+            });
         }
         Ok(needed)
     }
@@ -204,7 +243,7 @@ impl Work {
     /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
     /// So do a token's other tries, unless it was forwarded: a thief could void the next key's.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal, is_forwarded: bool) {
-        let (decision, withdrawal) = (withdrawn.decision(), (case.id, case.time));
+        let (decision, withdrawal) = (withdrawn.decision(), (case.id, case.time, case.edition));
         if withdrawn.request().signatures().is_empty() {
             if !is_forwarded && decision.cites().is_some() {
                 self.retakes.insert(
@@ -336,8 +375,8 @@ impl Work {
 
     /// Says whose they were.
     pub fn spend_signatures(&mut self, case: &Case) -> Vec<String> {
-        if let Decision::Retraction(_) = case.request.decision {
-            let reporter = self.reporter(case).map(|(name, key)| (name.clone(), key.clone()));
+        if let Decision::Retraction(it) = &case.request.decision {
+            let reporter = self.reporter(it, case).map(|it| (it.name.clone(), it.key.clone()));
             let signed = self.challenge(case).1;
             reporter.iter().for_each(|(name, key)| self.spent.insert(name, key, signed, case.time));
             return reporter.into_iter().map(|(name, _)| name).collect();
@@ -396,7 +435,7 @@ mod tests {
         let needs_page = |older: &[&str], remove: &[&str], release| {
             let older_grants = older.iter().map(|it| id(it)).collect();
             let mut work = Work { older_grants, ..Work::default() };
-            work.lockouts.make(Change::Put(live.clone().into()), 1);
+            work.lockouts.make(Change::Put(live.clone().into()), 1, Rules7);
             let remove = remove.iter().map(|it| it.to_string()).collect();
             let order =
                 Override { lockout: live.id, seen: live.aboard(), remove, to: None, release };

@@ -5,6 +5,7 @@
 //! token stands where a person would.
 
 mod authority;
+mod ended_keys;
 mod retracting;
 
 use std::collections::BTreeSet;
@@ -14,7 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
-use self::retracting::EndedKeys;
+use self::ended_keys::EndedKeys;
+use crate::edition::Edition;
 use crate::ledger::time::{Fall, Settings};
 use crate::lockouts::{self, Lockouts};
 use crate::once::forwarded::Forwarded;
@@ -24,9 +26,9 @@ use crate::once::spent::Spent;
 use crate::once::withdrawn::Withdrawn;
 use crate::refounding::restoring::Restored;
 use crate::{
-    Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
-    Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,
-    Register, Request, Restore, Retracted, Role, Scope, Void, has_same_readings, is_same_name,
+    Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
+    Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal, Register, Request,
+    Restore, Retracted, Role, Scope, Void, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -79,6 +81,8 @@ pub struct Offer {
 pub(crate) struct Case<'a> {
     pub crypto: &'a Crypto,
     pub roster: &'a Roster,
+    /// The rules that its head began with.
+    pub edition: Edition,
     pub time: Timestamp,
     pub id: Hash,
     pub author: MemberId,
@@ -151,9 +155,8 @@ impl Work {
     pub fn with_only(&self, lockout: &Lockout) -> Work {
         let (register, former_fleets) = (self.register.clone(), self.former_fleets.clone());
         let older_grants = lockout.grants().filter(|it| self.older_grants.contains(it)).collect();
-        let mut work = Work { register, former_fleets, older_grants, ..Work::default() };
-        work.lockouts.make(lockouts::Change::Put(Box::new(lockout.clone())), lockout.changed_at);
-        work
+        let lockouts = Lockouts::only(lockout.clone());
+        Work { register, lockouts, former_fleets, older_grants, ..Work::default() }
     }
 
     /// People go on signing for it, so that a lock that was pending there still holds here.
@@ -170,15 +173,24 @@ impl Work {
         self.register.as_deref().ok_or(Refusal::NoRegister)
     }
 
-    pub fn make(&mut self, change: Change, position: u64, time: Timestamp) {
+    pub fn make(&mut self, change: Change, position: u64, time: Timestamp, edition: Edition) {
         match change {
-            Change::Lockouts(change) => return self.lockouts.make(change, position),
+            Change::Lockouts(change) => {
+                // Rules 6 left bars under spellings that the register no longer has.
+                if let (Some(register), Some(turbine)) = (&self.register, change.lifts())
+                    && edition >= Edition::Rules7
+                    && self.lockouts.is_barred_under_another_spelling(turbine)
+                {
+                    self.lockouts.respell_bars(register);
+                }
+                return self.lockouts.make(change, position, edition);
+            }
             Change::Doubt(doubt, word) => {
                 self.restored.doubt(&doubt);
                 if let Doubt::Turbine(row) = doubt {
                     let turbines = vec![row.name];
                     let change = lockouts::Change::Word { turbines, word, person: None };
-                    self.lockouts.make(change, position);
+                    self.lockouts.make(change, position, edition);
                 }
             }
             Change::Register(register) => {
@@ -189,9 +201,12 @@ impl Work {
                 };
                 self.offers.retain(waits);
                 self.spent.forget_leavers(&register);
-                self.register
-                    .iter()
-                    .for_each(|before| self.ended_keys.note(before, &register, time));
+                if let Some(before) = &self.register {
+                    self.ended_keys.note(before, &register, time, edition);
+                }
+                if edition >= Edition::Rules7 {
+                    self.bar_moved_turbines(&register);
+                }
                 self.register = Some(Arc::new(register));
             }
             Change::Offer(offer) => {
@@ -205,6 +220,19 @@ impl Work {
             }
         }
         self.offers.retain(|offer| time <= offer.until);
+    }
+
+    /// A turbine's plant may go on speaking to the platform that it had, which no longer counts, and
+    /// that one may hold a retraction yet. So the turbine needs a word, even if its row comes back later.
+    fn bar_moved_turbines(&mut self, next: &Register) {
+        let rows = self.register.iter().flat_map(|it| it.turbines());
+        for was in rows.filter(|it| it.platform.is_some()) {
+            let row = next.turbine(&was.name).ok().filter(|it| it.name == was.name);
+            if row.is_none_or(|it| it.platform != was.platform) {
+                self.lockouts.require_word(&was.name);
+            }
+        }
+        self.lockouts.respell_bars(next);
     }
 
     /// Nothing may last longer because the time has been set back.
@@ -304,23 +332,13 @@ impl Work {
                 let other = request.signatures().iter().map(|it| &it.0).find(|it| **it != by);
                 let (countersigned_by, since) = (other.cloned().unwrap_or_default(), time);
                 let until = request.intended(case.made).min(time).after(*lasts);
-                lockouts.prove_dead(
-                    *lockout,
-                    *after,
-                    ProvedDead { by, countersigned_by, since, until },
-                )
+                let row = self.register()?.turbine(&lockouts.lockout(*lockout)?.turbine);
+                let lifts =
+                    case.edition == Edition::Rules6 || !row.is_ok_and(|it| it.platform.is_some());
+                let word = ProvedDead { by, countersigned_by, since, until };
+                lockouts.prove_dead(*lockout, *after, word, lifts)
             }
-            Decision::Retraction(it) => {
-                let person = self.reporter(case).map(|(name, _)| name.clone());
-                let (turbines, word) = (self.readings(it, case)?, word(false));
-                match self.id_to_remember(it, case) {
-                    Some(id) => {
-                        let named = lockouts::RetractedId { id, person };
-                        Ok(lockouts::Change::RetractId { turbines, word, named })
-                    }
-                    None => lockouts.retract(turbines, word, person),
-                }
-            }
+            Decision::Retraction(it) => self.retract(it, word(false), case),
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
                 let person = self.register()?.person(person)?.name.clone();
@@ -340,7 +358,7 @@ impl Work {
             {
                 Err(Refusal::NotAsSigned)
             }
-            Decision::Register(amendment) => return self.amend(amendment, case.roster),
+            Decision::Register(amendment) => return self.amend(amendment, case),
             Decision::Withdraw(_)
             | Decision::Expel(_)
             | Decision::Motion(_)
@@ -434,7 +452,7 @@ impl Work {
                 || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
             proved_dead: None,
-            reported_by: self.lockouts.reported_by(listed.map_or(turbine, |it| &it.name)),
+            reported_by: None,
             retraction: is_made_again.then(|| self.step()),
             changed_at: 0,
         })
@@ -463,7 +481,7 @@ impl Work {
             needs_isolation: true,
             isolation: None,
             proved_dead: None,
-            reported_by: self.lockouts.reported_by(&name),
+            reported_by: None,
             retraction: Some(self.step()),
             changed_at: 0,
         });
@@ -473,7 +491,7 @@ impl Work {
         });
         for (live, hold) in Vec::from_iter(others).into_iter().chain([(own, hold)]) {
             if !live.as_holds().any(|it| it.is_like(grant) || it == hold) {
-                self.lockouts.make(live.held_by(hold), position);
+                self.lockouts.make(live.held_by(hold), position, case.edition);
             }
         }
     }
@@ -510,10 +528,10 @@ impl Work {
     }
 
     /// What a live lockout relies on stays as it is.
-    pub fn amend(&self, amendment: &Amendment, roster: &Roster) -> Result<Change, Refusal> {
+    pub fn amend(&self, amendment: &Amendment, case: &Case) -> Result<Change, Refusal> {
         let none = Register::default();
         let before = self.register.as_deref().unwrap_or(&none);
-        let after = before.amended(amendment, roster)?;
+        let after = before.amended(amendment, case.roster)?;
         // Whoever is on a turbine is watched over by way of their vessel.
         let keeps_vessel =
             |name: &str, vessel: for<'a> fn(&'a Register, &str) -> Option<&'a String>| {
@@ -544,7 +562,24 @@ impl Work {
                 }
             }
         }
+        if case.edition >= Edition::Rules7 {
+            self.ensure_no_key_returns(before, amendment)?;
+            self.ensure_crews_stay(before, &after)?;
+        }
         Ok(Change::Register(after))
+    }
+
+    /// An old sheet has the keys of phones that have been lost since.
+    fn ensure_no_key_returns(
+        &self,
+        before: &Register,
+        amendment: &Amendment,
+    ) -> Result<(), Refusal> {
+        amendment.people.iter().try_for_each(|row| {
+            let returns = row.key.as_ref().is_some_and(|key| self.ended_keys.contains(key))
+                && before.people().all(|it| it.key != row.key);
+            Flaw::EndedKey.unless(!returns, &row.name)
+        })
     }
 
     /// The lockout of a grant that the stewards name, if it is as they were shown.
@@ -570,12 +605,12 @@ impl Work {
     }
 
     /// What a request is about, as things stand before it.
-    pub fn scope(&self, request: &Request) -> Scope {
+    pub fn scope(&self, request: &Request, edition: Edition) -> Scope {
         let decision = &request.decision;
         let cited = match decision {
             Decision::Retraction(Retracted::Turbine(name)) => self.lockouts.on(name),
             Decision::Retraction(Retracted::Lockout(id)) => {
-                self.lockouts.around(*id).or_else(|| self.lockouts.all_like(*id).next())
+                self.lockouts.around(*id).or_else(|| self.lockouts.all_like(*id, edition).next())
             }
             _ => decision.cites().and_then(|grant| self.lockouts.around(grant)),
         };
@@ -586,7 +621,7 @@ impl Work {
                 Some(listed.map_or(turbine, |it| &it.name))
             }
             Decision::Retraction(it @ Retracted::Turbine(name)) => {
-                self.retracted(it).ok().or(Some(name))
+                self.retracted(it, edition).ok().or(Some(name))
             }
             Decision::Restore(it) => Some(&it.turbine),
             Decision::Doubt(it) if matches!(**it, Doubt::Turbine(_)) => Some(it.name()),
@@ -625,11 +660,15 @@ impl Work {
     }
 
     /// Who may board, if the decision at `position` changed this turbine and left it safe to.
-    pub fn boarding(&self, turbine: &str, position: u64, time: Timestamp) -> Option<Boarding> {
+    pub fn boarding(&self, turbine: &str, position: u64, case: &Case) -> Option<Boarding> {
+        let &Case { time, edition, .. } = case;
         let lockout = self.lockouts.on(turbine).filter(|it| it.changed_at == position)?;
-        let (isolated, Aboard { crew, mut people, .. }) =
-            (lockout.boarding(time)?, lockout.aboard());
-        people.retain(|person| self.is_dispatched(lockout, person));
-        Some(Boarding { crew: crew?, people, isolated })
+        let (isolated, crew) = (lockout.boarding_by(edition, time)?, lockout.aboard().crew?);
+        Some(Boarding { crew, people: self.permitted(lockout), isolated })
+    }
+
+    pub fn permitted(&self, lockout: &Lockout) -> Vec<String> {
+        let locked_on = lockout.locks.iter().map(|it| &it.person);
+        locked_on.filter(|person| self.is_dispatched(lockout, person)).cloned().collect()
     }
 }

@@ -5,54 +5,89 @@
 //!
 //! A retraction only protects. So all that is asked of a person's signature is that it is theirs
 //! and has not served before: not its age, nor the page that it was made on, nor that their key has
-//! outlasted its wait in a cut.
+//! outlasted its wait in a cut. Nobody in a cut can know that their key has ended, so even one that
+//! had counts, but only on a turbine where its owner is at work: a thief can't stop all the others.
+//!
+//! One that would bar no turbine is refused, so `final` always means that some turbine is barred.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Timestamp};
+use tidewatch_fleet::Hash;
 
 use super::{Case, Work};
-use crate::{PersonalKey, Refusal, Register, Retracted, Role, Signer, is_same_name};
+use crate::edition::Edition;
+use crate::lockouts::{Change, RetractedId};
+use crate::{Isolation, PersonalKey, Refusal, Retracted, Role, Signer, is_same_name};
 
-/// Ten times the longest cut that we plan for.
-const ENDED_KEY_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
-
-/// Each person's last key before their present one, and when it ended.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct EndedKeys(BTreeMap<String, (PersonalKey, Timestamp)>);
-
-impl EndedKeys {
-    pub fn redate(&mut self, now: Timestamp) {
-        self.0.values_mut().for_each(|(_, ended)| *ended = now.min(*ended));
-    }
-
-    pub fn note(&mut self, before: &Register, after: &Register, now: Timestamp) {
-        self.0.retain(|_, (_, ended)| now.since(*ended) <= ENDED_KEY_KEPT);
-        for person in before.people() {
-            if let Some(key) = &person.key
-                && !after.person(&person.name).is_ok_and(|it| it.key == person.key)
-            {
-                self.0.insert(person.name.clone(), (key.clone(), now));
-            }
-        }
-    }
+/// Someone whose signature on a retraction holds.
+pub(super) struct Reporter<'a> {
+    pub name: &'a String,
+    pub key: &'a PersonalKey,
+    /// That key had ended when they signed.
+    is_late: bool,
 }
 
 impl Work {
-    /// The person who has signed a retraction, and with which key.
-    pub(super) fn reporter<'a>(&'a self, case: &Case<'a>) -> Option<(&'a String, &'a PersonalKey)> {
+    fn signer<'a>(&'a self, case: &Case<'a>) -> Option<Reporter<'a>> {
         let (register, (name, signature)) =
             (self.register.as_deref()?, case.request.signatures().first()?);
         let person = register.person(name).ok();
         let name = person.map_or(name, |it| &it.name);
-        let signed_at = case.request.intended(case.made);
-        let ended = self.ended_keys.0.get(name).filter(|(_, ended)| signed_at <= *ended);
+        let ended = self.ended_keys.last_of(name, case.time, case.edition);
+        let ended = ended.map(|(key, ended)| (key, case.request.intended(case.made) > *ended));
+        let ended = ended.filter(|&(_, is_late)| !is_late || case.edition >= Edition::Rules7);
         let mut keys =
-            person.and_then(|it| it.key.as_ref()).into_iter().chain(ended.map(|it| &it.0));
-        let key = keys.find(|key| self.holds(case, signature, key))?;
-        (!self.spent.remembers(key, self.challenge(case).1)).then_some((name, key))
+            person.and_then(|it| Some((it.key.as_ref()?, false))).into_iter().chain(ended);
+        let (key, is_late) = keys.find(|(key, _)| self.holds(case, signature, key))?;
+        let is_fresh = !self.spent.remembers(key, self.challenge(case).1);
+        is_fresh.then_some(Reporter { name, key, is_late })
+    }
+
+    /// The person whose signature counts, for some turbine that it could mean.
+    pub(super) fn reporter<'a>(&'a self, it: &Retracted, case: &Case<'a>) -> Option<Reporter<'a>> {
+        let is_at_work = |name| {
+            self.meanings(it, case).is_ok_and(|all| all.iter().any(|it| self.works_on(name, it)))
+        };
+        self.signer(case).filter(|it| !it.is_late || is_at_work(it.name))
+    }
+
+    /// They have a grant on it, or their crew has.
+    fn works_on(&self, person: &String, turbine: &str) -> bool {
+        self.lockouts.on(turbine).into_iter().flat_map(|it| it.as_holds()).any(|grant| {
+            grant.owner.person() == Some(person)
+                || grant.crew().is_some_and(|crew| self.is_of_crew(person, crew))
+        })
+    }
+
+    /// Whose it is, unless it is a plant's. With no signature that counts, that is a token at a node.
+    fn speaker(&self, it: &Retracted, case: &Case) -> Option<String> {
+        self.reporter(it, case).map(|it| it.name.clone()).or_else(|| {
+            let node = &case.roster.get(case.author)?.name;
+            (case.request.is_by_a_person() && case.edition >= Edition::Rules7)
+                .then(|| format!("{} at {node}", case.request.operator))
+        })
+    }
+
+    pub(super) fn retract(
+        &self,
+        it: &Retracted,
+        word: Isolation,
+        case: &Case,
+    ) -> Result<Change, Refusal> {
+        let (turbines, person) = (self.readings(it, case)?, self.speaker(it, case));
+        match self.id_to_remember(it, case) {
+            Some(id) => Ok(Change::RetractId { turbines, word, named: RetractedId { id, person } }),
+            None => self.lockouts.retract(turbines, word, person),
+        }
+    }
+
+    /// For one that was refused since no live grant has its id. That may be a lockout's which is on
+    /// its way, and which then begins barred all the same.
+    pub fn await_lockout(&mut self, it: &Retracted, case: &Case) {
+        if let Some(id) = self.id_to_remember(it, case)
+            && case.edition >= Edition::Rules7
+        {
+            let person = self.speaker(it, case);
+            self.lockouts.remember_id(case.author, RetractedId { id, person });
+        }
     }
 
     /// As [`Work::still_to_sign`].
@@ -63,6 +98,7 @@ impl Work {
     ) -> Result<Vec<Signer>, Refusal> {
         let verdict = self.readings(it, case).map(|_| Vec::new());
         match (verdict, case.request.consent.as_ref().map(|it| &it.signatures[..])) {
+            (verdict, _) if case.request.is_by_hand() && case.edition >= Edition::Rules7 => verdict,
             (Err(Refusal::NotPlatform), Some([])) => Ok(vec![Signer::Role(Role::Technician)]),
             (Err(Refusal::NotPlatform), Some([(person, _), ..])) => {
                 Err(match self.has_spent_signature(case) {
@@ -75,10 +111,15 @@ impl Work {
     }
 
     /// The turbine that a retraction is about. A lockout may be older than the register.
-    pub fn retracted<'a>(&'a self, retracted: &'a Retracted) -> Result<&'a String, Refusal> {
+    pub fn retracted<'a>(
+        &'a self,
+        retracted: &'a Retracted,
+        edition: Edition,
+    ) -> Result<&'a String, Refusal> {
         match retracted {
             Retracted::Lockout(id) => {
-                Ok(&self.lockouts.all_like(*id).next().ok_or(Refusal::NoSuchLockout)?.turbine)
+                let live = self.lockouts.all_like(*id, edition).next();
+                Ok(&live.ok_or(Refusal::NoSuchLockout)?.turbine)
             }
             Retracted::Turbine(name) => match (self.lockouts.on(name), &self.register) {
                 (Some(lockout), _) => Ok(&lockout.turbine),
@@ -88,16 +129,21 @@ impl Work {
         }
     }
 
-    /// All that a name could mean, of what its author may speak for. In doubt, none is isolated.
-    pub fn readings(&self, retracted: &Retracted, case: &Case) -> Result<Vec<String>, Refusal> {
-        let &Case { roster, author, request, .. } = case;
-        let signed_for = request.consent.as_ref().and_then(|it| it.turbine.as_ref());
-        let mut all = match (self.retracted(retracted), &self.register) {
-            (Err(Refusal::NoSuchLockout), Some(register))
-                if let Some(row) = signed_for.and_then(|it| register.turbine(it).ok()) =>
-            {
-                vec![&row.name]
-            }
+    /// The row whose name its signer read, whatever their node put in the request.
+    fn signed_for(&self, case: &Case) -> Option<&String> {
+        let name = case.request.consent.as_ref()?.turbine.as_ref()?;
+        Some(&self.register().ok()?.turbine(name).ok()?.name)
+    }
+
+    /// All that it could mean. In doubt, none is isolated.
+    fn meanings<'a>(
+        &'a self,
+        retracted: &'a Retracted,
+        case: &Case,
+    ) -> Result<Vec<&'a String>, Refusal> {
+        let &Case { roster, author, edition, .. } = case;
+        let mut all = match (self.retracted(retracted, edition), &self.register) {
+            (Err(Refusal::NoSuchLockout), _) if let Some(row) = self.signed_for(case) => vec![row],
             // Its node knew only the id. Which turbine that was is forgotten, so it is all of its own.
             (Err(Refusal::NoSuchLockout), Some(register)) => {
                 let name = roster.get(author).map(|member| &member.name);
@@ -124,19 +170,30 @@ impl Work {
                 all.extend(rows.map(|row| &row.name));
             }
             Retracted::Lockout(id) => {
-                all.extend(self.lockouts.all_like(*id).skip(1).map(|lockout| &lockout.turbine))
+                all.extend(self.lockouts.all_like(*id, edition).skip(1).map(|it| &it.turbine))
             }
         }
-        if self.reporter(case).is_none() {
-            all.retain(|it| self.speaks_for(case, it));
-        } else if let Some(row) = signed_for.and_then(|it| self.register().ok()?.turbine(it).ok())
-            && !all.iter().any(|it| is_same_name(it, &row.name))
-        {
-            // It is the name that they read, whatever their node put in the request.
-            all.push(&row.name);
+        Ok(all)
+    }
+
+    /// Those of them that its author or its signer may speak for.
+    pub fn readings(&self, retracted: &Retracted, case: &Case) -> Result<Vec<String>, Refusal> {
+        let mut all = self.meanings(retracted, case)?;
+        match self.reporter(retracted, case) {
+            None => all.retain(|it| self.speaks_for(case, it)),
+            Some(Reporter { name, is_late: true, .. }) => {
+                all.retain(|it| self.speaks_for(case, it) || self.works_on(name, it))
+            }
+            Some(_) => {
+                let is_new = |row: &&String| !all.iter().any(|it| is_same_name(it, row));
+                all.extend(self.signed_for(case).filter(is_new));
+            }
         }
-        if all.is_empty() && self.id_to_remember(retracted, case).is_none() {
-            return Err(Refusal::NotPlatform);
+        if all.is_empty() {
+            self.id_to_remember(retracted, case).ok_or(Refusal::NotPlatform)?;
+            if case.edition >= Edition::Rules7 {
+                return Err(Refusal::NoSuchLockout);
+            }
         }
         Ok(all.into_iter().cloned().collect())
     }
@@ -145,7 +202,7 @@ impl Work {
     /// to be. A platform's own turbines are covered by their names.
     pub(super) fn id_to_remember(&self, retracted: &Retracted, case: &Case) -> Option<Hash> {
         let Retracted::Lockout(id) = retracted else { return None };
-        (self.register.is_none() || self.reporter(case).is_some()).then_some(*id)
+        (self.register.is_none() || self.reporter(retracted, case).is_some()).then_some(*id)
     }
 
     /// Its platform may, and so may whoever gave the word before there was a register to name one.

@@ -82,13 +82,15 @@ fn nobody_who_is_on_a_turbine_loses_their_vessel() {
         ..person("ada", Role::Technician)
     };
     let (mut fleet, id, _) = Fleet::at_work();
+    let crews = vec![crew("C1", Some("p003")), crew("C2", Some("p004"))];
+    fleet
+        .change(Amendment { crews, people: vec![ada(Some("C2"))], ..Amendment::default() })
+        .unwrap();
     fleet.lock_on(id, "ada");
     let mut change = |crews, people| {
         let rows = Amendment { crews, people, ..Amendment::default() };
         fleet.ask(0, &["cat", "cy"], Decision::Register(Box::new(rows))).map(drop)
     };
-    change(vec![crew("C1", Some("p003")), crew("C2", Some("p004"))], vec![ada(Some("C2"))])
-        .unwrap();
     for (crews, people, name) in [
         (vec![crew("C1", None)], vec![], "C1"),
         (vec![crew("C1", Some("p001"))], vec![], "C1"),

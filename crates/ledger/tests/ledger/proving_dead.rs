@@ -114,7 +114,7 @@ fn once_it_has_lapsed_a_retracted_turbine_that_needed_no_word_still_needs_one() 
 }
 
 #[test]
-fn the_platforms_word_stands_beside_it() {
+fn the_platforms_word_stands_beside_it_and_is_given_again_once_it_has_lapsed() {
     let (mut fleet, lockout) = awaiting_a_word();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
     let source = Some("mqtt".into());
@@ -122,5 +122,7 @@ fn the_platforms_word_stands_beside_it() {
     assert_eq!(fleet.live().isolation.as_ref().unwrap().source.as_deref(), Some("mqtt"));
     assert!(matches!(basis(&fleet), Some(Basis::ProvedDead(_))));
     fleet.wait(HOUR * 2);
-    assert_eq!(basis(&fleet), Some(Basis::Platform));
+    assert_eq!(basis(&fleet), None, "it is safe, and its last permit has lapsed");
+    fleet.decide(PLATFORM, Decision::Isolation { lockout, after: None, source: None }).unwrap();
+    assert_eq!([basis(&fleet), permit(&fleet)], [Some(Basis::Platform), Some(Basis::Platform)]);
 }

@@ -86,7 +86,7 @@ fn the_plant_alone_does_not_overrule_a_person() {
     // Not by way of a retraction of its own either.
     fleet.decide(PLATFORM, retraction("T002")).unwrap();
     let reported = Refusal::ReportedLive { person: "ada".into() };
-    assert_eq!(fleet.decide(PLATFORM, word(&fleet)), Err(reported));
+    assert_eq!(fleet.decide(PLATFORM, word(&fleet)), Err(reported.clone()));
     assert_eq!(fleet.ask(PLATFORM, &["bo"], word(&fleet)), Err(Refusal::NotSupervisor));
     assert_eq!(fleet.ask(VESSEL, &["sam"], word(&fleet)), Err(Refusal::NotPlatform));
     fleet.ask(PLATFORM, &["sam"], word(&fleet)).unwrap();
@@ -94,7 +94,7 @@ fn the_plant_alone_does_not_overrule_a_person() {
 
     fleet.ask(VESSEL, &["ada"], retraction("T002")).unwrap();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
-    fleet.decide(PLATFORM, word(&fleet)).unwrap();
+    assert_eq!(fleet.decide(PLATFORM, word(&fleet)), Err(reported));
 }
 
 #[test]
@@ -118,7 +118,9 @@ fn no_plant_overrules_a_person_under_a_later_lockout_either() {
         let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
         assert_eq!(fleet.decide(PLATFORM, word(id)).unwrap_err().code(), "reported_live");
         if is_answered {
-            fleet.ask(PLATFORM, &["sam"], word(id)).unwrap();
+            let (lockout, after) = (id, fleet.live().retraction);
+            let knowing = Decision::Isolation { lockout, after, source: None };
+            fleet.ask(PLATFORM, &["sam"], knowing).unwrap();
         }
         fleet.ask(0, &["sam"], Decision::Release { lockout: id }).unwrap();
     }

@@ -218,7 +218,7 @@ fn a_key_that_was_replaced_is_made_void_once_and_only_on_a_controllers_recent_si
     );
     assert!(!void(&mut new, "sue", "sue", &sound) && !void(&mut new, "sam", "another", &sound));
     assert!(void(&mut new, "sam", "sam", &sound));
-    new.enact(Act::Register(founding_people().into())).unwrap();
+    new.enrol_again("sam");
     assert!(!void(&mut new, "sam", "sam", &sound));
 }
 
@@ -248,7 +248,7 @@ fn a_void_key_that_is_enrolled_again_is_not_then_put_in_doubt() {
     let void = Void { person: "sam".into(), key: public("sam"), by };
     let void = new.sign(SURVIVOR, Decision::Void(void.into()));
     assert_eq!(new.order(&[&void]), [Ok(void.id())]);
-    new.enact(Act::Register(founding_people().into())).unwrap();
+    new.enrol_again("sam");
     assert!(!doubt(&mut new, &Doubt::Key { person: "sam".into(), key: public("sam") }));
     assert!(doubt(&mut new, &Doubt::Key { person: "sue".into(), key: public("sue") }));
     new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
@@ -348,7 +348,9 @@ fn a_liar_that_doubts_every_key_stops_no_protection_and_the_stewards_undo_it() {
     new.ask(0, &["sue"], lockout("T001")).unwrap();
     let lock = new.lock_on(id, "ada");
     new.ask(0, &["cat"], Decision::Revoke { person: "bo".into() }).unwrap();
-    new.enact(Act::Register(founding_people().into())).unwrap();
+    let mut rows = founding_people();
+    rows.people.retain(|it| it.name != "bo");
+    new.enact(Act::Register(rows.into())).unwrap();
     new.ask(0, &["ada"], Decision::LockOff { lock }).unwrap();
 }
 

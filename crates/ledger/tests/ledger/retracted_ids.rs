@@ -1,4 +1,5 @@
-//! A retraction that names a lockout by its id can be ordered before that lockout.
+//! A retraction that names a lockout by its id can be ordered before that lockout. If it bars nothing
+//! by then it is refused, and that lockout begins barred all the same.
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Decision, Refusal, Retracted};
@@ -19,9 +20,10 @@ fn it_holds_for_that_lockout_and_its_turbines_next_however_many_ids_another_memb
             fleet.decide(0, lockout("T9")).unwrap();
         }
         let pending = fleet.sign(0, lockout("T1"));
-        fleet.decide(1, by_eight_digits(pending.id())).unwrap();
+        assert_eq!(fleet.decide(1, by_eight_digits(pending.id())).is_ok(), has_a_live_lockout);
         for number in 0..300 {
-            fleet.decide(2, by_eight_digits(Hash::of("made up", &number))).unwrap();
+            let made_up = by_eight_digits(Hash::of("made up", &number));
+            assert_eq!(fleet.decide(2, made_up).is_ok(), has_a_live_lockout);
         }
         let id = fleet.order(&[&pending])[0].clone().unwrap();
         let sent = fleet.decide(0, dispatch(id, "C1")).unwrap();
@@ -41,7 +43,7 @@ fn it_holds_for_that_lockout_and_its_turbines_next_however_many_ids_another_memb
 fn a_later_word_answers_it_for_good() {
     let mut fleet = Fleet::of(4);
     let pending = fleet.sign(0, lockout("T1"));
-    fleet.decide(1, by_eight_digits(pending.id())).unwrap();
+    assert_eq!(fleet.decide(1, by_eight_digits(pending.id())), Err(Refusal::NoSuchLockout));
     let id = fleet.order(&[&pending])[0].clone().unwrap();
     fleet.decide(1, Decision::Isolation { lockout: id, after: None, source: None }).unwrap();
     fleet.decide(0, dispatch(id, "C1")).unwrap();
@@ -56,7 +58,7 @@ fn with_a_register_a_persons_holds_and_that_of_a_node_with_no_turbine_does_not()
         let pending = fleet.sign_request(0, request);
         let word = by_eight_digits(pending.id());
         match is_signed {
-            true => _ = fleet.ask(3, &["ada"], word).unwrap(),
+            true => assert_eq!(fleet.ask(3, &["ada"], word), Err(Refusal::NoSuchLockout)),
             false => assert_eq!(fleet.decide(3, word), Err(Refusal::NotPlatform)),
         }
         fleet.order(&[&pending])[0].clone().unwrap();

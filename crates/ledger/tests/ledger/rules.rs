@@ -3,7 +3,7 @@ use tidewatch_ledger::{Act, Decision, Refusal, Succession};
 
 use crate::fleet::{Fleet, MINUTE};
 
-fn announce(fleet: &mut Fleet, member: u16, rules: u16) {
+pub fn announce(fleet: &mut Fleet, member: u16, rules: u16) {
     let proposal = fleet.sign(member, Decision::Announce(rules));
     assert_eq!(fleet.order(&[&proposal]), [], "an announcement leaves no entry");
 }

@@ -83,6 +83,14 @@ impl Fleet {
         request
     }
 
+    /// For a draft that was made at a node which knew less than this ledger.
+    pub fn sign_as_person(&self, via: u16, name: &str, request: &mut Request) {
+        let fleet = self.ledger.first_fleet();
+        let challenge = request.challenge(fleet, MemberId(via));
+        let signature = PersonalSignature::sign(&Crypto::new(fleet), &key(name), challenge);
+        request.consent.as_mut().unwrap().signatures.push((name.into(), signature));
+    }
+
     pub fn submit(&mut self, via: u16, request: Request) -> Result<Hash, Refusal> {
         let proposal = self.sign_request(via, request);
         self.order(&[&proposal]).remove(0)
@@ -95,6 +103,17 @@ impl Fleet {
 
     pub fn lock_on(&mut self, lockout: Hash, name: &str) -> Hash {
         self.ask(1, &[name], Decision::LockOn { lockout, person: name.into() }).unwrap()
+    }
+
+    /// With the key that they were founded with.
+    pub fn enrol_again(&mut self, name: &str) {
+        let (person, key) = (name.to_string(), public(name));
+        self.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
+        self.ask(0, &[name, "cat", "cy"], Decision::Enrol { person, key }).unwrap();
+    }
+
+    pub fn change(&mut self, rows: Amendment) -> Result<Hash, Refusal> {
+        self.ask(0, &["cat", "cy"], Decision::Register(rows.into()))
     }
 
     pub fn live(&self) -> &Lockout {

@@ -138,7 +138,7 @@ fn a_node_that_had_it_signed_twice_can_not_play_the_one_that_was_not_withdrawn()
     let shown = fleet.sign_request(HERE, shown);
     fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
     fleet.wait(Duration::from_secs(60));
-    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignerTookBack));
     assert_eq!(fleet.ask(HERE, &["ada"], off).map(drop), Ok(()), "she may sign again");
 }
 
@@ -166,7 +166,7 @@ fn a_second_try_goes_with_the_first_whatever_its_node_or_its_kind() {
         let shown = fleet.sign_request(HERE, shown);
         fleet.ask(1, &signers[signers.len() - 1..], withdraw(&shown)).unwrap();
         let verdicts = [fleet.submit(HERE, here), fleet.submit(THERE, there)];
-        if verdicts.iter().all(|it| *it == Err(Refusal::SignatureUsed)) {
+        if verdicts.iter().all(|it| *it == Err(Refusal::SignerTookBack)) {
             fleet.ask(THERE, signers, decision.clone()).expect("they may sign again");
         } else {
             survivors.push(decision.kind());
@@ -189,7 +189,7 @@ fn an_old_withdrawal_that_was_kept_back_does_not_undo_a_later_one() {
     let shown = fleet.sign_request(HERE, shown);
     fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
     fleet.order(&[&old]);
-    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignerTookBack));
 }
 
 #[test]
@@ -209,7 +209,7 @@ fn a_second_try_is_void_though_its_node_kept_the_lock_itself_back() {
         fleet.ask(HERE, &["bo"], withdraw(&his)).unwrap();
     }
     assert_eq!(fleet.order(&[&on]), [Ok(on.id())]);
-    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignerTookBack));
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! What someone should look at: people on a turbine whose vessel is dark, work that is overdue,
-//! people on a turbine that is not known to be isolated, and locks where nobody was sent.
+//! people on a turbine that is not known to be isolated, locks where nobody was sent, and a NOT
+//! isolated that did not count.
 //!
-//! An alarm is worked out from the ledger and from whom this node hears, each time that it is asked
+//! An alarm is worked out from the order and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Now};
-use tidewatch_ledger::{Astray, Hold, Lockout, Stray};
+use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Stray};
 use tidewatch_node::presence::vessels_of;
 use tidewatch_node::{Isolation, Node};
 use utoipa::ToSchema;
@@ -17,6 +18,7 @@ use utoipa::ToSchema;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
+use super::unheeded::Unheeded;
 use super::{Api, IsolationState, Problem, Time};
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
@@ -57,14 +59,19 @@ pub enum AlarmKind {
     Overdue,
     /// The fleet before a refounding had a lockout or people on it, which nobody has accounted for.
     Held,
+    /// Someone said NOT isolated, and the order refused it or could not tell of which turbine. It
+    /// stands until that is said again and counts, or for twelve hours.
+    Unheeded,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     pub kind: AlarmKind,
+    /// For `unheeded` it may be just what was given: an id, or a name that no register has.
     pub turbine: String,
-    #[schema(value_type = String)]
-    pub lockout: Hash,
+    /// Only `unheeded` may have none.
+    #[schema(value_type = Option<String>)]
+    pub lockout: Option<Hash>,
     pub crew: Option<String>,
     /// Those with a lock on.
     pub people: Vec<String>,
@@ -83,9 +90,12 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
+    let unheeded = api.unheeded.borrow().clone();
     api.read(Tense::Past, staleness, move |node, status, now| {
-        let current = status.state == tidewatch_node::State::Live && !is_unsure(node, now);
-        Ok(Json(Alarms { current, as_of: status.as_of.into(), alarms: standing(node, now) }))
+        let is_live = status.state == tidewatch_node::State::Live;
+        let current = is_live && unheeded.is_read && !is_unsure(node, now);
+        let alarms = standing(node, now, &unheeded);
+        Ok(Json(Alarms { current, as_of: status.as_of.into(), alarms }))
     })
     .await
 }
@@ -99,10 +109,11 @@ fn is_unsure(node: &Node, now: Now) -> bool {
             .any(|vessel| node.contact(now, vessel).is_unsure)
 }
 
-pub(super) fn standing(node: &Node, now: Now) -> Vec<Alarm> {
+pub(super) fn standing(node: &Node, now: Now, unheeded: &Unheeded) -> Vec<Alarm> {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let strays = ledger.strays(node.alarm_time(now)).into_iter().map(stray_lock);
-    ledger.lockouts().flat_map(|it| raised(node, now, it, isolation(it))).chain(strays).collect()
+    let of_lockouts = ledger.lockouts().flat_map(|it| raised(node, now, it, isolation(it)));
+    of_lockouts.chain(strays).chain(unheeded.alarms(ledger)).collect()
 }
 
 fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
@@ -116,7 +127,7 @@ fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
     Alarm {
         kind: AlarmKind::StrayLock,
         turbine: turbine.clone(),
-        lockout: lockout.id,
+        lockout: Some(lockout.id),
         crew: lockout.dispatch.as_ref().map(|it| it.crew.clone()),
         people: vec![person.clone()],
         vessel: None,
@@ -129,7 +140,7 @@ fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
 pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
     let retracted = node.being_retracted();
     let not_isolated = standing.iter().filter(|it| matches!(it.kind, AlarmKind::NotIsolated));
-    not_isolated.filter(|it| retracted.contains(&it.lockout)).count()
+    not_isolated.filter(|it| it.lockout.is_some_and(|id| retracted.contains(&id))).count()
 }
 
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
@@ -141,7 +152,16 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
     let people = Vec::from_iter(grants.iter().filter_map(Hold::person).cloned());
     let alarm = |kind, since, vessel, detail| {
         let (turbine, people) = (turbine.clone(), people.clone());
-        Alarm { kind, turbine, lockout: lockout.id, crew: None, people, vessel, since, detail }
+        Alarm {
+            kind,
+            turbine,
+            lockout: Some(lockout.id),
+            crew: None,
+            people,
+            vessel,
+            since,
+            detail,
+        }
     };
     // If it is about no crew of its own, it is about all.
     let about = |is_cause: &dyn Fn(&Hold) -> bool| {
@@ -184,12 +204,13 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
             };
             let detail =
                 format!("People are recorded on {turbine}, and their vessel {name} {how}.");
-            let is_its = |it: &Hold| {
-                [it.crew().and_then(|crew| ledger.vessel_of(crew)), it.owner.member()]
-                    .contains(&Some(vessel))
-            };
             let dark = alarm(AlarmKind::VesselDark, last_heard, Some(name), detail);
-            alarms.extend(for_each_crew(dark, about(&is_its)));
+            let crews = passengers(ledger, &grants, vessel).into_iter();
+            alarms.extend(crews.map(|(crew, people)| Alarm {
+                crew: Some(crew),
+                people,
+                ..dark.clone()
+            }));
         }
     }
     let due = grants.iter().filter_map(|it| it.due).min();
@@ -205,6 +226,23 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         alarms.extend(for_each_crew(alarm(AlarmKind::Overdue, None, None, detail), &grants));
     }
     alarms
+}
+
+/// The crews that this vessel must take off, each with those of it who have a lock on. After a relief
+/// that may be another crew than the one that is dispatched.
+fn passengers(ledger: &Ledger, grants: &[Hold], vessel: MemberId) -> BTreeMap<String, Vec<String>> {
+    let crew_of = |person: &String| ledger.register()?.person(person).ok()?.crew.as_ref();
+    let listed = |crew: &String| Some(&ledger.register()?.crew(crew).ok()?.name);
+    let mut crews = BTreeMap::<_, Vec<_>>::new();
+    for grant in grants {
+        if let Some(crew) = grant.crew().or_else(|| crew_of(grant.person()?))
+            && [ledger.vessel_of(crew), grant.owner.member()].contains(&Some(vessel))
+        {
+            let crew = listed(crew).unwrap_or(crew).clone();
+            crews.entry(crew).or_default().extend(grant.person().cloned());
+        }
+    }
+    crews
 }
 
 /// A turbine that is held can have several. With none, it is raised once.

@@ -286,6 +286,9 @@ pub struct Subject {
     pub release: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub isolated: Option<bool>,
+    /// A false that is a person's, though no signature on it counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_hand: Option<bool>,
     /// The position of the retraction that a word of "isolated" names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<u64>,

@@ -56,8 +56,9 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
+    let unheeded = api.unheeded.borrow().clone();
     let alarms = api.node.with(move |node, now, _| {
-        let standing = alarms::standing(node, now);
+        let standing = alarms::standing(node, now, &unheeded);
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();

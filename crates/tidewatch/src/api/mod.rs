@@ -43,6 +43,7 @@ mod status;
 mod time;
 mod traffic;
 mod trend;
+mod unheeded;
 mod unions;
 mod values;
 mod vitals;
@@ -109,6 +110,7 @@ pub struct Api {
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     traffic: tokio::sync::watch::Sender<Traffic>,
+    unheeded: tokio::sync::watch::Sender<unheeded::Unheeded>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
 }
@@ -138,10 +140,12 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         limits: Arc::default(),
         drafts: Arc::default(),
         traffic: Default::default(),
+        unheeded: Default::default(),
         uplinks: config.uplinks().into(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
+    tokio::spawn(unheeded::follow(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(keeping::run_errands(api.clone(), retention));

@@ -73,7 +73,9 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
         api.read(Tense::Present, current, move |node, _, now| {
             let lockout = lockouts::find(node, &given)?;
             match node.isolation(now)(lockout) {
-                _ if node.boardable(now)(lockout) => Ok((lockout.changed_at, node.alarm_time(now))),
+                _ if node.boardable(now)(lockout) => {
+                    Ok((lockout.changed_at, node.alarm_time(now), node.ledger().permitted(lockout)))
+                }
                 known if known.allows_boarding() => Err(not_safe()),
                 other if other.is_awaited() && Some(Instant::now()) < patience => {
                     Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
@@ -82,13 +84,13 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
             }
         })
     };
-    let (position, _) = last_change().await?;
+    let (position, ..) = last_change().await?;
     let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
     let id = entries.await??.first().ok_or_else(not_safe)?.proposal.id();
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
-    let (latest, checked) = last_change().await?;
+    let (latest, checked, permitted) = last_change().await?;
     if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
@@ -98,6 +100,12 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
     }
     let (leaf, code) = (permit.leaf.clone(), permit::encode(permit));
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
+    // Rules 6 let the register move someone who has a lock on.
+    if let Some(moved) = boarding.people.iter().find(|it| !permitted.contains(it)) {
+        return Err(refusal(format!(
+            "{moved} has left its crew since its last change. They must take their lock off first"
+        )));
+    }
     let board_by = checked.after(permit::BOARD_WITHIN);
     let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
     let qr = permit::qr(&code).map_err(|it| Problem::unprocessable("too_large", it))?;

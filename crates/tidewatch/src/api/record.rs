@@ -2,7 +2,8 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope, words,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Retracted, Scope,
+    words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -66,10 +67,19 @@ impl Record {
             position: Some(entry.position),
             agreed_time: Some(entry.agreed_time.into()),
             code: refusal.map(|refusal| refusal.code().into()),
-            detail: refusal.map(Refusal::to_string),
+            detail: refusal.map(|it| explained(it, entry.proposal.decision())),
             conflicts_with: refusal.and_then(Refusal::conflicts_with),
             ..Record::of(&entry.proposal, entry.scope.clone(), roster)
         }
+    }
+}
+
+fn explained(refusal: &Refusal, decision: &Decision) -> String {
+    match (refusal, decision) {
+        (Refusal::NoSuchLockout, Decision::Retraction(Retracted::Lockout(_))) => {
+            format!("{refusal}, so it barred no turbine. Say it again by the turbine's name")
+        }
+        _ => refusal.to_string(),
     }
 }
 
@@ -83,7 +93,7 @@ fn accused(evidence: &[Evidence]) -> MemberSet {
 
 fn subject(
     proposal: &Proposal,
-    Scope { turbine, crew, people, retracted, expelled, .. }: Scope,
+    Scope { turbine, crew, people, retracted, expelled, signed_by, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
     let request @ Request { decision, consent, .. } = proposal.request();
@@ -121,7 +131,8 @@ fn subject(
             Subject { lockout: Some(lockout), isolated: Some(true), after, ..none }
         }
         Decision::Retraction(_) => {
-            Subject { lockout: decision.cites(), isolated: Some(false), ..none }
+            let by_hand = (request.is_by_a_person() && signed_by.is_empty()).then_some(true);
+            Subject { lockout: decision.cites(), isolated: Some(false), by_hand, ..none }
         }
         Decision::Withdraw(enclosed) => {
             let withdrawn = enclosed.open().map(|it| it.decision().clone());

@@ -17,6 +17,7 @@ const STATES = {
 const RISKS = {
   not_isolated: { kind: "danger", several: "People may be on turbines that are not known to be isolated." },
   isolation_unknown: { kind: "danger", several: "People may be on turbines whose isolation is unknown." },
+  unheeded: { kind: "danger", several: "Turbines were said to be NOT isolated, and that did not count." },
   stray_lock: { kind: "danger", several: "People have locks on turbines that they were not sent to." },
   held: { kind: "danger", several: "People may be on turbines since before a refounding." },
   vessel_dark: { kind: "warning", several: "People are recorded on turbines, and their vessels are dark." },

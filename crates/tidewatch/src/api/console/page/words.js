@@ -73,7 +73,7 @@ export const provenBy = ({ by, countersigned_by: controller, until }) =>
 /** Always with the date, since a permit may be read on any later day. */
 export const permitTerms = ({ turbine, crew, people, isolated, proved_dead: provedDead, time, position }) => [
   `${turbine} was locked out, and safe for crew ${crew} to board.`,
-  people.length > 0 ? `Locks on: ${people.join(", ")}.` : "No personal lock was on.",
+  people.length > 0 ? `Locks on: ${people.join(", ")}.` : "Nobody of this crew had a lock on.",
   provedDead ? provenBy(provedDead) : isolated ? "Isolated, on its platform's word." : "No word from its platform, and none is required.",
   `Granted ${clock(time, 0)}, at position ${position}.`,
 ];

@@ -1,0 +1,19 @@
+//! Which rules a proposal is judged by.
+//!
+//! A proposal is judged again at each start and in a refounding, and must come out the same, down
+//! to the ledger's hash. So a verdict changes only for heads that begin under newer rules.
+
+use tidewatch_fleet::Roster;
+
+/// The ledger has one layout under them all.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Edition {
+    Rules6,
+    Rules7,
+}
+
+impl Edition {
+    pub fn of(roster: &Roster) -> Edition {
+        if roster.rules < 7 { Edition::Rules6 } else { Edition::Rules7 }
+    }
+}

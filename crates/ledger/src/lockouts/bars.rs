@@ -1,0 +1,95 @@
+//! What a retraction leaves behind: one bar for each turbine, under every spelling of its name.
+//!
+//! A bar belongs to the turbine, so it outlasts lockouts and may come before one. Only the platform's
+//! word lifts it. A proving suspends it, for that lockout and for as long as it lasts, unless the
+//! turbine has no platform that could ever give a word.
+//!
+//! A plant's bar makes each later lockout need a word. A person's is also shown by each, as a
+//! retraction at that lockout's own position, so whoever answers it has had to read of it. No
+//! plant's retraction takes the place of a person's.
+//!
+//! [`Lockouts::bar_on`] is the one reader, and [`Lockouts::set_bar`] the one writer.
+
+use super::{Lockout, Lockouts};
+use crate::names::readings;
+use crate::{Isolation, Register, canonical, has_same_readings};
+
+/// The greater takes more to answer.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Bar {
+    /// None if it is a plant's, or the ledger's own doubt.
+    pub person: Option<String>,
+}
+
+impl Lockouts {
+    /// The greatest of those that could be of this turbine.
+    fn bar_on(&self, turbine: &str) -> Option<Bar> {
+        self.retracted_as.all(turbine).map(|name| self.bar_under(name)).max()
+    }
+
+    fn bar_under(&self, name: &str) -> Bar {
+        Bar { person: self.reported.get(&self.report_key(name)).cloned() }
+    }
+
+    /// Rules 6 filed the person under the canonical name, which may have fewer readings.
+    fn report_key(&self, name: &str) -> String {
+        let (own, old) = (readings(name), canonical(name));
+        let is_old = !self.reported.contains_key(&own) && self.retracted_as.exactly(&old).is_none();
+        if is_old { old } else { own }
+    }
+
+    /// A bar that could be of another turbine too stays, until a word under its own spelling.
+    pub(super) fn set_bar(&mut self, turbine: &str, bar: Option<Bar>) {
+        let earlier = self.reported.remove(&self.report_key(turbine));
+        self.remember(turbine, bar.is_some());
+        if let Some(person) = bar.and_then(|it| it.person.or(earlier))
+            && self.retracted_as.exactly(turbine).is_some()
+        {
+            self.reported.insert(readings(turbine), person);
+        }
+    }
+
+    /// A word that was granted, whether it bars or lifts.
+    pub(super) fn hear(
+        &mut self,
+        turbine: &str,
+        word: &Isolation,
+        person: &Option<String>,
+        position: u64,
+    ) {
+        self.set_bar(turbine, (!word.isolated).then(|| Bar { person: person.clone() }));
+        let earlier = self.by_turbine.get(&self.key(turbine)).and_then(|it| it.reported_by.clone());
+        self.show(turbine, word, person.clone().or(earlier).filter(|_| !word.isolated), position);
+    }
+
+    /// A new lockout begins under the bar on its turbine, or on its id.
+    pub(super) fn inherit(&mut self, new: &mut Lockout, position: u64) {
+        if let Some(bar) = self.bar_on_id(new.id) {
+            self.set_bar(&new.turbine, Some(bar));
+        }
+        let Some(Bar { person }) = self.bar_on(&new.turbine) else { return };
+        new.needs_isolation = true;
+        if person.is_some() {
+            new.reported_by = person;
+            new.retract_at(position);
+        }
+    }
+
+    /// A register says which turbines a spelling could mean. Each gets the bar under its own name,
+    /// where its own word can lift it.
+    pub fn respell_bars(&mut self, register: &Register) {
+        let mut moves = Vec::new();
+        for row in register.turbines().map(|it| &it.name) {
+            let others = self.retracted_as.all(row).filter(|it| !has_same_readings(it, row));
+            moves.extend(others.map(|name| (name.clone(), row, self.bar_under(name))));
+        }
+        for (name, row, bar) in moves {
+            self.set_bar(&name, None);
+            self.set_bar(row, Some(bar));
+        }
+    }
+
+    pub fn is_barred_under_another_spelling(&self, turbine: &str) -> bool {
+        self.retracted_as.all(turbine).any(|name| !has_same_readings(name, turbine))
+    }
+}

@@ -1,0 +1,66 @@
+//! People's keys that were revoked or replaced, or whose owners were removed.
+//!
+//! For a while, each person's last may still have signed a retraction that is on its way. And none
+//! comes back by a row of the register: only an enrolment, which its holder signs before two
+//! controllers, can do that.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::Timestamp;
+
+use crate::edition::Edition;
+use crate::{PersonalKey, Register};
+
+/// Ten times the longest cut that we plan for.
+const RETRACTS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A lost phone a day for ten years, in about 300 KB. The oldest then goes.
+const KEYS_MAX: usize = 4096;
+
+/// With when each ended. A person's last is under their name. An earlier one is under a space and
+/// its fingerprint, which is nobody's name.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EndedKeys(BTreeMap<String, (PersonalKey, Timestamp)>);
+
+impl EndedKeys {
+    pub fn redate(&mut self, now: Timestamp) {
+        self.0.values_mut().for_each(|(_, ended)| *ended = now.min(*ended));
+    }
+
+    pub fn note(&mut self, before: &Register, after: &Register, now: Timestamp, edition: Edition) {
+        if edition == Edition::Rules6 {
+            self.0.retain(|_, (_, ended)| now.since(*ended) <= RETRACTS_FOR);
+        }
+        for person in before.people() {
+            if let Some(key) = &person.key
+                && !after.person(&person.name).is_ok_and(|it| it.key == person.key)
+                && let Some(earlier) = self.0.insert(person.name.clone(), (key.clone(), now))
+                && edition >= Edition::Rules7
+            {
+                self.0.insert(format!(" {}", earlier.0.fingerprint()), earlier);
+            }
+        }
+        while edition >= Edition::Rules7
+            && self.0.len() > KEYS_MAX
+            && let Some((oldest, _)) = self.0.iter().min_by_key(|(_, (_, ended))| *ended)
+        {
+            self.0.remove(&oldest.clone());
+        }
+    }
+
+    /// The one that may still sign this person's retraction, and when it ended.
+    pub fn last_of(
+        &self,
+        person: &str,
+        now: Timestamp,
+        edition: Edition,
+    ) -> Option<&(PersonalKey, Timestamp)> {
+        let counts = |ended| edition == Edition::Rules6 || now.since(ended) <= RETRACTS_FOR;
+        self.0.get(person).filter(|(_, ended)| counts(*ended))
+    }
+
+    pub fn contains(&self, key: &PersonalKey) -> bool {
+        self.0.values().any(|(it, _)| it == key)
+    }
+}
