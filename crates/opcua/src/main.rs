@@ -48,7 +48,12 @@ struct Args {
 
 fn main() -> Result<()> {
     logging::abort_on_panic();
-    let args = Args::parse();
+    let outcome = run(&Args::parse());
+    logging::flush();
+    outcome
+}
+
+fn run(args: &Args) -> Result<()> {
     logging::start()?;
     let Config { pki, stale_after_s, serve, source: sources } = &Config::read(&args.config)?;
     ensure!(serve.is_some() || !sources.is_empty(), "give it a [serve] or a [[source]]");

@@ -84,6 +84,21 @@ impl Node {
         Ok(id)
     }
 
+    /// For one that went ahead while its key was being looked up. Unless the key is in use, it now names
+    /// that one. [`Effect::Saved`] follows, as after [`Node::propose`].
+    pub fn note_key_of_retraction(
+        &mut self,
+        gone: Arc<Proposal>,
+        idempotency: &Idempotency,
+        out: &mut Vec<Effect>,
+    ) -> Result<Hash, ProposeError> {
+        if let Some(failure) = self.log.failure.clone() {
+            return Err(ProposeError::Disk(failure));
+        }
+        let key = (self.earlier(idempotency, out) == Ok(None)).then(|| idempotency.key.clone());
+        Ok(self.proposals.answer_with(gone, key, &mut self.log, out))
+    }
+
     pub fn expect_next_key(&mut self) {
         self.proposals.has_next_key = true;
     }

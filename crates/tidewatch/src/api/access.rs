@@ -18,6 +18,7 @@ use super::gate::{Gate, Need};
 use super::isolation::Word;
 use super::{Api, Asked, Problem};
 use crate::folder::tokens::{Bearer, Role};
+use crate::runtime::{Caller, Stopped};
 use crate::share::Claim;
 
 /// A read that takes longer has waited, and its token may have been revoked meanwhile.
@@ -46,38 +47,48 @@ pub async fn guard(
     let token = token.as_deref();
     let length = sent.size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64) as usize;
     let admitted = admit(&api, &head, token, length);
-    let is_exempt = |need| need == Need::Vital && length <= VITAL_BYTES_MAX;
-    let (body, _claim) = match bearer {
-        Ok(Some(bearer)) if admitted.is_ok() || is_exempt(need) => {
+    let (body, known_need, _claim) = match bearer {
+        Ok(Some(bearer)) if admitted.is_ok() || need == Need::Vital => {
             head.extensions.insert(bearer);
-            let body = body::read(sent, BODY_BYTES_MAX).await?;
+            // What is exempt is judged by the bytes that come, since a body need not say its length.
+            let room = if admitted.is_ok() { BODY_BYTES_MAX } else { VITAL_BYTES_MAX };
+            let body = match body::read(sent, room).await {
+                Ok(body) => body,
+                Err(problem) => return Err(admitted.err().unwrap_or(problem)),
+            };
             // The sender may have held the body back until after its token was revoked.
             let known_need = need_of(&api, &head, Some(&body)).await;
             if !body.is_empty() || known_need != need {
                 let bearer = bearer_of(&api.tokens, &head.headers, known_need).await?;
                 head.extensions.insert(bearer);
             }
-            (Body::from(body), if is_exempt(known_need) { None } else { admitted? })
+            let is_exempt = known_need == Need::Vital && body.len() <= VITAL_BYTES_MAX;
+            (Body::from(body), known_need, if is_exempt { None } else { admitted? })
         }
         // Nobody gets memory without a token.
         outsider => {
             body::discard(sent).await;
-            (outsider.map(|_| Body::empty())?, admitted?)
+            (outsider.map(|_| Body::empty())?, need, admitted?)
         }
     };
     let (is_read, headers) = (head.method.is_safe(), head.headers.clone());
     let answer = next.run(Request::from_parts(head, body));
+    let caller = api.limits.caller(token);
     let mut response = match token {
+        // The only vital write is a retraction.
+        Some(_) if !is_read && known_need == Need::Vital => {
+            Caller::Retraction.spawn(answer).await.map_err(|_| Stopped)?
+        }
         // What became of a write is always told, and is short.
-        Some(_) if !is_read => answer.await,
+        Some(_) if !is_read => caller.run(answer).await,
         Some(name) => {
-            let answer = api.limits.in_turn(token, answer).await;
+            let answer = api.limits.in_turn(token, caller.run(answer)).await;
             if began.elapsed() > HELD_BACK {
                 bearer_of(&api.tokens, &headers, need).await?;
             }
-            if is_exempt(need) { answer } else { api.limits.charge(name, answer).await? }
+            if need == Need::Vital { answer } else { api.limits.charge(name, answer).await? }
         }
-        None => api.limits.in_turn(None, answer).await,
+        None => api.limits.in_turn(None, caller.run(answer)).await,
     };
     // A cached "current" would be a lie.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -112,7 +123,7 @@ fn admit(
 
 /// Until its body has come, whatever may be a retraction is taken for one.
 async fn need_of(api: &Api, head: &Parts, body: Option<&[u8]>) -> Need {
-    let retracts = |body| serde_json::from_slice::<Asked>(body).is_ok_and(|it| it.retracts());
+    let retracts = |body| Asked::read(body).is_ok_and(|it| it.retracts());
     let is_vital = match (&head.method, &Vec::from_iter(head.uri.path().split('/').take(6))[..]) {
         (&Method::GET, ["", "v1", "status" | "whoami"]) => true,
         (&Method::POST, ["", "v1", "decisions" | "drafts"]) => body.is_none_or(retracts),

@@ -2,22 +2,27 @@
 
 use std::time::Duration;
 
+use axum::body::Bytes;
+use axum::extract::{self, FromRequest};
 use axum::http::HeaderMap;
 use serde::Deserialize;
+use serde_json::Value;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
     Aboard, Amendment, Approved, Decision, Enclosed, Entry, Override, PersonalKey,
     REASON_BYTES_MAX, Refusal, Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::decisions::{idempotency_key, known};
+use super::extract::Json;
 use super::isolation::Word;
 use super::register::{Changes, explain};
-use super::retracting::look_up;
 use super::short_id::ShortId;
 use super::{Api, Problem};
+use crate::runtime::LOOKUP_WAIT;
 
 /// A decision to propose. A field that its kind does not have is refused, not ignored: a mistyped
 /// `expires_in_s` must not quietly become the default.
@@ -148,7 +153,44 @@ enum Kind {
     },
 }
 
+impl<S: Send + Sync> FromRequest<S> for Asked {
+    type Rejection = Problem;
+
+    async fn from_request(request: extract::Request, state: &S) -> Result<Asked, Problem> {
+        Asked::read(&Bytes::from_request(request, state).await.map_err(Problem::invalid)?)
+    }
+}
+
 impl Asked {
+    pub(super) fn read(body: &[u8]) -> Result<Asked, Problem> {
+        Asked::read_retraction(body).map_or_else(|| Json::parse(body).map(|Json(it)| it), Ok)
+    }
+
+    /// A NOT isolated that says what it is about is taken, whatever else is wrong with its body.
+    fn read_retraction(body: &[u8]) -> Option<Asked> {
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Sent {
+            kind: Value,
+            isolated: Value,
+            turbine: Value,
+            lockout: Value,
+            signed: Value,
+            reason: Value,
+        }
+        let sent: Sent = serde_json::from_slice(body).ok()?;
+        let turbine = sent.turbine.as_str().filter(|it| !it.trim().is_empty()).map(String::from);
+        let lockout = ShortId::deserialize(&sent.lockout).ok();
+        let is_one = (sent.kind == "isolation" || sent.kind.is_null())
+            && sent.isolated == false
+            && (turbine.is_some() || lockout.is_some());
+        let signed = !sent.signed.is_null() && sent.signed != false;
+        let kind =
+            Kind::Isolation { isolated: false, turbine, lockout, after: None, signed, source: None };
+        let reason = sent.reason.as_str().map(String::from);
+        is_one.then_some(Asked { kind, reason, expires_in_s: None, due_in_s: None })
+    }
+
     pub(super) fn word(
         turbine: String,
         Word { isolated, lockout, after, reason, .. }: Word,
@@ -186,21 +228,21 @@ impl Asked {
         operator: &str,
         idempotency_key: Option<String>,
     ) -> Result<Request, Problem> {
-        let retracted = match &self.kind {
-            Kind::Isolation { isolated: false, turbine: Some(name), .. }
-                if idempotency_key.is_some() =>
-            {
+        let retracted = match self.kind {
+            Kind::Isolation { isolated: false, turbine: Some(ref name), .. } => {
                 let name = name.clone();
                 api.node.with(move |node, _, _| retraction(node, name)).await?
             }
-            Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } => {
+            Kind::Isolation { isolated: false, turbine: None, lockout: Some(ref id), .. } => {
                 let id = id.clone();
                 api.node.with(move |node, _, _| retraction_by_id(node, &id)).await?
             }
             _ => return self.resolve_by_archive(api, operator, idempotency_key).await,
         };
+        // The archive's disk may hang, and a retraction can do without it.
         let plain = retracting(operator, retracted, self.reason.as_deref());
-        look_up(api, plain, self.resolve_by_archive(api, operator, idempotency_key)).await?
+        let looked_up = self.resolve_by_archive(api, operator, idempotency_key);
+        Ok(timeout(LOOKUP_WAIT, looked_up).await.ok().and_then(Result::ok).unwrap_or(plain))
     }
 
     async fn resolve_by_archive(
@@ -449,9 +491,9 @@ fn retracting(operator: &str, decision: Decision, reason: Option<&str>) -> Reque
     Request { reason, ..Request::by(operator, decision) }
 }
 
-/// The turbine of a lockout that is live, pending or long over.
+/// The turbine of a lockout, or of a grant under one, that is live, pending or long over.
 fn locked_out(node: &Node, cited: Option<Known>, id: Option<Hash>) -> Option<String> {
-    let live = node.ledger().lockouts().find(|lockout| Some(lockout.id) == id);
+    let live = node.ledger().lockouts().find(|it| it.grants().any(|grant| Some(grant) == id));
     live.map(|lockout| lockout.turbine.clone()).or_else(|| match cited? {
         Known::Pending(proposal) => node.ledger().scope(proposal.request()).turbine,
         Known::Ordered(entry) => entry.scope.turbine,

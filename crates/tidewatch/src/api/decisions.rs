@@ -25,8 +25,6 @@ const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
 /// A longer wait is cut to this, and the client asks again.
 pub const WAIT_MAX: Duration = Duration::from_secs(300);
-/// About as long as a node takes to notice a cut.
-const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Propose a decision.
 ///
@@ -51,7 +49,7 @@ pub async fn propose(
     State(api): State<Api>,
     Operator(operator): Operator,
     headers: HeaderMap,
-    Json(asked): Json<Asked>,
+    asked: Asked,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
     submit(&api, asked, &operator, &headers).await
 }
@@ -62,36 +60,9 @@ pub(super) async fn save(
     request: Request,
     key: Option<String>,
 ) -> Result<(Hash, Option<Hash>), WriteError> {
-    if !matches!(request.decision, Decision::Retraction(_)) {
-        return Ok((api.node.propose(request, key).await?, None));
-    }
-    // A task of its own goes on though the client hangs up.
-    let task = tokio::spawn(retract(api.clone(), request.clone(), key.clone()));
-    let saved = task.await.unwrap_or(Err(WriteError::Stopped));
-    let first = match key.filter(|_| !matches!(saved, Err(WriteError::Disk(_)))) {
-        Some(key) => api.node.repeated(key, request).await.map_err(|_| WriteError::Stopped)?,
-        None => None,
-    };
-    match (first, saved) {
-        (Some(first), Ok(renewal)) if renewal != first => {
-            await_renewal(api, renewal).await;
-            Ok((first, Some(renewal)))
-        }
-        // The turbine is no longer this node's to speak for.
-        (Some(first), Err(WriteError::Refused(ProposeError::Refused(_)))) => Ok((first, None)),
-        (_, saved) => Ok((saved?, None)),
-    }
-}
-
-/// For a client that takes the first's `final` for that of its repeat.
-async fn await_renewal(api: &Api, id: Hash) {
-    let mut ordered = api.node.ordered();
-    let is_due = api.node.with(move |node, now, _| {
-        node.state(now) == tidewatch_node::State::Live && node.undecided(&id).is_some()
-    });
-    if is_due.await.is_ok_and(|it| it) {
-        let news = async { while ordered.recv().await.is_ok_and(|it| it.proposal.id() != id) {} };
-        let _ = timeout_at(Instant::now() + RENEWAL_WAIT, news).await;
+    match request.decision {
+        Decision::Retraction(_) => retract(api, request, key).await,
+        _ => Ok((api.node.propose(request, key).await?, None)),
     }
 }
 

@@ -28,7 +28,7 @@ use super::freshness::{Staleness, Tense};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};
-use crate::runtime::{Stopped, WriteError};
+use crate::runtime::{Caller, Stopped, WriteError};
 
 const LIFE: Duration = Duration::from_secs(600);
 /// For each token. A further one takes the place of its oldest.
@@ -181,7 +181,7 @@ pub async fn create(
     State(api): State<Api>,
     Operator(operator): Operator,
     headers: HeaderMap,
-    Json(asked): Json<Asked>,
+    asked: Asked,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
     let key = asked.key(&headers)?;
     let may_repeat = key.is_some() && !asked.retracts();
@@ -271,7 +271,7 @@ async fn begin(
 async fn to_the_end<T: Send + 'static>(
     work: impl Future<Output = Result<T, Problem>> + Send + 'static,
 ) -> Result<T, Problem> {
-    tokio::spawn(work).await.map_err(|_| Stopped)?
+    Caller::current().spawn(work).await.map_err(|_| Stopped)?
 }
 
 /// Takes `request` as the draft's if it breaks no rule, and proposes it if nobody is left to sign.

@@ -1,8 +1,9 @@
 //! What one caller can cost the node in memory and in time, however it behaves.
 //!
 //! Bodies, answers that have not been read and open streams are charged to their token, out of one
-//! [`Pool`]. And each token's reads take turns, so that a lockout queues behind a few of them, and
-//! not behind as many as their sender cares to make. Callers with no token count as one.
+//! [`Pool`]. And each token's reads take turns, as do its calls to the node, so that a lockout queues
+//! behind a few of them, and not behind as many as their sender cares to make. Callers with no token
+//! count as one.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -18,6 +19,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::Problem;
+use crate::runtime::Caller;
 use crate::share::{Claim, Pool};
 
 const MEMORY_BYTES: usize = 64 << 20;
@@ -34,7 +36,14 @@ const TURN: Duration = Duration::from_millis(10);
 
 pub struct Limits {
     memory: Pool,
-    turns: Mutex<HashMap<Option<String>, Arc<Semaphore>>>,
+    turns: Mutex<HashMap<Option<String>, Turns>>,
+}
+
+/// One token's.
+#[derive(Clone)]
+struct Turns {
+    reads: Arc<Semaphore>,
+    calls: Caller,
 }
 
 impl Default for Limits {
@@ -48,12 +57,18 @@ impl Limits {
         self.memory.claim(token, bytes).ok_or_else(no_memory)
     }
 
+    fn turns_of(&self, token: Option<&str>) -> Turns {
+        let mut all = self.turns.lock().expect("no holder of this lock panics");
+        let new = || Turns { reads: Semaphore::new(READS_AT_ONCE).into(), calls: Caller::client() };
+        all.entry(token.map(String::from)).or_insert_with(new).clone()
+    }
+
+    pub fn caller(&self, token: Option<&str>) -> Caller {
+        self.turns_of(token).calls
+    }
+
     pub async fn in_turn<T>(&self, token: Option<&str>, read: impl Future<Output = T>) -> T {
-        let turns = {
-            let mut all = self.turns.lock().expect("no holder of this lock panics");
-            let new = || Arc::new(Semaphore::new(READS_AT_ONCE));
-            all.entry(token.map(String::from)).or_insert_with(new).clone()
-        };
+        let turns = self.turns_of(token).reads;
         let (turn, mut read) = (turns.acquire().await, pin!(read));
         // Or a read that never waits would give its turn back before any other had asked for one.
         yield_now().await;

@@ -1,69 +1,60 @@
-//! A retraction is not left waiting for the archive, whose disk may hang.
+//! How a NOT isolated gets from the API to the node, by whichever route it came.
 //!
-//! The archive tells what an idempotency key or a lockout's id stands for. If it is slow to, a plain
-//! retraction goes ahead, which needs neither. The client's own follows if the archive answers after
-//! all. One too many costs only a further word of "isolated".
+//! It is served before all other requests, and to the end though its client hangs up (`access`). It
+//! waits only a moment for the archive, and is signed once ([`Handle::retract`]).
+//!
+//! [`Handle::retract`]: crate::runtime::Handle::retract
 
 use std::time::Duration;
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Request;
-use tidewatch_node::ProposeError;
-use tokio::sync::oneshot;
+use tidewatch_node::{ProposeError, State};
 use tokio::time::timeout;
 
 use super::Api;
 use crate::runtime::WriteError;
 
-/// A sound archive answers within milliseconds.
-const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// About as long as a node takes to notice a cut.
+const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 
-/// Returns its id once it is saved.
-pub async fn retract(api: Api, request: Request, key: Option<String>) -> Result<Hash, WriteError> {
-    let Some(key) = key else { return retract_plainly(&api, request).await };
-    let attempt = || async {
-        let signing = api.node.sign(request.clone(), Some(key.clone()));
-        look_up(&api, request.clone(), signing).await??.await
-    };
-    insist(&api, attempt).await
-}
-
-/// Sends `plain` if `lookup` is slow, or is given up. It fails if the node then can't save that.
-pub async fn look_up<T>(
+/// Returns its id once it is saved, and that of its renewal if it is a repeat.
+pub async fn retract(
     api: &Api,
-    plain: Request,
-    lookup: impl Future<Output = T>,
-) -> Result<T, WriteError> {
-    let ((tell, done), api) = (oneshot::channel(), api.clone());
-    let ahead = tokio::spawn(async move {
-        match timeout(LOOKUP_WAIT, done).await {
-            Ok(Ok(())) => None,
-            _ => retract_plainly(&api, plain).await.err(),
+    request: Request,
+    key: Option<String>,
+) -> Result<(Hash, Option<Hash>), WriteError> {
+    let attempt = || async {
+        match key.clone() {
+            Some(key) => api.node.retract(request.clone(), key).await,
+            None => Ok((None, api.node.propose(request.clone(), None).await)),
         }
-    });
-    tokio::select! {
-        found = lookup => {
-            let _ = tell.send(());
-            Ok(found)
+    };
+    let mut outcome = attempt().await?;
+    // A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
+    if let (_, Err(WriteError::Refused(ProposeError::Refused(_)))) = outcome {
+        let _ = api.prove_latest().await;
+        outcome = attempt().await?;
+    }
+    match outcome {
+        (Some(first), Ok(renewal)) if renewal != first => {
+            await_renewal(api, renewal).await;
+            Ok((first, Some(renewal)))
         }
-        Ok(Some(failure @ WriteError::Disk(_))) = ahead => Err(failure),
+        // The turbine is no longer this node's to speak for.
+        (Some(first), Err(WriteError::Refused(ProposeError::Refused(_)))) => Ok((first, None)),
+        (_, saved) => Ok((saved?, None)),
     }
 }
 
-async fn retract_plainly(api: &Api, request: Request) -> Result<Hash, WriteError> {
-    insist(api, || api.node.propose(request.clone(), None)).await
-}
-
-/// A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
-async fn insist<F: Future<Output = Result<Hash, WriteError>>>(
-    api: &Api,
-    attempt: impl Fn() -> F,
-) -> Result<Hash, WriteError> {
-    match attempt().await {
-        Err(WriteError::Refused(ProposeError::Refused(_))) => {
-            let _ = api.prove_latest().await;
-            attempt().await
-        }
-        outcome => outcome,
+/// For a client that takes the first's `final` for that of its repeat.
+async fn await_renewal(api: &Api, id: Hash) {
+    let mut ordered = api.node.ordered();
+    let is_due = api
+        .node
+        .with(move |node, now, _| node.state(now) == State::Live && node.undecided(&id).is_some());
+    if is_due.await.is_ok_and(|it| it) {
+        let news = async { while ordered.recv().await.is_ok_and(|it| it.proposal.id() != id) {} };
+        let _ = timeout(RENEWAL_WAIT, news).await;
     }
 }

@@ -150,6 +150,7 @@ fn start_afresh(socket: OwnedFd) -> io::Result<()> {
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
+    logging::flush();
     Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(socket).exec())
 }
 

@@ -1,15 +1,17 @@
 //! How other threads reach the node.
 
-use std::sync::{Arc, mpsc};
+use std::pin::pin;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Entry, Request};
+use tidewatch_ledger::{Entry, Proposal, Request};
 use tidewatch_node::archive::{Archive, Idempotency};
 use tidewatch_node::{Effect, Node, ProposeError};
-use tokio::sync::{Notify, Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
+use tokio::time::timeout;
 
-use super::{Call, Message, Runtime, Storage, Telemetry};
+use super::{Call, Caller, Message, Runtime, Storage, Telemetry};
 use crate::meters::Meters;
 
 /// Calls waiting for the node's thread. Callers past this wait their turn.
@@ -18,6 +20,8 @@ const CALLS_MAX: usize = 256;
 const READS_MAX: usize = 2;
 /// A subscriber that falls further behind is told that it lagged, and reads the archive.
 const ENTRIES_UNREAD_MAX: usize = 256;
+/// How long a retraction waits for the archive. A sound one answers within milliseconds.
+pub const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 #[error("the node is stopping")]
@@ -44,10 +48,10 @@ pub struct Handle {
     telemetry: Telemetry,
     pub(super) meters: Arc<Meters>,
     pub(super) disk_full_or_gone: Arc<Notify>,
-    turns: Arc<Semaphore>,
+    turns: Turns,
     /// For calls that go by way of the archive, so that no other waits for its disk.
-    keyed_turns: Arc<Semaphore>,
-    reads: Arc<Semaphore>,
+    keyed_turns: Turns,
+    reads: Turns,
 }
 
 impl Handle {
@@ -67,9 +71,9 @@ impl Handle {
             telemetry,
             meters,
             disk_full_or_gone,
-            turns: Semaphore::new(CALLS_MAX).into(),
-            keyed_turns: Semaphore::new(CALLS_MAX).into(),
-            reads: Semaphore::new(READS_MAX).into(),
+            turns: Turns::new(CALLS_MAX),
+            keyed_turns: Turns::new(CALLS_MAX),
+            reads: Turns::new(READS_MAX),
         }
     }
 
@@ -95,17 +99,12 @@ impl Handle {
         answer.await.map_err(|Stopped| WriteError::Stopped)?.map_err(WriteError::Refused)
     }
 
-    /// What was proposed under an idempotency key, if it was for this very request.
-    pub async fn repeated(&self, key: String, request: Request) -> Result<Option<Hash>, Stopped> {
-        self.call(Some(key), move |runtime, _, it| runtime.node.repeated(&it?, &request)).await
-    }
-
     /// Runs `read` on the archive's thread. It finds all that the node had ordered before this call.
     pub async fn archive<T: Send + 'static>(
         &self,
         read: impl FnOnce(&mut Archive) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let turn = self.reads.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let turn = self.reads.take().await;
         let (tell, answer) = oneshot::channel();
         self.storage.call(move |archive| {
             let _ = tell.send(read(archive));
@@ -120,27 +119,54 @@ impl Handle {
         request: Request,
         idempotency_key: Option<String>,
     ) -> Result<Hash, WriteError> {
-        self.sign(request, idempotency_key).await?.await
+        let signed = self.call(idempotency_key, |runtime, now, idempotency| {
+            let id = runtime.node.propose(now, request, idempotency, &mut runtime.effects);
+            runtime.when_saved(id)
+        });
+        signed.await?.await
     }
 
-    /// The first half of `propose`. What it returns is the second, which waits for the flush.
-    pub async fn sign(
+    /// As `propose`, for a retraction under an idempotency key. It also gives the decision that the key
+    /// names, if that is for this very request.
+    ///
+    /// Only the archive can tell what a key stands for, and its disk may hang. So if it is slow, the
+    /// retraction goes ahead without the key, which is noted for it later. It is signed once either way.
+    pub async fn retract(
         &self,
         request: Request,
-        idempotency_key: Option<String>,
-    ) -> Result<impl Future<Output = Result<Hash, WriteError>> + use<>, WriteError> {
-        let proposed = self.call(idempotency_key, |runtime, now, idempotency| {
-            let id = runtime.node.propose(now, request, idempotency, &mut runtime.effects);
-            let id = id.map_err(|error| match error {
-                ProposeError::Disk(failure) => WriteError::Disk(failure),
-                refusal => WriteError::Refused(refusal),
-            })?;
-            let (tell, saved) = oneshot::channel();
-            runtime.unsaved.push((id, tell));
-            Ok((id, saved))
+        key: String,
+    ) -> Result<(Option<Hash>, Result<Hash, WriteError>), WriteError> {
+        // Set by whichever call reaches the node first, to what went ahead, if anything did.
+        let ahead = Arc::new(OnceLock::<Option<Arc<Proposal>>>::new());
+        let (gone, asked) = (ahead.clone(), request.clone());
+        let mut keyed = pin!(self.call(Some(key), move |runtime, now, key| {
+            let Runtime { node, effects, .. } = runtime;
+            let key = key.expect("a call with a key is told of it");
+            let id = match gone.get_or_init(|| None) {
+                Some(gone) => node.note_key_of_retraction(gone.clone(), &key, effects),
+                None => node.propose(now, asked.clone(), Some(key.clone()), effects),
+            };
+            (node.repeated(&key, &asked), runtime.when_saved(id))
+        }));
+        let go_ahead = self.call(None, move |runtime, now, _| {
+            ahead.get().is_none().then(|| {
+                let id = runtime.node.propose(now, request, None, &mut runtime.effects);
+                let _ = ahead.set(id.as_ref().ok().and_then(|id| runtime.node.own(id).cloned()));
+                runtime.when_saved(id)
+            })
         });
-        let (id, saved) = proposed.await.unwrap_or(Err(WriteError::Stopped))?;
-        Ok(async move { saved.await.unwrap_or(Err(WriteError::Stopped)).map(|()| id) })
+        let (named, saved) = match timeout(LOOKUP_WAIT, &mut keyed).await {
+            Ok(answer) => answer?,
+            Err(_) => {
+                if let Some(saved) = go_ahead.await?
+                    && let Err(failure @ WriteError::Disk(_)) = saved.await
+                {
+                    return Err(failure);
+                }
+                keyed.await?
+            }
+        };
+        Ok((named, saved.await))
     }
 
     /// Entries as the node orders them. It skips those that the node passes over by a checkpoint.
@@ -177,15 +203,21 @@ impl Handle {
         idempotency_key: Option<String>,
         call: impl FnOnce(&mut Runtime, Now, Option<Idempotency>) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let turns = if idempotency_key.is_some() { &self.keyed_turns } else { &self.turns };
-        let turn = turns.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let caller = Caller::current();
+        let goes_first = caller.goes_first();
+        // A client's turn lasts until the node has answered and the answer is taken up.
+        let (own_turn, turn) = match idempotency_key {
+            Some(_) => (Arc::new(None), self.keyed_turns.take().await),
+            None => (Arc::new(caller.turn().await), self.turns.take().await),
+        };
         let ((tell, answer), inbox) = (oneshot::channel(), self.inbox.clone());
+        let turns = (own_turn.clone(), turn);
         let post = move |idempotency| {
             let call: Call = Box::new(move |runtime, now| {
                 let _ = tell.send(call(runtime, now, idempotency));
-                drop(turn);
+                drop(turns);
             });
-            let _ = inbox.send(Message::Call(call));
+            let _ = inbox.send(Message::Call { call, goes_first });
         };
         match idempotency_key {
             // Posted from there, it can't be overtaken by the report that lets the node forget the key.
@@ -193,5 +225,47 @@ impl Handle {
             None => post(None),
         }
         answer.await.map_err(|_| Stopped)
+    }
+}
+
+/// Places in a queue. Retractions have as many again, so that they wait for no other caller's.
+#[derive(Clone)]
+struct Turns {
+    retractions: Arc<Semaphore>,
+    others: Arc<Semaphore>,
+}
+
+impl Turns {
+    fn new(count: usize) -> Turns {
+        Turns { retractions: Semaphore::new(count).into(), others: Semaphore::new(count).into() }
+    }
+
+    async fn take(&self) -> OwnedSemaphorePermit {
+        let turns = if Caller::current().goes_first() { &self.retractions } else { &self.others };
+        turns.clone().acquire_owned().await.expect("turns are never closed")
+    }
+}
+
+impl Runtime {
+    /// Gives what waits until a proposal that has just been signed is flushed.
+    fn when_saved(
+        &mut self,
+        signed: Result<Hash, ProposeError>,
+    ) -> impl Future<Output = Result<Hash, WriteError>> + use<> {
+        let (tell, saved) = oneshot::channel();
+        self.unsaved.extend(signed.as_ref().ok().map(|&id| (id, tell)));
+        async move {
+            let id = signed.map_err(|error| match error {
+                ProposeError::Disk(failure) => WriteError::Disk(failure),
+                refusal => WriteError::Refused(refusal),
+            })?;
+            saved.await.unwrap_or(Err(WriteError::Stopped)).map(|()| id)
+        }
+    }
+}
+
+impl From<Stopped> for WriteError {
+    fn from(Stopped: Stopped) -> WriteError {
+        WriteError::Stopped
     }
 }
