@@ -61,6 +61,11 @@ impl UnverifiedProposal {
         self.0.is_outsize()
     }
 
+    /// Whether it is worth checking, whatever else its author has sent.
+    pub fn may_be_a_retraction(&self) -> bool {
+        matches!(self.0.decision(), Decision::Retraction(_))
+    }
+
     /// Whether a bid may order it: if it holds at all, it can't change the roster.
     pub fn fits_a_bid(&self) -> bool {
         self.0.decision().is_crew_work()

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Crypto, Now, trial};
-use tidewatch_ledger::{Decision, Request};
+use tidewatch_ledger::{Decision, Request, Retracted};
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Config, Effect, Input, Node, ProposeError, Recovered, Ticket, first_record};
 
@@ -57,4 +57,38 @@ fn a_repeat_gives_the_same_decision_however_far_the_archive_lags() {
             }
         }
     }
+}
+
+fn not_isolated(turbine: &str) -> Request {
+    Request::by("plant", Decision::Retraction(Retracted::Turbine(turbine.into())))
+}
+
+#[test]
+fn the_next_start_saves_and_sends_what_a_failed_log_could_not_take() {
+    let ((mut node, _), now, out) = (lone_node(), Now::default(), &mut Vec::new());
+    node.step(now, Input::FlushFailed("full".into()), out);
+    let answer = node.propose(now, not_isolated("T042"), None, out);
+    assert_eq!(answer, Err(ProposeError::Disk("full".into())));
+    let owed = node.owed_and_unsaved();
+    let (id, (mut next, _)) = (owed[0].id(), lone_node());
+
+    next.owe_again(now, owed, out);
+    assert!(next.pending().any(|it| it.id() == id));
+    next.step(now, Input::Flushed(Ticket(1000)), out);
+    assert!(out.iter().any(|it| matches!(it, Effect::Saved(saved) if *saved == id)));
+    assert_eq!(next.owed_and_unsaved(), []);
+}
+
+#[test]
+fn a_retraction_that_went_ahead_of_its_key_is_what_that_key_names() {
+    let ((mut node, archive), now, out) = (lone_node(), Now::default(), &mut Vec::new());
+    let key = archive.recall("once".into());
+    let ids = [(); 2].map(|()| {
+        let id = node.propose(now, not_isolated("T042"), None, out).unwrap();
+        let gone = node.own(&id).unwrap().clone();
+        assert!(node.may_be_only_here(now, &gone));
+        node.note_key_of_retraction(gone, &key, out).unwrap()
+    });
+    assert_eq!(node.repeated(&key, &not_isolated("T042")), Some(ids[0]));
+    assert_eq!(node.pending().count(), 2);
 }

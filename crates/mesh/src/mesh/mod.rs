@@ -229,6 +229,10 @@ impl Mesh {
         self.starved = starved;
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.starved
+    }
+
     /// A second link to one peer replaces the first, and both ends start afresh on it.
     pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool, path: Path) {
         let now = now.uptime;

@@ -19,8 +19,12 @@ const SIGHTINGS_MAX: usize = 8;
 impl Mesh {
     /// Lets it sign its own list of addresses, and check those of others.
     pub fn with_key(mut self, crypto: Crypto, key: SecretKey) -> Mesh {
-        self.book.signer = Some((crypto, key));
+        self.set_key(crypto, key);
         self
+    }
+
+    pub fn set_key(&mut self, crypto: Crypto, key: SecretKey) {
+        self.book.signer = Some((crypto, key));
     }
 
     pub fn notice(&mut self, now: Now, notice: Notice) {

@@ -4,7 +4,7 @@
 //! no other between the two, and where to look next, whatever else of the order is missing.
 
 use rangemap::RangeSet;
-use tidewatch_ledger::Entry;
+use tidewatch_ledger::{Decision, Entry, KeyHash, Proposal};
 
 use super::tables::Key;
 use super::{Archive, Keyed};
@@ -21,8 +21,9 @@ impl Archive {
         let Some(key) = proposal.asked_under().filter(|_| is_own) else { return };
         // Another survivor may have brought what this one left out.
         let is_back = |it: Keyed| it.is_left_out && it.id == proposal.id();
-        if self.tables.get(Key::Idempotency(key)).is_none_or(is_back) {
-            self.tables.put(Key::Idempotency(key), &Keyed::of(proposal));
+        let (noted, keyed) = (self.tables.get(Key::Idempotency(key)), Keyed::of(proposal));
+        if noted.is_none_or(|it| is_back(it) || self.is_renewal(it, (*position, proposal))) {
+            self.tables.put(Key::Idempotency(key), &keyed);
         }
         let Some(earlier) = scope.earlier_keyed else { return };
         self.searched.insert(earlier + 1..position + 1);
@@ -30,6 +31,23 @@ impl Archive {
         if earlier > 0 && !self.searched.contains(&earlier) {
             self.want(earlier..earlier + 1);
         }
+    }
+
+    /// For a key that this disk has saved with a proposal.
+    pub(super) fn remember_key(&mut self, key: KeyHash, keyed: Keyed) {
+        let noted = self.tables.get(Key::Idempotency(key)).filter(|it: &Keyed| it.id != keyed.id);
+        let first = noted.and_then(|it| self.entry(&it.id));
+        if !first.is_some_and(|it| self.is_renewal(keyed, (it.position, &it.proposal))) {
+            self.tables.put(Key::Idempotency(key), &keyed);
+        }
+    }
+
+    /// A retraction is granted however often it comes, so a new disk can put a second under one key.
+    /// The key names the one with the lowest position.
+    fn is_renewal(&self, other: Keyed, (position, first): (u64, &Proposal)) -> bool {
+        matches!(first.decision(), Decision::Retraction(_))
+            && other.was_for(first.request())
+            && self.position_of(&other.id).is_none_or(|it| it > position)
     }
 
     /// Fetches first the keyed entries that are missing up to `forgotten`, which is the position of one.

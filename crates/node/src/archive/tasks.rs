@@ -105,7 +105,7 @@ impl Archive {
             }
             Task::Chain(chain) => chain.successions().iter().for_each(|it| self.succeed(it)),
             Task::Remember(key, keyed) => {
-                self.tables.put(Key::Idempotency(KeyHash::of(&key)), &keyed);
+                self.remember_key(KeyHash::of(&key), keyed);
                 return Some(Report::Remembered(key));
             }
             Task::Keep(Kept { key, value }) => self.tables.put_bytes(&key, &value),

@@ -58,6 +58,8 @@ impl Node {
         });
         let of_a_former_disk: BTreeSet<_> = own.map(|it| it.origin()).collect();
         let key = |roster: &Roster, author| roster.get(author).map(|member| member.key);
+        let rekeyed = after.iter().filter(|&(id, member)| key(before, id) != Some(member.key));
+        rekeyed.for_each(|(id, _)| self.pool.shares.pardon(id));
         self.strand(now, |it| {
             (it.author() != me || of_a_former_disk.contains(&it.origin()))
                 && key(before, it.author()) != key(&after, it.author())

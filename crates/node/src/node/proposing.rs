@@ -82,24 +82,28 @@ impl Node {
     /// Who has yet to sign a request, if it breaks no rule.
     pub fn screen_draft(&self, now: Now, request: &Request) -> Result<Vec<Signer>, ProposeError> {
         request.validate()?;
-        if matches!(request.decision, Decision::Retraction(_)) && !self.has_been_live() {
-            return Ok(Vec::new());
-        }
         self.ensure_fit_for(&request.decision)?;
         let made = self.date_for(now, &request.decision);
         let after = self.ledger().receipt(self.me, &request.decision);
         let request = &Request { after, ..request.clone() };
-        let signers = match self.ledger().screen_draft(self.me, request, made, self.rivals()) {
-            Err(Refusal::NotAMember) if self.is_ledger_behind_roster() => {
-                self.ledger().screen_newcomer(self.me, request, made)
-            }
-            signers => signers,
-        };
-        let signers = signers.map_err(|refusal| self.refusing(refusal))?;
+        let signers = self.screen_as_member(request, made).map_err(|it| self.refusing(it))?;
         let is_unsigned = request.signatures().is_empty() && !signers.is_empty();
         match is_unsigned && request.decision.is_guard() && self.has_no_date(now) {
             true => Err(ProposeError::NoDate),
             false => Ok(signers),
+        }
+    }
+
+    pub(super) fn screen_as_member(
+        &self,
+        request: &Request,
+        made: Timestamp,
+    ) -> Result<Vec<Signer>, Refusal> {
+        match self.ledger().screen_draft(self.me, request, made, self.rivals()) {
+            Err(Refusal::NotAMember) if self.is_ledger_behind_roster() => {
+                self.ledger().screen_newcomer(self.me, request, made)
+            }
+            signers => signers,
         }
     }
 
@@ -143,7 +147,7 @@ impl Node {
     }
 
     /// A newcomer's ledger has then yet to reach its own admission.
-    fn is_ledger_behind_roster(&self) -> bool {
+    pub(super) fn is_ledger_behind_roster(&self) -> bool {
         self.ledger().roster().epoch < self.sync.trust.roster().epoch
     }
 
@@ -162,8 +166,7 @@ impl Node {
     }
 
     pub(super) fn rivals(&self) -> impl Iterator<Item = &Proposal> {
-        let held = self.proposals.held.iter().filter_map(|id| self.proposals.open_as(id));
-        let unpooled = self.proposals.unflushed().chain(held);
+        let unpooled = self.proposals.unflushed().chain(self.proposals.held());
         self.pending().chain(unpooled.map(Arc::as_ref))
     }
 
@@ -323,7 +326,7 @@ impl Node {
     }
 
     /// Takes back a proposal that the log has lost. Peers may have it, so it keeps its id.
-    fn reopen(&mut self, proposal: Proposal, out: &mut Vec<Effect>) {
+    pub(super) fn reopen(&mut self, proposal: Proposal, out: &mut Vec<Effect>) {
         if !self.proposals.is_open(&proposal.id()) && !self.ledger().is_spent(&proposal) {
             let proposal = proposal.signed_with(&self.agreement.crypto, &self.key);
             self.proposals.save(proposal.into(), None, &mut self.log, out);

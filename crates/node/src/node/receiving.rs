@@ -170,8 +170,20 @@ impl Node {
     fn receive_backlog(&mut self, now: Now, unverified: &UnverifiedProposal) {
         if !self.pool.has_room_for_backlog(now.uptime, unverified.claimed_origin()) {
             self.inquiry(now).look_for_rival(unverified);
+            self.place_retraction(now, unverified);
         } else if let Some(proposal) = self.verify_if_new(now, unverified) {
             self.take_backlog(now, proposal);
+        }
+    }
+
+    /// One that is overdue comes as backlog, whatever its age.
+    fn place_retraction(&mut self, now: Now, unverified: &UnverifiedProposal) {
+        if unverified.may_be_a_retraction()
+            && self.pool.has_place_for(unverified.claimed_origin())
+            && let Some(retraction) = self.verify_if_unspent(unverified)
+        {
+            self.pool.place(now.uptime, retraction.clone());
+            self.pool.heed_withdrawal(&retraction, &self.agreement.ledger);
         }
     }
 
@@ -182,12 +194,17 @@ impl Node {
         unverified: &UnverifiedProposal,
     ) -> Option<Arc<Proposal>> {
         self.inquiry(now).look_for_rival(unverified);
-        let Agreement { crypto, ledger, .. } = &self.agreement;
-        let origin = unverified.claimed_origin();
-        if self.pool.shares.usage(origin.author) == Usage::FarOver
+        if self.pool.shares.usage(unverified.claimed_origin().author) == Usage::FarOver
             || self.pool.holds(unverified)
-            || self.witness.has_seen_judged(origin)
         {
+            return None;
+        }
+        self.verify_if_unspent(unverified)
+    }
+
+    fn verify_if_unspent(&mut self, unverified: &UnverifiedProposal) -> Option<Arc<Proposal>> {
+        let Agreement { crypto, ledger, .. } = &self.agreement;
+        if self.witness.has_seen_judged(unverified.claimed_origin()) {
             return None;
         }
         let proposal = unverified.verify(crypto, ledger.roster())?.clone();

@@ -1,24 +1,26 @@
-//! A platform's word that a turbine is not isolated, which a node takes in every state.
+//! The one way in for a word that a turbine is not isolated, which a node takes in every state.
 //!
-//! A repeat can't be answered with a retraction that is pending already: that one may be final
-//! elsewhere, and a later word have named it. But a plant may repeat itself for all of a cut. So past
-//! a few, one is saved and *held* here until there is room. It has never left this process, so it
+//! **It is plainly refused, or it is *owed* until it has a verdict.** What is owed is signed and sent,
+//! whether or not it can be saved, and whatever a register that is not current says against it. It is
+//! acknowledged only once it is flushed. One that is ordered twice costs only a further word, and no
+//! later start can sign another proposal under its origin, since each draws its own.
+//!
+//! No repeat is dropped, nor answered with a retraction that has been sent: that one may be final
+//! elsewhere, and a later word or a proving have named it. But a plant may repeat itself for all of a
+//! cut. So past a few, one is *held* here until there is room. It has never left this process, so it
 //! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
 //! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
 //!
 //! A repeat under one idempotency key is answered with the first. But it looks just like a new word
 //! under an old key, so it is also *renewed*, by a further retraction that has no key.
-//!
-//! A retraction is acknowledged once it is flushed, but sent at once, since the disk may hang or fail.
-//! So is one that only a register which is not current speaks against. Nobody else may
-//! make it, and one that is ordered twice costs only a further word. No later start can sign another
-//! proposal under its origin, since each draws its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Decision, Lockout, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW};
+use tidewatch_fleet::{Hash, Now, SecretKey};
+use tidewatch_ledger::{
+    Chain, Decision, Lockout, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
+};
 
 use super::{Node, State};
 use crate::archive::Idempotency;
@@ -30,6 +32,14 @@ const SENT_MAX: usize = 4;
 /// Past this many in all, a turbine must be one that the node knows of. A token can make up others.
 const CROWDED: usize = NOTES_PER_AUTHOR_MAX / 2;
 
+/// A start has only a window of sequence numbers past its oldest pending proposal. Once so many are
+/// used, every repeat is held,
+const SPARING_FROM: u64 = SEQUENCE_WINDOW / 8;
+/// and then only the first retraction of a turbine that is locked out is taken,
+const RESERVED_FROM: u64 = SEQUENCE_WINDOW * 3 / 4;
+/// and then none.
+const FULL_FROM: u64 = SEQUENCE_WINDOW * 7 / 8;
+
 impl Node {
     pub(super) fn retract(
         &mut self,
@@ -38,48 +48,65 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        let is_by_id = matches!(request.decision, Decision::Retraction(Retracted::Lockout(_)));
-        match self.screen_draft(now, &request) {
-            // It may have ended, and lie in a part of the order that this node has yet to fetch.
-            Err(ProposeError::Refused(Refusal::NoSuchLockout)) if is_by_id => {}
+        let objection = self.screen_retraction(now, &request)?.map(ProposeError::SentUnsaved);
+        match objection.or(self.log.failure.clone().map(ProposeError::Disk)) {
+            None => self.owe(now, request, idempotency, SENT_MAX, out),
+            // Its client will ask again, and may do so for days.
+            Some(unacknowledged) => self.owe(now, request, None, 1, out).and(Err(unacknowledged)),
+        }
+    }
+
+    /// Gives what this node has against it, if that may no longer be so. It may as well be a slip of
+    /// the hand, so its speaker must be told.
+    fn screen_retraction(
+        &self,
+        now: Now,
+        request: &Request,
+    ) -> Result<Option<Refusal>, ProposeError> {
+        request.validate()?;
+        let made = self.date_for(now, &request.decision);
+        if self.latest_roster().active(self.me).is_none() {
             // Nobody tells it of a readmission. It signs the retraction again once it has found out.
-            Err(ProposeError::Refused(Refusal::NotAMember)) if self.proposals.has_next_key => {}
-            // It may as well be a slip of the hand, so it is not acknowledged. A key that has been
-            // retired is so for good, however old this node's ledger is.
-            Err(ProposeError::Refused(refusal))
-                if refusal != Refusal::NotAMember && self.state(now) != State::Live =>
-            {
-                self.retract_unsaved(now, request);
-                return Err(ProposeError::SentUnsaved(refusal));
-            }
-            screened => _ = screened?,
-        };
-        if let Some(failure) = self.log.failure.clone() {
-            self.retract_unsaved(now, request);
-            return Err(ProposeError::Disk(failure));
+            return self.proposals.has_next_key.then_some(None).ok_or(Refusal::NotAMember.into());
         }
-        let decision = &request.decision;
-        let is_alike = |it: &&Arc<Proposal>| {
-            is_like(it, &request) && it.request().operator == request.operator
-        };
-        let held = self.held_retractions().find(is_alike).cloned();
+        if self.is_on_a_suspect_disk() || !self.has_been_live() && self.is_ledger_behind_roster() {
+            return Ok(None);
+        }
+        let is_by_id = matches!(request.decision, Decision::Retraction(Retracted::Lockout(_)));
+        match self.screen_as_member(request, made) {
+            Ok(_) => Ok(None),
+            // It may have ended, and lie in a part of the order that this node has yet to fetch.
+            Err(Refusal::NoSuchLockout | Refusal::LockoutNotFinal { .. }) if is_by_id => Ok(None),
+            Err(refusal) if self.state(now) == State::Live => Err(refusal.into()),
+            Err(refusal) => Ok(Some(refusal)),
+        }
+    }
+
+    /// Signs it, unless one that is held can stand for it. It is sent if fewer than `sent_max` of its
+    /// turbine are pending.
+    fn owe(
+        &mut self,
+        now: Now,
+        request: Request,
+        idempotency: Option<Idempotency>,
+        sent_max: usize,
+        out: &mut Vec<Effect>,
+    ) -> Result<Hash, ProposeError> {
+        let held = self.proposals.held().find(|it| stands_for(it, &request)).cloned();
         if let Some(held) = held {
-            return Ok(self.proposals.answer_with(
-                held,
-                idempotency.map(|it| it.key),
-                &mut self.log,
-                out,
-            ));
+            let key = idempotency.map(|it| it.key);
+            return Ok(self.proposals.answer_with(held, key, &mut self.log, out));
         }
-        if !self.has_room_to_retract(decision) {
+        let sent = self.sent_by_subject().get(subject(&request.decision)).copied().unwrap_or(0);
+        if !self.has_room_to_retract(&request) {
             return Err(ProposeError::Overloaded);
         }
-        let must_wait = self.sent_like(decision) >= SENT_MAX;
+        let is_sparing = self.proposals.is_ahead_by(SPARING_FROM, self.ledger());
+        let sent_max = if is_sparing { 1 } else { sent_max };
         let id = self.sign_proposal(now, request, idempotency, out);
-        self.proposals.held.extend(must_wait.then_some(id));
-        let own = self.proposals.unflushed().find(|it| it.id() == id).cloned();
-        if let Some(own) = own.filter(|_| !must_wait) {
-            self.send_own(now, own);
+        self.proposals.held.insert(id, sent_max);
+        if sent < sent_max {
+            self.release(now, id);
         }
         Ok(id)
     }
@@ -103,49 +130,78 @@ impl Node {
         self.proposals.has_next_key = true;
     }
 
-    /// A client is told to ask again, and may do so for days. Meanwhile this node can't say "isolated", so
-    /// its last retraction stands for the rest, unless the turbine has a lockout that it missed.
-    fn retract_unsaved(&mut self, now: Now, request: Request) {
-        let (ledger, decision) = (self.ledger(), &request.decision);
-        let is_answered = |last: &Arc<Proposal>| {
-            let has_it = |it: &Lockout| it.isolation.as_ref().is_some_and(|word| !word.isolated);
-            !ledger.is_spent(last) || ledger.would_retract(last).into_iter().all(has_it)
-        };
-        let last = self.proposals.unsaved.iter().find(|it| is_like(it, &request));
-        if last.map_or(self.has_room_to_retract(decision), |it| !is_answered(it)) {
-            let proposal = self.sign_unsaved(now, request);
-            self.send_unsaved(now, proposal);
-        }
-    }
-
-    fn sign_unsaved(&mut self, now: Now, request: Request) -> Arc<Proposal> {
-        let (origin, made) = self.next_origin(now, &request.decision);
-        Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request).into()
-    }
-
-    /// For when the flush that they were waiting for has failed. Those that were held are sent too.
-    pub(super) fn send_unflushed_retractions(&mut self, now: Now) {
-        let unflushed = self.proposals.unflushed().filter(|it| is_retraction(it));
-        for proposal in Vec::from_iter(unflushed.cloned()) {
-            self.proposals.held.remove(&proposal.id());
-            self.send_unsaved(now, proposal);
-        }
-    }
-
-    fn send_unsaved(&mut self, now: Now, proposal: Arc<Proposal>) {
-        self.proposals.unsaved.retain(|it| !is_like(it, proposal.request()));
-        self.proposals.unsaved.push(proposal.clone());
-        self.send_own(now, proposal);
-    }
-
     pub(super) fn release_retractions(&mut self, now: Now) {
-        let (ledger, has_failed) = (&self.agreement.ledger, self.log.failure.is_some());
-        self.proposals.unsaved.retain(|it| has_failed || !ledger.is_spent(it));
-        let is_due = |it: &&Arc<Proposal>| self.sent_like(it.decision()) < SENT_MAX;
-        for proposal in Vec::from_iter(self.held_retractions().filter(is_due).cloned()) {
-            self.proposals.held.remove(&proposal.id());
-            self.send_own(now, proposal);
+        self.proposals.pace.forget(now.uptime);
+        if self.proposals.held.is_empty() {
+            return;
         }
+        let (mut sent, mut due) = (self.sent_by_subject(), Vec::new());
+        for (id, &sent_max) in &self.proposals.held {
+            let Some(held) = self.proposals.open_as(id) else { continue };
+            let sent = sent.entry(subject(held.decision())).or_default();
+            if *sent < sent_max {
+                *sent += 1;
+                due.push(*id);
+            }
+        }
+        due.into_iter().for_each(|id| self.release(now, id));
+    }
+
+    fn release(&mut self, now: Now, id: Hash) {
+        let Some(held) = self.proposals.open_as(&id).cloned() else { return };
+        if self.log.failure.is_none()
+            || self.proposals.pace.take(now.uptime, subject(held.decision()))
+        {
+            self.proposals.held.remove(&id);
+            self.send_own(now, held);
+        }
+    }
+
+    /// What the next start must be given, since the log may not have it.
+    pub fn owed_and_unsaved(&self) -> Vec<Proposal> {
+        // A log that has failed may be gone, with what it had saved.
+        let is_unsaved = |it: &&Proposal| {
+            self.log.failure.is_some() || self.proposals.saved_as(&it.id()).is_none()
+        };
+        self.owed().filter(is_unsaved).cloned().collect()
+    }
+
+    /// Takes over what an earlier start [owed](Node::owed_and_unsaved). Each keeps its id.
+    pub fn owe_again(&mut self, now: Now, mut owed: Vec<Proposal>, out: &mut Vec<Effect>) {
+        owed.retain(|it| it.author() == self.me && is_retraction(it));
+        for proposal in owed {
+            let id = proposal.id();
+            self.mend_log(out);
+            self.reopen(proposal, out);
+            self.release(now, id);
+        }
+    }
+
+    /// For a node whose log has failed, and whose next key the fleet has taken. It can't start again
+    /// with that, but must still send what it owes. It signs no event, so nothing else needs the key.
+    pub fn carry_on_under(&mut self, now: Now, key: SecretKey, chain: &Chain) {
+        assert!(self.log.failure.is_some(), "a node that votes changes its key only by starting");
+        chain.successions().iter().for_each(|it| _ = self.sync.trust.follow(it.clone()));
+        self.mesh.set_key(self.agreement.crypto.clone(), key.clone());
+        self.key = key;
+        for owed in Vec::from_iter(self.owed().cloned()) {
+            let owed = Arc::new(owed.signed_with(&self.agreement.crypto, &self.key));
+            self.proposals.replace(owed.clone());
+            if !self.proposals.held.contains_key(&owed.id()) {
+                self.send_own(now, owed);
+            }
+        }
+    }
+
+    /// Whether this is a pending retraction of its own that other nodes may well not have. They then
+    /// go on calling its turbine safe, and its speaker must find another way to stop the work.
+    pub fn may_be_only_here(&self, now: Now, proposal: &Proposal) -> bool {
+        is_retraction(proposal)
+            && proposal.author() == self.me
+            && !self.ledger().is_spent(proposal)
+            && (self.state(now) != State::Live
+                || self.proposals.held.contains_key(&proposal.id())
+                || self.pool.is_overdue_retraction(now.uptime, proposal.origin()))
     }
 
     /// The lockouts for which a retraction is pending here.
@@ -176,24 +232,31 @@ impl Node {
         })
     }
 
-    /// Flushed or not, since the disk may hang.
-    fn held_retractions(&self) -> impl Iterator<Item = &Arc<Proposal>> {
-        self.proposals.held.iter().filter_map(|id| self.proposals.open_as(id))
+    fn owed(&self) -> impl Iterator<Item = &Proposal> {
+        self.proposals.open().filter(|it| is_retraction(it) && !self.ledger().is_spent(it))
     }
 
-    fn sent_like(&self, decision: &Decision) -> usize {
-        let alike = self.proposals.open().filter(|it| it.decision() == decision);
-        let sent = alike.filter(|it| !self.proposals.held.contains(&it.id()));
-        sent.filter(|it| !self.ledger().is_spent(it)).count()
+    /// How many have been sent and are pending.
+    fn sent_by_subject(&self) -> BTreeMap<&[u8], usize> {
+        let mut counts = BTreeMap::new();
+        for sent in self.proposals.not_held().filter(|it| is_retraction(it)) {
+            *counts.entry(subject(sent.decision())).or_default() +=
+                usize::from(!self.ledger().is_spent(sent));
+        }
+        counts
     }
 
-    fn has_room_to_retract(&self, decision: &Decision) -> bool {
+    fn has_room_to_retract(&self, request: &Request) -> bool {
         let ledger = self.ledger();
-        let is_known = matches!(decision, Decision::Retraction(Retracted::Turbine(name))
-            if ledger.own_spelling(name).is_some());
-        let open = self.proposals.open().filter(|it| is_retraction(it));
-        (is_known || open.count() + self.proposals.unsaved.len() < CROWDED)
-            && !self.proposals.is_ahead_by(SEQUENCE_WINDOW * 3 / 4, ledger)
+        let turbine = match &request.decision {
+            Decision::Retraction(Retracted::Turbine(name)) => ledger.own_spelling(name),
+            _ => None,
+        };
+        let has_a_place = turbine.is_some_and(|it| ledger.lockout_on(it).is_some())
+            && !self.owed().any(|it| stands_for(it, request));
+        let limit = if has_a_place { FULL_FROM } else { RESERVED_FROM };
+        (turbine.is_some() || self.owed().count() < CROWDED)
+            && !self.proposals.is_ahead_by(limit, ledger)
     }
 }
 
@@ -201,7 +264,21 @@ fn is_retraction(proposal: &Proposal) -> bool {
     matches!(proposal.decision(), Decision::Retraction(_))
 }
 
-/// One that a person has signed may be granted where another is not, so none stands for it.
-fn is_like(proposal: &Proposal, request: &Request) -> bool {
-    proposal.decision() == &request.decision && proposal.request().consent == request.consent
+/// The name or the id that a retraction gives.
+fn subject(decision: &Decision) -> &[u8] {
+    match decision {
+        Decision::Retraction(Retracted::Turbine(name)) => name.as_bytes(),
+        Decision::Retraction(Retracted::Lockout(id)) => &id.0,
+        _ => &[],
+    }
+}
+
+/// A person's may be granted where a plant's is not, and takes more to answer. One that is signed
+/// stands for no other. The date of one that is not tells nothing.
+fn stands_for(proposal: &Proposal, request: &Request) -> bool {
+    let own = proposal.request();
+    own.decision == request.decision
+        && own.operator == request.operator
+        && own.consent.is_some() == request.consent.is_some()
+        && own.signatures() == request.signatures()
 }

@@ -6,6 +6,8 @@
 //! A proposal that is still here long after that is *backlog*. There can be days of it, which half
 //! the fleet has never heard of and nobody is standing by for. So it is never pushed, never assumed
 //! to be in another's pool, and is offered and carried only a little at a time.
+//!
+//! An author's retractions have a few places whatever its share, and whatever it has been proven to do.
 
 mod note;
 pub mod shares;
@@ -27,6 +29,8 @@ pub(crate) const NOTES_PER_AUTHOR_MAX: usize = 1024;
 /// Past this many in all, an author gets only a few, so that floods leave room for the honest.
 const NOTES_MAX: usize = 16 * 1024;
 const NOTES_PER_AUTHOR_CROWDED: usize = 8;
+/// Of each author. They turn over as they are ordered, so a liar's flood gets a trickle.
+const RETRACTION_PLACES: usize = 2;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 384;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
@@ -43,6 +47,8 @@ pub(crate) const FRESH: Duration = Duration::from_secs(20);
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// An event spreads what it carries, so a carried proposal can wait.
 const OVERDUE_ONCE_CARRIED: Duration = Duration::from_secs(12);
+/// Few take longer than this to be final.
+const RETRACTION_OVERDUE: Duration = Duration::from_secs(8);
 
 /// A note's place in the queue of offers.
 pub(crate) type Turn = (Duration, NoteId);
@@ -64,6 +70,9 @@ pub(crate) struct Pool {
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
+    retractions: BTreeSet<Origin>,
+    /// Those of them that came in when their author had no other room.
+    placed: BTreeSet<Origin>,
     /// The proposals that have come since they were last asked for.
     arrivals: Vec<Arc<Proposal>>,
     /// For each withdrawal here that would be granted, what it withdraws.
@@ -215,6 +224,39 @@ impl Pool {
         has_room && self.is_new(id)
     }
 
+    /// For a retraction that has no room as any other proposal would.
+    pub fn has_place_for(&self, origin: Origin) -> bool {
+        let first = Origin { start: StartId(0), sequence: 0, ..origin };
+        let placed = self.placed.range(first..).take_while(|it| it.author == origin.author);
+        placed.count() < RETRACTION_PLACES && self.is_new(NoteId::Proposal(origin))
+    }
+
+    /// It is backlog, since other pools may not hold it.
+    pub fn place(&mut self, now: Duration, retraction: Arc<Proposal>) {
+        let origin = retraction.origin();
+        self.insert_backlog(now, retraction);
+        self.placed.insert(origin);
+    }
+
+    pub fn is_overdue_retraction(&self, now: Duration, origin: Origin) -> bool {
+        let held = self.notes.get(&NoteId::Proposal(origin));
+        self.retractions.contains(&origin)
+            && held.is_some_and(|it| now >= it.since + RETRACTION_OVERDUE)
+    }
+
+    pub fn overdue_retractions(&self, now: Duration) -> impl Iterator<Item = &Arc<Proposal>> {
+        let overdue =
+            self.retractions.iter().filter(move |&&it| self.is_overdue_retraction(now, it));
+        overdue.filter_map(|&it| self.proposal(it))
+    }
+
+    fn note_arrival(&mut self, proposal: &Arc<Proposal>) {
+        self.arrivals.push(proposal.clone());
+        if let Decision::Retraction(_) = proposal.decision() {
+            self.retractions.insert(proposal.origin());
+        }
+    }
+
     pub fn is_new(&self, id: NoteId) -> bool {
         !self.notes.contains_key(&id) && !self.dropped.contains(&id)
     }
@@ -274,7 +316,7 @@ impl Pool {
                 self.count_word(now, word);
             }
             Verified::Proposal(proposal) => {
-                self.arrivals.push(proposal.clone());
+                self.note_arrival(proposal);
                 self.mentions.insert(Mention::of(proposal.origin()), proposal.origin());
                 self.fresh.push_back((now + FRESH, id));
                 if !is_surplus {
@@ -289,9 +331,9 @@ impl Pool {
     }
 
     pub fn insert_backlog(&mut self, now: Duration, proposal: Arc<Proposal>) {
-        self.arrivals.push(proposal.clone());
-        let (origin, note) = (proposal.origin(), Verified::Proposal(proposal));
+        let (origin, note) = (proposal.origin(), Verified::Proposal(proposal.clone()));
         self.remove(note.id());
+        self.note_arrival(&proposal);
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
@@ -434,6 +476,8 @@ impl Pool {
             self.counts.entry(id.author()).and_modify(|count| *count -= 1);
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
+                self.retractions.remove(&origin);
+                self.placed.remove(&origin);
                 if self.mentions.get(&Mention::of(origin)) == Some(&origin) {
                     self.mentions.remove(&Mention::of(origin));
                 }

@@ -73,6 +73,11 @@ impl Shares {
         self.forfeit_until.insert(author, now + FORFEIT);
     }
 
+    /// For an author that has a new key, since it was the old one that lied.
+    pub fn pardon(&mut self, author: MemberId) {
+        self.forfeit_until.remove(&author);
+    }
+
     pub fn is_forfeit(&self, author: MemberId) -> bool {
         self.forfeit_until.contains_key(&author)
     }

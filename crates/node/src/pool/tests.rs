@@ -1,5 +1,5 @@
 use tidewatch_fleet::{Crypto, Timestamp, trial};
-use tidewatch_ledger::{Decision, Request};
+use tidewatch_ledger::{Decision, Request, Retracted};
 
 use super::*;
 
@@ -64,4 +64,25 @@ fn floods_that_have_become_backlog_leave_room_for_anothers() {
     }
     pool.age(FRESH, MemberId(9));
     assert!(pool.has_room_for_backlog(FRESH, origin(0, 0)));
+}
+
+#[test]
+fn an_author_with_no_share_has_a_few_places_for_retractions_which_turn_over() {
+    let (crypto, key, now) = (Crypto::new(Hash::ZERO), trial::member_key(LIAR), Duration::ZERO);
+    let origin = |sequence| Origin { author: MemberId(1), start: StartId(0), sequence };
+    let request = Request::by("plant", Decision::Retraction(Retracted::Turbine("T1".into())));
+    let mut pool = Pool::default();
+    pool.shares.forfeit(now, MemberId(1));
+    for origin in (0..RETRACTION_PLACES as u64).map(origin) {
+        assert!(pool.has_place_for(origin) && !pool.has_room_for_backlog(now, origin));
+        pool.place(
+            now,
+            Proposal::sign(&crypto, &key, origin, Timestamp(0), request.clone()).into(),
+        );
+    }
+    assert!(!pool.has_place_for(origin(9)));
+    let overdue = [now, RETRACTION_OVERDUE].map(|at| pool.overdue_retractions(at).count());
+    assert_eq!(overdue, [0, RETRACTION_PLACES]);
+    pool.remove_proposals(|it| it.origin() == origin(0));
+    assert!(pool.has_place_for(origin(9)));
 }

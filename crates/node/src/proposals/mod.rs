@@ -6,10 +6,11 @@
 
 mod error;
 mod forwarding;
+mod pace;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tidewatch_ledger::{Decision, Ledger, Memory, Origin, Proposal, Request, SEQU
 pub use self::error::ProposeError;
 use self::forwarding::Forwarding;
 pub(crate) use self::forwarding::forward_of;
+use self::pace::Pace;
 use crate::archive::{Idempotency, Keyed, Task};
 use crate::log::Log;
 use crate::pool::{NOTES_PER_AUTHOR_MAX, Pool};
@@ -27,6 +29,8 @@ use crate::{Effect, Record, Ticket};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Of "isolated". A platform needs one for each of its turbines, and this leaves most of the list.
 const WORDS_PENDING_MAX: usize = NOTES_PER_AUTHOR_MAX / 8;
+/// The flush of what is signed after the log has failed.
+const NEVER: Ticket = Ticket(u64::MAX);
 
 pub(crate) struct Proposals {
     me: MemberId,
@@ -39,10 +43,10 @@ pub(crate) struct Proposals {
     open: BTreeMap<Hash, Own>,
     /// Idempotency keys, until the archive says that it has them.
     keys: BTreeMap<String, Keyed>,
-    /// Retractions that have never left this process, and wait for earlier ones to be judged.
-    pub held: BTreeSet<Hash>,
-    /// The last retraction of each turbine that was sent and not saved.
-    pub unsaved: Vec<Arc<Proposal>>,
+    /// Retractions that have never left this process. Each waits until fewer than so many of its
+    /// turbine are pending.
+    pub held: BTreeMap<Hash, usize>,
+    pub pace: Pace,
     /// Another key waits in the node's folder, under which its member may be taken back.
     pub has_next_key: bool,
     /// Further keys for those that are held, until they are flushed.
@@ -67,8 +71,8 @@ impl Proposals {
             signed: BTreeMap::new(),
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
-            held: BTreeSet::new(),
-            unsaved: Vec::new(),
+            held: BTreeMap::new(),
+            pace: Pace::default(),
             has_next_key: false,
             repeats: Vec::new(),
             look_at: Duration::ZERO,
@@ -83,6 +87,20 @@ impl Proposals {
 
     pub fn restore(&mut self, proposal: Arc<Proposal>) {
         self.open.insert(proposal.id(), Own { proposal, unflushed: None });
+    }
+
+    /// With the same, signed by another key.
+    pub fn replace(&mut self, proposal: Arc<Proposal>) {
+        self.open.entry(proposal.id()).and_modify(|own| own.proposal = proposal);
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.held.keys().filter_map(|id| self.open_as(id))
+    }
+
+    pub fn not_held(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        let others = self.open.iter().filter(|(id, _)| !self.held.contains_key(id));
+        others.map(|(_, own)| &own.proposal)
     }
 
     pub fn saved(&self) -> impl Iterator<Item = &Arc<Proposal>> {
@@ -125,7 +143,8 @@ impl Proposals {
 
     pub fn resolve(&mut self, id: &Hash) {
         // A retraction can be ordered before its flush, which its client is still waiting for.
-        self.repeats.extend(self.open.remove(id).filter(|own| own.unflushed.is_some()));
+        let is_awaited = |own: &Own| own.unflushed.as_ref().is_some_and(|it| it.0 != NEVER);
+        self.repeats.extend(self.open.remove(id).filter(is_awaited));
     }
 
     pub fn is_time_to_look(&mut self, now: Duration) -> bool {
@@ -234,6 +253,9 @@ impl Proposals {
         log: &mut Log,
         out: &mut Vec<Effect>,
     ) -> Own {
+        if log.failure.is_some() {
+            return Own { proposal, unflushed: Some((NEVER, None)) };
+        }
         self.keys.extend(key.clone().map(|key| (key, Keyed::of(&proposal))));
         log.append(
             &Record::Proposed { proposal: proposal.clone(), idempotency_key: key.clone() },
@@ -286,7 +308,7 @@ impl Proposals {
                     out.extend(Task::remember(key, &own.proposal).map(Effect::Archive));
                 }
                 out.push(Effect::Saved(id));
-                released.extend((!self.held.contains(&id)).then(|| own.proposal.clone()));
+                released.extend((!self.held.contains_key(&id)).then(|| own.proposal.clone()));
             }
         }
         released

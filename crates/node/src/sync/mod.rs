@@ -10,6 +10,7 @@ mod download;
 mod message;
 mod offers;
 mod replay;
+mod retractions;
 #[cfg(test)]
 pub(crate) mod rig;
 mod serve;
@@ -33,6 +34,7 @@ use self::download::LedgerDownload;
 pub use self::message::{Answer, Urgency, Want};
 use self::offers::Offers;
 pub(crate) use self::offers::is_lacking;
+use self::retractions::Retractions;
 use self::serve::Server;
 pub(crate) use self::trust::Trust;
 use crate::agreement::Agreement;
@@ -57,6 +59,7 @@ pub(crate) struct Syncer {
     /// The latest certificate that any neighbour claims.
     best_claim: Height,
     offers: Offers,
+    retractions: Retractions,
     server: Server,
     /// Entries of the order that the archive last said it lacks.
     history_missing: u64,
@@ -115,6 +118,7 @@ impl Syncer {
             outdated: MemberSet::new(),
             best_claim: Height::default(),
             offers: Offers::default(),
+            retractions: Retractions::default(),
             server: Server::default(),
             history_missing: 0,
             archive_tick_at: Duration::ZERO,
@@ -124,6 +128,7 @@ impl Syncer {
     pub fn unlink(&mut self, peer: MemberId) {
         self.fetcher.unlink(peer, &mut self.peers);
         self.offers.unlink(peer);
+        self.retractions.unlink(peer);
         self.server.unlink(peer);
     }
 
@@ -267,6 +272,7 @@ impl Syncer {
             self.outdated = MemberSet::new();
         }
         self.tick_archive(context, &exhausted, post);
+        self.retractions.tick(context, post);
         self.offers.tick(context, &exhausted, rng, post);
         let may_yet_come = |want: Want| {
             context.is_lean

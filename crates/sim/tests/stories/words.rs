@@ -105,7 +105,7 @@ fn a_persons_pending_retraction_makes_a_turbine_unsafe_away_from_its_platform() 
 }
 
 #[test]
-fn a_retraction_is_ordered_once_though_its_platform_can_save_nothing() -> Outcome {
+fn a_platform_that_can_save_nothing_orders_its_last_repeat_and_few_of_the_rest() -> Outcome {
     for is_known_to_have_failed in [false, true] {
         let mut site = Site::at_work(1)?;
         site.isolate(None).unwrap();
@@ -113,14 +113,23 @@ fn a_retraction_is_ordered_once_though_its_platform_can_save_nothing() -> Outcom
         let position = site.fleet.audit().position();
         site.fleet.hosts[PLATFORM].disk_is_full = true;
         site.fleet.run(seconds(if is_known_to_have_failed { 10 } else { 0 }))?;
+        let mut before_last = None;
         for asked in 0..30 {
+            before_last = site.retraction_at(1);
             let answer = site.say(Decision::Retraction(Retracted::Turbine(TURBINE.into())));
             let is_refused = matches!(answer, Err(ProposeError::Disk(_)));
             assert_eq!(is_refused, is_known_to_have_failed || asked > 0);
             assert!(!site.is_safe_at(PLATFORM), "its platform calls it safe");
             site.fleet.run(seconds(1))?;
         }
-        assert!((0..4).all(|host| site.retraction_at(host) == Some(position + 1)));
+        site.fleet.run(seconds(30))?;
+        let last = site.fleet.audit().position();
+        assert!(
+            before_last.is_some_and(|it| position < it && it < last),
+            "a proving could name it"
+        );
+        assert!(last <= position + 7, "30 repeats took {} entries", last - position);
+        assert!((0..4).all(|host| site.retraction_at(host) == Some(last)));
     }
     Ok(())
 }
@@ -397,7 +406,11 @@ fn a_platform_that_is_cut_off_sends_a_retraction_of_a_turbine_that_it_has_not_he
     }
     site.fleet.heal();
     site.fleet.run(seconds(60))?;
-    assert_eq!(site.fleet.audit().position(), position + 1);
+    assert_eq!(
+        site.fleet.audit().position(),
+        position + 2,
+        "the first, and one for all its repeats"
+    );
     Ok(())
 }
 

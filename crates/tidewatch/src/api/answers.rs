@@ -243,6 +243,10 @@ pub struct Record {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub renewal: Option<Hash>,
+    /// For a pending `isolated: false`: no other node is known to have it, so they may still call the
+    /// turbine safe. Warn the crew, and say it again at another node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_here: bool,
 }
 
 /// What a decision is about. Each kind has its own few of these fields.

@@ -185,8 +185,14 @@ impl Asked {
             && sent.isolated == false
             && (turbine.is_some() || lockout.is_some());
         let signed = !sent.signed.is_null() && sent.signed != false;
-        let kind =
-            Kind::Isolation { isolated: false, turbine, lockout, after: None, signed, source: None };
+        let kind = Kind::Isolation {
+            isolated: false,
+            turbine,
+            lockout,
+            after: None,
+            signed,
+            source: None,
+        };
         let reason = sent.reason.as_str().map(String::from);
         is_one.then_some(Asked { kind, reason, expires_in_s: None, due_in_s: None })
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
-use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Decision, Ledger, Proposal, Request};
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Decision, Proposal, Request};
 use tidewatch_node::archive::Missing;
-use tidewatch_node::{Known, ProposeError};
+use tidewatch_node::{Known, Node, ProposeError};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
@@ -266,8 +266,8 @@ pub async fn pending(
     proposals.sort_by_cached_key(Proposal::id);
     let next = (proposals.len() > PAGE_RECORDS_MAX).then(|| proposals[PAGE_RECORDS_MAX - 1].id());
     proposals.truncate(PAGE_RECORDS_MAX);
-    let page = api.node.with(move |node, _, _| {
-        proposals.iter().map(|proposal| Record::pending(proposal, node.ledger())).collect()
+    let page = api.node.with(move |node, now, _| {
+        proposals.iter().map(|proposal| pending_record(proposal, node, now)).collect()
     });
     Ok(Json(PendingPage { pending: page.await?, next }))
 }
@@ -295,12 +295,17 @@ pub(super) async fn known(api: &Api, id: Hash) -> Result<Result<Option<Known>, M
 async fn record(api: &Api, id: Hash) -> Result<Result<Option<Record>, Missing>, Problem> {
     let known = known(api, id).await?;
     let is_too_old = matches!(known, Ok(Some(Known::Pending(_)))) && is_too_old(api, id).await?;
-    let record = move |known, ledger: &Ledger| match known {
-        Known::Pending(proposal) if is_too_old => Record::too_old(&proposal, ledger),
-        Known::Pending(proposal) => Record::pending(&proposal, ledger),
-        Known::Ordered(entry) => Record::ordered(&entry, ledger.roster()),
+    let record = move |known, node: &Node, now| match known {
+        Known::Pending(proposal) if is_too_old => Record::too_old(&proposal, node.ledger()),
+        Known::Pending(proposal) => pending_record(&proposal, node, now),
+        Known::Ordered(entry) => Record::ordered(&entry, node.ledger().roster()),
     };
-    Ok(api.node.with(move |node, _, _| Ok(known?.map(|it| record(it, node.ledger())))).await?)
+    Ok(api.node.with(move |node, now, _| Ok(known?.map(|it| record(it, node, now)))).await?)
+}
+
+fn pending_record(proposal: &Proposal, node: &Node, now: Now) -> Record {
+    let only_here = node.may_be_only_here(now, proposal);
+    Record { only_here, ..Record::pending(proposal, node.ledger()) }
 }
 
 /// Whether the ledger will give it no entry, and the order up to that ledger has none.

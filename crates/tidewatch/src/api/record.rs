@@ -56,6 +56,7 @@ impl Record {
             detail: None,
             conflicts_with: None,
             renewal: None,
+            only_here: false,
         }
     }
 

@@ -6,6 +6,7 @@ mod format;
 mod identity;
 mod last_disks;
 mod log;
+mod owed;
 mod room;
 mod segments;
 mod shares;
@@ -20,6 +21,7 @@ pub use database::Database;
 pub use databases::Databases;
 pub use last_disks::DiskNote;
 pub use log::{Contents, Log};
+pub use owed::Owed;
 pub use room::{HANGS, Keeper, Room};
 pub use segments::{Arrivals, Limit, Outlook, Retention, Segments};
 pub use shares::SavedShares;
@@ -60,17 +62,21 @@ impl DiskError {
         self.cause.kind() == io::ErrorKind::NotFound
     }
 
+    pub fn is_hang(&self) -> bool {
+        self.cause.kind() == io::ErrorKind::TimedOut
+    }
+
     fn advice(&self) -> &'static str {
         if self.is_full() {
             "The disk is full. All that was saved is safe. Free some space"
         } else if self.is_gone() {
             "It was deleted or moved. The node will start afresh, and catch up from the fleet"
-        } else if self.cause.kind() == io::ErrorKind::TimedOut {
+        } else if self.is_hang() {
             "The disk hangs. Check it. The node will start afresh if it answers"
         } else if self.cause.kind() == io::ErrorKind::Unsupported {
             "Nothing was changed. Run the version of Tidewatch that wrote it"
         } else {
-            "Nothing more will be acknowledged. Check the disk and restart the node"
+            "Check the disk. The node will start afresh once it is sound"
         }
     }
 }

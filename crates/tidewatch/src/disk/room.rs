@@ -6,11 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::fs::Advice;
 use rustix::io::Errno;
 use tidewatch_fleet::MemberId;
 use tidewatch_observed::{Label, Part};
@@ -142,7 +144,21 @@ impl Room {
         errors.iter().flatten().find_map(fault_in)
     }
 
-    /// The same, if the folder can't even be opened, or [`HANGS`]. The thread that finds that out may
+    /// Whether the logs could be written and flushed as a node does it. After a failed flush the kernel
+    /// may go on showing what the disk never got, so this has it forget what it holds of them.
+    pub fn takes_logs(&self) -> bool {
+        let flush = |log| match fs::File::options().write(true).open(self.data.join(log)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            opened => opened.and_then(|log| {
+                self.probe(0)?.write_all_at(&[0], 0)?;
+                log.sync_data()?;
+                Ok(rustix::fs::fadvise(&log, 0, None, Advice::DontNeed)?)
+            }),
+        };
+        flush(DECISION_LOG).and_then(|()| flush(OBSERVED_LOG)).is_ok()
+    }
+
+    /// As `fault`, if the folder can't even be opened, or [`HANGS`]. The thread that finds that out may
     /// never return, so it touches only a file with no name.
     pub fn fault_of_folder(&self) -> Option<Errno> {
         let (room, (tell, told)) = (self.clone(), mpsc::channel());

@@ -92,6 +92,11 @@ impl<T: Send + 'static> Writer<T> {
         self.allow(HANG_MAX, now)
     }
 
+    /// For a disk that has failed something else.
+    pub fn give_up(&mut self) {
+        lock(&self.watch).fail(DiskError::at("write", &self.path)(io::ErrorKind::TimedOut.into()));
+    }
+
     fn allow(&mut self, hang_max: Duration, now: Instant) -> bool {
         let gap = now.saturating_duration_since(mem::replace(&mut self.looked, now));
         let mut watch = lock(&self.watch);

@@ -9,10 +9,11 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use anyhow::{Context, Result};
+use rustix::io::Errno;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -29,6 +30,12 @@ use crate::runtime::{Handle, Runtime, Step, node_config};
 use crate::{disk, logging};
 
 const ROOM_CHECK_EVERY: Duration = Duration::from_secs(5);
+/// How many times running the node has started afresh for its disk, and soon failed again.
+const RELAPSES: &str = "TIDEWATCH_RELAPSES";
+/// A disk that has worked for this long was mended.
+const MENDED_AFTER: Duration = Duration::from_secs(600);
+/// The wait before a start then stays at five minutes.
+const DOUBLINGS_MAX: u32 = 6;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -67,7 +74,12 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
             while !folder.room().reclaim() {
                 thread::sleep(ROOM_CHECK_EVERY);
             }
-            return start_afresh(socket).context("the node must be started again by hand");
+            return start_afresh(socket, 0).context("the node must be started again by hand");
+        }
+        // It was sending retractions a moment ago, and a fault that no probe shows must not end that.
+        Err(error) if relapses() > 0 && error.is::<DiskError>() => {
+            tracing::error!("{error:#}");
+            Runtime::start_on(folder, &config, Box::new(Node::step), Some(Errno::IO))?
         }
         started => started?,
     };
@@ -86,6 +98,7 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
         outcome
     })?;
 
+    let began = Instant::now();
     let outcome = runtime.run();
     drop(running);
     let ending = clients.join().expect("the API's thread does not panic");
@@ -100,12 +113,13 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     match if stop.hand_back() { Ending::Stop } else { ending } {
         Ending::Stop => info!("stopped"),
         Ending::NextKey => {
-            start_afresh(socket)
+            start_afresh(socket, 0)
                 .context("the key is switched, but the node must be started again by hand")?;
         }
         Ending::RoomOnDisk => {
             info!("the disk has room again; starting afresh from what was saved");
-            start_afresh(socket).context("the node must be started again by hand")?;
+            start_afresh(socket, relapses_since(began) + 1)
+                .context("the node must be started again by hand")?;
         }
     }
     Ok(())
@@ -144,12 +158,13 @@ impl Stop {
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
 /// The API's socket stays open as its standard input, so callers wait and are not refused.
-fn start_afresh(socket: OwnedFd) -> io::Result<()> {
+fn start_afresh(socket: OwnedFd, relapses: u32) -> io::Result<()> {
     // If an upgrade has replaced the file, the kernel still has this release. It is for whoever
     // installs the next one to say when that starts.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
+    command.env(RELAPSES, relapses.to_string());
     logging::flush();
     Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(socket).exec())
 }
@@ -157,7 +172,11 @@ fn start_afresh(socket: OwnedFd) -> io::Result<()> {
 /// A node does not carry on after a failed write, for its memory is then ahead of its disk. It
 /// comes back the way that every crash is tested to: by starting.
 async fn await_room(folder: &Folder, handle: &Handle) {
-    handle.disk_full_or_gone().await;
+    let began = Instant::now();
+    handle.disk_failed().await;
+    // A node hears nothing while it starts, so a disk that only seems sound must not keep it starting.
+    let doublings = relapses_since(began).min(DOUBLINGS_MAX);
+    tokio::time::sleep(ROOM_CHECK_EVERY * ((1 << doublings) - 1)).await;
     loop {
         tokio::time::sleep(ROOM_CHECK_EVERY).await;
         let folder = folder.clone();
@@ -167,10 +186,19 @@ async fn await_room(folder: &Folder, handle: &Handle) {
     }
 }
 
+fn relapses() -> u32 {
+    env::var(RELAPSES).ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+}
+
+fn relapses_since(start: Instant) -> u32 {
+    if start.elapsed() < MENDED_AFTER { relapses() } else { 0 }
+}
+
 /// A node that can save nothing still sends retractions, which one that has failed to start does not.
 fn could_start(folder: &Folder) -> bool {
     let room = folder.room();
     room.reclaim()
+        && room.takes_logs()
         && room.fault().is_none()
         && folder.config().is_ok()
         && node_config(folder).is_ok()

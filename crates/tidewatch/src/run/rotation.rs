@@ -4,16 +4,22 @@
 //! old key. A readmitted node was shut out long before. So a node that has a next key and is not
 //! live dials with it, and switches only when a certified roster names it. No file says whose key it is, so
 //! a motion may give it to another member by a slip. The node then keeps its own.
+//!
+//! A node whose disk can't take the change goes on under the next key from memory until it can, since
+//! nobody hears its retractions under the old one.
 
 use std::fs;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
-use tidewatch_fleet::{Crypto, PublicKey, Roster, SecretKey};
+use tidewatch_fleet::{Crypto, Hash, PublicKey, Roster, SecretKey};
+use tidewatch_ledger::Chain;
 use tidewatch_node::{Node, State};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tracing::{debug, error, info};
 
 use crate::chain;
@@ -24,9 +30,38 @@ use crate::runtime::Handle;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Long enough for a handshake and a succession over a satellite, on a bad day.
 const DIAL_TIME_MAX: Duration = Duration::from_secs(8);
+/// Well inside the minute in which a retraction is to be heard.
+const SAVE_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Returns once the chain that names the next key is saved.
 pub async fn await_next_key(folder: &Folder, node: &Handle) {
+    let (fleet, next, chain) = await_chain(folder, node).await;
+    let mut saved = pin!(async {
+        loop {
+            let (folder, chain) = (folder.clone(), chain.clone());
+            let owes = node.with(|node, _, _| !node.owed_and_unsaved().is_empty()).await;
+            let save = move || {
+                // To stop the node on logs that hang would silence it, so this waits for them in any case.
+                let can_stop = folder.room().takes_logs() || matches!(owes, Ok(false));
+                ensure!(can_stop, "a start would lose a retraction");
+                folder.save_chain(&chain)
+            };
+            match spawn_blocking(save).await {
+                Ok(Ok(())) => return,
+                outcome => debug!("the change of key is not saved yet: {outcome:?}"),
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    });
+    if timeout(SAVE_WAIT_MAX, &mut saved).await.is_err() {
+        error!("the fleet has taken this node's next key, and its disk can't save that. Check it");
+        let _ = node.carry_on_under(fleet, next, chain.clone()).await;
+        saved.await;
+    }
+}
+
+/// Gives the fleet, the next key and the chain that names it.
+async fn await_chain(folder: &Folder, node: &Handle) -> (Hash, SecretKey, Chain) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let path = folder.next_key_path();
@@ -43,15 +78,14 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
             let genesis = folder.genesis()?;
             let (mut chain, crypto) = (folder.chain(&genesis)?, Crypto::new(genesis.fleet()));
             chain::fetch(&mut chain, &crypto, &folder.config()?, &next, via, DIAL_TIME_MAX)?;
-            folder.save_chain(&chain)?;
             ensure!(
                 !is_anothers(chain.roster(), &folder.key()?.public(), &public),
                 "it is another's"
             );
-            Ok(())
+            Ok((genesis.fleet(), next, chain))
         };
         match spawn_blocking(fetch_chain).await {
-            Ok(Ok(())) => return,
+            Ok(Ok(found)) => return found,
             outcome => debug!("the next key is not in use yet: {outcome:?}"),
         }
     }

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Entry, Proposal, Request};
+use tidewatch_fleet::{Hash, Now, SecretKey};
+use tidewatch_ledger::{Chain, Entry, Proposal, Request};
 use tidewatch_node::archive::{Archive, Idempotency};
 use tidewatch_node::{Effect, Node, ProposeError};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
@@ -47,7 +47,7 @@ pub struct Handle {
     pub(super) storage: Storage,
     telemetry: Telemetry,
     pub(super) meters: Arc<Meters>,
-    pub(super) disk_full_or_gone: Arc<Notify>,
+    pub(super) disk_failed: Arc<Notify>,
     turns: Turns,
     /// For calls that go by way of the archive, so that no other waits for its disk.
     keyed_turns: Turns,
@@ -60,7 +60,7 @@ impl Handle {
         meters: Arc<Meters>,
         storage: Storage,
         telemetry: Telemetry,
-        disk_full_or_gone: Arc<Notify>,
+        disk_failed: Arc<Notify>,
     ) -> Handle {
         let ordered = broadcast::Sender::new(ENTRIES_UNREAD_MAX);
         Handle {
@@ -70,7 +70,7 @@ impl Handle {
             storage,
             telemetry,
             meters,
-            disk_full_or_gone,
+            disk_failed,
             turns: Turns::new(CALLS_MAX),
             keyed_turns: Turns::new(CALLS_MAX),
             reads: Turns::new(READS_MAX),
@@ -169,6 +169,22 @@ impl Handle {
         Ok((named, saved.await))
     }
 
+    /// Gives the disk up, and has the node speak under a key whose change it can't save.
+    pub async fn carry_on_under(
+        &self,
+        fleet: Hash,
+        key: SecretKey,
+        chain: Chain,
+    ) -> Result<(), Stopped> {
+        // The node has heard of the failure before it takes the next call.
+        self.call(None, |runtime, _, _| runtime.log.give_up()).await?;
+        self.call(None, move |runtime, now, _| {
+            runtime.transport.set_key(fleet, &key);
+            runtime.node.carry_on_under(now, key, &chain);
+        })
+        .await
+    }
+
     /// Entries as the node orders them. It skips those that the node passes over by a checkpoint.
     pub fn ordered(&self) -> broadcast::Receiver<Arc<Entry>> {
         self.ordered.subscribe()
@@ -185,8 +201,8 @@ impl Handle {
     }
 
     /// Returns once a write has failed in a way that a new start can mend. For one caller.
-    pub async fn disk_full_or_gone(&self) {
-        self.disk_full_or_gone.notified().await;
+    pub async fn disk_failed(&self) {
+        self.disk_failed.notified().await;
     }
 
     pub fn meters(&self) -> &Meters {

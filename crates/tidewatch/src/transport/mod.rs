@@ -89,17 +89,21 @@ pub struct Station<'a> {
     pub caps: Vec<Caps>,
 }
 
+fn endpoint_of(fleet: Hash, key: &SecretKey, settings: &Arc<TransportConfig>) -> (Tls, Endpoint) {
+    let tls = Tls::new(fleet, key);
+    let mut server = ServerConfig::with_crypto(tls.server());
+    server.transport_config(settings.clone());
+    (tls, Endpoint::new(settings::endpoint(key), Some(Arc::new(server)), false, None))
+}
+
 impl Transport {
     pub fn bind(station: &Station, meters: Arc<Meters>) -> io::Result<Transport> {
-        let tls = Tls::new(station.fleet, station.key);
         let settings = settings::transport();
-        let mut server = ServerConfig::with_crypto(tls.server());
-        server.transport_config(settings.clone());
-        let server = Some(Arc::new(server));
+        let (tls, endpoint) = endpoint_of(station.fleet, station.key, &settings);
         Ok(Transport {
             sockets: Sockets::bind(&station.plan, meters.clone())?,
             answers: station.answers,
-            endpoint: Endpoint::new(settings::endpoint(station.key), server, false, None),
+            endpoint,
             tls,
             settings,
             own_key: station.key.public(),
@@ -113,6 +117,19 @@ impl Transport {
             buffer: Vec::new(),
             meters,
         })
+    }
+
+    /// Goes on under another key. Every link and dial is dropped, and ends in a `Disconnected`.
+    pub fn set_key(&mut self, fleet: Hash, key: &SecretKey) {
+        (self.tls, self.endpoint) = endpoint_of(fleet, key, &self.settings);
+        self.own_key = key.public();
+        self.linked.clear();
+        for link in mem::take(&mut self.links).into_values() {
+            if let Stage::Linked(peer, _) | Stage::Dialing(peer) = link.stage {
+                self.shapers.of(link.path.via).unlink(peer);
+                self.inputs.push(Input::Disconnected(peer));
+            }
+        }
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {

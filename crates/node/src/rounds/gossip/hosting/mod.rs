@@ -8,6 +8,7 @@
 
 mod carrying;
 mod guests;
+mod stranded;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,9 +18,11 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 
 pub(super) use self::guests::Guests;
+use self::stranded::{Outlook, Stranded};
 use super::sending::is_far_behind;
 use super::{Gossip, Surroundings};
 use crate::neighbours::leads;
+use crate::rounds::ADRIFT;
 use crate::wire::Message;
 
 /// In a stall of the whole fleet there is no hurry to change hosts. But it may be for want of this node's beat.
@@ -52,6 +55,7 @@ pub(super) struct Hosting {
     is_roomy: bool,
     /// While it is coming back, when it was last behind.
     behind_at: Option<Duration>,
+    stranded: Stranded,
     host: Option<Host>,
     /// Those that have failed it. Each is tried again only after all the others.
     failed: MemberSet,
@@ -169,6 +173,23 @@ impl Gossip {
         *is_guest = around.is_lean || behind_at.is_some() && !around.possible_hosts().is_empty();
     }
 
+    fn review_stranding(&mut self, now: Duration, around: &Surroundings) -> Option<MemberSet> {
+        let Hosting { stranded, guests: own, .. } = &mut self.hosting;
+        let is_unheard = around.mesh.is_starved()
+            && !around.is_lean
+            && now < self.reached.1 + ADRIFT
+            && !is_far_behind(self.reached.0, self.fleet);
+        if !is_unheard && stranded.is_at_ease() {
+            return None;
+        }
+        let guests = around.neighbours.responsive(around.mesh).filter(|&(peer, theirs)| {
+            theirs.is_guest && !own.contains(peer) && !around.shunned.contains(peer)
+        });
+        let guests = guests.map(|(peer, _)| peer).collect();
+        let relays = around.neighbours.listeners(false).intersection(around.mesh.responsive());
+        stranded.review(now, &Outlook { is_unheard, relays, guests })
+    }
+
     /// `is_overdue` if this node's next round is.
     pub(super) fn review_host(
         &mut self,
@@ -178,6 +199,11 @@ impl Gossip {
         rng: &mut impl Rng,
     ) {
         self.review_return(now, is_direct, around);
+        let way_out = self.review_stranding(now, around);
+        if let Some(way_out) = &way_out {
+            self.hosting.is_guest = true;
+            self.hosting.host.take_if(|it| !way_out.contains(it.peer));
+        }
         self.hosting.is_roomy = around.down_bits_s >= ROOMY_BITS_S;
         let excused_until = now + NOTICE.max(around.timing.round_trip() * 4);
         self.hosting.excused_until.extend(self.host().map(|host| (host, excused_until)));
@@ -198,7 +224,7 @@ impl Gossip {
         }
         let halves = 1 + usize::from(around.is_behind);
         let credit_bytes = (halves * around.down_bits_s as usize / 64).min(CREDIT_BYTES_MAX);
-        let able = around.possible_hosts();
+        let able = way_out.unwrap_or_else(|| around.possible_hosts());
         // If one after another fails, the fault may lie with this node's own link.
         let patience = around.timing.answer()
             * (if around.down_bits_s < ROOMY_BITS_S { 6 } else { 3 } + failed.len().min(5) as u32);
