@@ -46,7 +46,7 @@ impl Node {
         }
         if let Decision::Retraction(_) = request.decision {
             // A person's signature covers the reason.
-            let repeated = repeated.filter(|_| request.consent.is_none());
+            let repeated = repeated.filter(|_| request.signatures().is_empty());
             request.reason = repeated.map(|it| format!("repeat of {}", it.id)).or(request.reason);
             // A key that is in use goes on naming its first decision.
             return self.retract(now, request, idempotency.filter(|_| earlier == Ok(None)), out);

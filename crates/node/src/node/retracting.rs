@@ -279,6 +279,6 @@ fn stands_for(proposal: &Proposal, request: &Request) -> bool {
     let own = proposal.request();
     own.decision == request.decision
         && own.operator == request.operator
-        && own.consent.is_some() == request.consent.is_some()
+        && own.is_by_a_person() == request.is_by_a_person()
         && own.signatures() == request.signatures()
 }

@@ -22,6 +22,7 @@ use super::isolation::Word;
 use super::register::{Changes, explain};
 use super::short_id::ShortId;
 use super::{Api, Problem};
+use crate::folder::tokens::{Bearer, Role};
 use crate::runtime::LOOKUP_WAIT;
 
 /// A decision to propose. A field that its kind does not have is refused, not ignored: a mistyped
@@ -39,6 +40,9 @@ pub struct Asked {
     /// For a lockout, a dispatch or a relief: raise an alarm if it is still live after this many
     /// seconds. A crew's default is 12 hours.
     due_in_s: Option<u64>,
+    /// A retraction is a person's, which no plant can answer, unless this is set.
+    #[serde(skip)]
+    is_a_plants: bool,
 }
 
 #[derive(Debug, Deserialize, ToSchema)]
@@ -157,7 +161,9 @@ impl<S: Send + Sync> FromRequest<S> for Asked {
     type Rejection = Problem;
 
     async fn from_request(request: extract::Request, state: &S) -> Result<Asked, Problem> {
-        Asked::read(&Bytes::from_request(request, state).await.map_err(Problem::invalid)?)
+        let role = request.extensions().get::<Bearer>().map_or(Role::Operator, |it| it.role);
+        let body = Bytes::from_request(request, state).await.map_err(Problem::invalid)?;
+        Ok(Asked::read(&body)?.sent_by(role, &body))
     }
 }
 
@@ -194,7 +200,21 @@ impl Asked {
             source: None,
         };
         let reason = sent.reason.as_str().map(String::from);
-        is_one.then_some(Asked { kind, reason, expires_in_s: None, due_in_s: None })
+        is_one.then_some(Asked {
+            kind,
+            reason,
+            expires_in_s: None,
+            due_in_s: None,
+            is_a_plants: false,
+        })
+    }
+
+    /// A plant has a telemetry token, or a bridge that names itself in the body.
+    pub(super) fn sent_by(self, role: Role, body: &[u8]) -> Asked {
+        let names_a_bridge =
+            || serde_json::from_slice::<Value>(body).is_ok_and(|it| it["bridge"].is_string());
+        let is_a_plants = self.retracts() && (role == Role::Telemetry || names_a_bridge());
+        Asked { is_a_plants, ..self }
     }
 
     pub(super) fn word(
@@ -210,7 +230,7 @@ impl Asked {
             signed: false,
             source,
         };
-        Asked { kind, reason, expires_in_s: None, due_in_s: None }
+        Asked { kind, reason, expires_in_s: None, due_in_s: None, is_a_plants: false }
     }
 
     pub(super) fn retracts(&self) -> bool {
@@ -247,8 +267,11 @@ impl Asked {
         };
         // The archive's disk may hang, and a retraction can do without it.
         let plain = retracting(operator, retracted, self.reason.as_deref());
+        let is_a_plants = self.is_a_plants;
         let looked_up = self.resolve_by_archive(api, operator, idempotency_key);
-        Ok(timeout(LOOKUP_WAIT, looked_up).await.ok().and_then(Result::ok).unwrap_or(plain))
+        let request =
+            timeout(LOOKUP_WAIT, looked_up).await.ok().and_then(Result::ok).unwrap_or(plain);
+        Ok(if is_a_plants { request } else { request.by_hand() })
     }
 
     async fn resolve_by_archive(

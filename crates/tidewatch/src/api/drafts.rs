@@ -302,7 +302,8 @@ async fn advance(
         let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
         // One that nobody signs is proposed before its client knows its id.
         let key = (held.may_repeat || consent.is_some()).then(|| held.idempotency_key.clone());
-        let saved = save(api, Request { consent, ..request.clone() }, key).await;
+        let signed = Request { consent, ..request.clone() };
+        let saved = save(api, if held.retracts { signed.by_hand() } else { signed }, key).await;
         if let Err(WriteError::Disk(_) | WriteError::Stopped) = saved {
             held.is_in_doubt.store(true, Ordering::Relaxed);
         }

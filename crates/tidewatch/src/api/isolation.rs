@@ -61,7 +61,7 @@ impl Word {
 pub async fn isolation(
     State(api): State<Api>,
     _: Reporter,
-    Extension(Bearer { name, .. }): Extension<Bearer>,
+    Extension(Bearer { name, role }): Extension<Bearer>,
     Path(turbine): Path<String>,
     headers: HeaderMap,
     body: Bytes,
@@ -73,7 +73,7 @@ pub async fn isolation(
         }
         _ => None,
     };
-    submit(&api, Asked::word(turbine, word, source), &name, &headers).await
+    submit(&api, Asked::word(turbine, word, source).sent_by(role, &body), &name, &headers).await
 }
 
 /// The word is tied to that connection before it is proposed, so no gap can come between unseen.
