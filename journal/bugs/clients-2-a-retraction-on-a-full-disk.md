@@ -8,6 +8,6 @@ calling the turbine safe to board, and gave permits. With a register no other no
 **Fix.** A retraction is still not acknowledged, but it is signed and sent, and its node stops calling the turbine safe at once. That can't make the node a forker,
 since each start draws its own origins. A client that asks again and again adds no further entry.
 
-**Tests.** `a_retraction_is_ordered_once_though_its_platform_can_save_nothing`, and the case `safe_to_board_on_a_full_disk`.
+**Tests.** `a_platform_that_can_save_nothing_orders_its_last_repeat_and_few_of_the_rest`, and the case `safe_to_board_on_a_full_disk`.
 
 **Cost.** A retraction that got 503 may take effect. It is lost if the node is cut off and then stops, so a client must still ask until it gets 202.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Crypto, Now, trial};
 use tidewatch_ledger::{Decision, Request, Retracted};
-use tidewatch_node::archive::Archive;
+use tidewatch_node::archive::{Archive, Report};
 use tidewatch_node::{Config, Effect, Input, Node, ProposeError, Recovered, Ticket, first_record};
 
 fn lone_node() -> (Node, Archive) {
@@ -80,15 +80,15 @@ fn the_next_start_saves_and_sends_what_a_failed_log_could_not_take() {
 }
 
 #[test]
-fn a_retraction_that_went_ahead_of_its_key_is_what_that_key_names() {
-    let ((mut node, archive), now, out) = (lone_node(), Now::default(), &mut Vec::new());
-    let key = archive.recall("once".into());
-    let ids = [(); 2].map(|()| {
-        let id = node.propose(now, not_isolated("T042"), None, out).unwrap();
-        let gone = node.own(&id).unwrap().clone();
-        assert!(node.may_be_only_here(now, &gone));
-        node.note_key_of_retraction(gone, &key, out).unwrap()
+fn a_retraction_that_goes_ahead_of_the_archive_has_its_key_and_its_repeat_is_a_renewal() {
+    let ((mut node, _), now, out) = (lone_node(), Now::default(), &mut Vec::new());
+    let [first, repeat] = [(); 2].map(|()| {
+        let id = node.retract_ahead(now, not_isolated("T042"), "once".into(), out).unwrap();
+        node.step(now, Input::Archive(Report::Remembered("once".into())), out);
+        let signed = node.pending().find(|it| it.id() == id).unwrap().clone();
+        assert!(node.may_be_only_here(now, &signed));
+        signed
     });
-    assert_eq!(node.repeated(&key, &not_isolated("T042")), Some(ids[0]));
-    assert_eq!(node.pending().count(), 2);
+    assert!(first.asked_under().is_some() && repeat.asked_under().is_none());
+    assert_eq!(repeat.request().reason, Some(format!("repeat of {}", first.id())));
 }

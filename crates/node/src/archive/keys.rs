@@ -4,7 +4,7 @@
 //! no other between the two, and where to look next, whatever else of the order is missing.
 
 use rangemap::RangeSet;
-use tidewatch_ledger::{Decision, Entry, KeyHash, Proposal};
+use tidewatch_ledger::{Decision, Entry, KeyHash};
 
 use super::tables::Key;
 use super::{Archive, Keyed};
@@ -22,7 +22,13 @@ impl Archive {
         // Another survivor may have brought what this one left out.
         let is_back = |it: Keyed| it.is_left_out && it.id == proposal.id();
         let (noted, keyed) = (self.tables.get(Key::Idempotency(key)), Keyed::of(proposal));
-        if noted.is_none_or(|it| is_back(it) || self.is_renewal(it, (*position, proposal))) {
+        // A retraction is granted however often it comes, so a new disk can put a second under one key.
+        let is_renewal = |it: Keyed| {
+            matches!(proposal.decision(), Decision::Retraction(_))
+                && it.was_for(proposal.request())
+                && self.comes_after(it, *position)
+        };
+        if noted.is_none_or(|it| is_back(it) || is_renewal(it)) {
             self.tables.put(Key::Idempotency(key), &keyed);
         }
         let Some(earlier) = scope.earlier_keyed else { return };
@@ -33,21 +39,18 @@ impl Archive {
         }
     }
 
-    /// For a key that this disk has saved with a proposal.
+    /// For a key that this disk has saved with a proposal. That may have been made without asking here.
     pub(super) fn remember_key(&mut self, key: KeyHash, keyed: Keyed) {
-        let noted = self.tables.get(Key::Idempotency(key)).filter(|it: &Keyed| it.id != keyed.id);
-        let first = noted.and_then(|it| self.entry(&it.id));
-        if !first.is_some_and(|it| self.is_renewal(keyed, (it.position, &it.proposal))) {
+        let noted = self.tables.get(Key::Idempotency(key));
+        let first = noted.and_then(|it: Keyed| self.position_of(&it.id));
+        if !first.is_some_and(|first| self.comes_after(keyed, first)) {
             self.tables.put(Key::Idempotency(key), &keyed);
         }
     }
 
-    /// A retraction is granted however often it comes, so a new disk can put a second under one key.
-    /// The key names the one with the lowest position.
-    fn is_renewal(&self, other: Keyed, (position, first): (u64, &Proposal)) -> bool {
-        matches!(first.decision(), Decision::Retraction(_))
-            && other.was_for(first.request())
-            && self.position_of(&other.id).is_none_or(|it| it > position)
+    /// One that is earlier and not yet here puts that right when it comes.
+    fn comes_after(&self, keyed: Keyed, position: u64) -> bool {
+        self.position_of(&keyed.id).is_none_or(|it| it > position)
     }
 
     /// Fetches first the keyed entries that are missing up to `forgotten`, which is the position of one.

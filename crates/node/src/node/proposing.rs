@@ -204,11 +204,6 @@ impl Node {
         own.or_else(|| self.pending().find(|proposal| proposal.id() == *id))
     }
 
-    /// One of this node's own that has no verdict yet, saved or not.
-    pub fn own(&self, id: &Hash) -> Option<&Arc<Proposal>> {
-        self.proposals.open_as(id)
-    }
-
     /// For a caller that runs the archive itself.
     pub fn decision(&self, id: &Hash, archive: &Archive) -> Option<Known> {
         let ordered = archive.entry(id).map(Known::Ordered);
@@ -302,7 +297,7 @@ impl Node {
     }
 
     /// What this disk has not noted, the fleet may have: in the order, or pending.
-    pub(super) fn earlier(
+    fn earlier(
         &self,
         idempotency: &Idempotency,
         out: &mut Vec<Effect>,

@@ -111,19 +111,21 @@ impl Node {
         Ok(id)
     }
 
-    /// For one that went ahead while its key was being looked up. Unless the key is in use, it now names
-    /// that one. [`Effect::Saved`] follows, as after [`Node::propose`].
-    pub fn note_key_of_retraction(
+    /// As [`Node::propose`], for a retraction that can't wait for the archive to recall its key.
+    pub fn retract_ahead(
         &mut self,
-        gone: Arc<Proposal>,
-        idempotency: &Idempotency,
+        now: Now,
+        request: Request,
+        key: String,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        if let Some(failure) = self.log.failure.clone() {
-            return Err(ProposeError::Disk(failure));
-        }
-        let key = (self.earlier(idempotency, out) == Ok(None)).then(|| idempotency.key.clone());
-        Ok(self.proposals.answer_with(gone, key, &mut self.log, out))
+        let earlier = self.proposals.lately_under(&key);
+        self.propose(
+            now,
+            request,
+            Some(Idempotency { key, earlier, proposal: None, searched: 0 }),
+            out,
+        )
     }
 
     pub fn expect_next_key(&mut self) {

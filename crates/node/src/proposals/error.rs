@@ -3,7 +3,7 @@
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Invalid, Refusal};
 
-/// In every case nothing new was signed, but for a retraction that is sent unsaved.
+/// In every case nothing new was signed, but for a retraction that gets `SentUnsaved` or `Disk`.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     #[error(transparent)]
@@ -14,7 +14,7 @@ pub enum ProposeError {
     NotCurrent(Refusal),
     #[error(
         "this node is not current, and by what it has, {0}. In case that has changed, it sends the \
-         retraction, but has not saved it. Check the name, and ask again"
+         retraction, which may count for nothing. Put that right, and say it again"
     )]
     SentUnsaved(Refusal),
     #[error(

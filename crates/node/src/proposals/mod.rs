@@ -10,7 +10,7 @@ mod pace;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub(crate) struct Proposals {
     open: BTreeMap<Hash, Own>,
     /// Idempotency keys, until the archive says that it has them.
     keys: BTreeMap<String, Keyed>,
+    /// The last that it has taken, oldest first, for when it is slow.
+    late_keys: VecDeque<(String, Keyed)>,
     /// Retractions that have never left this process. Each waits until fewer than so many of its
     /// turbine are pending.
     pub held: BTreeMap<Hash, usize>,
@@ -71,6 +73,7 @@ impl Proposals {
             signed: BTreeMap::new(),
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
+            late_keys: VecDeque::new(),
             held: BTreeMap::new(),
             pace: Pace::default(),
             has_next_key: false,
@@ -138,7 +141,14 @@ impl Proposals {
     }
 
     pub fn remembered(&mut self, key: &str) {
-        self.keys.remove(key);
+        self.late_keys.extend(self.keys.remove_entry(key));
+        if self.late_keys.len() > NOTES_PER_AUTHOR_MAX {
+            self.late_keys.pop_front();
+        }
+    }
+
+    pub fn lately_under(&self, key: &str) -> Option<Keyed> {
+        self.late_keys.iter().find(|(it, _)| it == key).map(|&(_, keyed)| keyed)
     }
 
     pub fn resolve(&mut self, id: &Hash) {
@@ -266,7 +276,7 @@ impl Proposals {
 
     /// What this disk has under an idempotency key.
     pub fn noted(&self, idempotency: &Idempotency) -> Option<Keyed> {
-        self.keys.get(&idempotency.key).copied().or(idempotency.earlier)
+        idempotency.earlier.or(self.keys.get(&idempotency.key).copied())
     }
 
     /// Answers a request whose key was used before.

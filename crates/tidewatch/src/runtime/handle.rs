@@ -1,11 +1,13 @@
 //! How other threads reach the node.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tidewatch_fleet::{Hash, Now, SecretKey};
-use tidewatch_ledger::{Chain, Entry, Proposal, Request};
+use tidewatch_ledger::{Chain, Entry, Request};
 use tidewatch_node::archive::{Archive, Idempotency};
 use tidewatch_node::{Effect, Node, ProposeError};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
@@ -130,43 +132,35 @@ impl Handle {
     /// names, if that is for this very request.
     ///
     /// Only the archive can tell what a key stands for, and its disk may hang. So if it is slow, the
-    /// retraction goes ahead without the key, which is noted for it later. It is signed once either way.
+    /// retraction goes ahead, and only its answer waits. It is signed once either way.
     pub async fn retract(
         &self,
         request: Request,
         key: String,
     ) -> Result<(Option<Hash>, Result<Hash, WriteError>), WriteError> {
-        // Set by whichever call reaches the node first, to what went ahead, if anything did.
-        let ahead = Arc::new(OnceLock::<Option<Arc<Proposal>>>::new());
-        let (gone, asked) = (ahead.clone(), request.clone());
-        let mut keyed = pin!(self.call(Some(key), move |runtime, now, key| {
+        // Whichever call reaches the node first signs it.
+        let is_signed = Arc::new(AtomicBool::new(false));
+        let is_first = move || !is_signed.swap(true, Ordering::Relaxed);
+        let (is_in_time, asked) = (is_first.clone(), request.clone());
+        let mut keyed = pin!(self.call(Some(key.clone()), move |runtime, now, key| {
             let Runtime { node, effects, .. } = runtime;
-            let key = key.expect("a call with a key is told of it");
-            let id = match gone.get_or_init(|| None) {
-                Some(gone) => node.note_key_of_retraction(gone.clone(), &key, effects),
-                None => node.propose(now, asked.clone(), Some(key.clone()), effects),
-            };
-            (node.repeated(&key, &asked), runtime.when_saved(id))
+            let id = is_in_time().then(|| node.propose(now, asked.clone(), key.clone(), effects));
+            (key.and_then(|it| node.repeated(&it, &asked)), id.map(|id| runtime.when_saved(id)))
         }));
-        let go_ahead = self.call(None, move |runtime, now, _| {
-            ahead.get().is_none().then(|| {
-                let id = runtime.node.propose(now, request, None, &mut runtime.effects);
-                let _ = ahead.set(id.as_ref().ok().and_then(|id| runtime.node.own(id).cloned()));
-                runtime.when_saved(id)
-            })
+        let ahead = self.call(None, move |runtime, now, _| {
+            let Runtime { node, effects, .. } = runtime;
+            let id = is_first().then(|| node.retract_ahead(now, request, key, effects));
+            id.map(|id| runtime.when_saved(id))
         });
         let (named, saved) = match timeout(LOOKUP_WAIT, &mut keyed).await {
             Ok(answer) => answer?,
-            Err(_) => {
-                if let Some(saved) = go_ahead.await?
-                    && let Err(failure @ WriteError::Disk(_)) = saved.await
-                {
-                    return Err(failure);
-                }
-                keyed.await?
-            }
+            Err(_) => match OptionFuture::from(ahead.await?).await {
+                Some(Err(failure @ WriteError::Disk(_))) => return Err(failure),
+                Some(saved) => return Ok((keyed.await?.0, saved)),
+                None => keyed.await?,
+            },
         };
-        Ok((named, saved.await))
+        Ok((named, saved.expect("one of the two calls has signed it").await))
     }
 
     /// Gives the disk up, and has the node speak under a key whose change it can't save.
