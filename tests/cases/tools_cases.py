@@ -92,8 +92,16 @@ def a_left_out_retraction(fleet, twist):
             rotate(fleet, p2, p4)
         by(fleet, "fresh" if twist == "person's key" else "ann")(p2, "isolated", "T9", "--no-longer")
         until("p3 to know", lambda: get(p3, "/v1/lockouts/T9")["isolation_state"]["state"] == "not_isolated")
+        if twist == "gap":
+            for number in range(1, 4):
+                by(fleet, "sam")(p2, "lockout", f"T{number}")
+                p2.await_certificate()
+            p3.lose_disk()
+            start(p3)
 
     p1, p3 = refound_without_p3(fleet, work)
+    for file in (p3.dir / "data").glob("archive*") if twist == "gap" else []:
+        file.unlink()
     said = adopt_late(fleet, p3)
     assert said.returncode == 0, said.stderr
     start(p3)
@@ -114,6 +122,11 @@ def a_dark_survivor_restores_a_retraction_under_a_persons_new_key(fleet):
 @case
 def a_dark_survivor_restores_a_retraction_from_a_node_with_a_new_key(fleet):
     a_left_out_retraction(fleet, "node's key")
+
+
+@case
+def a_dark_survivor_restores_a_retraction_that_only_its_ledger_has(fleet):
+    a_left_out_retraction(fleet, "gap")
 
 
 @case
@@ -211,6 +224,7 @@ def found_on_fast_clocks(fleet, seconds):
         nodes = fleet.found(4)
     nodes[0].grant(kind="lockout", turbine="T0")
     right.replace(clock)
+    time.sleep(3)  # libfaketime keeps what it has read for a second or two.
     return nodes
 
 
@@ -258,6 +272,42 @@ def a_motion_that_was_refused_as_lapsed_stays_so_when_the_time_is_set(fleet):
 @case
 def a_motion_that_was_refused_as_lapsed_stays_so_control(fleet):
     a_refused_motion_is_proposed_again(fleet, is_the_time_set=False)
+
+
+def a_survivor_is_behind(fleet, seconds_fast):
+    """p2 is dark from before the time is set. The draft ends in a decision that no certificate covers."""
+    p1, p2, p3, p4 = found_on_fast_clocks(fleet, seconds_fast)
+    p2.await_certificate()
+    rosters.cut(p2)
+    assert p2.call("/v1/decisions", {"kind": "lockout", "turbine": "T2"})[0] == 202
+    p2.stop(), rosters.heal()
+    fleet.motion(p1, "set-time")()
+    fleet.motion(p1, "weight", "p2", 0)()
+    draft = fleet.dir / "new.json"
+
+    def has_a_tail():
+        draft.unlink(missing_ok=True)
+        p1.grant(kind="lockout", turbine=f"W{time.time_ns()}")
+        fleet.draft_refounding(p1, [p3, p4])
+        return json.loads(draft.read_text())["tail"]
+
+    until("a draft with a tail", has_a_tail)
+    p3.end(), p4.end()
+    rosters.adopt_and_start(fleet, [p1])
+    said = adopt_late(fleet, p2)
+    holds(said.returncode == 0, f"p2 is only behind, and has saved a lockout. It can't adopt: {said.stderr.strip()}")
+    start(p2)
+    get(p1, "/v1/lockouts/T2")
+
+
+@case
+def a_dark_survivor_that_missed_a_fall_of_the_time_adopts(fleet):
+    a_survivor_is_behind(fleet, seconds_fast=86400)
+
+
+@case
+def a_dark_survivor_that_missed_no_fall_of_the_time_adopts_control(fleet):
+    a_survivor_is_behind(fleet, seconds_fast=0)
 
 
 def a_permit_after_a_motion(fleet, *act):

@@ -7,9 +7,10 @@ gets one. She then says NOT isolated, and that is final at the dark survivor. On
 there. A pending lock under her new key is refused too, and `adopt` does not list it.
 
 **Cause.** `Node::migrate` restores grants from the survivor's ledger, but a retraction only by forwarding its proposal. That is refused as `bad_signature`, or
-dropped if `forward_of` does not know the node's key. An entry that lies in a gap would be missed too.
+dropped if `forward_of` does not know the node's key. An entry that lies in a gap is missed too.
 
 **Open.**
 
 **Cases.** `tools_cases.a_dark_survivor_restores_a_retraction_under_a_persons_new_key`,
-`tools_cases.a_dark_survivor_restores_a_retraction_from_a_node_with_a_new_key`.
+`tools_cases.a_dark_survivor_restores_a_retraction_from_a_node_with_a_new_key`,
+`tools_cases.a_dark_survivor_restores_a_retraction_that_only_its_ledger_has`.
