@@ -74,13 +74,15 @@ def safe(fleet):
 def bring_in_rules_7(fleet, then):
     members = lambda name: fleet.get(name, "/v1/members")
     until("all to be ready", lambda: [it["rules"] for it in members("p002")["members"]] == [7] * len(ALL))
-    assert members("p002")["rules"] == 6
+    is_warned = lambda line: "pass `rules 7`" in fleet.attempt("p002", line).stdout
+    assert members("p002")["rules"] == 6 and is_warned("status") and is_warned("doctor --dir p002")
     fleet.run("p002", "motion draft motion rules 7 --via p002")
     for steward in 1, 2:
         fleet.run("p002", f"motion approve motion --key stewards/steward{steward}.key --genesis genesis.json")
     fleet.run("p002", "motion propose motion")
     until("rules 7", lambda: all(members(name)["rules"] == 7 for name in ALL))
     fleet.run("p003", "lockout S2 @sam")
+    assert not is_warned("status") and not is_warned("doctor --dir p002")
     fleet.kill(*ALL)
     fleet.start(*ALL)
     fleet.await_live(*ALL)

@@ -46,7 +46,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let name = path.display();
-    ensure!(!path.exists(), "{name} exists, and was left as it is. Choose another name");
+    ensure!(!path.try_exists()?, "{name} exists, and was left as it is. Choose another name");
     write_json(path, value)
 }
 

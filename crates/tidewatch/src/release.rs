@@ -90,6 +90,17 @@ pub fn run_as(release: &'static Release) {
 }
 
 impl Release {
+    /// What to tell a person while the fleet judges by rules whose faults this release has mended.
+    pub fn need_for_rules(&self, in_force: Rules) -> Option<String> {
+        (in_force < self.rules).then(|| {
+            format!(
+                "the fleet still judges by rules {in_force}, under which a NOT isolated can be overruled \
+                 or lost. Once its nodes are upgraded, have the stewards pass `rules {}`",
+                self.rules
+            )
+        })
+    }
+
     pub fn disk_format(&self, version: u8) -> Option<&'static Format> {
         self.disk.iter().find(|format| format.version == version)
     }

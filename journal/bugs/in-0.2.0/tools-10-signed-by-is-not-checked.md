@@ -7,6 +7,6 @@ then counts two approvals. So each steward can be told that the others agree.
 
 **Cause.** `motion::show` lists approvals and checks none, even where it has the genesis file. `refound approve` counts them in the same way.
 
-**Open.**
+**Fix.** `motion approve` and `refound approve` check each approval, say if one does not hold, and drop it. `motion show` has no genesis file, and says that it has checked none.
 
 **Case.** `tools_cases.an_edited_motion_is_not_shown_as_signed`.

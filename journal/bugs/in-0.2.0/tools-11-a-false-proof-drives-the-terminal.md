@@ -7,6 +7,6 @@ is.
 
 **Cause.** `main` prints every error without `print::plain`, and serde's errors quote the file. Motions, drafts and cards are read in the same way.
 
-**Open.**
+**Fix.** Every error is printed with its control characters spelt out.
 
 **Case.** `tools_cases.a_false_proof_can_not_write_its_own_verdict_on_the_terminal`.

@@ -123,6 +123,9 @@ pub struct Status {
     pub version: String,
     /// Why, and what to do, if the fleet has left that release behind.
     pub must_upgrade: Option<String>,
+    /// What to do, while the fleet has yet to bring in that release's rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_rules: Option<String>,
 }
 
 /// A node's link to all its peers, as it has measured it.

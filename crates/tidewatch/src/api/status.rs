@@ -25,7 +25,7 @@ impl From<tidewatch_node::State> for NodeState {
 /// Whether this node is current, and how much of the fleet it hears. It always answers.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
-    let Vitals { status, now, fleet, must_upgrade, paths, .. } = vitals(&api).await?;
+    let Vitals { status, now, fleet, must_upgrade, rules, paths, .. } = vitals(&api).await?;
     let Glance { progress: observed, view, ticket, disk_failure, late_arrivals, .. } =
         api.node.telemetry().glance();
     let observed_late = match &view {
@@ -84,6 +84,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         disk_failure: status.disk_failure.or(disk_failure),
         version: release::running().name.into(),
         must_upgrade,
+        old_rules: crate::release::THIS.need_for_rules(rules),
     }))
 }
 

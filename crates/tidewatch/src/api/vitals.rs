@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tidewatch_fleet::{Hash, Now, Timestamp};
+use tidewatch_fleet::{Hash, Now, Rules, Timestamp};
 use tidewatch_node::{Node, State, Status};
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +32,7 @@ pub struct Vitals {
     pub lockouts: usize,
     pub convictions: usize,
     pub must_upgrade: Option<String>,
+    pub rules: Rules,
     pub paths: Arc<Paths>,
 }
 
@@ -50,6 +51,7 @@ impl Vitals {
             lockouts: ledger.lockouts().count(),
             convictions: ledger.convictions(),
             must_upgrade: need_to_upgrade(node, meters),
+            rules: node.latest_roster().rules,
             paths: Paths::of(node, uplinks).into(),
         }
     }

@@ -75,8 +75,11 @@ fn bytes_in(path: &Path) -> u64 {
 fn copy(node: &Folder, backup: &Folder) -> Result<()> {
     copy_logs_and_small_files(node.path(), backup.path(), &node.data())?;
     Segments::at(&node.data()).copy_closed(&Segments::at(&backup.data()))?;
-    for name in DATABASES.into_iter().filter(|name| node.data().join(name).exists()) {
+    for name in DATABASES {
         let (database, database_copy) = (node.data().join(name), backup.data().join(name));
+        if !database.try_exists()? {
+            continue;
+        }
         Database::copy(&database, &database_copy)?;
         File::open(&database_copy)?.sync_all()?;
         files::flush_folder_of(&database_copy)?;

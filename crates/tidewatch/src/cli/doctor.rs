@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewatch_fleet::Genesis;
+use tidewatch_fleet::{Genesis, Rules};
 use tidewatch_node::ClockStep;
 use ureq::Agent;
 use ureq::tls::TlsConfig;
@@ -21,7 +21,7 @@ use crate::disk::{Limit, Outlook, Segments};
 use crate::folder::tokens::Tokens;
 use crate::folder::{Config, Folder};
 use crate::transport::Surveyor;
-use crate::{api, clock, cryptography, disk};
+use crate::{api, clock, cryptography, disk, release};
 
 /// The shipped alert rules have these four limits too.
 const FREE_BYTES_MIN: u64 = 1 << 30;
@@ -200,8 +200,11 @@ fn version(metrics: &Metrics) -> Result<Finding> {
         metrics.get("outdated") == 0.,
         "the fleet has left {installed} behind. Install the fleet's release, and keep this folder"
     );
+    let old_rules = release::THIS.need_for_rules(metrics.get("rules") as Rules);
+    let installed = old_rules.iter().fold(installed.to_owned(), |it, need| format!("{it}; {need}"));
     Ok(match metrics.get("peer_mismatches_total") {
-        0. => Sound(installed.into()),
+        0. if old_rules.is_some() => Note(installed),
+        0. => Sound(installed),
         count => Note(format!(
             "{installed}; {count} handshakes met another wire format or another fleet. \
              Compare versions and genesis files with the other members"

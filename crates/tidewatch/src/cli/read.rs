@@ -183,6 +183,9 @@ fn status(status: Status) {
     if let Some(need) = &status.must_upgrade {
         print::line(print::plain(&format!("It MUST BE UPGRADED: {need}.")));
     }
+    if let Some(need) = &status.old_rules {
+        print::line(print::plain(&format!("OLD RULES: {need}.")));
+    }
     if let Some(failure) = &status.disk_failure {
         print::line(print::plain(&format!("It can SAVE NOTHING: {failure}.")));
     }

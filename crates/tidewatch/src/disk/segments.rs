@@ -108,10 +108,10 @@ impl Segments {
     pub fn link_into(&self, other: &Segments) -> Result<(), DiskError> {
         let link = || {
             fs::create_dir(&other.folder)?;
-            for (name, kind, _) in self.list_where(|_| true) {
+            for (name, kind, _) in self.list_whole(|_| true)? {
                 fs::hard_link(self.path(name, &kind), other.path(name, &kind))?;
             }
-            self.log.exists().then(|| fs::hard_link(&self.log, &other.log)).transpose()?;
+            self.log.try_exists()?.then(|| fs::hard_link(&self.log, &other.log)).transpose()?;
             fs::File::open(&other.folder)?.sync_all()?;
             flush_folder_of(&other.folder)
         };
@@ -202,18 +202,22 @@ impl Segments {
         };
         let end = Log::read(&backup.log).ok().and_then(|log| record::opened(&log));
         let is_earlier = |&opened: &Timestamp| end.is_none_or(|end| opened < end);
-        let is_gone = |it: &io::Result<()>| {
-            it.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
-        };
         let copy_all = || {
+            if !self.folder.try_exists()? {
+                return Ok(());
+            }
             fs::create_dir(&backup.folder)?;
-            let shared = self.shared_before();
-            for opened in self.names(&[WHOLE, THINNED]).into_iter().filter(is_earlier) {
+            let (shared, mut names) = (self.shared_before(), BTreeSet::new());
+            // In this order, so that one which is thinned meanwhile is not missed.
+            for kind in [WHOLE, THINNED] {
+                names.extend(self.list_whole(|it| it == kind)?.into_iter().map(|(name, ..)| name));
+            }
+            for opened in names.into_iter().filter(is_earlier) {
                 let mut attempts = [WHOLE, THINNED].into_iter().map(|kind| copy(opened, kind));
                 attempts.find(|it| !is_gone(it)).transpose()?;
             }
             for (name, kind, _) in
-                self.list_where(|it| copies::is_copy(it) || [SKIPPED, DOUBTED].contains(&it))
+                self.list_whole(|it| copies::is_copy(it) || [SKIPPED, DOUBTED].contains(&it))?
             {
                 Some(copy(name, &kind)).filter(|it| !is_gone(it)).transpose()?;
             }
@@ -221,10 +225,7 @@ impl Segments {
             fs::File::open(&backup.folder)?.sync_all()?;
             flush_folder_of(&backup.folder)
         };
-        match self.folder.exists() {
-            true => copy_all().map_err(DiskError::at("copy", &self.folder)),
-            false => Ok(()),
-        }
+        copy_all().map_err(DiskError::at("copy", &self.folder))
     }
 
     /// False if none was left to thin.
@@ -331,21 +332,43 @@ impl Segments {
         self.list_where(|it| it == kind).into_iter().map(|(name, _, bytes)| (name, bytes)).collect()
     }
 
-    fn list_where(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<(Timestamp, String, u64)> {
+    /// Those that the disk will tell of, oldest first. A reader shows the others as gaps.
+    fn list_where(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<Listed> {
+        let mut segments = Vec::from_iter(self.listing(is_wanted).into_iter().flatten());
+        segments.sort_unstable();
+        segments
+    }
+
+    /// For a copy, which must fail rather than leave one out.
+    fn list_whole(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<Listed>> {
+        self.listing(is_wanted).into_iter().filter(|it| !is_gone(it)).collect()
+    }
+
+    fn listing(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<io::Result<Listed>> {
         let describe = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
             let (opened, kind) = name.split_once('.').filter(|(_, kind)| is_wanted(kind))?;
-            Some((Timestamp(opened.parse().ok()?), kind.into(), entry.metadata().ok()?.len()))
+            let opened = Timestamp(opened.parse().ok()?);
+            Some(entry.metadata().map(|file| (opened, kind.into(), file.len())))
         };
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let mut segments: Vec<_> = entries.filter_map(describe).collect();
-        segments.sort_unstable();
-        segments
+        let listed = |entry: io::Result<_>| entry.map_or_else(|error| Some(Err(error)), describe);
+        match fs::read_dir(&self.folder) {
+            Ok(entries) => entries.filter_map(listed).collect(),
+            Err(error) => vec![Err(error)],
+        }
     }
 
     fn path(&self, opened: Timestamp, kind: &str) -> PathBuf {
         self.folder.join(format!("{}.{kind}", opened.0))
     }
+}
+
+/// When a segment was opened, its kind, and its size.
+type Listed = (Timestamp, String, u64);
+
+/// A file is missing only if the disk says so. Any other error says nothing of it.
+fn is_gone<T>(outcome: &io::Result<T>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 #[cfg(test)]

@@ -281,7 +281,7 @@ impl Folder {
 
     pub fn successions(&self) -> Result<Vec<Succession>> {
         let path = self.successions_path();
-        if !path.exists() {
+        if path.try_exists().is_ok_and(|exists| !exists) {
             return Ok(Vec::new());
         }
         files::read_json(&path, "a chain of rosters. Delete it, and run `tidewatch join --via`")

@@ -39,7 +39,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let folder = Folder::new(&args.dir);
     let (config, _lock) = (folder.config()?, Lock::take(&folder)?);
     let genesis = folder::read_genesis(args.genesis.as_ref().unwrap_or(&folder.genesis_path()))?;
-    if folder.genesis_path().exists() {
+    if folder.genesis_path().try_exists()? {
         let ours = folder.genesis()?.fleet();
         ensure!(ours == genesis.fleet(), "this node is in fleet {ours}. Nothing was changed");
     }
@@ -61,7 +61,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             "genesis does not name this node's key. Once a motion does, add --via IP:PORT"
         ),
     }
-    if !folder.genesis_path().exists() {
+    if !folder.genesis_path().try_exists()? {
         ensure_own_name(&folder, chain.roster())?;
     }
     folder.save_chain(&chain)?;

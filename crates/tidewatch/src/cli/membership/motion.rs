@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature};
+use tidewatch_fleet::{
+    Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature, Statement,
+};
 use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request, words};
 
 use super::founding::{Panel, member_keys, read_card};
@@ -138,6 +140,24 @@ impl Steward {
         folder::read_genesis(&self.genesis)
     }
 
+    /// Says who has signed `digest` in this fleet, and drops every other approval.
+    pub fn check(&self, digest: Hash, approvals: &mut Vec<Approval>) -> Result<()> {
+        let (crypto, given) = (Crypto::new(self.genesis()?.fleet()), approvals.len());
+        approvals.retain(|it| {
+            let (key, signature) = (it.steward, it.signature);
+            crypto.verify(&Statement { key, purpose: Purpose::Approval, digest, signature })
+        });
+        if approvals.len() < given {
+            print::line(
+                "It had approvals that do NOT HOLD. It was CHANGED since they were given, or is another fleet's.",
+            );
+        }
+        approvals.sort_by_key(|it| it.steward);
+        approvals.dedup_by_key(|it| it.steward);
+        approvals.iter().for_each(|it| print::line(format!("Signed by {}", it.steward)));
+        Ok(())
+    }
+
     /// Takes the place of any earlier approval by this steward.
     pub fn approve(&self, digest: Hash, approvals: &mut Vec<Approval>) -> Result<()> {
         let (fleet, key) = (self.genesis()?.fleet(), Key::open(&self.key)?);
@@ -166,12 +186,21 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             );
             let draft = Approved { motion, approvals: Vec::new() };
             files::create_json(file, &draft)?;
-            show(&draft);
+            show(&draft.motion);
         }
-        Command::Show { file } => show(&read(file)?),
+        Command::Show { file } => {
+            let Approved { motion, approvals } = read(file)?;
+            show(&motion);
+            for Approval { steward, .. } in approvals {
+                print::line(format!(
+                    "Signed by {steward}, it says. Only `motion approve` and the fleet check that."
+                ));
+            }
+        }
         Command::Approve { file, steward } => {
             let mut approved = read(file)?;
-            show(&approved);
+            show(&approved.motion);
+            steward.check(approved.motion.hash(), &mut approved.approvals)?;
             steward.approve(approved.motion.hash(), &mut approved.approvals)?;
             let needed = usize::from(steward.genesis()?.stewards.needed);
             check_size(&approved.motion, needed.max(approved.approvals.len()))?;
@@ -289,7 +318,7 @@ impl Drafted {
 }
 
 /// All that a steward's signature covers, so that nothing is approved unseen.
-fn show(Approved { motion, approvals }: &Approved) {
+fn show(motion: &Motion) {
     print::line(print::plain(&format!("Motion to {}", in_words(&motion.act))));
     if let Some(reason) = &motion.reason {
         print::line(print::plain(&format!("Reason: {reason}")));
@@ -299,9 +328,6 @@ fn show(Approved { motion, approvals }: &Approved) {
         Some(last) => format!("It lapses at {}.", print::time(last.into())),
         None => "It never lapses, and serves once.".into(),
     });
-    for approval in approvals {
-        print::line(format!("Signed by {}", approval.steward));
-    }
 }
 
 pub fn in_words(act: &Act) -> String {

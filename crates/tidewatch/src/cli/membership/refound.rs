@@ -130,6 +130,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 "nothing was signed. Its last decision is dated ahead of this machine's clock"
             );
             ensure!(accept_risk, "nothing was signed. To approve, add --accept-risk");
+            steward.check(Refounding::digest(&new), &mut refounding.approvals)?;
             steward.approve(Refounding::digest(&new), &mut refounding.approvals)?;
             files::write_json(file, &refounding)?;
             let (signed, needed) = (refounding.approvals.len(), new.stewards.needed);
@@ -244,7 +245,7 @@ fn show(refounding @ Refounding { lost, tail, .. }: &Refounding, new: &Genesis) 
 
 fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> {
     let (_lock, swap) = (Lock::take(folder)?, Swap::of(refounding, folder));
-    if swap.has_begun() {
+    if swap.has_begun()? {
         let new = refounding.approved(&swap.aside.genesis()?).context("nothing was changed")?;
         return swap.finish(&new);
     }
@@ -428,16 +429,16 @@ impl<'a> Swap<'a> {
         Ok(data)
     }
 
-    fn is_within(&self) -> bool {
-        self.data_within.exists() || self.aside_within.exists()
+    fn is_within(&self) -> Result<bool> {
+        Ok(self.data_within.try_exists()? || self.aside_within.try_exists()?)
     }
 
-    fn has_begun(&self) -> bool {
-        self.aside.genesis_path().exists()
+    fn has_begun(&self) -> Result<bool> {
+        Ok(self.aside.genesis_path().try_exists()?)
     }
 
     fn finish(&self, new: &Genesis) -> Result<()> {
-        let is_done = self.has_begun() && self.folder.genesis_path().exists();
+        let is_done = self.has_begun()? && self.folder.genesis_path().try_exists()?;
         let chosen = if is_done { self.folder.genesis_path() } else { self.genesis.clone() };
         ensure!(
             folder::read_genesis(&chosen)? == *new,
@@ -449,7 +450,8 @@ impl<'a> Swap<'a> {
         if !is_done {
             self.move_files().context("the node can't start yet. Mend that, and run this again")?;
         }
-        let aside = if self.is_within() { &self.aside_within } else { self.aside.path() }.display();
+        let aside =
+            if self.is_within()? { &self.aside_within } else { self.aside.path() }.display();
         print::line(format!("Adopted. The old fleet's data is in {aside}. Start the node."));
         Ok(())
     }
@@ -458,17 +460,17 @@ impl<'a> Swap<'a> {
         let (folder, aside) = (self.folder, &self.aside);
         fs::create_dir_all(aside.path())?;
         files::flush_folder_of(aside.path())?;
-        let data = (!self.is_within()).then_some(Folder::data as _);
+        let data = (!self.is_within()?).then_some(Folder::data as _);
         for path in [Folder::genesis_path, Folder::successions_path].into_iter().chain(data) {
             // Once the old `data/` has gone, the one here is the new, or an empty one of the lock's.
-            if path(folder).exists() && !path(aside).exists() {
+            if path(folder).try_exists()? && !path(aside).try_exists()? {
                 rename(&path(folder), &path(aside))?;
             }
         }
-        if self.data.exists() {
+        if self.data.try_exists()? {
             rename(&self.data, &folder.data())?;
         }
-        if self.data_within.exists() {
+        if self.data_within.try_exists()? {
             self.move_files_within()?;
         }
         rename(&self.genesis, &folder.genesis_path())
@@ -476,7 +478,7 @@ impl<'a> Swap<'a> {
 
     fn move_files_within(&self) -> Result<()> {
         let (data, part) = (self.folder.data(), self.aside_within.with_extension("part"));
-        if !self.aside_within.exists() {
+        if !self.aside_within.try_exists()? {
             fs::create_dir_all(&part)?;
             move_contents(&data, &part)?;
             rename(&part, &self.aside_within)?;
