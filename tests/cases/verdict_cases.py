@@ -4,6 +4,8 @@
 import random
 import sys
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -11,7 +13,7 @@ from pathlib import Path
 import edges
 import restores
 import streams
-from clocks import doctor_on_the_clock
+from clocks import SAM, YEAR, doctor_on_the_clock
 from networks import Sea, is_live, links, sh
 from restores import set_clocks, start_with_clock
 from streams import until, within
@@ -172,6 +174,45 @@ def a_fresh_release_after_a_restart_in_a_cut(site, trigger):
     verdict = site.verdict(release, "p004")
     said = f"a release that may wait 60 s, and waited {time.monotonic() - asked:.0f},"
     return verdict["status"] == "final", f"{said} is {verdict['code'] or verdict['status']}"
+
+
+# A start on unset clocks
+
+
+def says_safe(site, name, path):
+    """At any time in the first 20 s of a node that has just started."""
+
+    def look():
+        status, answer = site.call("GET", f"/v1/lockouts/{path}", node=name)
+        return status == 200 and ("permit" in path or answer["safe_to_board"])
+
+    return within(20, look)
+
+
+@with_control
+def a_proving_lapses_in_a_blackout(site, trigger):
+    """verdict-6. The machines come back with their clocks unset. In the control the clocks are right."""
+    site.write_fleet(4, register=True)
+    set_clocks(site, site.nodes, 0)
+    start_with_clock(site, *site.nodes)
+    site.await_live(*site.nodes)
+    site.must("lockout", "T042", *SAM, node="p001")
+    site.must("dispatch", "T042", "C3", *SAM, node="p001")
+    prove = "prove-dead", "T042", "--for", 1, *SAM, "--key", "fleet/people/cat.key"
+    site.must(*prove, node="p001")
+    until("a permit", lambda: site.call("GET", "/v1/lockouts/T042/permit")[0] == 200)
+    site.end(*site.nodes)
+    set_clocks(site, site.nodes, -20 * YEAR * trigger)
+    time.sleep(75)
+    start_with_clock(site, *site.nodes)
+    paths = [f"T042{part}{how}" for part in ("", "/permit") for how in ("", "?proof_wait=25", "?stale=true")]
+    with ThreadPoolExecutor(len(paths) * len(site.nodes)) as pool:
+        reads = [(path, pool.submit(says_safe, site, name, path)) for name in site.nodes for path in paths]
+    if wrong := Counter(path for path, read in reads if read.result()):
+        return False, f"a proving that has lapsed still counts. So many nodes said safe to board: {dict(wrong)}"
+    until("a new proving", lambda: site.command(*prove, node="p001")[0] == 0)
+    is_safe = within(20, lambda: site.get("/v1/lockouts/T042")["safe_to_board"])
+    return is_safe, f"it was not safe to board. After a new proving that is {is_safe}"
 
 
 if __name__ == "__main__":
