@@ -12,6 +12,7 @@ use tidewatch_fleet::{Epoch, Genesis, Hash, Member, MemberId, PublicKey, codec};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
 use tidewatch_order::Fences;
 
+use crate::presence::Changes;
 use crate::provenance::{Findings, LastDisks, Provenance};
 use crate::rounds::Events;
 use crate::{Effect, Ticket};
@@ -54,6 +55,8 @@ pub enum Record {
     Held(Arc<Proposal>),
     /// Which disk this is, and how far it is trusted. With none, it is its member's first.
     Provenance(Provenance),
+    /// The evidence on which this node stands by its turbines. With none, it stands by none.
+    Watches(Changes),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -151,6 +154,9 @@ pub(crate) struct Log {
     /// The last epoch that this start has entered in the log, and the flush that followed.
     entered: (Epoch, Ticket),
     flush_due: Option<Duration>,
+    /// The flushes that save the last change of the watches, and the last that brought a doubt.
+    watches_at: Ticket,
+    doubts_at: Ticket,
     /// The last position that a flush was asked for, or that the log began with.
     pub position: u64,
     base_bytes: usize,
@@ -203,6 +209,24 @@ impl Log {
         if self.flush_due.is_some_and(|due| now >= due) {
             self.flush(out);
         }
+    }
+
+    /// Appends changes of the watches. They go with the next flush, or [`Log::flush_watches`].
+    pub fn watch(&mut self, changes: Changes, has_doubt: bool, out: &mut Vec<Effect>) {
+        self.append(&Record::Watches(changes), out);
+        self.watches_at = Ticket(self.issued.0 + 1);
+        self.doubts_at = if has_doubt { self.watches_at } else { self.doubts_at };
+    }
+
+    pub fn flush_watches(&mut self, out: &mut Vec<Effect>) {
+        if self.issued < self.watches_at && self.failure.is_none() {
+            self.flush(out);
+        }
+    }
+
+    /// Whether every doubt that was appended would survive a power cut.
+    pub fn has_doubts(&self) -> bool {
+        self.flushed >= self.doubts_at
     }
 
     pub fn flushed(&mut self, ticket: Ticket) {

@@ -219,6 +219,7 @@ impl Site {
             connection: Some(bridge.connection),
             isolated: lockout.filter(|_| bridge.heard.1),
             quiet: now - bridge.heard.0,
+            not_isolated: None,
         }];
         let (bridge, made_after) = (self.turbine.clone(), clock.uptime);
         let report =
@@ -241,8 +242,7 @@ impl Site {
             None => None,
             Some(it) if self.stands(&live) || !it.is_running || !it.heard.1 => return None,
             Some(it) => {
-                let word = (Some(lockout), self.turbine.as_str());
-                Some(host.node_mut()?.take_plants_word(clock, word, it.connection)?)
+                Some(host.node_mut()?.take_plants_word(clock, &self.turbine, it.connection)?)
             }
         };
         Some(Decision::Isolation { lockout, after, source })

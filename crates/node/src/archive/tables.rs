@@ -50,8 +50,6 @@ pub enum Key<'a> {
     SignedExtent,
     /// The time of alarms, and what the wall clock said then.
     AlarmClock,
-    /// What this node's words of isolation rest on.
-    Ties,
 }
 
 impl Key<'_> {
@@ -76,7 +74,6 @@ impl Key<'_> {
             Key::SignedExtent => vec![SIGNED_EXTENT],
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
-            Key::Ties => vec![IRREPLACEABLE],
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

@@ -62,7 +62,8 @@ pub enum Report {
     },
     Checked(Receipt<Want>, Verdict),
     Read(Request<Want>, Answer),
-    Found(Vec<Hash>),
+    /// Each with whether it was granted.
+    Found(Vec<(Hash, bool)>),
     Remembered(String),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
@@ -110,9 +111,9 @@ impl Archive {
             }
             Task::Keep(Kept { key, value }) => self.tables.put_bytes(&key, &value),
             Task::Flush => {}
-            Task::Find(mut ids) => {
-                ids.retain(|id| matches!(self.find(id), Ok(Some(_))));
-                return Some(Report::Found(ids));
+            Task::Find(ids) => {
+                let verdict = |id| Some((id, self.find(&id).ok()??.refusal.is_none()));
+                return Some(Report::Found(ids.into_iter().filter_map(verdict).collect()));
             }
             Task::Hurry(position) => self.hurry(position),
             Task::Withhold(position) => self.shown_max = position,

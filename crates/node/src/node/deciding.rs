@@ -89,7 +89,7 @@ impl Node {
                 "the fleet holds an event of this node that its disk does not: not voting until it is current"
             );
             self.freshness.discard_evidence();
-            self.doubt_own_words();
+            self.doubt_own_words(out);
             self.rounds.drop_held();
             self.save_fences(out);
         }
@@ -136,7 +136,7 @@ impl Node {
             for entry in decided.entries.into_iter().map(Arc::new) {
                 out.push(Effect::Archive(Task::Append(entry.clone())));
                 self.pool.remove_if_spent(entry.proposal.origin(), &self.agreement.ledger);
-                self.proposals.resolve(&entry.proposal.id());
+                self.resolve(entry.proposal.id(), entry.refusal.is_none());
                 out.push(Effect::Ordered(entry));
             }
         }

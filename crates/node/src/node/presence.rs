@@ -3,17 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Timestamp};
-use tidewatch_ledger::{Basis, Decision, Lockout, Proposal, ProvedDead};
+use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
+use tidewatch_ledger::{Basis, Lockout, ProvedDead};
 use tidewatch_mesh::Class;
 use tidewatch_observed::sessions::{Heard, List};
 
 use super::{Node, State};
-use crate::archive::{Key, Task};
 use crate::presence::message::Message as Said;
-use crate::presence::{
-    DARK_AFTER, Doubt, Given, Output, Pending, Report, ReportTooLarge, Silence, World,
-};
+use crate::presence::{DARK_AFTER, Output, Silence, World};
 use crate::wire::{Message, Post};
 use crate::{Effect, Lane};
 
@@ -69,16 +66,15 @@ impl Node {
         let time = self.alarm_time(now);
         move |lockout| {
             let word = lockout.isolation.as_ref();
-            if retracted.contains(&lockout.id) || word.is_some_and(|it| !it.isolated) {
+            if retracted.contains(&lockout.id) || lockout.is_barred() {
                 return Isolation::NotIsolated;
             }
             let silence = self.presence.silence(&world, lockout);
-            let is_contradicted =
-                silence.is_some_and(|it| it.1 == Silence::Doubt(Doubt::Retracting));
+            let is_contradicted = || self.presence.is_contradicted(&world, lockout);
             match (lockout.basis(time), silence) {
                 (None, _) => (lockout.proved_dead.as_ref())
                     .map_or(Isolation::NoWord, |it| Isolation::Lapsed { since: it.until }),
-                (Some(Basis::ProvedDead(it)), _) if !is_contradicted => Isolation::ProvedDead(it),
+                (Some(Basis::ProvedDead(it)), _) if !is_contradicted() => Isolation::ProvedDead(it),
                 (_, Some((platform, why))) => {
                     let since = self.presence.silent_since(lockout.id).unwrap_or(now.uptime);
                     let is_alarming = why != Silence::Awaited && now.uptime >= since + DARK_AFTER;
@@ -131,53 +127,20 @@ impl Node {
         self.presence.sessions(now.uptime, listed)
     }
 
-    pub fn take_bridge_report(&mut self, now: Now, report: Report) -> Result<(), ReportTooLarge> {
-        self.presence.bridges().take(now.uptime, report)
-    }
-
-    /// For a word of "isolated" that is about to be proposed. Gives the bridge that heard it, or None if
-    /// no bridge now hears that turbine's plant through that connection.
-    pub fn take_plants_word(
-        &mut self,
-        now: Now,
-        (lockout, turbine): (Option<Hash>, &str),
-        connection: u32,
-    ) -> Option<String> {
-        self.presence.bridges().heard(now.uptime, (lockout, turbine), connection)
-    }
-
-    /// Has every word that this node has given so far be said afresh.
-    pub fn doubt_own_words(&mut self) {
-        self.presence.bridges().ties.lose_all();
-    }
-
-    /// For each decision that this node signs for a client.
-    pub(super) fn note_own_word(&mut self, now: Now, decision: &Decision) {
-        let (ledger, bridges) = (&self.agreement.ledger, self.presence.bridges());
-        if let Decision::Isolation { lockout, source: None, .. } = decision
-            && let Some(live) = ledger.lockouts().find(|it| it.id == *lockout)
-        {
-            bridges.said_by_hand(now.uptime, live.id, &live.turbine);
-        }
-    }
-
     pub(super) fn tick_presence(&mut self, now: Now, out: &mut Vec<Effect>) {
         if self.presence.is_due(now.uptime) {
             let mut presence = std::mem::take(&mut self.presence);
-            let isolated = self.being_isolated().map(|it| (it, self.giver(it.id))).collect();
             // Another's may cost a check of a person's signature, and is on its way to the order anyway.
             let retracted = self.retracted_by(self.rivals().filter(|it| it.author() == self.me));
-            let pending = Pending { retracted, isolated };
-            let outputs = presence.look(&self.world(now), pending);
+            let world = self.world(now);
+            let is_open = |id: &_| self.proposals.is_open(id);
+            presence.watches.review(now.uptime, (world.ledger, self.me, world.is_live), is_open);
+            let outputs = presence.look(&world, &retracted);
             self.presence = presence;
             self.carry_out(now, outputs, out);
+            self.save_watches(out);
+            self.log.flush_watches(out);
         }
-    }
-
-    /// Of this node's pending word on a lockout.
-    fn giver(&self, id: Hash) -> Given {
-        let is_by_hand = |it: &Proposal| matches!(it.decision(), Decision::Isolation { lockout, source: None, .. } if *lockout == id);
-        if self.rivals().any(is_by_hand) { Given::ByHand } else { Given::ByBridge }
     }
 
     pub(super) fn receive_presence(
@@ -207,10 +170,6 @@ impl Node {
                 Output::Send(..) | Output::Answer(..) => {}
                 Output::Heard(sign) => self.rounds.pass_to_guests(&sign),
                 Output::Spread(from, sign) => self.rounds.spread_sign(from, sign, &self.mesh),
-                Output::Keep(ties) => {
-                    post.out
-                        .extend([Task::keep(Key::Ties, &ties), Task::Flush].map(Effect::Archive));
-                }
             }
         }
     }

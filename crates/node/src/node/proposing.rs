@@ -34,6 +34,7 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
+        self.hear_not_isolated(now, &request, out);
         request.after = self.ledger().receipt(self.me, &request.decision);
         request.validate()?;
         self.mend_log(out);
@@ -183,12 +184,13 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Hash {
-        self.note_own_word(now, &request.decision);
         let (origin, made) = self.next_origin(now, &request.decision);
         let once = |it: &Idempotency| Once { key: KeyHash::of(&it.key), searched: u64::MAX };
         let (crypto, key) = (&self.agreement.crypto, idempotency.as_ref().map(once));
         let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));
         let id = proposal.id();
+        self.note_own_word(now, &proposal);
+        self.save_watches(out);
         self.proposals.save(proposal, idempotency.map(|it| it.key), &mut self.log, out);
         id
     }

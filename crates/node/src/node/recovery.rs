@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
+use tidewatch_fleet::{Hash, Now, StartId};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
+use super::watching::watches_at_start;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
-use crate::archive::{Archive, Key, Report, Task};
+use crate::archive::{Archive, Report, Task};
 use crate::freshness::Freshness;
 use crate::log::Log;
 use crate::presence::Presence;
@@ -53,11 +54,8 @@ impl Node {
             .succession(trust.reached().epoch)
             .is_some_and(|next| trust.follow(next.clone()))
         {}
-        let ties = archive.kept(Key::Ties);
-        // An archive of format 8 has no ties, but one that a node has run on has the time.
-        let is_blank =
-            ties.is_none() && archive.kept::<(Timestamp, Timestamp)>(Key::AlarmClock).is_none();
-        let is_successor = !roster.members[me.index()].former_keys.is_empty();
+        let watches =
+            watches_at_start(&records, disk.verdict, (&agreement.ledger, me, roster.rules));
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut node = Node {
             port: Default::default(),
@@ -65,7 +63,7 @@ impl Node {
             disk,
             witness: Witness::load(&archive),
             vouching: Default::default(),
-            presence: Presence::start(ties, now.wall, seed),
+            presence: Presence::start(watches, now.wall, seed),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),
@@ -97,12 +95,6 @@ impl Node {
         let suspect = disk.verdict == Verdict::Unknown;
         node.clearance = Clearance::at_start(fences, suspect);
         node.twin = TwinWatch::new(suspect);
-        // A new machine under an old name has lost the old one's disk.
-        if disk.verdict != Verdict::Same
-            || is_blank && (is_successor || node.ledger().position() > 0)
-        {
-            node.doubt_own_words();
-        }
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
         node.log.position = node.ledger().position();
@@ -125,7 +117,8 @@ impl Node {
                 Record::Opening { .. }
                 | Record::Entered(_)
                 | Record::Diverged(_)
-                | Record::Provenance(_) => {}
+                | Record::Provenance(_)
+                | Record::Watches(_) => {}
                 Record::Base(certificate, ledger) => {
                     let order = ledger.order().clone();
                     done.push(Effect::Archive(Task::Anchor(order, certificate.clone())));
@@ -166,9 +159,9 @@ impl Node {
         done.push(Effect::Archive(Task::Find(self.proposals.judged(&self.agreement.ledger))));
         for effect in done.drain(..) {
             if let Effect::Archive(task) = effect
-                && let Some(Report::Found(ids)) = archive.run(task)
+                && let Some(Report::Found(all)) = archive.run(task)
             {
-                ids.iter().for_each(|id| self.proposals.resolve(id));
+                all.into_iter().for_each(|(id, is_granted)| self.resolve(id, is_granted));
             }
         }
         for proposal in held.into_iter().filter(|it| !self.agreement.ledger.is_spent(it)) {
@@ -211,6 +204,7 @@ impl Node {
         let mut records =
             vec![Record::opening(agreement.crypto.fleet(), self.key.public()), self.fences()];
         records.push(Record::Provenance(self.disk));
+        records.push(Record::Watches(self.presence.watches.whole()));
         records.extend(self.proposals.records());
         let pending =
             self.proposals.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));

@@ -18,7 +18,7 @@ use tidewatch_ledger::{
 
 use super::Node;
 use crate::agreement::Certified;
-use crate::archive::{Archive, Key, Missing, Task};
+use crate::archive::{Archive, Missing};
 use crate::proposals::forward_of;
 use crate::witness::evidence_in;
 use crate::{Record, Store, first_record};
@@ -353,7 +353,7 @@ impl Node {
         heir.inherit(archive);
         refounding.tail.iter().for_each(|entry| heir.append(entry));
         heir.inherit_idempotency_keys(archive, &dropped);
-        heir.run(Task::keep(Key::Ties, self.presence.ties()));
+        held.push(Record::Watches(self.presence.watches.whole()));
 
         let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
         let records = again.into_iter().map(proposed).chain(held).map(|it| codec::encode(&it));

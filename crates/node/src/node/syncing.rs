@@ -86,7 +86,7 @@ impl Node {
                     self.inquiry(now).examine([(Some(peer), theirs), (None, ours)]);
                 }
             }
-            Report::Found(ids) => ids.iter().for_each(|id| self.proposals.resolve(id)),
+            Report::Found(all) => all.into_iter().for_each(|(id, it)| self.resolve(id, it)),
             Report::Remembered(key) => self.proposals.remembered(&key),
             report => self.sync.reported(
                 report,

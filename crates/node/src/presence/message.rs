@@ -17,13 +17,20 @@ pub enum Message {
     Beacon(Tag),
 }
 
-/// The start of a hash: of a head, or of a lockout. To find another with the same takes 2^64 tries.
+/// The start of a hash: of a head, a lockout or a name. To find another with the same takes 2^64 tries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tag([u8; 8]);
 
 impl From<Hash> for Tag {
     fn from(hash: Hash) -> Tag {
         Tag(std::array::from_fn(|at| hash.0[at]))
+    }
+}
+
+impl Tag {
+    /// With no register, a member claims by this a turbine whose plant it listens to.
+    pub(super) fn of_turbine(name: &str) -> Tag {
+        Hash::of("claimed turbine", &tidewatch_ledger::canonical(name)).into()
     }
 }
 
@@ -41,7 +48,7 @@ pub struct Body {
     pub beacons: Vec<Tag>,
     /// Orders the signs that cite one head.
     pub serial: u64,
-    /// In order, one for each lockout that rests on the author.
+    /// In order, one for each lockout that rests on the author, and for each turbine that it claims.
     pub words: Vec<Word>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,
@@ -57,12 +64,12 @@ pub type Word = (Tag, Result<u8, Doubt>);
 /// Why a platform does not stand by the order's last word on a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
-    /// It holds a retraction that the order lacks.
+    /// It holds a retraction that the order lacks, or its plant has just said "not isolated".
     Retracting,
     BridgeSilent,
     /// The bridge is there, and does not hear the plant or has had no word of it since a gap.
     PlantSilent,
-    /// It may have lost a retraction with its disk.
+    /// Its disk has no record of the turbine, so it may have lost a retraction.
     DiskLost,
 }
 

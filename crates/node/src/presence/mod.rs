@@ -4,7 +4,7 @@
 //! member on whom something rests signs every few seconds, and each reader works out from the latest
 //! [sign](signs) whether to believe the order. None of this is agreed, and none of it touches a vote.
 //!
-//! - A platform's sign lists the words of isolation that it stands by, as its [bridges] let it.
+//! - A platform's sign lists the words of isolation that it stands by, as its [watches] let it.
 //! - A voter that is seen in the rounds needs no sign to be heard. One that is not seen gives them
 //!   while it has people out or values to stand by, and a member of weight 0 always does.
 //! - A sign has no date. It cites a recent head, and its reader knows [how old that is](beacons). So
@@ -23,6 +23,9 @@ mod pace;
 mod rig;
 mod signer;
 mod signs;
+mod watch;
+mod watches;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,21 +34,25 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, SecretKey, Timestamp};
-use tidewatch_ledger::{Ledger, Lockout};
+use tidewatch_ledger::Ledger;
 use tidewatch_observed::sessions::{Heard, List};
 
-pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge, Ties};
-pub(crate) use self::bridges::{Bridges, Given};
+pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
 pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
+use self::duties::Duties;
 pub use self::duties::vessels_of;
-use self::duties::{Duties, Duty};
+pub(crate) use self::duties::{platform_of, rows_of};
 use self::listing::{Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
 use self::message::{Body, Message, Sign, Word};
 use self::pace::Pace;
 use self::signer::{LENDERS_MAX, Say, Signer};
-use self::signs::{SOURCE_SPAN, Said, Signs, VESSEL_SPAN};
+use self::signs::{SOURCE_SPAN, Signs, VESSEL_SPAN};
+pub use self::watches::Changes;
+pub(crate) use self::watches::Watches;
+pub use self::words::Silence;
+use self::words::WORDS_MAX;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const VESSEL_SIGNS_EVERY: Duration = Duration::from_secs(3);
@@ -63,10 +70,6 @@ const WANTS_OF_A_NEIGHBOUR: Pace = Pace { burst: 4, ..WANTS };
 const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
 /// Two hops on a slow link. A sign that is later than this is asked for.
 const DELAY_MAX: Duration = Duration::from_secs(2);
-/// A platform has a few turbines. Past so many, the rest are unknown.
-const WORDS_MAX: usize = 2048;
-/// A sign may list words that have yet to be final here.
-const WORDS_PENDING_MAX: usize = 16;
 
 /// What the rest of the node knows, for one step.
 pub(crate) struct World<'a> {
@@ -88,12 +91,6 @@ pub(crate) struct World<'a> {
     pub is_remote: bool,
 }
 
-/// This node's own proposals and retractions that the order lacks, by lockout.
-pub(crate) struct Pending<'a> {
-    pub retracted: BTreeSet<Hash>,
-    pub isolated: Vec<(&'a Lockout, Given)>,
-}
-
 pub(crate) enum Output {
     Send(MemberId, Message),
     /// It takes some of that neighbour's allowance.
@@ -102,35 +99,23 @@ pub(crate) enum Output {
     Heard(Sign),
     /// The next hop of a sign that came from this member.
     Spread(MemberId, Sign),
-    Keep(Ties),
-}
-
-/// Why a reader does not know that a turbine is still as the order has it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Silence {
-    /// The reader is not live, so it can't date a sign.
-    NotCurrent,
-    /// The reader has only just become live, or the word is only just final. A sign is on its way.
-    Awaited,
-    PlatformSilent,
-    Doubt(Doubt),
 }
 
 #[derive(Default)]
 pub(crate) struct Presence {
     signer: Signer,
     signs: Signs,
-    bridges: Bridges,
+    pub watches: Watches,
     contacts: Contacts,
     duties: Duties,
     looked_at: Duration,
-    /// A bridge has spoken since.
+    /// The watches may have changed since.
     has_news: bool,
     live_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
     silent_since: BTreeMap<Hash, Duration>,
-    /// They are saved even if there are none, so that a disk without them is known to have lost them.
-    kept: Option<Ties>,
+    /// When each lockout's word was agreed, and when this node first saw that.
+    words_seen: BTreeMap<Hash, (Timestamp, Duration)>,
     listing: Listing,
     words: Vec<Word>,
     seed: [u8; 32],
@@ -147,9 +132,8 @@ enum Spending {
 
 impl Presence {
     /// Serials start from the wall clock. If that has gone back, the first sign counts one head later.
-    pub fn start(kept: Option<Ties>, wall: Timestamp, seed: [u8; 32]) -> Presence {
-        let bridges = Bridges::from_kept(kept.clone().unwrap_or_default());
-        Presence { bridges, kept, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
+    pub fn start(watches: Watches, wall: Timestamp, seed: [u8; 32]) -> Presence {
+        Presence { watches, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
     }
 
     /// `proven` is the uptime that the order is proved no older than, once it has this head.
@@ -158,66 +142,40 @@ impl Presence {
         self.signs.date_early(now);
     }
 
-    pub fn ties(&self) -> &Ties {
-        &self.bridges.ties
-    }
-
     /// For a change that the next tick should sign.
-    pub fn bridges(&mut self) -> &mut Bridges {
+    pub fn tell(&mut self) -> &mut Watches {
         self.has_news = true;
-        &mut self.bridges
+        &mut self.watches
     }
 
     /// The sessions that this node should list, given those that it does.
     pub fn sessions(&mut self, now: Duration, listed: &List) -> BTreeSet<u32> {
         self.listing.saved = Some(listed.clone());
-        self.bridges.sessions(now)
+        self.watches.sessions(now)
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
         self.has_news || now >= self.looked_at + LOOK_EVERY
     }
 
-    pub fn look(&mut self, world: &World, pending: Pending) -> Vec<Output> {
+    /// `retracted` has the lockouts of this node's own retractions that the order lacks.
+    pub fn look(&mut self, world: &World, retracted: &BTreeSet<Hash>) -> Vec<Output> {
         let (now, mut out, rng) = (world.now, Vec::new(), &mut self.draw());
         (self.looked_at, self.has_news) = (now, false);
         self.live_since = self.live_since.or(Some(now)).filter(|_| world.is_live);
         self.duties.follow(world.ledger);
         self.signs.date_early(now);
-        self.review_words(world, pending, &mut out);
+        self.review_words(world, retracted);
         let heard = self.heard(world);
         let audience = if world.is_live { &heard } else { &MemberSet::new() };
-        self.listing.look(now, self.bridges.sessions(now), audience);
+        self.listing.look(now, self.watches.sessions(now), audience);
         self.sign(world, rng, &mut out);
         // In a stall a vessel that keeps signing is not called dark, though that is no longer sure.
         let unsure = if world.is_live { MemberSet::new() } else { self.signs.signing(now) };
         self.contacts.note(now, heard.union(&unsure));
-        self.note_silences(world);
-        self.ask_for_missing(world, &heard, rng, &mut out);
+        let wanted = self.note_silences(world).union(&self.duties.vessels.difference(&heard));
+        self.ask_for_missing(world, wanted, rng, &mut out);
         out
-    }
-
-    /// A word is stood by while it is still pending, so that readers have the sign when it is final.
-    fn review_words(&mut self, world: &World, pending: Pending, out: &mut Vec<Output>) {
-        let own = self.duties.of(world.me).map(|(id, it)| (id, (&it.turbine, it.given)));
-        let coming = pending.isolated.iter().map(|&(it, given)| (it.id, (&it.turbine, given)));
-        let own: BTreeMap<_, _> = own.chain(coming).collect();
-        if world.is_live {
-            self.bridges.ties.review(&self.duties.lockouts, own.keys().copied());
-        }
-        let word = |(id, (turbine, given)): (Hash, (&String, Given))| {
-            let quiet = match pending.retracted.contains(&id) {
-                true => Err(Doubt::Retracting),
-                false => self.bridges.vouch(world.now, (id, turbine), given),
-            };
-            (id.into(), quiet.map(|it| it.as_millis().div_ceil(1000).try_into().unwrap_or(u8::MAX)))
-        };
-        // A member that is out can take nothing back, so it stands by nothing.
-        let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
-        self.words = own.into_iter().take(most).map(word).collect();
-        if self.kept.as_ref() != Some(&self.bridges.ties) {
-            out.push(Output::Keep(self.kept.insert(self.bridges.ties.clone()).clone()));
-        }
     }
 
     /// None if nothing rests on a sign from this node.
@@ -231,9 +189,9 @@ impl Presence {
         if is_unseen && is_watched_as_a_vessel(world, &self.duties, world.me) {
             return Some(VESSEL_SIGNS_EVERY);
         }
-        let was_outdated = self.signer.said_list_is_outdated();
-        let has_values = || is_missed && !self.bridges.sessions(world.now).is_empty();
-        let has_news = is_list_outdated || was_outdated || self.listing.is_telling(world.now);
+        let must_correct = self.signer.said_list_is_outdated() || self.signer.said_a_doubt();
+        let has_values = || is_missed && !self.watches.sessions(world.now).is_empty();
+        let has_news = is_list_outdated || must_correct || self.listing.is_telling(world.now);
         (!self.words.is_empty() || has_news || has_values())
             .then(|| source_interval(world))
             .or(self.listing.written.and(Some(RETOLD_EVERY)))
@@ -248,36 +206,15 @@ impl Presence {
         out.extend(sign.map(|it| Output::Spread(world.me, it)));
     }
 
-    fn note_silences(&mut self, world: &World) {
-        let before = std::mem::take(&mut self.silent_since);
-        for (&id, duty) in &self.duties.words {
-            let said = self.said(world.now, world.me, duty.platform, id);
-            if said != Said::Stands {
-                self.silent_since.insert(id, before.get(&id).copied().unwrap_or(world.now));
-            }
-        }
-    }
-
     /// Both relays of an author may lie, or be dark.
     fn ask_for_missing(
         &mut self,
         world: &World,
-        heard: &MemberSet,
+        mut wanted: MemberSet,
         rng: &mut impl Rng,
         out: &mut Vec<Output>,
     ) {
-        let (now, overdue) = (world.now, source_interval(world) + DELAY_MAX);
-        let is_missing = |&(&id, duty): &(&Hash, &Duty)| {
-            self.signs.came_at(duty.platform).is_none_or(|at| now >= at + overdue)
-                || [Said::NotYet, Said::Doubt(Doubt::Retracting)].contains(&self.signs.said(
-                    now,
-                    duty.platform,
-                    id.into(),
-                ))
-        };
-        let platforms = self.duties.words.iter().filter(is_missing).map(|it| it.1.platform);
-        let mut wanted =
-            MemberSet::from_iter(platforms).union(&self.duties.vessels.difference(heard));
+        let now = world.now;
         wanted.remove(world.me);
         let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
         if world.is_live && !wanted.is_empty() && self.spend(now, Spending::OwnWants, pace) {
@@ -329,7 +266,7 @@ impl Presence {
         // The author's own copy is the one that is passed on, so another that came first must not hide it.
         if (is_held || is_new)
             && (from == author || is_remote && !is_held)
-            && sign.body.words.len() <= self.duties.of(author).count() + WORDS_PENDING_MAX
+            && sign.body.words.len() <= self.words_max(world, author)
             && self.spend(world.now, Spending::Relayed(author), RELAYED_SIGNS)
         {
             out.push(Output::Spread(from, sign));
@@ -389,40 +326,6 @@ impl Presence {
 
     pub fn contacts(&self) -> &Contacts {
         &self.contacts
-    }
-
-    /// The platform that this lockout rests on, if that is not heard to stand by it.
-    pub fn silence(&self, world: &World, lockout: &Lockout) -> Option<(MemberId, Silence)> {
-        let (now, platform) = (world.now, Duty::of(world.ledger, lockout)?.platform);
-        let is_new = |since: Option<Duration>, span| since.is_none_or(|at| now < at + span);
-        let silence = match self.said(now, world.me, platform, lockout.id) {
-            Said::Stands => return None,
-            Said::Doubt(doubt) => Silence::Doubt(doubt),
-            _ if !world.is_live => Silence::NotCurrent,
-            _ if is_new(self.live_since, source_interval(world) + VESSEL_SPAN)
-                || is_new(self.silent_since(lockout.id), DELAY_MAX * 2) =>
-            {
-                Silence::Awaited
-            }
-            _ => Silence::PlatformSilent,
-        };
-        Some((platform, silence))
-    }
-
-    pub fn silent_since(&self, lockout: Hash) -> Option<Duration> {
-        self.silent_since.get(&lockout).copied()
-    }
-
-    fn said(&self, now: Duration, me: MemberId, platform: MemberId, lockout: Hash) -> Said {
-        if platform != me {
-            return self.signs.said(now, platform, lockout.into());
-        }
-        match self.words.binary_search_by_key(&lockout.into(), |it| it.0) {
-            // What it heard before a pause is no longer so.
-            _ if now > self.looked_at + DELAY_MAX => Said::Nothing,
-            Ok(at) => self.words[at].1.map_or_else(Said::Doubt, |_| Said::Stands),
-            Err(_) => Said::NotYet,
-        }
     }
 }
 

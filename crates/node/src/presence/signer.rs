@@ -50,6 +50,11 @@ impl Signer {
         self.last.as_ref().is_some_and(|(last, _)| last.is_list_outdated)
     }
 
+    /// The same goes for a doubt, which would otherwise be held against a proving.
+    pub fn said_a_doubt(&self) -> bool {
+        self.last.as_ref().is_some_and(|(last, _)| last.words.iter().any(|it| it.1.is_err()))
+    }
+
     pub fn take_loan(&mut self, from: MemberId, head: Tag) {
         if let Some((_, lent)) = &mut self.borrowed {
             lent.entry(from).and_modify(|it| *it = Some(head));

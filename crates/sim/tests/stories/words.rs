@@ -46,6 +46,12 @@ impl Site {
         self.fleet.settle(PROMISED).map(drop)
     }
 
+    /// A platform stands by a word only once that is final.
+    fn await_sign(&mut self) -> Outcome {
+        self.settle()?;
+        self.fleet.run(seconds(2))
+    }
+
     fn say(&mut self, word: Decision) -> Result<Hash, ProposeError> {
         self.fleet.propose(PLATFORM, Request::by("plant", word)).unwrap()
     }
@@ -101,6 +107,27 @@ fn a_persons_pending_retraction_makes_a_turbine_unsafe_away_from_its_platform() 
     site.fleet.run(seconds(1) / 2)?;
     assert_eq!((status(&site.fleet, 1).state, site.retraction_at(1)), (State::Live, None));
     assert!(!site.is_safe_at(1));
+    Ok(())
+}
+
+/// Its verdict then comes from the archive, since the platform jumps to a checkpoint.
+#[test]
+fn a_word_that_is_granted_while_its_platform_is_down_stands_once_that_is_back() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    let word = site.isolate(None).unwrap();
+    while site.fleet.hosts[1].node().unwrap().undecided(&word).is_none() {
+        site.fleet.step()?;
+    }
+    site.fleet.hosts[PLATFORM].crash();
+    site.fleet.run(seconds(300))?;
+    assert_eq!(verdict(&site.fleet, 1, word), Some(Ok(())));
+    assert!(!site.is_safe_at(1));
+    for _ in 0..2 {
+        site.restart(None);
+        site.await_sign()?;
+        site.fleet.run(seconds(15))?;
+        assert!(site.is_safe_at(1));
+    }
     Ok(())
 }
 
@@ -217,10 +244,10 @@ fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     site.retract()?;
     site.settle()?;
     diary.sightings.iter().for_each(|&(after, _)| _ = site.isolate(after));
-    site.settle()?;
+    site.await_sign()?;
     assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction");
     site.isolate(site.retraction_at(PLATFORM)).unwrap();
-    site.settle()?;
+    site.await_sign()?;
     assert!(site.is_safe_at(1), "seed {seed}: a word that names the last retraction did not count");
     Ok(())
 }

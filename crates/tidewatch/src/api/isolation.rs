@@ -2,8 +2,8 @@
 
 use axum::Extension;
 use axum::body::Bytes;
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -12,8 +12,8 @@ use super::access::Reporter;
 use super::decisions::submit;
 use super::extract::{Json, Path};
 use super::short_id::ShortId;
-use super::{Api, Asked, HEARTBEAT, Problem, Record};
-use crate::folder::tokens::Bearer;
+use super::{Api, Asked, Problem, Record};
+use crate::folder::tokens::{Bearer, Role};
 
 #[derive(Debug, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -43,19 +43,23 @@ impl Word {
     }
 }
 
-/// A platform's word on whether a turbine is isolated. A telemetry token may give it.
+/// A platform's word on whether a turbine is isolated.
+///
+/// A telemetry token may say `false`, and `true` with a `connection`. Only an operator's says `true` by hand.
 ///
 /// The node signs it, and it is ordered like any decision. With a register, only the turbine's own
 /// platform may. A body that can't be read counts as `false`. A `false` stands whatever its
 /// `Idempotency-Key`: a repeat is answered with the first, and said again by its `renewal`.
 #[utoipa::path(
     post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
-    params(("id" = String, Path, description = "The turbine's name."), ("Idempotency-Key" = Option<String>, Header)),
+    params(("id" = String, Path, description = "The turbine's name."),
+        ("turbine" = Option<String>, Query, description = "In place of `id`, for a name that a proxy would spoil in a path."),
+        ("Idempotency-Key" = Option<String>, Header)),
     responses(
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
             description = "With `superseded`: a `true` does not name the last `false`, or one is pending. \
-                With `not_listening`: no bridge reports its `connection`."),
+                With `not_listening`: no bridge reports its `connection`, or it has none and is not an operator's."),
     ),
 )]
 pub async fn isolation(
@@ -63,46 +67,39 @@ pub async fn isolation(
     _: Reporter,
     Extension(Bearer { name, role }): Extension<Bearer>,
     Path(turbine): Path<String>,
+    uri: Uri,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    let word = Word::read(&body);
-    let source = match (word.isolated, word.lockout.clone(), word.connection) {
-        (true, Some(lockout), Some(connection)) => {
-            Some(bridge_of(&api, (lockout, turbine.clone()), connection).await?)
-        }
-        _ => None,
+    let query = Query::<Vec<(String, String)>>::try_from_uri(&uri).map(|it| it.0);
+    let named = query.unwrap_or_default().into_iter().find(|(key, _)| key == "turbine");
+    let (turbine, word) = (named.map_or(turbine, |it| it.1), Word::read(&body));
+    // A bridge with an operator's token is still a bridge, though its connection be null.
+    let is_a_bridges =
+        || serde_json::from_slice(&body).is_ok_and(|it: Value| it.get("connection").is_some());
+    let source = match word.isolated && (role != Role::Operator || is_a_bridges()) {
+        true => Some(bridge_of(&api, turbine.clone(), word.connection).await?),
+        false => None,
     };
     submit(&api, Asked::word(turbine, word, source).sent_by(role, &body), &name, &headers).await
 }
 
-/// The word is tied to that connection before it is proposed, so no gap can come between unseen.
-async fn bridge_of(
-    api: &Api,
-    (lockout, turbine): (ShortId, String),
-    connection: u32,
-) -> Result<String, Problem> {
+/// Nothing would miss a plant whose word came through no connection.
+async fn bridge_of(api: &Api, turbine: String, connection: Option<u32>) -> Result<String, Problem> {
+    let not_listening = |detail| Problem::new(StatusCode::CONFLICT, "not_listening", detail);
+    let connection = connection.ok_or_else(|| {
+        not_listening(format!(
+            "a plant's word on {turbine} must name the `connection` that its bridge reports at \
+             /v1/listening. A word by hand takes an operator's token, and has no such field"
+        ))
+    })?;
     let bridge = api.node.with(move |node, now, _| {
-        let live = node.ledger().lockout_on(&turbine).map(|it| it.id);
-        let lockout = live.filter(|id| lockout.range().contains(id));
-        node.take_plants_word(now, (lockout, &turbine), connection).ok_or_else(|| {
-            let detail = format!(
+        node.take_plants_word(now, &turbine, connection).ok_or_else(|| {
+            not_listening(format!(
                 "no bridge hears {turbine} through connection {connection} now, so a later word may \
                  have been missed. Report the connection at /v1/listening, and ask the plant again"
-            );
-            Problem::new(StatusCode::CONFLICT, "not_listening", detail)
+            ))
         })
     });
     bridge.await?
-}
-
-/// Words from before rules 6 do not say whether a bridge gave them. A node that had one kept this file.
-pub(super) async fn doubt_unnamed_bridges(api: Api) -> Result<(), Problem> {
-    let path = api.folder.path().join("listeners.json");
-    if path.exists() {
-        api.node.with(|node, _, _| node.doubt_own_words()).await?;
-        tokio::time::sleep(HEARTBEAT).await;
-        let _ = std::fs::remove_file(path);
-    }
-    Ok(())
 }

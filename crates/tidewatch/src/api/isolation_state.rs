@@ -54,9 +54,9 @@ pub enum WhyUnknown {
     BridgeSilent,
     /// The bridge does not hear the plant, or the plant has not said it afresh since a gap.
     PlantSilent,
-    /// The platform holds a `false` that is not yet final.
+    /// The platform holds a `false` that is not yet final, or its plant has said one within 30 s.
     Retracting,
-    /// The platform may have lost a `false` with its disk.
+    /// The platform's disk has no record of the turbine, so it may have lost a `false`.
     DiskLost,
     /// This node is not live, or is about to hear from the platform.
     NotCurrent,
@@ -87,16 +87,22 @@ impl IsolationState {
                 let (since, rests_on) = (Some(it.since.into()), Some(by));
                 IsolationState { since, rests_on, ..known(Isolated::Isolated, &detail) }
             }
-            Isolation::NotIsolated => match word.filter(|it| !it.isolated) {
-                Some(word) => {
-                    let by = lockout.reported_by.clone().unwrap_or(member(word.by));
-                    let at = lockout.retraction.unwrap_or_default();
-                    let detail = format!("{by} says that it is NOT isolated, at position {at}.");
-                    let (since, rests_on) = (Some(word.said.into()), Some(by));
-                    IsolationState { since, rests_on, ..known(Isolated::NotIsolated, &detail) }
-                }
-                None => known(Isolated::NotIsolated, "A word that it is NOT isolated is pending."),
-            },
+            Isolation::NotIsolated if !lockout.is_barred() => {
+                known(Isolated::NotIsolated, "A word that it is NOT isolated is pending.")
+            }
+            Isolation::NotIsolated => {
+                let by = lockout.reported_by.clone().or(word.map(|it| member(it.by)));
+                let (who, at) =
+                    (by.as_deref().unwrap_or_default(), lockout.retraction.unwrap_or(0));
+                let detail = match word {
+                    Some(_) => format!("{who} says that it is NOT isolated, at position {at}."),
+                    None => format!(
+                        "{who} said before this lockout that it is NOT isolated. That stands at position {at}."
+                    ),
+                };
+                let since = Some(word.map_or(lockout.since, |it| it.said).into());
+                IsolationState { since, rests_on: by, ..known(Isolated::NotIsolated, &detail) }
+            }
             Isolation::NoWord => {
                 let after = lockout.retraction.map(|it| format!(" since position {it}"));
                 let after = after.unwrap_or_default();
@@ -132,9 +138,10 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
         Silence::Doubt(Doubt::Retracting) => {
             (WhyUnknown::Retracting, "{} holds a word that it is NOT isolated.")
         }
-        Silence::Doubt(Doubt::DiskLost) => {
-            (WhyUnknown::DiskLost, "{} has lost its disk, and must be given the word again.")
-        }
+        Silence::Doubt(Doubt::DiskLost) => (
+            WhyUnknown::DiskLost,
+            "{} has lost its disk or been upgraded, and its operator must give the word again.",
+        ),
     };
     (why, detail.replace("{}", platform))
 }

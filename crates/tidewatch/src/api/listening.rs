@@ -9,8 +9,10 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
+use tidewatch_node::TICK;
 pub use tidewatch_node::presence::ANY_TURBINE;
 use tidewatch_node::presence::{self, Report};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::access::Reporter;
@@ -19,6 +21,8 @@ use super::{Api, Problem};
 
 /// How often a bridge reports.
 pub const LISTENING_EVERY: Duration = Duration::from_secs(1);
+/// For the flush that makes a new bridge missed after a crash. A disk that hangs must not silence it.
+const SAVE_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -55,6 +59,10 @@ pub struct Listened {
     /// How long ago the plant was last known to be there. Past 30 it counts as silent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quiet_s: Option<u32>,
+    /// How long ago the plant last said "not isolated", while that is its last word. Under 30, no
+    /// proving makes the turbine safe. It does not take the place of posting the `false`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_isolated_s: Option<u32>,
 }
 
 /// A bridge's report of the plants and sources that it hears.
@@ -71,13 +79,22 @@ pub async fn listening(
     Json(told): Json<Listening>,
 ) -> Result<Json<Listening>, Problem> {
     let start = api.start;
+    // Not on the thread that votes.
+    told.report(start, Duration::ZERO).check_size().map_err(Problem::invalid)?;
     let answer = api.node.with(move |node, now, _| {
-        node.take_bridge_report(now, told.report(start, now.uptime)).map_err(Problem::invalid)?;
+        let is_new = node.take_bridge_report(now, told.report(start, now.uptime));
         let wants_ticket = told.ticket.is_some() || told.turbines.is_empty();
         let ticket = wants_ticket.then(|| format!("{start}-{}", now.uptime.as_millis()));
-        Ok(Json(Listening { ticket, start: wants_ticket.then_some(start), ..told }))
+        (is_new, Listening { ticket, start: wants_ticket.then_some(start), ..told })
     });
-    answer.await?
+    let (is_new, answer) = answer.await?;
+    let (mut is_unsaved, deadline) =
+        (is_new.map_err(Problem::invalid)?, Instant::now() + SAVE_WAIT);
+    while is_unsaved && Instant::now() < deadline {
+        sleep(TICK).await;
+        is_unsaved = api.node.with(|node, _, _| node.has_unsaved_doubts()).await?;
+    }
+    Ok(Json(answer))
 }
 
 impl Listening {
@@ -90,6 +107,7 @@ impl Listening {
             connection: it.connection.filter(|_| issued.is_some() || self.ticket.is_none()),
             isolated: issued.and(it.isolated),
             quiet: Duration::from_secs(it.quiet_s.unwrap_or(0).into()),
+            not_isolated: it.not_isolated_s.map(|it| Duration::from_secs(it.into())),
         };
         Report {
             bridge: self.bridge.clone(),

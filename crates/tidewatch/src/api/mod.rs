@@ -152,7 +152,6 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
-    tokio::spawn(isolation::doubt_unnamed_bridges(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
 }

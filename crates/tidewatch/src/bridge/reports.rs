@@ -62,6 +62,7 @@ impl Known {
                 connection: hearing.connection,
                 isolated: hearing.isolated,
                 quiet_s: hearing.said_after.map(|it| it.elapsed().as_secs_f32().ceil() as u32),
+                not_isolated_s: None,
             }
         };
         self.turbines.iter().map(listened).collect()

@@ -69,6 +69,10 @@ pub struct Config {
     // one router: eight then take little more than one. See journal/design/any-member-carries.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
+    /// The turbines that have a plant, or `*`. Each is unknown until it has had a word, even if the
+    /// register asks for none, so a bridge that never reaches this node is missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub plants: Vec<String>,
     /// The interfaces on which to look for members. By default, all that don't lead to the fleet.
     pub lans: Option<Vec<String>>,
     /// The node measures its link. These only keep it from using more.
@@ -129,6 +133,7 @@ impl Config {
             addresses,
             metered,
             shared,
+            plants: Vec::new(),
             lans,
             uplink,
             up_kbit,

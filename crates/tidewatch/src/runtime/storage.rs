@@ -30,25 +30,19 @@ impl Storage {
     ) -> (Storage, JoinHandle<()>) {
         let (post, jobs) = mpsc::channel();
         let work = move || {
-            let mut flushing: Option<JoinHandle<_>> = None;
+            // The next flush that matters reports a failure.
+            let flush = in_turns(move || _ = databases.flush());
             for job in jobs {
                 let had_gaps = archive.missing() > 0;
                 match job {
-                    // One at a time, in case the disk hangs.
-                    Job::Task(Task::Flush) => {
-                        if flushing.as_ref().is_none_or(JoinHandle::is_finished) {
-                            let databases = databases.clone();
-                            flushing = Some(thread::spawn(move || databases.flush()));
-                        }
-                    }
+                    Job::Task(Task::Flush) => flush(),
                     Job::Task(task) => archive.run(task).into_iter().for_each(&tell),
                     Job::Call(call) => call(&mut archive),
                     Job::Stop => return,
                 }
-                // The log has no copy of what was fetched. The next flush that matters reports a failure.
+                // The log has no copy of what was fetched.
                 if had_gaps && archive.missing() == 0 {
-                    let databases = databases.clone();
-                    thread::spawn(move || databases.flush());
+                    flush();
                 }
                 archive.report_gaps().into_iter().for_each(&tell);
             }
@@ -75,5 +69,29 @@ impl Storage {
 
     pub fn stop(&self) {
         let _ = self.0.send(Job::Stop);
+    }
+}
+
+/// Gives a function that has `work` begin after each call, on one other thread in case the disk hangs.
+/// It never waits: calls that come while the work is under way share the next turn.
+pub(super) fn in_turns(mut work: impl FnMut() + Send + 'static) -> impl Fn() + Send {
+    let (ask, asked) = mpsc::sync_channel(1);
+    thread::spawn(move || asked.into_iter().for_each(|()| work()));
+    move || _ = ask.try_send(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flush_that_is_asked_for_during_another_follows_it() {
+        let ((tell, begun), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+        let flush = in_turns(move || _ = (tell.send(()), released.recv()));
+        flush();
+        begun.recv().unwrap();
+        (0..3).for_each(|_| flush());
+        drop((release, flush));
+        assert_eq!(begun.iter().count(), 1);
     }
 }

@@ -1,0 +1,411 @@
+//! Which lockouts a platform stands by. This is the one place that decides it.
+//!
+//! **Safe needs positive evidence.** That is the turbine's [watch](super::watch), and one that is missing
+//! has ended. So whatever is forgotten, damaged or never saved can only make a turbine unknown.
+//!
+//! - A member's first disk opens one for every turbine, since nothing can have been said to it yet.
+//! - A word opens another, which is saved beside its proposal and counts once that is *granted*.
+//! - Both kinds end at a NOT isolated, at a gap, and on any disk but the one that saved them.
+//!
+//! The watch of [`ANY_TURBINE`] stands for the turbines that have none of their own yet.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, MemberId, Rules};
+use tidewatch_ledger::{Ledger, has_same_readings, is_same_name, skeleton};
+
+use super::bridges::{
+    ANY_TURBINE, Bridges, LISTENERS_MAX, Listener, Report, ReportTooLarge, TURBINE_BYTES_MAX,
+};
+use super::duties::{platform_of, rows_of};
+use super::message::Doubt;
+use super::watch::{Ended, Watch};
+
+/// A plant repeats its word every ten seconds, so two may be lost.
+const FALSE_COUNTS_FOR: Duration = Duration::from_secs(30);
+/// A report gives ages in whole seconds.
+const ROUNDING: Duration = Duration::from_secs(1);
+/// Watches and their links. Past so many, those of names that nothing rests on are given up.
+const KEPT_MAX: usize = 4 * LISTENERS_MAX;
+/// From these on, the ledger asks for a word of a turbine that the register has moved.
+const RULES_THAT_MIND_MOVES: Rules = 7;
+
+/// The watches that have changed, as the decision log holds them. None takes one away.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Changes(Vec<(String, Option<Hash>, Option<Watch>)>);
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    /// What all spellings of the name share.
+    skeleton: Vec<u8>,
+    turbine: String,
+    /// The word that must be granted before this watch counts.
+    pending: Option<Hash>,
+}
+
+#[derive(Default)]
+pub(crate) struct Watches {
+    bridges: Bridges,
+    kept: Kept,
+    /// The connection through which each listener brought its last word.
+    expected: BTreeMap<Listener, u32>,
+    /// The turbines that are declared to have a plant.
+    plants: Vec<String>,
+    /// The latest that each plant can have last said "not isolated", and whether a word has answered it.
+    falses: BTreeMap<Key, (Duration, bool)>,
+    /// The ledger's position when they were last held against it, unless they have changed since.
+    reviewed_at: Option<u64>,
+    /// Since the last changes were taken, they have learnt what an older record would wrongly deny.
+    has_new_doubt: bool,
+}
+
+/// Every change goes through here, so none goes unsaved.
+#[derive(Default)]
+struct Kept {
+    all: BTreeMap<Key, Watch>,
+    changed: BTreeSet<Key>,
+}
+
+impl Key {
+    fn of(turbine: &str) -> Key {
+        Key { skeleton: skeleton(turbine).collect(), turbine: turbine.into(), pending: None }
+    }
+
+    fn is_any(&self) -> bool {
+        self.turbine == ANY_TURBINE
+    }
+}
+
+impl Kept {
+    fn put(&mut self, key: &Key, watch: Watch) {
+        if self.all.get(key) != Some(&watch) {
+            self.all.insert(key.clone(), watch);
+            self.changed.insert(key.clone());
+        }
+    }
+
+    fn remove(&mut self, key: &Key) -> Watch {
+        self.changed.insert(key.clone());
+        self.all.remove(key).unwrap_or_default()
+    }
+
+    fn change<T>(&mut self, key: &Key, change: impl FnOnce(&mut Watch) -> T) -> T {
+        let mut watch = self.all.get(key).cloned().unwrap_or_default();
+        let outcome = change(&mut watch);
+        self.put(key, watch);
+        outcome
+    }
+
+    fn keys(&self) -> Vec<Key> {
+        self.all.keys().cloned().collect()
+    }
+
+    /// Those of every turbine that a name could mean, pending ones too.
+    fn alike<'a>(&'a self, turbine: &'a str) -> impl Iterator<Item = (&'a Key, &'a Watch)> {
+        let first = Key { skeleton: skeleton(turbine).collect(), ..Key::default() };
+        let near = self.all.range(first.clone()..);
+        let near = near.take_while(move |(key, _)| key.skeleton == first.skeleton);
+        near.filter(move |(key, _)| {
+            key.turbine == turbine
+                || !key.is_any() && turbine != ANY_TURBINE && is_same_name(&key.turbine, turbine)
+        })
+    }
+
+    /// The turbine's own watch. If it has none, it gets a copy of what stood for it.
+    fn own(&mut self, turbine: &str) -> Key {
+        let alike = || self.alike(turbine).filter(|(key, _)| key.pending.is_none());
+        let is_own =
+            |key: &&Key| key.turbine == turbine || has_same_readings(&key.turbine, turbine);
+        if let Some(key) = alike().map(|it| it.0).find(is_own) {
+            return key.clone();
+        }
+        let any = || self.all.get(&Key::of(ANY_TURBINE)).cloned();
+        let watch = Watch::worst_of(alike().map(|it| it.1)).or_else(any);
+        self.put(&Key::of(turbine), watch.unwrap_or_default());
+        Key::of(turbine)
+    }
+
+    /// All that news of this name bears on.
+    fn touched_by(&mut self, turbine: &str) -> Vec<Key> {
+        match self.own(turbine).is_any() {
+            true => self.keys(),
+            false => self.alike(turbine).map(|it| it.0.clone()).collect(),
+        }
+    }
+
+    fn changes(&self, keys: impl IntoIterator<Item = Key>) -> Changes {
+        let change = |key: Key| (key.turbine.clone(), key.pending, self.all.get(&key).cloned());
+        Changes(keys.into_iter().map(change).collect())
+    }
+}
+
+impl Watches {
+    /// From a log that is whole, and the very one that this node last wrote.
+    pub fn from_saved(saved: impl IntoIterator<Item = Changes>) -> Watches {
+        let mut watches = Watches::default();
+        for (turbine, pending, watch) in saved.into_iter().flat_map(|it| it.0) {
+            let key = Key { pending, ..Key::of(&turbine) };
+            match watch {
+                Some(watch) => watches.kept.all.insert(key, watch.restarted()),
+                None => watches.kept.all.remove(&key),
+            };
+        }
+        watches
+    }
+
+    /// For the first start of a member's first disk, with the ledger that its fleet was founded on.
+    pub fn first(founded: &Ledger, me: MemberId, rules: Rules) -> Watches {
+        let mut watches = Watches::default();
+        let any = (rules >= RULES_THAT_MIND_MOVES).then_some(ANY_TURBINE);
+        for turbine in rows_of(founded, me).chain(any) {
+            watches.kept.change(&Key::of(turbine), |it| it.ended = None);
+        }
+        watches
+    }
+
+    /// For a disk that may lack a NOT isolated which this node has heard.
+    pub fn lose_all(&mut self) {
+        self.end(ANY_TURBINE, Ended::Lost(None));
+        (self.reviewed_at, self.has_new_doubt) = (None, true);
+    }
+
+    /// A plant that no bridge has told of is then missed.
+    pub fn declare_plants(&mut self, turbines: &[String]) {
+        self.plants = turbines.to_vec();
+        turbines.iter().for_each(|it| _ = self.kept.own(it));
+        self.kept.keys().iter().for_each(|key| self.miss_unheard_plant(key));
+    }
+
+    fn has_a_plant(&self, key: &Key) -> bool {
+        self.plants.iter().any(|it| it == ANY_TURBINE || is_same_name(it, &key.turbine))
+    }
+
+    fn miss_unheard_plant(&mut self, key: &Key) {
+        if self.has_a_plant(key) && self.kept.all[key].listeners().next().is_none() {
+            self.kept.change(key, |it| it.end(Ended::Unheard));
+        }
+    }
+
+    fn end(&mut self, turbine: &str, why: Ended) -> Vec<Key> {
+        let keys = self.kept.touched_by(turbine);
+        keys.iter().for_each(|key| self.kept.change(key, |it| it.end(why)));
+        keys
+    }
+
+    /// Says whether it has told of a listener that was not known.
+    pub fn take_report(
+        &mut self,
+        now: Duration,
+        mut report: Report,
+    ) -> Result<bool, ReportTooLarge> {
+        if !self.bridges.take(now, &report)? {
+            return Ok(false);
+        }
+        // Its link for any turbine is only for those that it does not name.
+        report.turbines.sort_by_key(|it| it.turbine == ANY_TURBINE);
+        let mut is_new = false;
+        for line in report.turbines {
+            if let Some(age) = line.not_isolated.filter(|&age| age < FALSE_COUNTS_FOR) {
+                let known = self.falses.get(&self.kept.own(&line.turbine)).map(|it| it.0);
+                if known < Some(report.made_after.saturating_sub(age + ROUNDING)) {
+                    self.hear_not_isolated(
+                        &line.turbine,
+                        Some((now + ROUNDING).saturating_sub(age)),
+                    );
+                }
+            }
+            let listener = Listener { bridge: report.bridge.clone(), turbine: line.turbine };
+            let reports = |it: &Listener| self.bridges.hearing(now, it);
+            for key in self.kept.touched_by(&listener.turbine) {
+                is_new |= self.kept.change(&key, |it| it.follow(now, &listener, &reports));
+            }
+        }
+        self.has_new_doubt |= is_new;
+        Ok(is_new)
+    }
+
+    pub fn sessions(&self, now: Duration) -> BTreeSet<u32> {
+        self.bridges.sessions(now)
+    }
+
+    /// `by_plant` is when its plant said it, unless a person did. A plant goes on saying it.
+    pub fn hear_not_isolated(&mut self, turbine: &str, by_plant: Option<Duration>) {
+        if turbine.len() > TURBINE_BYTES_MAX || turbine == ANY_TURBINE {
+            return;
+        }
+        let keys = self.end(turbine, Ended::Retracted);
+        for key in keys.into_iter().filter(|it| it.pending.is_none()) {
+            let known = self.falses.get(&key).map(|it| it.0);
+            self.falses.extend(by_plant.map(|at| (key, (at.max(known.unwrap_or(at)), false))));
+        }
+    }
+
+    /// Whether its plant has lately said "not isolated", and no word has been granted since.
+    pub fn is_contradicted(&self, now: Duration, turbine: &str) -> bool {
+        let mut falses = self.kept.alike(turbine).filter_map(|(key, _)| self.falses.get(key));
+        falses.any(|&(at, is_answered)| !is_answered && now < at + FALSE_COUNTS_FOR)
+    }
+
+    /// The listeners that hear a turbine's plant now, and through which connections.
+    fn carriers(&self, now: Duration, turbine: &str) -> Vec<(Listener, u32)> {
+        let all = self.kept.alike(turbine).flat_map(|(_, watch)| watch.naming());
+        let carrier =
+            |it: &Listener| Some((it.clone(), self.bridges.hearing(now, it)?.heard_through()?));
+        all.filter_map(carrier).collect()
+    }
+
+    /// Takes a plant's "isolated" that is about to be proposed, and gives the bridge that heard it.
+    /// None if that connection is over. It opens no watch.
+    pub fn expect_word(&mut self, now: Duration, turbine: &str, connection: u32) -> Option<String> {
+        let (listener, _) =
+            self.carriers(now, turbine).into_iter().find(|it| it.1 == connection)?;
+        self.expected.retain(|it, _| self.bridges.hearing(now, it).is_some());
+        self.expected.insert(listener.clone(), connection);
+        Some(listener.bridge)
+    }
+
+    /// Opens the watch of a word that is being signed. It has none if its bridge has had a gap
+    /// since it brought the word.
+    pub fn give_word(
+        &mut self,
+        now: Duration,
+        proposal: Hash,
+        (lockout, turbine): (Hash, &str),
+        bridge: Option<&str>,
+    ) {
+        let own = self.kept.own(turbine);
+        let (present, reports) =
+            (&self.kept.all[&own], |it: &Listener| self.bridges.hearing(now, it));
+        let watch = match bridge {
+            None => present.said_by_hand(lockout, &reports),
+            Some(bridge) => {
+                let brought_it = |it: &&Listener| it.bridge == bridge;
+                let mut all = present.naming().filter(brought_it);
+                let Some((listener, &connection)) =
+                    all.find_map(|it| self.expected.get_key_value(it))
+                else {
+                    return;
+                };
+                present.said_by_plant(lockout, listener, connection)
+            }
+        };
+        let key = Key { pending: Some(proposal), ..own };
+        self.kept.put(&key, watch);
+        self.miss_unheard_plant(&key);
+    }
+
+    /// Takes the order's verdict on one of this node's proposals.
+    pub fn judged(&mut self, proposal: Hash, is_granted: bool) {
+        let Some(key) = self.kept.all.keys().find(|it| it.pending == Some(proposal)).cloned()
+        else {
+            return;
+        };
+        let (watch, own) = (self.kept.remove(&key), Key { pending: None, ..key });
+        if is_granted && watch.has_a_word() {
+            self.kept.put(&own, watch);
+            self.falses.entry(own).and_modify(|(_, is_answered)| *is_answered = true);
+        }
+    }
+
+    /// How long ago its source was heard, if the platform stands by a turbine under this lockout.
+    pub fn vouch(
+        &mut self,
+        now: Duration,
+        (lockout, turbine): (Option<Hash>, &str),
+        needs_a_word: bool,
+    ) -> Result<Duration, Doubt> {
+        let (key, reports) =
+            (self.kept.own(turbine), |it: &Listener| self.bridges.hearing(now, it));
+        self.kept.change(&key, |watch| {
+            lockout.inspect(|&id| watch.renew(id, &reports));
+            watch.vouch(lockout, needs_a_word, &reports)
+        })
+    }
+
+    /// The turbines that a bridge of this node has named, or that are declared to have a plant here.
+    pub fn claimed(&self) -> Vec<String> {
+        let named = self.kept.all.iter().filter(|(key, _)| key.pending.is_none() && !key.is_any());
+        let claimed =
+            named.filter(|(key, it)| it.naming().next().is_some() || self.has_a_plant(key));
+        claimed.map(|(key, _)| key.turbine.clone()).collect()
+    }
+
+    pub fn has(&self, turbine: &str) -> bool {
+        self.kept.alike(turbine).next().is_some()
+    }
+
+    /// Holds them against the ledger. `is_open` tells whether a word still awaits its verdict.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        (ledger, me, is_live): (&Ledger, MemberId, bool),
+        is_open: impl Fn(&Hash) -> bool,
+    ) {
+        let is_reviewed = !is_live || self.reviewed_at == Some(ledger.position());
+        if is_reviewed && self.kept.changed.is_empty() {
+            return;
+        }
+        self.make_room(now, ledger, me);
+        if !is_live {
+            return;
+        }
+        self.reviewed_at = Some(ledger.position());
+        let own = ledger.lockouts().filter(|it| platform_of(ledger, &it.turbine) == Some(me));
+        own.for_each(|it| _ = self.kept.own(&it.turbine));
+        for key in self.kept.keys() {
+            let live = ledger.lockout_on(&key.turbine).filter(|_| !key.is_any()).map(|it| it.id);
+            let row = ledger.register().and_then(|it| it.turbine(&key.turbine).ok());
+            let is_anothers = row.is_some() && platform_of(ledger, &key.turbine) != Some(me);
+            self.kept.change(&key, |watch| {
+                watch.review(live, ledger.register().is_some());
+                if is_anothers {
+                    watch.end(Ended::Unheard);
+                }
+            });
+            if key.pending.is_some_and(|it| !is_open(&it)) {
+                self.kept.remove(&key);
+            }
+        }
+    }
+
+    /// A token can make up names. What is given up is held against all that have no watch of their own.
+    fn make_room(&mut self, now: Duration, ledger: &Ledger, me: MemberId) {
+        if self.kept.all.values().map(|it| 1 + it.listeners().count()).sum::<usize>() <= KEPT_MAX {
+            return;
+        }
+        let needed = rows_of(ledger, me).chain(self.plants.iter().map(String::as_str));
+        let needed = BTreeSet::from_iter(needed.chain([ANY_TURBINE]).map(|it| self.kept.own(it)));
+        for key in self.kept.keys() {
+            if key.pending.is_none()
+                && !needed.contains(&key)
+                && !self.kept.all[&key].is_reported(&|it: &Listener| self.bridges.hearing(now, it))
+                && ledger.lockout_on(&key.turbine).is_none()
+            {
+                self.kept.remove(&key);
+                self.falses.remove(&key);
+                self.kept.change(&Key::of(ANY_TURBINE), |it| it.misses_a_bridge = true);
+            }
+        }
+    }
+
+    /// What has yet to be logged, and whether an older record would make a turbine wrongly safe.
+    pub fn take_changes(&mut self) -> Option<(Changes, bool)> {
+        let changed = Some(std::mem::take(&mut self.kept.changed)).filter(|it| !it.is_empty())?;
+        self.reviewed_at = None;
+        Some((self.kept.changes(changed), std::mem::take(&mut self.has_new_doubt)))
+    }
+
+    pub fn has_new_doubt(&self) -> bool {
+        self.has_new_doubt && !self.kept.changed.is_empty()
+    }
+
+    /// All of them, for a new log.
+    pub fn whole(&self) -> Changes {
+        self.kept.changes(self.kept.keys())
+    }
+}
