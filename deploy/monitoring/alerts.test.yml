@@ -91,3 +91,34 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname="TidewatchCrewAlarm"})
         eval_time: 15m
         exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: each alarm pages once, whatever else is firing
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_state{instance="a",state="live"}', values: 1x20 }
+      - { series: 'tidewatch_state{instance="b",state="live"}', values: 1x20 }
+      - { series: 'tidewatch_alarms{instance="a"}', values: 2x9 3x10 }
+      - { series: 'tidewatch_alarm{instance="a",kind="overdue",id="1"}', values: 1x20 }
+      - { series: 'tidewatch_alarm{instance="a",kind="not_isolated",id="2"}', values: 1x20 }
+      - { series: 'tidewatch_alarm{instance="b",kind="not_isolated",id="2"}', values: 1x20 }
+      - { series: 'tidewatch_alarm{instance="a",kind="not_isolated",id="3"}', values: _x10 1x10 }
+    promql_expr_test:
+      - expr: &pages count(ALERTS{alertstate="firing",alertname="TidewatchCrewAlarm"})
+        eval_time: 5m
+        exp_samples: [{ labels: "{}", value: 2 }]
+      - { expr: *pages, eval_time: 15m, exp_samples: [{ labels: "{}", value: 3 }] }
+
+  - name: a stall raises what is final, and nothing ends until a live node says so
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_state{instance="a",state="live"}', values: 0x9 stale _x9 1x10 }
+      - { series: 'tidewatch_position{instance="a"}', values: 7x9 stale _x9 8x10 }
+      - { series: 'tidewatch_alarms{instance="a"}', values: 2x9 stale _x9 0x10 }
+      - { series: 'tidewatch_alarm{instance="a",kind="not_isolated",id="1"}', values: 1x9 stale }
+      - { series: 'tidewatch_alarm{instance="a",kind="vessel_dark",id="2"}', values: 1x9 stale }
+      - { series: 'tidewatch_position{instance="behind"}', values: 3x9 stale }
+      - { series: 'tidewatch_alarm{instance="behind",kind="overdue",id="3"}', values: 1x9 stale }
+    promql_expr_test:
+      - { expr: *pages, eval_time: 5m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: *pages, eval_time: 18m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: *pages, eval_time: 25m, exp_samples: [] }

@@ -44,17 +44,27 @@ groups:
           action: Vessels go dark for days. For a platform, check its link and then its service.
 
       - alert: TidewatchCrewAlarm
-        # Of live nodes only: to one that is cut off, every vessel is dark.
-        # But only a cut-off platform knows that its plant has said NOT isolated.
+        # One alert for each alarm, so that none hides behind another. In the order of the clauses:
+        # 1. A live node has it.
+        # 2. A node with the longest order has it. To one that is cut off, all others are silent.
+        # 3. Only a cut-off node knows that someone has said NOT isolated there.
+        # 4. It is firing, and no node is live to say that it has ended.
+        # 5. A node of 0.2.0, which only counts its alarms, has one.
         expr: |
-          max(
-            (tidewatch_alarms and ignoring (state) tidewatch_state{state="live"} == 1)
-            or tidewatch_alarms_unordered
-          ) > 0
+          max by (kind, id) (
+            (tidewatch_alarm > 0 and on (instance) tidewatch_state{state="live"} == 1)
+            or (tidewatch_alarm{kind!~"vessel_dark|isolation_unknown"} > 0
+              and on (instance) tidewatch_position == scalar(max(tidewatch_position)))
+            or (tidewatch_alarm{kind="not_isolated"} and on (instance) tidewatch_alarms_unordered > 0)
+            or (ALERTS{alertname="TidewatchCrewAlarm", alertstate="firing"}
+              unless on () (tidewatch_alarms and on (instance) tidewatch_state{state="live"} == 1))
+            or (((tidewatch_alarms and on (instance) tidewatch_state{state="live"} == 1)
+              or tidewatch_alarms_unordered) > 0 unless on (instance) tidewatch_alarm)
+          )
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: A crew's vessel is dark, its work is overdue, or its turbine is not isolated.
+          summary: "People on a turbine may be in danger: {{ $labels.kind }}."
           action: Run `tidewatch alarms`, and call the crew.
 
       - alert: TidewatchEquivocation

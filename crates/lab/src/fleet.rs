@@ -161,8 +161,8 @@ fn write_register(dir: &Path) -> Result<()> {
     let all = trial::register(TURBINES, CREWS, PEOPLE);
     let write =
         |file, header: &str, rows: String| fs::write(dir.join(file), format!("{header}\n{rows}"));
-    let turbines = all.turbines.iter().map(|it| format!("{},54,6\n", it.name));
-    write("turbines.csv", "name,latitude,longitude", turbines.collect())?;
+    let turbines = all.turbines.iter().map(|it| format!("{},54,6,false\n", it.name));
+    write("turbines.csv", "name,latitude,longitude,needs_isolation", turbines.collect())?;
     write("crews.csv", "name", all.crews.iter().map(|it| format!("{}\n", it.name)).collect())?;
     let people = all.people.iter().filter_map(|it| {
         Some(format!("{},{},supervisor,{}\n", it.name, it.full_name, it.key.as_ref()?))

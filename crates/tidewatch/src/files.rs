@@ -63,10 +63,11 @@ pub fn create_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| format!("can't write {}", path.display()))
 }
 
-/// For a folder that is about to hold new keys.
+/// For a folder that is about to hold new keys. It may be the root of a new volume.
 pub fn ensure_unused(dir: &Path) -> Result<()> {
     ensure!(
-        fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()),
+        fs::read_dir(dir).map_or(true, |mut entries| entries
+            .all(|it| it.is_ok_and(|it| it.file_name() == "lost+found"))),
         "{} is not empty, and a key can't be made again. Choose another folder",
         dir.display()
     );

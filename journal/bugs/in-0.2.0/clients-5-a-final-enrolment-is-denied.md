@@ -1,11 +1,13 @@
-# clients-5: `register enrol` says "nothing was proposed" of an enrolment that is final
+# clients-5: a final enrolment is denied
 
-Found by an independent tester of the clients and connectors.
+**Found by** an independent tester of the clients.
 
-**How it showed.** Ada signs her enrolment with the new key, and two controllers sign it from another terminal. If her command first sees the decision when it is final, as after a pause or when she runs it again with its idempotency key, it exits 1: "nothing was proposed: that key is of decision …, which was signed by cat and cy". Her old key signs no more.
+**How it showed.** `register enrol` said that nothing was proposed of an enrolment that was final.
 
-**Cause.** `Waiter::follow_id` wants one of the command's signers in `signed_by`. An ordered record lists only those who signed with an enrolled key, so it lacks the new key's owner.
+**Cause.** An ordered record does not list the new key's owner as a signer.
 
-**Open.** The command could count the `person` of an enrolment as one of its signers.
+**Fix.** The command counts the person who is enrolled.
 
-**Case.** `clients_cases.enrolment_is_denied_when_run_again`, `clients_cases.enrolment_is_denied_after_a_pause`.
+**Test.** `clients_cases.enrolment_is_denied_when_run_again`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# clients-6: a repeat says NOT YET PROPOSED of an override that is final
+# clients-6: a final override is not yet proposed
 
-Found by an independent tester of the clients and connectors.
+**Found by** an independent tester of the clients.
 
-**How it showed.** Cat's override outlasts its wait, so she runs it again with the same `--idempotency-key`. Cy signs the draft that she was given first, and Ada's lock comes off. Cat's command waits on, says NOT YET PROPOSED, and exits 4.
+**How it showed.** A repeat under one idempotency key waited on, though its first draft had become final.
 
-**Cause.** Each `POST /v1/drafts` makes a new draft, even under the key of an open one. A draft looks its key up only when it is made or signed, and not when it is read.
+**Cause.** A draft looked its key up only when it was made or signed.
 
-**Open.** A draft could learn of the decision that its key has made when it is read or listed.
+**Fix.** It does so whenever it is read, listed or withdrawn.
 
-**Case.** `clients_cases.final_override_is_not_yet_proposed`.
+**Test.** `clients_cases.final_override_is_not_yet_proposed`.
+
+**Cost.** One lookup for each read of an open draft that has a key.

@@ -1,5 +1,5 @@
 //! Tokens are checked in front of all of `/v1`, so a new route can't forget to. Any token
-//! reads. A handler that writes says who may by taking [`Operator`] or [`Reporter`].
+//! reads. A handler that writes says who may by taking [`Proposer`] or [`Reporter`].
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -153,15 +153,15 @@ fn secret(headers: &HeaderMap) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| secret.trim())
 }
 
-/// A caller who may propose decisions, by the name that they will be recorded under.
-pub struct Operator(pub String);
+/// A caller who may propose something, if only NOT isolated. [`Asked::allow`] says what.
+pub struct Proposer(pub Bearer);
 
-impl<S: Send + Sync> FromRequestParts<S> for Operator {
+impl<S: Send + Sync> FromRequestParts<S> for Proposer {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Operator, Problem> {
-        let bearer = allow(parts, &[Role::Operator], "propose decisions").await?;
-        Ok(Operator(bearer.name))
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Proposer, Problem> {
+        let roles = [Role::Person, Role::Telemetry, Role::Operator];
+        allow(parts, &roles, "propose decisions").await.map(Proposer)
     }
 }
 

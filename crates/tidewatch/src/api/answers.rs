@@ -250,6 +250,10 @@ pub struct Record {
     /// turbine safe. Warn the crew, and say it again at another node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_here: bool,
+    /// Only if asked for with `late=true`, since it is this node's own view: it is final, but may
+    /// have become so after `expires_at`. Check that it is still wanted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
 }
 
 /// What a decision is about. Each kind has its own few of these fields.

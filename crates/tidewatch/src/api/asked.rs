@@ -9,8 +9,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Amendment, Approved, Decision, Enclosed, Entry, Override, PersonalKey,
-    REASON_BYTES_MAX, Refusal, Request, Retracted, has_same_readings, is_same_name,
+    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
+    Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use tokio::time::timeout;
@@ -112,6 +112,7 @@ enum Kind {
         after: Option<u64>,
         /// For a draft of false: a person says it, so it waits for their signature even at the
         /// turbine's platform. The plant alone can't then call the turbine isolated again.
+        /// A draft of true waits for a supervisor's.
         #[serde(default)]
         signed: bool,
         #[serde(skip)]
@@ -237,8 +238,28 @@ impl Asked {
         matches!(self.kind, Kind::Isolation { isolated: false, .. })
     }
 
-    pub(super) fn is_a_persons_retraction(&self) -> bool {
-        matches!(self.kind, Kind::Isolation { isolated: false, signed: true, .. })
+    pub(super) fn is_to_be_signed(&self) -> bool {
+        matches!(self.kind, Kind::Isolation { signed: true, .. })
+    }
+
+    /// Whether a token of this role may propose it with no person's signature.
+    pub(super) fn allow(&self, role: Role) -> Result<(), Problem> {
+        match (role, &self.kind) {
+            (Role::Operator, _)
+            | (Role::Person | Role::Telemetry, Kind::Isolation { isolated: false, .. })
+            | (Role::Person, Kind::OfferKey { .. } | Kind::Motion { .. }) => Ok(()),
+            (Role::Person, _) => Err(Problem::forbidden(
+                "this token's role carries only what people sign, and NOT isolated",
+            )),
+            _ => Err(Problem::forbidden("this token's role may not propose decisions")),
+        }
+    }
+
+    pub(super) fn changes(&self) -> Option<&Changes> {
+        match &self.kind {
+            Kind::Register { changes } => Some(changes),
+            _ => None,
+        }
     }
 
     /// Its idempotency key. A malformed one is not worth refusing a retraction for.
@@ -485,14 +506,10 @@ impl Kind {
                 Decision::Enrol { person: person(name)?, key: key(text)? }
             }
             Kind::Revoke { person: name } => Decision::Revoke { person: person(name)? },
-            Kind::Register { changes } => {
-                let rows = changes.amendment().map_err(Problem::invalid)?;
-                let replaces = match &first {
-                    Some(Decision::Register(first)) => first.replaces.clone(),
-                    _ => register.map_or(Vec::new(), |it| it.replaced_by(&rows)),
-                };
-                Decision::Register(Box::new(Amendment { replaces, ..rows }))
-            }
+            Kind::Register { changes } => Decision::Register(match &first {
+                Some(Decision::Register(first)) if changes.could_mean(first) => first.clone(),
+                _ => changes.amendment_of(register).map_err(Problem::invalid)?.into(),
+            }),
             Kind::Motion { approved } => Decision::Motion(approved),
         })
     }

@@ -12,16 +12,17 @@ use tidewatch_node::{Known, Node, ProposeError};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-use super::access::Operator;
+use super::access::Proposer;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
+use super::late::Lateness;
 use super::register::explain;
 use super::retracting::retract;
 use super::short_id::ShortId;
 use super::{Api, Asked, Outcome, PAGE_RECORDS_MAX, PendingPage, Problem, RECHECK, Record};
 use crate::runtime::WriteError;
 
-const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
+pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
 /// A longer wait is cut to this, and the client asks again.
 pub const WAIT_MAX: Duration = Duration::from_secs(300);
@@ -47,11 +48,12 @@ pub const WAIT_MAX: Duration = Duration::from_secs(300);
 )]
 pub async fn propose(
     State(api): State<Api>,
-    Operator(operator): Operator,
+    Proposer(bearer): Proposer,
     headers: HeaderMap,
     asked: Asked,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    submit(&api, asked, &operator, &headers).await
+    asked.allow(bearer.role)?;
+    submit(&api, asked, &bearer.name, &headers).await
 }
 
 /// Returns a decision's id once it is saved, and that of its renewal if it is a repeated retraction.
@@ -178,13 +180,14 @@ pub(super) fn time_to_wait(seconds: f64) -> Result<Duration, Problem> {
 /// A decision's record.
 #[utoipa::path(
     get, path = "/v1/decisions/{id}", tag = "decisions",
-    params(("id" = String, Path), Wait, Staleness),
+    params(("id" = String, Path), Wait, Lateness, Staleness),
     responses((status = OK, body = Record)),
 )]
 pub async fn decision(
     State(api): State<Api>,
     Path(id): Path<ShortId>,
     Query(Wait { wait }): Query<Wait>,
+    Query(lateness): Query<Lateness>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Record>, Problem> {
     let deadline = Instant::now() + time_to_wait(wait.unwrap_or(0.0))?;
@@ -198,7 +201,7 @@ pub async fn decision(
         let is_over = Instant::now() >= deadline;
         match found {
             Ok(Some(record)) if is_over || record.status != Outcome::Pending => {
-                return Ok(Json(record));
+                return lateness.mark(&api, record).await.map(Json);
             }
             Ok(None) if is_over => {
                 return Err(Problem::not_found("this node has no such decision"));

@@ -3,36 +3,43 @@
 //! A *draft* is a request that waits at one node for those who must sign it, and is proposed when
 //! the last of them has. Until then nothing is saved and the fleet knows nothing of it, so a draft
 //! that is lost with its node costs only the asking again.
+//!
+//! A `person` token carries only what is signed, so a word that it asks for waits for a supervisor.
+//! People sign NOT isolated for a turbine's name, since an id may mean none by the time it is ordered.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Signature, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Rules, Signature, Timestamp};
 use tidewatch_ledger::{
-    Assertion, Consent, Decision, PersonalSignature, Refusal, Request, Role, Signer, words,
+    Amendment, Assertion, Consent, Decision, Person, PersonalSignature, Refusal, Register, Request,
+    Retracted, Role, Signer, words,
 };
-use tidewatch_node::Node;
-use tokio::sync::Mutex;
+use tidewatch_node::{Node, ProposeError};
+use tokio::sync::{Mutex, MutexGuard};
 use utoipa::ToSchema;
 
-use super::access::Operator;
+use super::access::Proposer;
 use super::decisions::{save, unless_forgotten};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
-use super::register::explain;
+use super::register::{Changes, explain};
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};
+use crate::folder::tokens::{self, Bearer};
 use crate::runtime::{Caller, Stopped, WriteError};
 
 const LIFE: Duration = Duration::from_secs(600);
 /// For each token. A further one takes the place of its oldest.
 const DRAFTS_MAX: usize = 128;
+/// Older rules refuse a signature on a word that needs none.
+const RULES_OF_SIGNED_WORDS: Rules = 7;
 
 /// By challenge.
 #[derive(Default)]
@@ -47,23 +54,72 @@ struct Held {
     /// Its client gave that key.
     may_repeat: bool,
     retracts: bool,
-    /// It is a retraction that a person means to sign, even if it would stand without that.
+    /// It is a retraction that counts as a person's even with no signature.
+    is_by_hand: bool,
+    /// It is a word or a retraction that a person means to sign, even if it would stand without that.
     is_a_persons: bool,
+    /// Whether its token may propose it with no signature.
+    unsigned: Result<(), Problem>,
+    is_withdrawn: AtomicBool,
+    /// A change of the register, as it was asked for.
+    changes: Option<Changes>,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
     draft: Mutex<Draft>,
-    /// It was handed to the node, which could not say whether it was saved.
-    is_in_doubt: AtomicBool,
+    /// What the node said, if it may have sent it without saving it.
+    doubt: OnceLock<Problem>,
 }
 
 impl Held {
     /// A draft with no `decision` tells people that nothing is proposed, so that must be certain.
     fn shown(&self, draft: &Draft) -> Result<Draft, Problem> {
-        if draft.decision.is_none() && self.is_in_doubt.load(Ordering::Relaxed) {
-            let detail =
-                "this node failed while saving it, so it may or may not have been proposed";
-            return Err(Problem::unavailable("disk_failed", detail));
+        match self.doubt.get() {
+            Some(problem) if draft.decision.is_none() => Err(problem.clone()),
+            _ => Ok(draft.clone()),
         }
-        Ok(draft.clone())
+    }
+
+    /// Another draft under its idempotency key may have become its decision.
+    async fn latest(&self, api: &Api) -> Result<MutexGuard<'_, Draft>, Problem> {
+        let mut draft = self.draft.lock().await;
+        if draft.decision.is_none() && self.may_repeat && !self.retracts {
+            let (key, request) = (self.idempotency_key.clone(), draft.request.clone());
+            draft.decision = api.node.repeated(key, request).await?;
+            if draft.decision.is_some() {
+                draft.needs.clear();
+            }
+        }
+        Ok(draft)
+    }
+
+    async fn withdraw(&self, api: &Api) -> Result<Draft, Problem> {
+        let draft = self.latest(api).await?;
+        let shown = self.shown(&draft)?;
+        if shown.decision.is_none() {
+            if self.retracts {
+                return Err(explain(Refusal::NotWithdrawable, None));
+            }
+            self.is_withdrawn.store(true, Ordering::Relaxed);
+            api.drafts.0.lock().await.remove(&shown.id);
+        }
+        Ok(shown)
+    }
+
+    /// What a change of the register left blank was filled in when it was drafted, and must not undo a later one.
+    fn ensure_not_overtaken(
+        &self,
+        drafted: &Decision,
+        register: Option<&Register>,
+    ) -> Result<(), Problem> {
+        let (Some(changes), Decision::Register(drafted)) = (self.changes.clone(), drafted) else {
+            return Ok(());
+        };
+        let rows = |it: Amendment| (it.turbines, it.crews, it.people);
+        if changes.amendment_of(register).is_ok_and(|it| rows(it) == rows(*drafted.clone())) {
+            return Ok(());
+        }
+        let detail =
+            "a row has changed since this was drafted, and this would undo that. Ask again";
+        Err(Problem::new(StatusCode::CONFLICT, Refusal::NotAsSigned.code(), detail))
     }
 }
 
@@ -112,7 +168,11 @@ pub struct OpenDrafts {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Signing {
+    /// It may be empty if `key` is given.
     pub person: String,
+    /// The signer's public key. If this node knows whose it is, they are the `person`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
     /// Ed25519, in hex.
     #[schema(value_type = Option<String>)]
     pub signature: Option<Signature>,
@@ -130,6 +190,13 @@ pub struct PasskeyAnswer {
 }
 
 impl Signing {
+    fn person<'a>(&self, register: Option<&'a Register>) -> Result<&'a Person, Refusal> {
+        let register = register.ok_or(Refusal::NoRegister)?;
+        let key = self.key.as_ref().and_then(|it| it.parse().ok());
+        let owner = register.people().find(|it| key.is_some() && it.key == key);
+        owner.map_or_else(|| register.person(&self.person), Ok)
+    }
+
     fn signature(&self, draft: &Draft) -> Result<PersonalSignature, Problem> {
         let bytes =
             |text: &String| BASE64URL_NOPAD.decode(text.as_bytes()).map_err(Problem::invalid);
@@ -179,23 +246,40 @@ impl Drafts {
 )]
 pub async fn create(
     State(api): State<Api>,
-    Operator(operator): Operator,
+    Proposer(bearer): Proposer,
     headers: HeaderMap,
     asked: Asked,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
+    asked.allow(bearer.role).or_else(|_| carries_signatures(&bearer))?;
     let key = asked.key(&headers)?;
     let may_repeat = key.is_some() && !asked.retracts();
-    unless_forgotten(&api, may_repeat, begin(api.clone(), operator, asked, key)).await
+    unless_forgotten(&api, may_repeat, begin(api.clone(), bearer, asked, key)).await
+}
+
+fn carries_signatures(bearer: &Bearer) -> Result<(), Problem> {
+    match bearer.role {
+        tokens::Role::Person | tokens::Role::Operator => Ok(()),
+        _ => Err(Problem::forbidden("this token's role may not propose decisions")),
+    }
 }
 
 async fn begin(
     api: Api,
-    operator: String,
+    Bearer { name: operator, role }: Bearer,
     asked: Asked,
     key: Option<String>,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
-    let is_a_persons = asked.is_a_persons_retraction();
+    let unsigned = asked.allow(role);
+    let is_a_persons = asked.is_to_be_signed() || unsigned.is_err();
+    let is_by_hand = asked.retracts() && (is_a_persons || role != tokens::Role::Telemetry);
+    let changes = asked.changes().cloned();
+    // An old register would fill in a platform that has been replaced.
+    if changes.iter().flat_map(|it| &it.turbines).any(|it| it.platform.is_none()) {
+        api.prove_latest().await?;
+    }
     let request = asked.resolve(&api, &operator, key.clone()).await?;
+    // That bounds what it takes to keep.
+    request.validate().map_err(Problem::invalid)?;
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
         let origin = ledger.register().and_then(|it| it.signing_origin()).map(String::from);
@@ -249,9 +333,13 @@ async fn begin(
         idempotency_key,
         may_repeat,
         retracts: matches!(request.decision, Decision::Retraction(_)),
+        is_by_hand,
         is_a_persons,
+        changes,
         draft: Mutex::new(draft),
-        is_in_doubt: AtomicBool::new(false),
+        doubt: OnceLock::new(),
+        unsigned,
+        is_withdrawn: AtomicBool::new(false),
     });
     all.insert(id, held.clone());
     drop(all);
@@ -291,29 +379,76 @@ async fn advance(
                 .await?
         }
         _ => {
-            let needs = api.node.recalling(key, move |node, now, earlier| match earlier {
-                Some(_) => Ok(Vec::new()),
-                None => node.screen_draft(now, &copy),
+            let needs = api.node.recalling(key, move |node, now, earlier| {
+                let has_register = node.ledger().register().is_some();
+                earlier.is_none().then(|| (node.screen_draft(now, &copy), has_register))
             });
-            needs.await?.map_err(WriteError::Refused)?
+            match needs.await? {
+                Some((Ok(needs), has_register))
+                    if needs.is_empty() && request.signatures().is_empty() =>
+                {
+                    let is_a_word = matches!(request.decision, Decision::Isolation { .. });
+                    match is_a_word && held.is_a_persons && has_register {
+                        true => vec![Signer::Role(Role::Supervisor)],
+                        false => held.unsigned.clone().map(|()| needs)?,
+                    }
+                }
+                Some((needs, _)) => needs.map_err(WriteError::Refused)?,
+                None => Vec::new(),
+            }
         }
     };
     if needs.is_empty() {
-        let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
-        // One that nobody signs is proposed before its client knows its id.
-        let key = (held.may_repeat || consent.is_some()).then(|| held.idempotency_key.clone());
-        let signed = Request { consent, ..request.clone() };
-        let saved = save(api, if held.retracts { signed.by_hand() } else { signed }, key).await;
-        if let Err(WriteError::Disk(_) | WriteError::Stopped) = saved {
-            held.is_in_doubt.store(true, Ordering::Relaxed);
-        }
-        let (decision, renewal) = saved?;
-        (draft.decision, draft.renewal) = (Some(decision), renewal);
+        return propose(api, held, draft, request).await;
     }
-    draft.needs = needs.iter().map(ToString::to_string).collect();
-    draft.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();
-    draft.request = request;
+    if let Decision::Retraction(Retracted::Lockout(_)) = request.decision {
+        let detail = "this node can't tell which turbine that id is of. Give the turbine's name";
+        return Err(Problem::unprocessable("unknown_turbine", detail));
+    }
+    draft.take(request, &needs);
     Ok(())
+}
+
+async fn propose(
+    api: &Api,
+    held: &Held,
+    draft: &mut Draft,
+    request: Request,
+) -> Result<(), Problem> {
+    let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
+    // One that nobody signs is proposed before its client knows its id.
+    let key = (held.may_repeat || consent.is_some()).then(|| held.idempotency_key.clone());
+    let signed = Request { consent, ..request.clone() };
+    let saved = save(api, if held.is_by_hand { signed.by_hand() } else { signed }, key).await;
+    let (decision, renewal) = saved.map_err(|error| {
+        let doubt = match error {
+            WriteError::Disk(_) | WriteError::Stopped => {
+                let Problem { code, detail, .. } = error.into();
+                Problem::unavailable(
+                    &code,
+                    format!("{detail}. It may or may not have been proposed"),
+                )
+            }
+            WriteError::Refused(ProposeError::Disk(_) | ProposeError::SentUnsaved(_))
+                if held.retracts =>
+            {
+                error.into()
+            }
+            _ => return error.into(),
+        };
+        held.doubt.get_or_init(|| doubt).clone()
+    })?;
+    (draft.decision, draft.renewal) = (Some(decision), renewal);
+    draft.take(request, &[]);
+    Ok(())
+}
+
+impl Draft {
+    fn take(&mut self, request: Request, needs: &[Signer]) {
+        self.needs = needs.iter().map(ToString::to_string).collect();
+        self.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();
+        self.request = request;
+    }
 }
 
 /// Who is to sign a retraction. Whether it breaks a rule is left to the node, which takes one in
@@ -328,49 +463,119 @@ fn reporters(node: &Node, now: Timestamp, request: &Request, is_a_persons: bool)
 
 /// Sign a draft. With the last signature it is proposed, and saved before the answer.
 ///
-/// A signature that is refused changes nothing, and one that is repeated is harmless.
+/// A signature that is refused changes nothing, and one that is repeated is harmless. One that comes
+/// after the last is not used, so look at `signed_by`.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/signatures", tag = "decisions", request_body = Signing,
     params(("id" = String, Path)), responses((status = OK, body = Draft)),
 )]
 pub async fn sign(
     State(api): State<Api>,
-    _: Operator,
+    Proposer(bearer): Proposer,
     Path(id): Path<ShortId>,
     Json(signing): Json<Signing>,
 ) -> Result<Json<Draft>, Problem> {
     let held = api.drafts.get(&id).await?;
-    let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
-    let person =
-        register.as_ref().ok_or(Refusal::NoRegister).and_then(|it| it.person(&signing.person));
-    let retracts = held.retracts;
-    let person = match person {
-        Ok(person) => person.name.clone(),
-        // They may have been enrolled since this node last heard.
-        Err(_) if retracts => signing.person.clone(),
-        Err(refusal) => return Err(explain(refusal, register.as_deref())),
-    };
-
+    if !held.retracts {
+        carries_signatures(&bearer)?;
+    }
     to_the_end(async move {
         let mut draft = held.draft.lock().await;
-        let (signed, mut request) = ((person, signing.signature(&draft)?), draft.request.clone());
-        if draft.decision.is_none() && !request.signatures().contains(&signed) {
-            let (decision, expires_at) = (request.decision.clone(), draft.expires_at);
-            let now =
-                api.node.with(move |node, now, _| (now.uptime, node.date_for(now, &decision)));
-            let (uptime, time) = now.await?;
-            if !retracts && (uptime > held.made + LIFE || Time::from(time) > expires_at) {
-                // One that may have been proposed must not be called refused.
-                held.shown(&draft)?;
-                return Err(explain(Refusal::Expired, None));
-            }
-            request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
-            let advancing = advance(&api, &held, &mut draft, request);
-            unless_forgotten(&api, held.may_repeat, advancing).await?;
-        }
-        held.shown(&draft).map(Json)
+        let added = add_signature(&api, &held, &mut draft, signing).await;
+        // One that may have been proposed must not be called refused.
+        let shown = held.shown(&draft)?;
+        added.map(|()| Json(shown))
     })
     .await
+}
+
+async fn add_signature(
+    api: &Api,
+    held: &Held,
+    draft: &mut Draft,
+    signing: Signing,
+) -> Result<(), Problem> {
+    let (mut request, decision) = (draft.request.clone(), draft.request.decision.clone());
+    let view = api.node.with(move |node, now, _| {
+        let ledger = node.ledger();
+        (
+            ledger.register().cloned(),
+            ledger.roster().rules,
+            now.uptime,
+            node.date_for(now, &decision),
+        )
+    });
+    let (register, rules, uptime, time) = view.await?;
+    let register = register.as_deref();
+    let (person, role) = match signing.person(register) {
+        Ok(person) => (person.name.clone(), person.role),
+        // They may have been enrolled since this node last heard.
+        Err(_) if held.retracts => (signing.person.clone(), Role::Technician),
+        Err(refusal) => return Err(explain(refusal, register)),
+    };
+    let signed = (person, signing.signature(draft)?);
+    if draft.decision.is_some() || request.signatures().contains(&signed) {
+        return Ok(());
+    }
+    if held.is_withdrawn.load(Ordering::Relaxed) {
+        return Err(Problem::not_found("that draft was withdrawn"));
+    }
+    if !held.retracts && (uptime > held.made + LIFE || Time::from(time) > draft.expires_at) {
+        return Err(explain(Refusal::Expired, None));
+    }
+    held.ensure_not_overtaken(&request.decision, register)?;
+    let unsigned = request.clone();
+    request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
+    // A signature that can be given no name is worth nothing, but what it says may yet be.
+    if held.retracts && request.validate().is_err() {
+        return propose(api, held, draft, unsigned).await;
+    }
+    let is_a_word = matches!(request.decision, Decision::Isolation { .. });
+    let advancing = async {
+        match advance(api, held, draft, request).await {
+            Err(it)
+                if is_a_word
+                    && rules < RULES_OF_SIGNED_WORDS
+                    && it.code == Refusal::NotPlatform.code() =>
+            {
+                if role < Role::Supervisor {
+                    return Err(explain(Refusal::NotSupervisor, None));
+                }
+                held.unsigned.clone()?;
+                propose(api, held, draft, unsigned).await
+            }
+            outcome => outcome,
+        }
+    };
+    unless_forgotten(api, held.may_repeat && !held.retracts, advancing).await
+}
+
+/// End a draft, and its token's other drafts of the same, so that nobody can add the last signature.
+///
+/// If the answer has a `decision`, one of them has been proposed: withdraw that.
+#[utoipa::path(
+    post, path = "/v1/drafts/{id}/withdrawal", tag = "decisions",
+    params(("id" = String, Path)), responses((status = OK, body = Draft)),
+)]
+pub async fn withdraw(
+    State(api): State<Api>,
+    Proposer(bearer): Proposer,
+    Path(id): Path<ShortId>,
+) -> Result<Json<Draft>, Problem> {
+    carries_signatures(&bearer)?;
+    let held = api.drafts.get(&id).await?;
+    let (shown, mut proposed) = (held.withdraw(&api).await?, None);
+    let all = Vec::from_iter(api.drafts.0.lock().await.values().cloned());
+    for other in all.iter().filter(|it| it.operator == held.operator && !it.retracts) {
+        let is_twin = other.draft.lock().await.request.decision == shown.request.decision;
+        if is_twin {
+            let twin = other.withdraw(&api).await?;
+            if twin.decision.is_some() && shown.decision.is_none() {
+                proposed = Some(twin);
+            }
+        }
+    }
+    Ok(Json(proposed.unwrap_or(shown)))
 }
 
 /// A draft, and the decision that it became.
@@ -385,7 +590,7 @@ pub async fn draft(
 ) -> Result<Json<Draft>, Problem> {
     api.read(Tense::Past, staleness, |_, _, _| Ok(())).await?;
     let held = api.drafts.get(&id).await?;
-    held.shown(&*held.draft.lock().await).map(Json)
+    held.shown(&*held.latest(&api).await?).map(Json)
 }
 
 /// The drafts at this node that someone has signed and that wait for someone else, oldest first.
@@ -403,7 +608,7 @@ pub async fn open(
     all.sort_by_key(|held| (held.made, held.at));
     let mut drafts = Vec::new();
     for held in all {
-        let draft = held.draft.lock().await;
+        let draft = held.latest(&api).await?;
         if draft.decision.is_none() && !draft.signed_by.is_empty() && now <= draft.expires_at {
             drafts.extend(held.shown(&draft));
         }

@@ -1,8 +1,9 @@
 //! `/metrics`, for Prometheus and for `tidewatch doctor`.
 //!
-//! It takes no token, so it holds only counts: no turbine, crew or member is named. No label varies
-//! with the fleet, so a node has as many series among 1,000 members as among four.
+//! It takes no token, so it holds only counts: no turbine, crew or member is named. No label but an
+//! alarm's id varies with the fleet, so a node has as many series among 1,000 members as among four.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
@@ -14,13 +15,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use tidewatch_fleet::Standing;
+use serde_json::json;
+use tidewatch_fleet::{Hash, Standing};
 use tidewatch_mesh::{Class, Direction, Reading};
 use tidewatch_node::Isolation;
 use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
+use super::alarms::{Alarm, AlarmKind};
 use super::vitals::{self, Vitals};
 use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms};
 use crate::meters::Meters;
@@ -63,15 +66,19 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
-        (standing.len(), alarms::count_unordered(node, &standing), unknown)
+        let barred =
+            node.ledger().lockouts().filter(|it| matches!(isolation(it), Isolation::NotIsolated));
+        let barred = BTreeSet::from_iter(barred.map(|it| it.turbine.clone()));
+        (alarms::count_unordered(node, &standing), standing, barred, unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
-        let (all, unordered, unknown) = alarms?;
+        let (unordered, all, barred, unknown) = alarms?;
         let help = "Lockouts whose platform, bridge or plant this node does not hear";
         scrape.gauge("isolation_unknown", help, unknown as f64);
         let help = "Alarms that stand for crews, as /v1/alarms lists them";
-        scrape.gauge("alarms", help, all as f64);
+        scrape.gauge("alarms", help, all.len() as f64);
+        scrape.add_alarms(&all, &barred);
         let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);
     }
@@ -157,6 +164,27 @@ impl Scrape {
         let help = "1 while most of its neighbours' clocks are off the same way";
         scrape.gauge("clock_step_shared", help, u8::from(is_shared).into());
         scrape
+    }
+
+    /// Alertmanager pages once for each set of labels. So an alarm has an id that is the same at
+    /// every node while it stands, and that no other has.
+    fn add_alarms(&mut self, alarms: &[Alarm], barred: &BTreeSet<String>) {
+        let family = Family::<_, Gauge<u64, AtomicU64>>::default();
+        let set = |kind: &str, id: &str, value| {
+            family.get_or_create(&[("kind", kind.to_owned()), ("id", id.to_owned())]).set(value)
+        };
+        set("", "", 0);
+        for alarm in alarms {
+            let cause = match alarm.kind {
+                // A first word that is still to come must not hide a NOT isolated.
+                AlarmKind::NotIsolated => json!(barred.contains(&alarm.turbine)),
+                AlarmKind::StrayLock => json!(alarm.people),
+                _ => json!(alarm.vessel),
+            };
+            let id = Hash::of("alarm", &json!([alarm.lockout, cause]).to_string()).to_string();
+            set(json!(alarm.kind).as_str().unwrap_or_default(), &id[..12], 1);
+        }
+        self.0.register("alarm", "1 for each alarm that stands", family);
     }
 
     fn add_link(&mut self, link: &Reading) {

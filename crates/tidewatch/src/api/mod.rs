@@ -22,6 +22,7 @@ mod history;
 mod isolation;
 mod isolation_state;
 mod keeping;
+mod late;
 mod limits;
 mod listen;
 mod listening;
@@ -66,7 +67,7 @@ use utoipa_axum::routes;
 pub use self::alarms::{Alarm, AlarmKind, Alarms, Contact};
 pub use self::answers::*;
 pub use self::asked::Asked;
-pub use self::decisions::WAIT_MAX;
+pub use self::decisions::{IDEMPOTENCY_KEY_BYTES_MAX, WAIT_MAX};
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::export::EXPORT_COLUMNS;
 pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
@@ -109,6 +110,7 @@ pub struct Api {
     history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
+    late: Arc<late::Notes>,
     traffic: tokio::sync::watch::Sender<Traffic>,
     unheeded: tokio::sync::watch::Sender<unheeded::Unheeded>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
@@ -132,6 +134,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let (retention, interests) = (config.history, config.interests().map_err(io::Error::other)?);
     let api = Api {
         node,
+        late: late::Notes::open(&folder).into(),
         folder,
         tokens,
         time_to_order: metrics::time_to_order(),
@@ -152,6 +155,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
+    tokio::spawn(late::keep(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
 }
@@ -171,6 +175,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(drafts::create, drafts::open))
         .routes(routes!(drafts::draft))
         .routes(routes!(drafts::sign))
+        .routes(routes!(drafts::withdraw))
         .routes(routes!(status::members))
         .routes(routes!(what_if::what_if))
         .routes(routes!(proofs::finality))

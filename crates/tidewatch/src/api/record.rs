@@ -57,6 +57,7 @@ impl Record {
             conflicts_with: None,
             renewal: None,
             only_here: false,
+            late: false,
         }
     }
 

@@ -1,11 +1,14 @@
 //! The register as clients read and change it. A row here is also a line of its CSV files.
 
+mod filling;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewatch_ledger::{self as ledger, Amendment, MalformedKey, Refusal, Role, canonical};
+use tidewatch_ledger::{self as ledger, Amendment, Refusal, Role, canonical};
 use utoipa::ToSchema;
 
+use self::filling::Unclear;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
@@ -21,11 +24,11 @@ pub struct Turbine {
     pub name: String,
     pub latitude: f64,
     pub longitude: f64,
-    /// The member that can say whether it is isolated.
+    /// The member that can say whether it is isolated. In a change, null keeps it and `none` clears it.
     #[serde(default)]
     pub platform: Option<String>,
     /// It is not safe to board until its platform has said so. The default is that it has to, if
-    /// there is one.
+    /// there is one. A change to a turbine that needs no word must give this.
     #[serde(default)]
     pub needs_isolation: Option<bool>,
 }
@@ -34,6 +37,7 @@ pub struct Turbine {
 #[serde(deny_unknown_fields)]
 pub struct Crew {
     pub name: String,
+    /// In a change, null keeps it and `none` clears it.
     #[serde(default)]
     pub vessel: Option<String>,
 }
@@ -46,6 +50,7 @@ pub struct Person {
     /// `technician`, `supervisor` or `controller`. Each may do all that those before it may.
     #[schema(value_type = String)]
     pub role: Role,
+    /// In a change, null keeps it and `none` clears it.
     #[serde(default)]
     pub crew: Option<String>,
     /// 64 hex digits for a key file, or `passkey:` and a P-256 point. Only stewards may write it.
@@ -91,34 +96,12 @@ pub struct Offer {
     pub until: Time,
 }
 
-impl Changes {
-    pub fn amendment(self) -> Result<Amendment, MalformedKey> {
-        // Not a number is no position, and must not pass for zero.
-        let fixed = |degrees: f64| {
-            if degrees.is_nan() { i32::MAX } else { (degrees * MILLIONTHS).round() as i32 }
-        };
-        let turbine = |it: Turbine| ledger::Turbine {
-            position: (fixed(it.latitude), fixed(it.longitude)),
-            needs_isolation: it.needs_isolation.unwrap_or(it.platform.is_some()),
-            platform: it.platform,
-            name: it.name,
-        };
-        let person = |Person { name, full_name, role, crew, key }| {
-            let key = key.map(|key| key.parse()).transpose()?;
-            Ok(ledger::Person { name, full_name, role, crew, key })
-        };
-        let crew = |Crew { name, vessel }| ledger::Crew { name, vessel };
-        Ok(Amendment {
-            turbines: self.turbines.into_iter().map(turbine).collect(),
-            crews: self.crews.into_iter().map(crew).collect(),
-            people: self.people.into_iter().map(person).collect::<Result<_, _>>()?,
-            remove_turbines: self.remove_turbines,
-            remove_crews: self.remove_crews,
-            remove_people: self.remove_people,
-            domain: self.domain,
-            signing_origin: self.signing_origin,
-            replaces: Vec::new(),
-        })
+impl Register {
+    /// Its rows, as the ledger holds them.
+    pub fn rows(self) -> Result<Amendment, Unclear> {
+        let Register { turbines, crews, people, .. } = self;
+        Changes { turbines, crews, people, ..Changes::default() }
+            .amendment(Some(&Amendment::default()))
     }
 }
 

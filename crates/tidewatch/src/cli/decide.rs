@@ -4,7 +4,12 @@
 //!
 //! A failure says what became of the request. Once any try has gone unanswered, nothing but the
 //! decision itself settles that: a later refusal may come from a node that has lost the first.
+//!
+//! A key that was given signs, or the command says that it did not.
 
+mod retracting;
+
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 use std::thread::sleep;
@@ -18,9 +23,8 @@ use tidewatch_ledger::Decision;
 
 use super::signing::{self, Keys, Named, Signer};
 use super::{Common, RETRY_PAUSE, lockouts, print};
-use crate::api::{Draft, HEARTBEAT, OpenDrafts, Outcome, Problem, Record, Time};
+use crate::api::{Draft, HEARTBEAT, OpenDrafts, Outcome, Problem, Record};
 use crate::client::{Client, ClientError};
-use crate::clock;
 
 const REFUSED: u8 = 3;
 const PENDING: u8 = 4;
@@ -129,7 +133,10 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id)))?;
             let challenge = draft.request.challenge(draft.fleet, draft.via);
             ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
-            if let Some(decision) = draft.decision {
+            if let Some(decision) = draft.renewal.or(draft.decision) {
+                eprintln!(
+                    "NOTE: it had all its signatures already, so your key has signed nothing."
+                );
                 return waiter.follow_id(&client, decision, &[]);
             }
             waiter.show(&client, &draft).context("nothing was signed")?;
@@ -141,11 +148,21 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         }
         Command::Wait { id, waiter } => {
             let client = waiter.common.connection.client()?;
-            let path = format!("/v1/decisions/{}?stale=true", print::segment(id));
+            let path = format!("/v1/decisions/{}?stale=true&late=true", print::segment(id));
             let unknown = "what became of it is unknown. Ask again, or at a live node";
-            waiter.follow(&client, client.get(&path).context(unknown)?)
+            match (client.get(&path), draft_named(&client, id)) {
+                (Err(_), Some(draft)) => {
+                    let key = format!("draft {}", draft.id);
+                    waiter.sign(&client, draft, &[], &key)
+                }
+                (record, _) => waiter.follow(&client, record.context(unknown)?, &[]),
+            }
         }
     }
+}
+
+fn draft_named(client: &Client, id: &str) -> Option<Draft> {
+    client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id))).ok()
 }
 
 fn confirms() -> Result<bool> {
@@ -164,47 +181,59 @@ impl Terms {
         self.propose_with(|client| self.keys.open(client), self.idempotency_key.as_deref(), ask)
     }
 
-    /// Says NOT isolated, which no trouble with a key or with the node's disk may hold up. With a
-    /// key it is that person's word. Without, or if that fails, it is the node's own.
-    pub fn retract(
-        &self,
-        person: Option<&String>,
-        ask: impl Fn(&Lookup) -> Value,
-    ) -> Result<ExitCode> {
-        let say = |signer: Option<Signer>| {
-            self.propose_with(
-                |_| Ok(Vec::from_iter(signer)),
-                None,
-                |lookup, person| {
-                    let mut body = ask(lookup);
-                    body["signed"] = json!(person.is_some());
-                    Ok(body.into())
-                },
-            )
-        };
-        let signer = self.keys.open_one(&self.waiter.common.connection.client()?, person);
-        match signer.and_then(|signer| signer.map(|it| say(Some(it))).transpose()) {
-            Ok(Some(code)) if code != ExitCode::from(REFUSED) => return Ok(code),
-            Ok(None) => return say(None),
-            Ok(Some(_)) => {}
-            Err(trouble) => eprintln!("{}", print::plain(&format!("{trouble:#}"))),
-        }
-        eprintln!(
-            "NOTE: saying it with no signature, which counts only at the turbine's platform. If this \
-             node is behind and does not know your key, give --person."
-        );
-        say(None)
+    /// For what no person signs. A key may be given all the same, by the environment.
+    pub fn propose_unsigned(&self, body: Value) -> Result<ExitCode> {
+        self.propose_with(
+            |_| Ok(Vec::new()),
+            self.idempotency_key.as_deref(),
+            |_, _| Ok(body.into()),
+        )
     }
 
-    fn propose_with(
-        &self,
-        open: impl FnOnce(&Client) -> Result<Vec<Signer>>,
-        key_to_look_up: Option<&str>,
-        ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
-    ) -> Result<ExitCode> {
-        let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
-        let earlier = key_to_look_up.and_then(|key| made_under(&client, key));
-        let nothing = match (&earlier, &self.idempotency_key) {
+    /// For what is each person's own: one decision for each key.
+    pub fn propose_for_each(&self, ask: impl Fn(&Lookup, &str) -> Result<Ask>) -> Result<ExitCode> {
+        let signers = self.keys.open(&self.waiter.common.connection.client()?);
+        let signers = signers.context(self.nothing(None))?;
+        ensure!(!signers.is_empty(), "nothing was proposed: a lock is a person's: give --key");
+        let is_alone = signers.len() == 1;
+        worst(signers.into_iter().map(|signer| {
+            let person = signer.person.clone();
+            let own = |key: String| if is_alone { key } else { format!("{key} {person}") };
+            let key = self.idempotency_key.clone().map(own);
+            let outcome =
+                self.propose_with(|_| Ok(vec![signer]), key.as_deref(), |it, _| ask(it, &person));
+            if is_alone {
+                outcome
+            } else {
+                outcome.context(format!("for the key of {person} alone"))
+            }
+        }))
+    }
+
+    /// Of a pending decision, or of a draft that waits for a signature.
+    pub fn withdraw(&self, id: &str) -> Result<ExitCode> {
+        let client = self.waiter.common.connection.client()?;
+        let mut id = id.to_owned();
+        if let Some(draft) = draft_named(&client, &id) {
+            let ended = client.post(&format!("/v1/drafts/{}/withdrawal", draft.id), &json!({}));
+            let ended: Draft = ended.context("the draft may yet be signed. Run this again")?;
+            let Some(decision) = ended.decision else {
+                match self.waiter.common.json {
+                    true => print::json(&ended),
+                    false => {
+                        print::line(format!("Draft {id} is withdrawn. It was never proposed."))
+                    }
+                }
+                return Ok(ExitCode::SUCCESS);
+            };
+            id = decision.to_string();
+        }
+        self.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
+    }
+
+    /// What to say of a failure that came before anything was sent.
+    fn nothing(&self, earlier: Option<&Record>) -> String {
+        match (earlier, &self.idempotency_key) {
             (Some(Record { id, .. }), _) => format!(
                 "nothing was proposed by this run, but that key has made a decision (see `tidewatch wait {id}`)"
             ),
@@ -212,7 +241,18 @@ impl Terms {
                 "nothing was proposed by this run. An earlier one with that key may or may not have. {FIND_OUT}"
             ),
             (None, None) => "nothing was proposed".into(),
-        };
+        }
+    }
+
+    fn propose_with(
+        &self,
+        open: impl FnOnce(&Client) -> Result<Vec<Signer>>,
+        key: Option<&str>,
+        ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
+    ) -> Result<ExitCode> {
+        let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
+        let earlier = key.and_then(|key| made_under(&client, key));
+        let nothing = self.nothing(earlier.as_ref());
         let prepare = || {
             // Finds a node that is down while it is still certain that nothing was sent.
             client.get::<Value>("/v1/whoami")?;
@@ -223,8 +263,7 @@ impl Terms {
         let (Ask { mut body, named }, signers) = prepare().context(nothing.clone())?;
         body["reason"] = json!(self.reason);
         body["expires_in_s"] = json!(self.expires_in);
-        let fresh_key = || hex::encode(rand::random::<[u8; 12]>());
-        let key = self.idempotency_key.clone().unwrap_or_else(fresh_key);
+        let key = key.map_or_else(fresh_key, String::from);
         let advice = format!(
             "it may or may not have been proposed. Run this again with --idempotency-key {key}"
         );
@@ -238,7 +277,7 @@ impl Terms {
                 let unknown = "it may or may not have been proposed before. Run this again";
                 match rival.context(unknown)? {
                     rival if rival.kind == "restore" => Ok(waiter.refused(&problem)),
-                    rival => waiter.follow(&client, rival),
+                    rival => waiter.follow(&client, rival, &[]),
                 }
             }
             Failure::Refused(problem) => {
@@ -258,7 +297,7 @@ impl Terms {
                     settle,
                     |record| {
                         let Some(renewal) = record.renewal else {
-                            return waiter.follow(&client, record);
+                            return waiter.follow(&client, record, &[]);
                         };
                         eprintln!("NOTE: this repeats decision {}, and says it again.", record.id);
                         waiter.follow_id(&client, renewal, &[])
@@ -290,6 +329,20 @@ impl Terms {
             waiter.follow_id(&client, first, &signers)
         })
     }
+}
+
+fn fresh_key() -> String {
+    hex::encode(rand::random::<[u8; 12]>())
+}
+
+/// Tries them all. It is a success only if each is.
+fn worst(outcomes: impl Iterator<Item = Result<ExitCode>>) -> Result<ExitCode> {
+    let worse = |sofar: Result<ExitCode>, next: Result<ExitCode>| match (sofar, next) {
+        (Err(first), Err(next)) => Err(anyhow!("{first:#}\nerror: {next:#}")),
+        (Err(failure), _) | (_, Err(failure)) => Err(failure),
+        (Ok(code), Ok(next)) => Ok(if code == ExitCode::SUCCESS { next } else { code }),
+    };
+    outcomes.reduce(worse).unwrap_or(Ok(ExitCode::FAILURE))
 }
 
 fn made_under(client: &Client, key: &str) -> Option<Record> {
@@ -393,10 +446,23 @@ impl Waiter {
     ) -> Result<ExitCode> {
         let (id, path) = (print::short(draft.id), format!("/v1/drafts/{}", draft.id));
         let lost = |trouble: ClientError| match made_under(client, key) {
-            Some(record) => self.follow(client, record),
+            Some(record) => self.follow(client, record, signers),
             None => Err(anyhow!(trouble)
                 .context(format!("draft {id} may or may not have been proposed. {FIND_OUT}"))),
         };
+        // A revocation or a withdrawal is not held up, and `follow` says whose key was left over.
+        let unused = signers.iter().filter(|it| !draft.signed_by.contains(&it.person));
+        let unused = BTreeSet::from_iter(unused.map(|it| &it.person));
+        ensure!(
+            unused.len() <= draft.needs.len()
+                || matches!(
+                    draft.request.decision,
+                    Decision::Revoke { .. } | Decision::Withdraw(_)
+                ),
+            "nothing was signed: it needs only {}, and {} keys were given",
+            print::plain(&draft.needs.join(" and ")),
+            signers.len()
+        );
         // All of the draft that was shown, and none of what the node answers with.
         let signings: Result<Vec<_>> = signers.iter().map(|it| it.sign(&draft)).collect();
         for signing in signings.context("nothing was signed")? {
@@ -449,7 +515,7 @@ impl Waiter {
 
     fn follow_id(&self, client: &Client, id: Hash, signers: &[Signer]) -> Result<ExitCode> {
         let record: Record =
-            client.get(&format!("/v1/decisions/{id}?stale=true")).with_context(|| {
+            client.get(&format!("/v1/decisions/{id}?stale=true&late=true")).with_context(|| {
                 format!("it WAS proposed, and its outcome is unknown. Run: tidewatch wait {id}")
             })?;
         // People who share a token may have chosen one idempotency key.
@@ -457,15 +523,15 @@ impl Waiter {
             record.status == Outcome::Refused
                 || record.signed_by.is_empty()
                 || signers.is_empty()
-                || signers.iter().any(|it| record.signed_by.contains(&it.person)),
+                || signers.iter().any(|it| it.has_signed(&record)),
             "nothing was proposed: that key is of decision {id}, which was signed by {}",
             record.signed_by.join(" and ")
         );
-        self.follow(client, record)
+        self.follow(client, record, signers)
     }
 
     /// Waits for `record` to be ordered, and reports.
-    pub fn follow(&self, client: &Client, mut record: Record) -> Result<ExitCode> {
+    fn follow(&self, client: &Client, mut record: Record, signers: &[Signer]) -> Result<ExitCode> {
         let spinner =
             if self.common.json { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let waiting = print::plain(&format!("PENDING: {}", print::decision(&record)));
@@ -473,18 +539,21 @@ impl Waiter {
         spinner.enable_steady_tick(Duration::from_millis(100));
 
         let mut is_out_of_touch = false;
-        let was_pending = record.status == Outcome::Pending;
+        let mut is_warned = spinner.suspend(|| retracting::warn_if_only_here(&record));
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         while record.status == Outcome::Pending && Instant::now() < deadline {
             let wait = deadline.saturating_duration_since(Instant::now()).min(HEARTBEAT);
             let (id, wait) = (record.id, wait.as_secs_f32());
             // Final and refused are for ever, so they hold even at a node that is not current.
-            let answer = client.get(&format!("/v1/decisions/{id}?stale=true&wait={wait}"));
+            let answer =
+                client.get(&format!("/v1/decisions/{id}?stale=true&late=true&wait={wait}"));
             is_out_of_touch = answer.is_err();
             match answer {
                 Ok(newer) => {
                     spinner.set_message(waiting.clone());
                     record = newer;
+                    is_warned =
+                        is_warned || spinner.suspend(|| retracting::warn_if_only_here(&record));
                 }
                 Err(trouble) => {
                     spinner.set_message(print::plain(&format!("{waiting} ({trouble})")));
@@ -505,11 +574,21 @@ impl Waiter {
                 "UNKNOWN: the node no longer answers for it, so it may be final or refused by now."
             );
         }
-        let now = Time::from(clock::wall());
-        let has_expired = record.expires_at.is_some_and(|expiry| expiry < now);
-        if was_pending && record.status == Outcome::Final && has_expired {
-            eprintln!("LATE: it is final, but its expiry has passed. Check it is still wanted.");
+        if record.late {
+            eprintln!(
+                "LATE: it is final, but may have been granted after its expiry. Check it is still wanted."
+            );
         }
+        if record.status != Outcome::Refused {
+            for Signer { person, .. } in signers.iter().filter(|it| !it.has_signed(&record)) {
+                let whose = if person.is_empty() { "that key" } else { person };
+                eprintln!(
+                    "{}",
+                    print::plain(&format!("NOTE: the signature of {whose} did NOT count."))
+                );
+            }
+        }
+        retracting::conclude(&record)?;
         Ok(ExitCode::from(match record.status {
             Outcome::Final => 0,
             Outcome::Refused => REFUSED,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use qrcode::render::unicode::Dense1x2;
 use tidewatch_fleet::Crypto;
-use tidewatch_ledger::{Basis, Boarding, Leaf, ProvedDead, Succession};
+use tidewatch_ledger::{Basis, Boarding, CLOCK_ERROR_MAX, Leaf, ProvedDead, Succession};
 
 use super::{Common, print};
 use crate::api::Permit;
@@ -28,7 +28,7 @@ pub enum Command {
         #[command(flatten)]
         common: Common,
     },
-    /// Check a permit, with no node and no network. Exit 0 if it holds, 1 if not.
+    /// Check with no network that the fleet granted a permit: exit 0 if so, 1 if not. Only a live node can tell whether it still stands.
     Verify {
         /// The printed permit, or what a scanner read from its QR code. With -, standard input.
         file: PathBuf,
@@ -91,19 +91,27 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
         since.is_empty() || permit.is_still_attested(&known, &newest),
         "it rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node"
     );
+    let (now, granted) = (crate::clock::wall(), permit.leaf.agreed_time);
     anyhow::ensure!(
-        !permit.has_lapsed(crate::clock::wall()),
-        "the word that it rests on has lapsed"
+        granted <= now.after(CLOCK_ERROR_MAX),
+        "this machine's clock is before {}, when it was granted, so it can't tell whether it has lapsed. Set the clock",
+        print::time(granted.into())
     );
-    let unchecked = "  checked   NOT NOW: with no network, its isolation now is unknown";
-    show("The permit holds", &permit.leaf, unchecked)
+    anyhow::ensure!(!permit.has_lapsed(now), "the word that it rests on has lapsed");
+    let heading = format!("The fleet granted this permit {} ago", print::span(now.since(granted)));
+    let checked =
+        "  checked   ONLY THE SIGNATURE: it may have been released since, or be NOT isolated";
+    show(&heading, &permit.leaf, checked)
 }
 
 fn show(heading: &str, leaf: &Leaf, checked: &str) -> Result<()> {
     let shown = leaf.turbine.as_ref().zip(leaf.boarding.as_ref());
     let (turbine, Boarding { crew, people, isolated }) = shown.context("it permits nothing")?;
-    let people =
-        if people.is_empty() { "no personal lock was on".into() } else { people.join(", ") };
+    let people = if people.is_empty() {
+        "nobody of this crew had a lock on".into()
+    } else {
+        people.join(", ")
+    };
     let isolated = match isolated {
         Basis::Platform => "on its platform's word".into(),
         Basis::Unasked => "NO WORD from its platform, and none is required".into(),

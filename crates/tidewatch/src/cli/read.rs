@@ -290,6 +290,14 @@ fn log(view: &View, after: u64, filter: &Filter, csv: bool) -> Result<()> {
     let page_after =
         |after| view.get::<OrderPage>(&client, &format!("/v1/order?after={after}&{filter}"));
     let mut page = page_after(after)?;
+    let Status { state, as_of, .. } = client.get("/v1/status")?;
+    if state != NodeState::Live {
+        // Not among the rows, which may be going to a file.
+        eprintln!(
+            "NOT CURRENT: this view is from {}. Later entries may be missing.",
+            print::time(as_of)
+        );
+    }
     if csv {
         print::line(csv_header().trim_end())
     } else {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewatch_ledger::PersonalKey;
 
 use super::decide::{EXIT_CODES, Terms};
@@ -63,9 +63,8 @@ fn public_key(given: &str) -> Result<PersonalKey> {
 }
 
 impl Enrolment {
-    fn propose(&self, kind: &str) -> Result<ExitCode> {
-        let body = json!({"kind": kind, "person": self.person, "key": self.public_key.to_string()});
-        self.terms.propose(|_, _| Ok(body.into()))
+    fn body(&self, kind: &str) -> Value {
+        json!({"kind": kind, "person": self.person, "key": self.public_key.to_string()})
     }
 }
 
@@ -81,15 +80,20 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             };
             terms.propose(|_, _| Ok(json!({"kind": "register", "changes": changes}).into()))
         }
-        Command::Offer(enrolment) => enrolment.propose("offer_key"),
-        Command::Enrol(enrolment) => enrolment.propose("enrol"),
+        Command::Offer(it) => it.terms.propose_unsigned(it.body("offer_key")),
+        Command::Enrol(it) => it.terms.propose(|_, _| Ok(it.body("enrol").into())),
         Command::Revoke { person, terms } => {
             terms.propose(|_, _| Ok(json!({"kind": "revoke", "person": person}).into()))
         }
     }
 }
 
-fn show(Register { turbines, crews, people, offers, signing_origin, .. }: Register) {
+fn show(Register { current, turbines, crews, people, offers, signing_origin, .. }: Register) {
+    if !current {
+        print::line(
+            "NOT CURRENT: rows may have changed, and keys been revoked, since this node was live.",
+        );
+    }
     let or_dash = |name: Option<String>| name.unwrap_or("-".into());
     let turbines = turbines.into_iter().map(|it| {
         let word = if it.needs_isolation == Some(true) { "needed" } else { "-" };

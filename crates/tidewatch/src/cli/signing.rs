@@ -12,11 +12,11 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewatch_fleet::{Crypto, Purpose};
 use tidewatch_ledger::{
-    Amendment, CLOCK_ERROR_MAX, Consent, Decision, Request, Retracted, is_same_name, words,
+    CLOCK_ERROR_MAX, Consent, Decision, Request, Retracted, is_same_name, words,
 };
 
 use super::print;
-use crate::api::{Changes, Draft, Register, Signing};
+use crate::api::{Changes, Draft, Record, Register, Signing};
 use crate::client::Client;
 use crate::clock;
 use crate::keystore::Key;
@@ -32,27 +32,18 @@ pub struct Keys {
 /// An unlocked key, and whose the register says that it is.
 pub struct Signer {
     pub person: String,
-    key: Key,
+    pub key: Key,
 }
 
 impl Keys {
-    /// The first, which is this person's if one is named. A node that has lost its disk may not know.
-    pub fn open_one(&self, client: &Client, person: Option<&String>) -> Result<Option<Signer>> {
-        match self.files.first().zip(person) {
-            Some((file, person)) => {
-                Ok(Some(Signer { person: person.clone(), key: Key::open(file)? }))
-            }
-            None => Ok(self.open_by(client, || false)?.into_iter().next()),
-        }
+    pub fn files(&self) -> &[PathBuf] {
+        &self.files
     }
 
-    /// A key that is final at another node may be a moment from this one. A read of lockouts
-    /// returns once this node has all that was final anywhere.
     pub fn open(&self, client: &Client) -> Result<Vec<Signer>> {
-        self.open_by(client, || client.get::<Value>("/v1/lockouts?proof_wait=20").is_ok())
-    }
-
-    fn open_by(&self, client: &Client, catch_up: impl Fn() -> bool) -> Result<Vec<Signer>> {
+        // A key that is final at another node may be a moment from this one. A read of lockouts
+        // returns once this node has all that was final anywhere.
+        let catch_up = || client.get::<Value>("/v1/lockouts?proof_wait=20").is_ok();
         if self.files.is_empty() {
             return Ok(Vec::new());
         }
@@ -73,24 +64,34 @@ impl Keys {
 }
 
 /// By public key. One that is enrolled is its holder's, whoever it was offered for.
-fn owners(client: &Client) -> Result<HashMap<String, String>> {
+pub fn owners(client: &Client) -> Result<HashMap<String, String>> {
     let Register { people, offers, .. } = client.get("/v1/register?stale=true")?;
     let enrolled = people.into_iter().filter_map(|it| Some((it.key?, it.name)));
     Ok(enrolled.chain(offers.into_iter().map(|it| (it.key, it.person))).rev().collect())
 }
 
 impl Signer {
+    /// An ordered enrolment does not list the new key's owner, who must have signed it.
+    pub fn has_signed(&self, record: &Record) -> bool {
+        let enrolled = record.subject.person.iter().filter(|_| record.kind == "enrol");
+        record.signed_by.iter().chain(enrolled).any(|it| *it == self.person)
+    }
+
     pub fn sign(&self, draft: &Draft) -> Result<Signing> {
         let at = draft.request.consent.as_ref().context("the draft has no date")?.at;
         ensure!(
-            at <= clock::wall().after(CLOCK_ERROR_MAX)
-                || matches!(draft.request.decision, Decision::Retraction(_)),
+            at <= clock::wall().after(CLOCK_ERROR_MAX) || draft.request.decision.protects(),
             "the node dated the draft {}, which would put off its expiry. Check both clocks",
             print::time(at.into())
         );
         let challenge = draft.request.challenge(draft.fleet, draft.via);
         let signature = self.key.sign(&Crypto::new(draft.fleet), Purpose::Consent, challenge)?;
-        Ok(Signing { person: self.person.clone(), signature: Some(signature), passkey: None })
+        Ok(Signing {
+            person: self.person.clone(),
+            key: None,
+            signature: Some(signature),
+            passkey: None,
+        })
     }
 }
 
@@ -132,9 +133,8 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
             agrees(&asked["hold"], &hold.id.to_string().into()) && asked["overrides"] == *overrides
         }
         Decision::Register(amendment) => {
-            let rows = Amendment { replaces: Vec::new(), ..Amendment::clone(amendment) };
             serde_json::from_value::<Changes>(asked["changes"].clone())
-                .is_ok_and(|changes| changes.amendment().is_ok_and(|it| it == rows))
+                .is_ok_and(|changes| changes.could_mean(amendment))
         }
         Decision::Isolation { .. } if asked["isolated"] != true => false,
         Decision::Retraction(it) => {

@@ -131,7 +131,7 @@ pub enum Command {
         #[arg(long, value_name = "POSITION")]
         after: Option<u64>,
     },
-    /// Give this platform's word that a turbine is isolated under its lockout.
+    /// Give this platform's word that a turbine is isolated under its lockout. A key must be a supervisor's.
     #[command(after_help = EXIT_CODES)]
     Isolated {
         turbine: String,
@@ -189,12 +189,11 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Dispatch { lockout, crew, work } => work.propose(|lookup| {
             Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "dispatch", "lockout": id, "crew": crew}))
         }),
-        Command::LockOn(OnLockout { lockout, terms }) => terms.propose(|lookup, person| {
-            let person = person.context(PERSONAL)?;
+        Command::LockOn(OnLockout { lockout, terms }) => terms.propose_for_each(|lookup, person| {
             Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
         }),
-        Command::LockOff { lock, terms } => terms.propose(|lookup, person| {
-            Cited::LockOf(person.context(PERSONAL)?).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
+        Command::LockOff { lock, terms } => terms.propose_for_each(|lookup, person| {
+            Cited::LockOf(person).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
         }),
         Command::Relieve { dispatch, crew, work } => work.propose(|lookup| {
             Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "relieve", "dispatch": id, "crew": crew}))
@@ -217,9 +216,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::EndHold { hold, overrides, terms } => terms.propose(|_, _| {
             Ok(json!({"kind": "end_hold", "hold": hold, "overrides": overrides}).into())
         }),
-        Command::Withdraw { id, terms } => {
-            terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
-        }
+        Command::Withdraw { id, terms } => terms.withdraw(id),
         Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
             let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
             Cited::Lockout.ask(lookup, &on.lockout, |id| {
@@ -227,43 +224,13 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             })
         }),
         Command::Isolated { turbine, no_longer: true, person, terms, .. } => {
-            terms.retract(person.as_ref(), |lookup| retraction(lookup, turbine))
+            terms.retract(turbine, person.as_deref())
         }
-        Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, _| {
-            Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))
+        Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, person| {
+            Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after, "signed": person.is_some()}))
         }),
     }
 }
-
-/// It waits for no current view. Digits that could be an id's are, unless they name a known turbine.
-fn retraction(Lookup { client, .. }: &Lookup, given: &str) -> Value {
-    let by_name = json!({"kind": "isolation", "turbine": given, "isolated": false});
-    if !format!("{given:0<64}").parse().is_ok_and(|id| print::is_start_of(given, id)) {
-        return by_name;
-    }
-    let by_id = json!({"kind": "isolation", "lockout": given, "isolated": false});
-    if let Ok(Lockouts { lockouts, .. }) = client.get("/v1/lockouts?stale=true") {
-        if lockouts.iter().any(|it| print::is_start_of(given, it.id)) {
-            return by_id;
-        }
-        if lockouts.iter().any(|it| is_same_name(&it.turbine, given)) {
-            return by_name;
-        }
-    }
-    match client.get("/v1/register?stale=true") {
-        Ok(Register { turbines, .. })
-            if turbines.iter().any(|it| is_same_name(&it.name, given)) =>
-        {
-            return by_name;
-        }
-        Ok(_) => {}
-        // With no register anything is a name, and this node may have missed its lockout.
-        Err(_) => _ = client.post::<Value>("/v1/decisions", &by_name),
-    }
-    by_id
-}
-
-const PERSONAL: &str = "a lock is a person's: give --key";
 
 #[derive(Clone, Copy)]
 enum Cited<'a> {

@@ -59,6 +59,10 @@ impl Connection {
         Ok(Client::trusting(trusted, url.trim(), token.trim()))
     }
 
+    pub fn is_given(&self) -> bool {
+        self.url.is_some() || self.fleet.is_some() || self.node.is_some()
+    }
+
     fn locate(&self) -> Result<(String, String)> {
         if let Some(url) = &self.url {
             // To guess between them could lock out a real turbine in place of a trial one.

@@ -1,6 +1,6 @@
 //! A register as a folder of three CSV files. A column that is not known is ignored, so that an
 //! export from an asset system can be used as it is. But it may be a misspelling of one that is
-//! missing, and a turbine with no platform needs no word on isolation. So then the file is refused.
+//! missing, so then the file is refused. [`Changes::amendment`] says what a blank means.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,8 +17,8 @@ const FILES: [&str; 3] = ["turbines.csv", "crews.csv", "people.csv"];
 
 const TURBINES: Columns = &[
     ("name", Cell::Text),
-    ("turbine", Cell::Text),
-    ("unit_id", Cell::Text),
+    ("turbine", Cell::Instead("name")),
+    ("unit_id", Cell::Instead("name")),
     ("latitude", Cell::Degrees),
     ("longitude", Cell::Degrees),
     ("platform", Cell::Text),
@@ -54,16 +54,10 @@ impl Source {
             return Ok(self.signing_origin.as_ref().map(|_| pinned));
         };
         let [turbines, crews, people] = files_in(dir)?;
-        // With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
-        // One with no platform needs none, unless that column says so and has it refused.
-        let needed = |turbines: &[Turbine]| match turbines.iter().all(|it| it.platform.is_some()) {
-            true => &["platform"][..],
-            false => &["platform", "needs_isolation"],
-        };
         let changes = Changes {
-            turbines: rows(turbines, TURBINES, needed)?,
-            crews: rows(crews, CREWS, |_| &["vessel"])?,
-            people: rows(people, PEOPLE, |_| &["crew", "key"])?,
+            turbines: turbines.as_deref().map_or(Ok(Vec::new()), turbines_in)?,
+            crews: rows(crews, CREWS, &["vessel"])?,
+            people: rows(people, PEOPLE, &["crew", "key"])?,
             domain: self.domain.clone(),
             ..pinned
         };
@@ -104,16 +98,30 @@ fn files_in(dir: &Path) -> Result<[Option<PathBuf>; 3]> {
     Ok(found)
 }
 
-/// The columns that are `needed` for these rows may be left out only if no column is unknown.
+fn turbines_in(path: &Path) -> Result<Vec<Turbine>> {
+    let sheet = Sheet::read(path, TURBINES)?;
+    let mut rows: Vec<Turbine> = sheet.rows()?;
+    // With no `needs_isolation`, a row that has a platform needs its word or is refused.
+    sheet.rule_out_misspelling(match rows.iter().all(Turbine::names_a_platform) {
+        true => &["platform"],
+        false => &["platform", "needs_isolation"],
+    })?;
+    for row in rows.iter_mut().filter(|it| it.names_a_platform() && sheet.has("needs_isolation")) {
+        row.needs_isolation.get_or_insert(true);
+    }
+    Ok(rows)
+}
+
+/// The `optional` columns may be left out only if no column is unknown.
 fn rows<T: DeserializeOwned>(
     path: Option<PathBuf>,
     known: Columns,
-    needed: impl Fn(&[T]) -> &'static [&'static str],
+    optional: &[&str],
 ) -> Result<Vec<T>> {
     let Some(path) = path else { return Ok(Vec::new()) };
     let sheet = Sheet::read(&path, known)?;
     let rows = sheet.rows()?;
-    sheet.rule_out_misspelling(needed(&rows))?;
+    sheet.rule_out_misspelling(optional)?;
     Ok(rows)
 }
 
@@ -121,7 +129,7 @@ fn rows<T: DeserializeOwned>(
 pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
     let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
     ensure!(rows > 0, "--signing-origin needs --register");
-    let register = Register::default().amended(&changes.amendment()?, &genesis.roster());
+    let register = Register::default().amended(&changes.amendment_of(None)?, &genesis.roster());
     genesis.inheritance = Some(Ledger::endow(register.context("the register is unsound")?));
     Ok(())
 }

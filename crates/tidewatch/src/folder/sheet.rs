@@ -1,10 +1,11 @@
 //! A table as a spreadsheet saves it: with commas, semicolons or tabs, perhaps under a title, with
-//! blank and short rows, and with its columns' names in any case.
+//! blank and short rows, and with its columns' names in any case. A row is read or the sheet
+//! is refused: none is lost in a title or in another row's cell.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 use icu_normalizer::ComposingNormalizer;
 use serde::de::DeserializeOwned;
 
@@ -21,6 +22,8 @@ pub enum Cell {
     /// Below a thousand, so a comma in it can only be a decimal one.
     Degrees,
     YesOrNo,
+    /// It stands for that column in a sheet that lacks it, and is otherwise ignored.
+    Instead(&'static str),
 }
 
 pub type Columns = &'static [(&'static str, Cell)];
@@ -28,6 +31,8 @@ pub type Columns = &'static [(&'static str, Cell)];
 pub struct Sheet {
     path: PathBuf,
     known: Columns,
+    /// The titles, and then the header as it was read.
+    heading: Vec<StringRecord>,
     header: Vec<String>,
     rows: Vec<StringRecord>,
 }
@@ -36,31 +41,49 @@ impl Sheet {
     /// The header is the first row that has most of the `known` columns.
     pub fn read(path: &Path, known: Columns) -> Result<Sheet> {
         let (name, text) = (path.display(), files::read(path)?);
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let known_in = |row: &StringRecord| {
             row.iter().filter(|cell| known.iter().any(|(it, _)| *it == spelt(cell))).count()
         };
         let readings = DELIMITERS.map(|delimiter| rows_of(&text, delimiter));
-        let best = readings.into_iter().rev().filter_map(|mut rows| {
-            let most = rows.iter().map(known_in).max().filter(|&most| most > 0)?;
-            rows.drain(..rows.iter().position(|row| known_in(row) == most)?);
-            Some((most, rows))
+        let best = readings.into_iter().rev().filter_map(|mut titles| {
+            let most = titles.iter().map(known_in).max().filter(|&most| most > 0)?;
+            let rows = titles.split_off(titles.iter().position(|row| known_in(row) == most)?);
+            Some((most, titles, rows))
         });
-        let Some((_, mut rows)) = best.max_by_key(|(most, _)| *most) else {
+        let Some((_, mut heading, mut rows)) = best.max_by_key(|(most, ..)| *most) else {
             bail!("{name} has no row that names its columns, such as {:?}", known[0].0);
         };
-        let header = rows.remove(0).iter().map(spelt).collect();
-        let sheet = Sheet { path: path.into(), known, header, rows };
-        for (column, _) in known {
+        let header = rows[0].iter().map(spelt).collect();
+        heading.push(rows.remove(0));
+        let mut sheet = Sheet { path: path.into(), known, heading, header, rows };
+        if let Some(other) = sheet.heading.iter().rev().skip(1).find(|row| known_in(row) > 1) {
+            bail!("line {} of {name} names columns too. Keep one table in a file", line_of(other));
+        }
+        for (column, cell) in known {
             let count = sheet.header.iter().filter(|it| it == column).count();
             ensure!(count <= 1, "{name} has {count} columns named {column:?}. Keep one");
+            if let Cell::Instead(other) = cell
+                && !sheet.has(other)
+            {
+                sheet
+                    .header
+                    .iter_mut()
+                    .filter(|it| it == column)
+                    .for_each(|it| *it = other.to_string());
+            }
         }
         Ok(sheet)
+    }
+
+    pub fn has(&self, column: &str) -> bool {
+        self.header.iter().any(|it| it == column)
     }
 
     /// Refuses it if one of these is missing, and an unknown column might be meant for it.
     pub fn rule_out_misspelling(&self, columns: &[&str]) -> Result<()> {
         let unknown = self.header.iter().filter(|it| !it.is_empty() && self.cell(it).is_none());
-        let missing = columns.iter().filter(|&column| !self.header.iter().any(|it| it == column));
+        let missing = columns.iter().filter(|column| !self.has(column));
         let (unknown, missing) = (Vec::from_iter(unknown), Vec::from_iter(missing));
         ensure!(
             unknown.is_empty() || missing.is_empty(),
@@ -73,33 +96,41 @@ impl Sheet {
 
     /// Unknown columns are ignored.
     pub fn rows<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
-        let parsed = self.rows.iter().map(|row| {
-            let line = row.position().map_or(0, |position| position.line());
-            self.parse(row).with_context(|| format!("line {line} of {}", self.path.display()))
-        });
-        parsed.collect()
+        let place = |row| format!("line {} of {}", line_of(row), self.path.display());
+        for row in self.heading.iter().chain(&self.rows) {
+            self.rule_out_open_quote::<T>(row).with_context(|| place(row))?;
+        }
+        self.rows.iter().map(|row| self.parse(row).with_context(|| place(row))).collect()
+    }
+
+    /// A quote that is left open takes the rows after it into one cell, which may be ignored.
+    fn rule_out_open_quote<T: DeserializeOwned>(&self, row: &StringRecord) -> Result<()> {
+        let named = self.header.iter().filter(|it| self.cell(it).is_some()).count();
+        let is_a_row = |line: &&str| {
+            let mut readings = DELIMITERS.iter().flat_map(|&it| rows_of(line, it));
+            readings.any(|it| it.len() > 1 && (it.len() >= named || self.parse::<T>(&it).is_ok()))
+        };
+        match row.iter().flat_map(|cell| cell.lines().skip(1)).find(is_a_row) {
+            Some(line) => bail!(
+                "a quote here takes {line:?} into one cell. Close it, or put that cell on one line"
+            ),
+            None => Ok(()),
+        }
     }
 
     fn parse<T: DeserializeOwned>(&self, row: &StringRecord) -> Result<T> {
         let is_unnamed = |at: usize| self.header.get(at).is_none_or(String::is_empty);
-        if let Some((_, stray)) =
-            row.iter().enumerate().find(|&(at, cell)| at > 0 && is_unnamed(at) && !cell.is_empty())
+        if let Some((_, stray)) = row
+            .iter()
+            .enumerate()
+            .find(|&(at, cell)| at > 0 && is_unnamed(at) && !cell.trim().is_empty())
         {
             bail!("{stray:?} is under no column. Put a cell that has a comma in quotes");
         }
-        // A quote that is left open takes the rows after it into one cell, which may be ignored.
-        let named = self.header.iter().filter(|it| self.cell(it).is_some()).count().max(2);
-        let is_a_row =
-            |line: &&str| DELIMITERS.iter().any(|&it| line.split(char::from(it)).count() >= named);
-        if let Some(line) = row.iter().flat_map(|cell| cell.lines().skip(1)).find(is_a_row) {
-            bail!(
-                "a quote here takes {line:?} into one cell. Close it, or put that cell on one line"
-            );
-        }
         let (mut columns, mut cells) = (StringRecord::new(), StringRecord::new());
         for (at, column) in self.header.iter().enumerate() {
-            if let Some(cell) = self.cell(column) {
-                let text = row.get(at).unwrap_or_default();
+            if let Some(cell) = self.cell(column).filter(|it| !matches!(it, Cell::Instead(_))) {
+                let text = row.get(at).unwrap_or_default().trim();
                 cells.push_field(&cell.plain(text).with_context(|| format!("its {column}"))?);
                 columns.push_field(column);
             }
@@ -118,7 +149,7 @@ impl Sheet {
 impl Cell {
     fn plain(self, text: &str) -> Result<String> {
         Ok(match self {
-            Cell::Text => as_typed(text),
+            Cell::Text | Cell::Instead(_) => as_typed(text),
             Cell::Word => text.to_lowercase(),
             Cell::Degrees => {
                 let plain = text.replace(',', ".").replace('\u{2212}', "-");
@@ -137,10 +168,14 @@ impl Cell {
 
 fn rows_of(text: &str, delimiter: u8) -> Vec<StringRecord> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     let rows = builder.from_reader(text.as_bytes()).into_records();
     let rows = rows.map(|row| row.expect("text in memory, in rows of any length, can be read"));
-    rows.filter(|row| row.iter().any(|cell| !cell.is_empty())).collect()
+    rows.filter(|row| row.iter().any(|cell| !cell.trim().is_empty())).collect()
+}
+
+fn line_of(row: &StringRecord) -> u64 {
+    row.position().map_or(0, |position| position.line())
 }
 
 fn spelt(column: &str) -> String {

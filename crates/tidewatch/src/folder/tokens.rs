@@ -27,9 +27,11 @@ pub const TOKENS_MAX: usize = 256;
 pub enum Role {
     /// Reads everything, and writes nothing
     Viewer,
-    /// Reads, and writes observed state
+    /// Reads, carries what people sign, and says NOT isolated
+    Person,
+    /// Reads, writes observed state, and gives a plant's word
     Telemetry,
-    /// Reads, writes observed state, and proposes decisions
+    /// Reads, writes observed state, proposes decisions, and gives the platform's word
     Operator,
 }
 
@@ -37,6 +39,7 @@ impl Role {
     pub fn word(self) -> &'static str {
         match self {
             Role::Viewer => "viewer",
+            Role::Person => "person",
             Role::Telemetry => "telemetry",
             Role::Operator => "operator",
         }

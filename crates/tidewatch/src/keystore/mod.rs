@@ -67,7 +67,7 @@ impl Key {
             let passphrase = ask(&format!("The passphrase of {name}"))?;
             encrypted::open(&text, &passphrase).map(|key| Held::InMemory(key.into()))
         } else if let Ok(reference) = toml::from_str::<Reference>(&text) {
-            reference.open(&ask("The token's PIN")?).map(Held::InToken)
+            reference.open(&ask(&format!("The PIN of the token of {name}"))?).map(Held::InToken)
         } else {
             folder::read_key(path).map(|key| Held::InMemory(key.into()))
         };

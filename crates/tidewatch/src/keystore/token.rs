@@ -81,7 +81,11 @@ impl TokenKey {
 fn log_in(library: &Path, label: &str, pin: &str) -> Result<Session> {
     let tokens =
         Pkcs11::new(library).with_context(|| format!("can't load {}", library.display()))?;
-    tokens.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
+    match tokens.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+        // By another key that signs at this terminal.
+        Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+        outcome => outcome?,
+    }
     let is_labelled = |&slot: &_| tokens.get_token_info(slot).is_ok_and(|it| it.label() == label);
     let slot = tokens.get_slots_with_token()?.into_iter().find(is_labelled);
     let slot = slot.with_context(|| format!("no token labelled {label:?} is plugged in"))?;

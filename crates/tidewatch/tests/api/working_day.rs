@@ -233,3 +233,61 @@ fn what_a_stall_held_up_frees_nothing() {
     day.says("p001", &format!("wait {hasty} --wait 120"), REFUSED, "(expired)");
     day.says("p001", &format!("wait {regretted} --wait 120"), REFUSED, "(withdrawn)");
 }
+
+#[test]
+fn no_key_that_was_given_is_dropped() {
+    let day = Day::begin();
+    day.says("p001", "lockout T043 @sam @sue", 1, "2 keys were given");
+    day.run("p001", "lockout T043 @sam");
+    let locks = || {
+        let shown = Caller::operator(&day.0, 0).get("/v1/lockouts/T043").expect(200);
+        shown["lockout"]["locks"].as_array().unwrap().len()
+    };
+    for _ in 0..2 {
+        day.run("p001", "lock-on T043 --idempotency-key job @ada @bo");
+        assert_eq!(locks(), 2);
+    }
+    day.says("p001", "lock-off T043 @ada @dag @bo", 1, "dag has no lock");
+    assert_eq!(locks(), 0);
+    day.says("p001", "register revoke dag @cat @cy", 0, "the signature of cy did NOT count");
+    day.run("v001", "isolated T043 --no-longer --person adda @ada @bo");
+    let log = day.run("v001", "log");
+    assert!(log.contains("ada at v001") && log.contains("bo at v001"), "{log}");
+    day.says("p002", "isolated T043 --no-longer @dag", 0, "did NOT count");
+}
+
+#[test]
+fn a_technicians_key_and_a_persons_token_do_not_give_the_platforms_word() {
+    let day = Day::begin();
+    let issued = day.run("p001", "token issue ada --role person --dir p001");
+    let token = issued.lines().next().unwrap();
+    let says = |line: &str, code, saying| {
+        day.says("p001", &format!("{line} --token {token}"), code, saying)
+    };
+    says("lockout T042 @sam", 0, "final");
+    says("isolated T042", 1, "forbidden");
+    says("isolated T042 @ada", REFUSED, "not_supervisor");
+    day.says("p001", "isolated T042 @ada", REFUSED, "not_supervisor");
+    says("observed set p001/rotor 1", 1, "forbidden");
+    day.run("p001", "isolated T042 @sam");
+    says("isolated T042 --no-longer", 0, "NOT isolated");
+}
+
+#[test]
+fn a_blank_in_a_row_does_not_undo_a_change_that_overtook_its_draft() {
+    let day = Day::begin();
+    fs::create_dir(day.0.dir.path().join("rows")).unwrap();
+    let sheet = |text| fs::write(day.0.dir.path().join("rows/turbines.csv"), text).unwrap();
+    let (change, positions) =
+        ("register change --register rows @cat", "name,latitude,longitude\nT042,54,6");
+    sheet(positions);
+    let shown = day.says("p001", &format!("{change} --wait 0"), PENDING, "p001, needs its word");
+    let draft = shown.split("tidewatch sign ").nth(1).unwrap().trim();
+    sheet("name,latitude,longitude,platform\nT042,54,7,p002");
+    day.run("p001", &format!("{change} @cy"));
+    day.says("p001", &format!("sign {draft} --yes @cy"), PENDING, "would undo that");
+    day.says("p001", &format!("wait {draft} --wait 0"), PENDING, "waits to be signed");
+    day.says("p001", &format!("withdraw {draft}"), 0, "never proposed");
+    sheet(positions);
+    day.says("p001", &format!("{change} @cy"), 0, "p002, needs its word");
+}

@@ -195,12 +195,12 @@ fn a_turbine_does_not_lose_its_platform_to_the_spelling_of_a_column() {
 fn a_turbine_with_no_platform_does_not_lose_its_need_of_a_word_to_the_spelling_of_a_column() {
     let office = Office::empty();
     let draft = |columns, cells| {
-        let csv = format!("name,latitude,longitude,platform,{columns}\nT1,54,6,,{cells}\n");
+        let csv = format!("name,latitude,longitude,platform,{columns}\nT1,54,6,none,{cells}\n");
         draft_of_turbines(&office, &csv)
     };
     let (code, printed) = draft("needs_isolaton", "true");
     assert!(code == 1 && printed.contains("needs_isolaton"), "{printed}");
-    let (_, printed) = draft("needs_isolation,serviced", ",true");
+    let (_, printed) = draft("needs_isolation,serviced", "false,true");
     assert!(printed.contains("does NOT need"), "{printed}");
 }
 
@@ -208,8 +208,12 @@ fn a_turbine_with_no_platform_does_not_lose_its_need_of_a_word_to_the_spelling_o
 fn a_motion_that_is_too_large_to_propose_is_not_signed() {
     let office = Office::found(&["a"]);
     let draft = |turbines: usize| {
-        let rows: String = (0..turbines).map(|it| format!("T{it},54,6\n")).collect();
-        draft_of_turbines(&office, &format!("name,latitude,longitude\n{rows}")).0
+        let rows: String = (0..turbines).map(|it| format!("T{it},54,6,none,false\n")).collect();
+        draft_of_turbines(
+            &office,
+            &format!("name,latitude,longitude,platform,needs_isolation\n{rows}"),
+        )
+        .0
     };
     assert_eq!(draft(420), 1);
     let approve = |key| format!("motion approve motion.json --genesis genesis.json --key {key}");

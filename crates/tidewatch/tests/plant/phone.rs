@@ -314,7 +314,9 @@ fn a_working_day_with_passkeys_on_a_phone() {
 
     // A new turbine, and a lost phone.
     desk.tap("Add a turbine");
-    for (field, text) in [("#name", "T099"), ("#latitude", "54.5"), ("#longitude", "6.25")] {
+    for (field, text) in
+        [("#name", "T099"), ("#latitude", "54.5"), ("#longitude", "6.25"), ("#platform", "none")]
+    {
         desk.page.fill(field, text);
     }
     desk.reads("Turbine T099 at 54.5, 6.25");

@@ -8,3 +8,4 @@ pub mod join;
 pub mod motion;
 pub mod proof;
 pub mod refound;
+mod rows;

@@ -13,6 +13,7 @@ use tidewatch_fleet::{
 use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request, words};
 
 use super::founding::{Panel, member_keys, read_card};
+use super::rows;
 use crate::api::{HoldKind, Lockouts, Status, Time};
 use crate::cli::decide::Terms;
 use crate::cli::print;
@@ -171,13 +172,19 @@ impl Steward {
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
         Command::Draft { file, reason, via, connection, lapses_in, act } => {
+            // A demo that happens to run is not the fleet of a motion that is drafted offline.
+            let is_offline = via.is_some() && !connection.is_given();
             let via = match via.clone().or_else(|| connection.node.clone()) {
                 Some(via) => via,
                 None => name_at(connection).context("say with --via who is to propose it")?,
             };
             let lapses = clock::wall().after(Duration::from_secs(3600) * u32::from(*lapses_in));
-            let motion =
-                Motion { act: act.resolve(connection)?, via, reason: reason.clone(), lapses };
+            let motion = Motion {
+                act: act.resolve(connection, is_offline)?,
+                via,
+                reason: reason.clone(),
+                lapses,
+            };
             motion.validate()?;
             check_size(&motion, 1)?;
             ensure!(
@@ -209,8 +216,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         }
         Command::Propose { files, terms } => {
             let approved = merge(files)?;
-            return terms
-                .propose(|_, _| Ok(json!({"kind": "motion", "approved": approved}).into()));
+            return terms.propose_unsigned(json!({"kind": "motion", "approved": approved}));
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -283,7 +289,7 @@ fn merge(files: &[PathBuf]) -> Result<Approved> {
 }
 
 impl Drafted {
-    fn resolve(&self, connection: &Connection) -> Result<Act> {
+    fn resolve(&self, connection: &Connection, is_offline: bool) -> Result<Act> {
         Ok(match *self {
             Drafted::Admit { ref card, weight } => {
                 let card = read_card(card)?;
@@ -311,7 +317,8 @@ impl Drafted {
             }
             Drafted::Override { ref grant } => Act::Override { grant: look_up(connection, grant)? },
             Drafted::Register(ref source) => {
-                Act::Register(Box::new(source.read()?.context("give --register")?.amendment()?))
+                let changes = source.read()?.context("give --register")?;
+                Act::Register(rows::draft(changes, (!is_offline).then_some(connection))?.into())
             }
         })
     }
@@ -368,7 +375,7 @@ pub fn in_words(act: &Act) -> String {
             print::time(to.into())
         ),
         Act::Register(changes) => {
-            format!("change the register: {}", words::amendment(changes).join(" "))
+            format!("change the register: {}", rows::in_words(changes))
         }
     }
 }

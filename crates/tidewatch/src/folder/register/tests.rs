@@ -101,3 +101,38 @@ fn a_full_name_is_kept_as_it_would_be_typed() {
         );
     }
 }
+
+#[test]
+fn no_row_is_lost_to_a_quote_however_lines_end_and_however_short_it_is() {
+    const HEADER: &str = "name,latitude,longitude,platform,needs_isolation,note";
+    for text in [
+        format!("{HEADER}\nT1,54,6,p001,true,\"new\nT2,54,6,p001,true,\n"),
+        format!("{HEADER}\nT1,54,6,p001,true,\"new\nT2,54,6,p001\n"),
+        format!("{HEADER}\nT1,54,6,p001,true,\"\nT2,54,6,p001,true,\n"),
+        format!("{HEADER},\"more\nT2,54,6,p001,true,5\"\nT1,54,6,p001,true,\n"),
+    ] {
+        for end in ["\n", "\r", "\r\n"] {
+            assert!(refusal(&text.replace('\n', end)).contains("takes \"T2,"), "{text} {end:?}");
+        }
+    }
+}
+
+#[test]
+fn a_first_table_is_not_taken_for_the_title_of_a_wider_one() {
+    let refusal = refusal(&format!("name,latitude,longitude,platform\nT0,54,6,p001\n{PLAIN}"));
+    assert!(refusal.contains("Keep one table"), "{refusal}");
+}
+
+#[test]
+fn a_turbine_is_named_by_an_exports_column_only_if_it_has_no_name() {
+    for (columns, name) in [("unit_id,name", "B"), ("turbine,unit_id", "A"), ("x,unit_id", "B")] {
+        let text = format!("{columns},latitude,longitude,platform\nA,B,54,6,p001\n");
+        assert_eq!(read(&[("turbines.csv", text.as_bytes())]).unwrap().turbines[0].name, name);
+    }
+}
+
+#[test]
+fn a_new_turbine_under_merged_cells_is_refused() {
+    let merged = read(&[("turbines.csv", PLAIN.replace("p002", "").as_bytes())]).unwrap();
+    assert!(merged.amendment_of(None).unwrap_err().to_string().contains("T2 gives no platform"));
+}

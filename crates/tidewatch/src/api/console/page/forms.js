@@ -148,16 +148,16 @@ const amendment = (verb, fields, changes) => ({
   fields,
   words: ({ name }) => `${verb} ${name || "…"}`,
   decision: (answers) => ({ kind: "register", changes: changes(answers) }),
-  caution: "Two controllers sign. A row of the same name is replaced whole.",
+  caution: "Two controllers sign. In a row of the same name, what you leave empty stays. Write none to clear it.",
 });
 
 export const putTurbine = () => amendment("Register turbine", [
   NAME,
   { name: "latitude", label: "Latitude", type: "number" },
   { name: "longitude", label: "Longitude", type: "number" },
-  { name: "platform", label: "Platform that must say it is isolated (optional)", optional: true },
+  { name: "platform", label: "Platform that must say it is isolated, or none" },
 ], ({ name, latitude, longitude, platform }) =>
-  ({ turbines: [{ name, latitude: Number(latitude), longitude: Number(longitude), platform: platform || null }] }));
+  ({ turbines: [{ name, latitude: Number(latitude), longitude: Number(longitude), platform, needs_isolation: platform.toLowerCase() !== "none" }] }));
 
 export const putCrew = () => amendment("Register crew", [
   NAME,

@@ -41,7 +41,8 @@ async function signIn() {
   const [{ name, role }, node] = [view.who, view.status.name];
   setText("node-name", node);
   setText("who", `${name} · ${role}`);
-  document.body.classList.toggle("read-only", role !== "operator");
+  const mayPropose = role === "operator" || role === "person";
+  document.body.classList.toggle("read-only", !mayPropose);
   byId("sign-in").remove();
   byId("console").hidden = false;
 
@@ -52,7 +53,7 @@ async function signIn() {
   byId("what-if").oninput = () => setText("what-if-answer", "");
   byId("ask").onsubmit = (event) => {
     event.preventDefault();
-    if (role === "operator") propose(lockOut(byId("turbine").value.trim()));
+    if (mayPropose) propose(lockOut(byId("turbine").value.trim()));
   };
 
   watch(node);

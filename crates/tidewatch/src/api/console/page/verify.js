@@ -11,8 +11,9 @@ const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** Its place among the purposes that a signature can have. */
 const ATTESTATION = 4;
 const MEMBERS_MAX = 4096;
+const CLOCK_ERROR_MAX_MS = 60_000;
 
-/** The permit may be sound, but no roster that is known here vouches for it. */
+/** The permit may be sound, but the rosters that are known here, or this phone's clock, can't vouch for it. */
 export class UnknownRoster extends Error {}
 
 /** Gives what the permit says, or throws why it does not hold. `rosters` are answers of `/v1/attesters`, newest first. */
@@ -27,6 +28,9 @@ export function verifyPermit(text, rosters) {
   if (!root || !equalBytes(root, checkpoint.orderHash)) throw new Error("It is not what the fleet signed.");
   if (!leaf.turbine || !leaf.boarding) throw new Error("It permits nothing.");
   const until = leaf.boarding.proved_dead?.until;
+  if (Date.now() + CLOCK_ERROR_MAX_MS < leaf.time) {
+    throw new UnknownRoster("This phone's clock is before the permit's own date, so it may have lapsed. Set the clock.");
+  }
   if (Date.now() > until) throw new Error(`It lapsed at ${clock(until, 0)}, and this phone's clock is past that.`);
   const [newest] = rosters;
   const keepsKey = (id) => newest.members[id]?.key === roster.members[id].key;

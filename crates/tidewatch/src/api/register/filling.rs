@@ -1,0 +1,200 @@
+//! What a row means where it says nothing. Sheets, JSON, motions and foundings all come through here.
+//!
+//! The ledger replaces a row whole, and a cell is lost easily: to a merged range, a misspelt column
+//! or a narrower export. So **a blank never takes anything away**:
+//!
+//! - A blank platform, vessel or crew stays as the register has it. Only `none` clears one.
+//! - A turbine needs no word only by a row that says `false`, or by a new one whose platform is
+//!   `none`. That is never filled in, so no old or false view of the register can bring it about.
+//! - A row that could mean two things is refused.
+
+use std::collections::HashMap;
+
+use tidewatch_ledger::{self as ledger, Amendment, MalformedKey, is_same_name};
+
+use super::{Changes, Crew, MILLIONTHS, Person, Turbine};
+
+const NONE: &str = "none";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unclear {
+    #[error(transparent)]
+    Key(#[from] MalformedKey),
+    #[error(
+        "the row of {0} gives no platform, so it would be safe to board with no word. Name its \
+         platform in that very row (merged cells fill only the first), or write `none`"
+    )]
+    NoPlatform(String),
+    #[error(
+        "{0} would need no word, and its row does not say that it should not. Give its \
+         needs_isolation, true or false"
+    )]
+    NoNeed(String),
+    #[error(
+        "the row of {name} gives no {column}, and what it has now is not known here. Fill it in, \
+         with `none` if it has none, or name a live node"
+    )]
+    NotKnown { name: String, column: &'static str },
+}
+
+impl Turbine {
+    pub fn names_a_platform(&self) -> bool {
+        self.platform.as_ref().is_some_and(|it| !it.eq_ignore_ascii_case(NONE))
+    }
+}
+
+impl Changes {
+    /// Whole rows. `held` has those that the register holds now, if they are known.
+    pub fn amendment(self, held: Option<&Amendment>) -> Result<Amendment, Unclear> {
+        let turbines = by_name(held.map(|it| &it.turbines), |it| &it.name, &self.remove_turbines);
+        let crews = by_name(held.map(|it| &it.crews), |it| &it.name, &self.remove_crews);
+        let people = by_name(held.map(|it| &it.people), |it| &it.name, &self.remove_people);
+        let fill = |name: &String, column, given: Option<String>, was: Option<&String>| match given
+        {
+            Some(it) if it.eq_ignore_ascii_case(NONE) => Ok(None),
+            Some(it) => Ok(Some(it)),
+            None if held.is_some() => Ok(was.cloned()),
+            None => Err(Unclear::NotKnown { name: name.clone(), column }),
+        };
+        let turbine = |Turbine { name, latitude, longitude, platform, needs_isolation }| {
+            let was = turbines.get(&name);
+            let is_given = platform.is_some();
+            let platform =
+                fill(&name, "platform", platform, was.and_then(|it| it.platform.as_ref()))?;
+            let needs_isolation = match (needs_isolation, was) {
+                (Some(given), _) => given,
+                (None, None) if !is_given => return Err(Unclear::NoPlatform(name)),
+                (None, None) if platform.is_some() || held.is_some() => platform.is_some(),
+                (None, Some(was))
+                    if platform.is_some() && (was.needs_isolation || was.platform.is_none()) =>
+                {
+                    true
+                }
+                (None, _) => return Err(Unclear::NoNeed(name)),
+            };
+            let position = (millionths(latitude), millionths(longitude));
+            Ok(ledger::Turbine { name, position, platform, needs_isolation })
+        };
+        let crew = |Crew { name, vessel }| {
+            let was = crews.get(&name).and_then(|it| it.vessel.as_ref());
+            Ok(ledger::Crew { vessel: fill(&name, "vessel", vessel, was)?, name })
+        };
+        let person = |Person { name, full_name, role, crew, key }| {
+            let crew =
+                fill(&name, "crew", crew, people.get(&name).and_then(|it| it.crew.as_ref()))?;
+            let key = key.map(|key| key.parse()).transpose()?;
+            Ok(ledger::Person { name, full_name, role, crew, key })
+        };
+        Ok(Amendment {
+            turbines: self.turbines.into_iter().map(turbine).collect::<Result<_, Unclear>>()?,
+            crews: self.crews.into_iter().map(crew).collect::<Result<_, Unclear>>()?,
+            people: self.people.into_iter().map(person).collect::<Result<_, Unclear>>()?,
+            remove_turbines: self.remove_turbines,
+            remove_crews: self.remove_crews,
+            remove_people: self.remove_people,
+            domain: self.domain,
+            signing_origin: self.signing_origin,
+            replaces: Vec::new(),
+        })
+    }
+
+    /// As controllers sign it.
+    pub fn amendment_of(self, register: Option<&ledger::Register>) -> Result<Amendment, Unclear> {
+        let held = register.map_or_else(Amendment::default, |it| Amendment {
+            turbines: it.turbines().cloned().collect(),
+            crews: it.crews().cloned().collect(),
+            people: it.people().cloned().collect(),
+            ..Amendment::default()
+        });
+        let rows = self.amendment(Some(&held))?;
+        Ok(Amendment { replaces: register.map_or(Vec::new(), |it| it.replaced_by(&rows)), ..rows })
+    }
+
+    /// Whether some register would have filled it in to that.
+    pub fn could_mean(&self, whole: &Amendment) -> bool {
+        let rows = Amendment { replaces: Vec::new(), ..whole.clone() };
+        let mut held = rows.clone();
+        let is_blank =
+            |name| self.turbines.iter().any(|it| it.name == name && it.platform.is_none());
+        held.turbines.retain(|it| is_blank(it.name.clone()));
+        self.clone().amendment(Some(&held)).is_ok_and(|it| it == rows)
+    }
+}
+
+/// One that is added as another of its name is removed is new.
+fn by_name<'a, T>(
+    rows: Option<&'a Vec<T>>,
+    name: fn(&T) -> &String,
+    removed: &[String],
+) -> HashMap<&'a String, &'a T> {
+    let rows = rows.into_iter().flatten().map(|it| (name(it), it));
+    rows.filter(|(name, _)| !removed.iter().any(|it| is_same_name(it, name))).collect()
+}
+
+/// Not a number is no position, and must not pass for zero.
+fn millionths(degrees: f64) -> i32 {
+    if degrees.is_nan() { i32::MAX } else { (degrees * MILLIONTHS).round() as i32 }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    type Cells = (Option<&'static str>, Option<bool>);
+
+    fn changes(json: Value) -> Changes {
+        serde_json::from_value(json).unwrap()
+    }
+
+    fn turbine((platform, needs): Cells) -> Changes {
+        changes(json!({"turbines": [
+            {"name": "T1", "latitude": 54, "longitude": 6, "platform": platform, "needs_isolation": needs},
+        ]}))
+    }
+
+    #[test]
+    fn no_blank_takes_a_platform_or_its_word_away() {
+        let whole = [("p1", true), ("p1", false), ("none", false)];
+        let held =
+            whole.map(|(it, needs)| turbine((Some(it), Some(needs))).amendment(None).unwrap());
+        let new = Amendment::default();
+        for held in held.iter().chain([&new]).map(Some).chain([None]) {
+            for platform in [None, Some("p2"), Some("None")] {
+                for needs in [None, Some(true), Some(false)] {
+                    let asked = turbine((platform, needs));
+                    let Ok(whole) = asked.clone().amendment(held) else { continue };
+                    let (was, is) = (held.and_then(|it| it.turbines.first()), &whole.turbines[0]);
+                    let is_said =
+                        needs == Some(false) || held == Some(&new) && platform == Some("None");
+                    assert!(is.needs_isolation || is_said, "{was:?} became {is:?}");
+                    let kept = was.and_then(|it| it.platform.clone());
+                    assert!(platform.is_some() || held.is_some() && is.platform == kept);
+                    assert!(asked.could_mean(&whole), "{asked:?}");
+                }
+            }
+        }
+        assert_eq!(turbine((None, None)).amendment(Some(&held[0])).unwrap(), held[0]);
+        for lesser in &held[1..] {
+            assert!(!turbine((None, None)).could_mean(lesser));
+            assert!(!turbine((Some("p1"), None)).could_mean(lesser));
+        }
+    }
+
+    #[test]
+    fn a_crew_keeps_its_vessel_and_a_person_their_crew_unless_the_row_says_none() {
+        let rows = |vessel: Option<&str>, crew: Option<&str>| {
+            changes(json!({
+                "crews": [{"name": "C3", "vessel": vessel}],
+                "people": [{"name": "ada", "full_name": "Ada", "role": "technician", "crew": crew}],
+            }))
+        };
+        let held = rows(Some("v1"), Some("C3")).amendment(None).unwrap();
+        assert_eq!(rows(None, None).amendment(Some(&held)).unwrap(), held);
+        let cleared = rows(Some("none"), Some("NONE")).amendment(Some(&held)).unwrap();
+        assert_eq!((&cleared.crews[0].vessel, &cleared.people[0].crew), (&None, &None));
+        assert!(rows(None, Some("C3")).amendment(None).is_err());
+        assert!(rows(Some("v1"), None).amendment(None).is_err());
+    }
+}

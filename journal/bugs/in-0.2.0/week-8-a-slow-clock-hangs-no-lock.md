@@ -1,0 +1,13 @@
+# week-8: a slow clock hangs no lock
+
+**Found by** an independent tester of a first week's use.
+
+**How it showed.** A laptop five minutes slow could not sign a lock or a lockout.
+
+**Cause.** The check of a draft's date spared only retractions.
+
+**Fix.** It spares all that protects.
+
+**Test.** `week_cases.a_lock_goes_on_from_a_laptop_whose_clock_is_slow`.
+
+**Cost.** None.
