@@ -1,11 +1,13 @@
-# clients-9: a NOT isolated that is refused is called final if its key was used before
+# clients-9: a refused NOT isolated is called final
 
-Found by an independent tester of the clients and connectors.
+**Found by** an independent tester of the clients.
 
-**How it showed.** Ada signs NOT isolated away from the platform, under her work order's idempotency key, and a supervisor later answers it. The command is run there again with that idempotency key and no `--key`. It prints `final: … NOT isolated` and exits 0. Nothing was proposed: the turbine is safe to board, with a permit and no alarm. Under a new key it is REFUSED, and says to sign.
+**How it showed.** An unsigned NOT isolated, away from the platform and under the idempotency key of one that had been answered, exited 0 as `final`. The turbine stayed safe.
 
-**Cause.** `save`, in `api/decisions.rs`, swallows the refusal of a renewal, and answers 202 with the first's record and no `renewal`. A client can't tell that from a first try that is already final.
+**Cause.** The node swallowed the refusal of a renewal, and answered with the first's record.
 
-**Open.** The refusal could be given, at least if the first has been answered since.
+**Fix.** It does so only while the turbine is still barred. Otherwise it gives the refusal.
 
-**Case.** `clients_cases.refused_not_isolated_is_called_final`.
+**Test.** `clients_cases.refused_not_isolated_is_called_final`.
+
+**Cost.** Such a repeat gets 409, and not the first's record. `GET /v1/decisions?key=KEY` still gives that.

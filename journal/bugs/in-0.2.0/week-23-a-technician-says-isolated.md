@@ -10,4 +10,4 @@
 
 **Test.** `week_cases.a_technician_leaves_out_no_longer`, `a_technicians_key_and_a_persons_token_do_not_give_the_platforms_word`.
 
-**Cost.** People's tokens must be issued again. 0.2.0 can't read a file with that role, so `roll-back` refuses while there is one.
+**Cost.** People's tokens must be issued again.

@@ -178,6 +178,7 @@ impl Scrape {
             let cause = match alarm.kind {
                 // A first word that is still to come must not hide a NOT isolated.
                 AlarmKind::NotIsolated => json!(barred.contains(&alarm.turbine)),
+                AlarmKind::Unheeded => json!([alarm.turbine, alarm.since]),
                 AlarmKind::StrayLock => json!(alarm.people),
                 _ => json!(alarm.vessel),
             };

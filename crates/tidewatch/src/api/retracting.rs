@@ -41,10 +41,25 @@ pub async fn retract(
             await_renewal(api, renewal).await;
             Ok((first, Some(renewal)))
         }
-        // The turbine is no longer this node's to speak for.
-        (Some(first), Err(WriteError::Refused(ProposeError::Refused(_)))) => Ok((first, None)),
+        // The turbine is no longer this node's to speak for, so the first will do only while it stands.
+        (Some(first), Err(WriteError::Refused(ProposeError::Refused(_))))
+            if is_barred(api, request.clone()).await? =>
+        {
+            Ok((first, None))
+        }
         (_, saved) => Ok((saved?, None)),
     }
+}
+
+async fn is_barred(api: &Api, request: Request) -> Result<bool, WriteError> {
+    let look = api.node.with(move |node, _, _| {
+        let ledger = node.ledger();
+        ledger.scope(&request).turbine.is_some_and(|name| match ledger.lockout_on(&name) {
+            Some(lockout) => lockout.is_barred(),
+            None => ledger.is_retracted(&name),
+        })
+    });
+    Ok(look.await?)
 }
 
 /// For a client that takes the first's `final` for that of its repeat.

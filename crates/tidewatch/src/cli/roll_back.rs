@@ -10,7 +10,6 @@ use tidewatch_ledger::Succession;
 use super::print;
 use crate::clock::Clock;
 use crate::disk::version;
-use crate::folder::tokens::{Role, Tokens};
 use crate::folder::{Folder, Lock};
 use crate::run::rotation;
 use crate::{release, runtime};
@@ -41,11 +40,6 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         in_force <= rules,
         "the fleet has brought in rules {in_force}, which the release before lacks, so there is no \
          way back. Nothing was changed"
-    );
-    let tokens = Tokens::at(folder.path()).list().unwrap_or_default();
-    ensure!(
-        tokens.iter().all(|it| it.role != Role::Person),
-        "the release before could read no token while one has the role `person`. Revoke those. Nothing was changed"
     );
     if !args.despite_confirmation {
         rotation::resume(&folder)?;

@@ -101,6 +101,11 @@ impl Handle {
         answer.await.map_err(|Stopped| WriteError::Stopped)?.map_err(WriteError::Refused)
     }
 
+    /// The decision that this request has already become, under this key.
+    pub async fn repeated(&self, key: String, request: Request) -> Result<Option<Hash>, Stopped> {
+        self.call(Some(key), move |runtime, _, it| runtime.node.repeated(&it?, &request)).await
+    }
+
     /// Runs `read` on the archive's thread. It finds all that the node had ordered before this call.
     pub async fn archive<T: Send + 'static>(
         &self,
