@@ -639,12 +639,15 @@ def stuck_story(site, saw_false=True, earlier_lockout=False, retracts=True):
         site.must("lockout", "T042", *SAM, node="p001")
         until("the plant's word", lambda: site.get("/v1/lockouts/T042")["lockout"]["isolation"])
     if retracts:
-        site.must("isolated", "T042", "--no-longer", node="p001")
+        # The ledger itself would keep the plant from answering a person's.
+        token = site.token("script", "telemetry")
+        said = json.loads(site.call("POST", "/v1/turbines/T042/isolation", {"isolated": False}, token=token)[1])
+        until("its verdict", lambda: site.get(f"/v1/decisions/{said['id']}")["status"] == "final")
     if earlier_lockout:
         site.must("release", "T042", *SAM, node="p001")
     site.crew_sent("T042", "C3")
     if retracts:
-        holds, words = edges.stays_unsafe(site, "an operator said NOT isolated before the lockout, and the boolean has not changed. Then")
+        holds, words = edges.stays_unsafe(site, "a script said NOT isolated before the lockout, and the boolean has not changed. Then")
         if not holds:
             return holds, words
         before = len(site.plants_retractions("T042"))

@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 
+import bridges
 import edges
 from edges import until, within
 
@@ -119,6 +120,26 @@ def a_person_says_not_isolated_on_a_lost_disk_in_a_stall(site):
         process.send_signal(signal.SIGCONT)
     reporter = within(90, lambda: site.get("/v1/lockouts/T042", "p003")["lockout"]["reported_by"])
     return expect(("it is pending", code, 4), ("once the fleet is back, who has said it", reporter, "dag"))
+
+
+@case
+def a_not_isolated_that_the_order_refuses_is_an_alarm_until_it_is_said_again(site):
+    isolated(site)
+    bridges.cut(site, "p004")
+    site.must("register", "revoke", "dag", *keys("cat"), node="p002")
+    time.sleep(2)
+    code, _ = site.command("isolated", "T042", "--no-longer", *keys("dag"), "--wait", 0, node="p004")
+    bridges.heal()
+    is_raised = lambda: bool(within(60, lambda: alarms(site) == ["unheeded"]))
+    checks = [("it is pending", code, 4), ("after the cut, the alarm", is_raised(), True)]
+    for node in site.nodes:
+        site.end(node)
+        site.start(node)
+        site.await_live(node)
+    checks.append(("after a restart", is_raised(), True))
+    site.must("isolated", "T042", "--no-longer", *keys("ada"), node="p002")
+    within(10, lambda: alarms(site) == ["not_isolated"])
+    return expect(*checks, ("once Ada has said it", alarms(site), ["not_isolated"]))
 
 
 @case

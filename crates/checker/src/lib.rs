@@ -148,6 +148,32 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
         require(stands, "a permit rests on a word that stands")
     }
 
+    /// Whether things stand as if this step had been taken, so that it is too late to withdraw it.
+    pub fn is_done(&self, step: &Step<Id, Who>) -> bool {
+        let sent = |id: &Id| self.live.values().flat_map(|it| &it.dispatch).find(|it| it.id == *id);
+        let is_held_by = |id, who| self.live.get(id).is_some_and(|it| Some(&it.holder) == who);
+        match step {
+            Step::LockOff { lock } => {
+                self.live.values().flat_map(|it| &it.locks).all(|it| it.0 != *lock)
+            }
+            Step::Clear { dispatch } | Step::Relieve { dispatch, .. } => sent(dispatch).is_none(),
+            Step::Release { lockout } => !self.live.contains_key(lockout),
+            Step::Dispatch { lockout, crew } => {
+                self.live.get(lockout).iter().flat_map(|it| &it.dispatch).any(|it| it.crew == *crew)
+            }
+            Step::Handover { grant, to } => {
+                is_held_by(grant, Some(to)) || sent(grant).is_some_and(|it| it.by == *to)
+            }
+            Step::Override { lockout, remove, to, .. } => {
+                self.live.get(lockout).is_none_or(|live| {
+                    remove.iter().any(|person| live.locks.iter().all(|it| it.1 != *person))
+                        || remove.is_empty() && is_held_by(lockout, to.as_ref())
+                })
+            }
+            _ => false,
+        }
+    }
+
     fn is_of(&self, person: &Who, crew: &str) -> bool {
         self.crews.iter().any(|(it, own)| it == person && own == crew)
     }

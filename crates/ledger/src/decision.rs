@@ -214,6 +214,10 @@ impl Decision {
         matches!(self, Decision::Restore(_) | Decision::Void(_) | Decision::Doubt(_))
     }
 
+    pub fn sets_time(&self) -> bool {
+        matches!(self, Decision::Motion(it) if matches!(it.motion.act, Act::SetTime { .. }))
+    }
+
     /// Granting it can put nobody in danger, whoever asked.
     pub fn protects(&self) -> bool {
         match self {

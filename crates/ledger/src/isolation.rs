@@ -74,11 +74,13 @@ impl Lockout {
     /// People's word comes first, since it holds while the platform is silent. So every permit names
     /// a proving for as long as that lasts, and none outlasts it. Only a later word gives another.
     pub fn basis(&self, now: Timestamp) -> Option<Basis> {
-        let is_outlasted =
-            |it: &ProvedDead| self.isolation.as_ref().is_some_and(|word| word.said > it.until);
-        self.basis_by_rules_6(now).filter(|basis| {
-            basis.until().is_some() || self.proved_dead.as_ref().is_none_or(is_outlasted)
-        })
+        self.basis_by_rules_6(now).filter(|it| it.until().is_some() || !self.rests_on_a_proving())
+    }
+
+    /// It has been proved dead, and has had no word since that lapsed.
+    pub(crate) fn rests_on_a_proving(&self) -> bool {
+        let said = self.isolation.as_ref().map(|word| word.said);
+        self.proved_dead.as_ref().is_some_and(|it| said <= Some(it.until))
     }
 
     fn basis_by_rules_6(&self, now: Timestamp) -> Option<Basis> {

@@ -12,8 +12,8 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, Owner, PROVED_DEAD_MAX, PersonalSignature,
-    Retracted, VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, Doubt, KeyHash, Once, Owner, PROVED_DEAD_MAX,
+    PersonalSignature, Retracted, Turbine, VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
@@ -32,6 +32,8 @@ const WITHDRAWAL_BYTES_MAX: usize = 768;
 /// A change of the register can be made in parts, so it need not make an event heavy.
 const CHANGE_BYTES_MAX: usize = REQUEST_BYTES_MAX - WITHDRAWAL_BYTES_MAX;
 pub const REASON_BYTES_MAX: usize = 512;
+/// Every letter of it is part of the rules.
+const LOST_BAR: &str = "said to be NOT isolated before the refounding";
 const EXPIRY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,31 @@ impl Request {
     pub fn by_hand(mut self) -> Request {
         self.consent.get_or_insert_default();
         self
+    }
+
+    /// A motion that sets the time is dated by the machine's own clock, which has been put right.
+    /// Its proposal's date is by the fleet's time.
+    pub fn dated_by(mut self, clock: Timestamp) -> Request {
+        if self.decision.sets_time() {
+            self.consent = Some(Consent { at: clock, ..Consent::default() }.into());
+        }
+        self
+    }
+
+    /// A survivor's word that a person's retraction stood on this turbine, in what a refounding left
+    /// out. Rules 6 take it for a doubt of the row, which stops work there too.
+    pub fn of_a_lost_bar(row: Turbine, person: &str) -> Request {
+        let operator = &person[..person.floor_char_boundary(NAME_BYTES_MAX)];
+        let request = Request::by(operator, Decision::Doubt(Doubt::Turbine(row).into()));
+        Request { reason: Some(LOST_BAR.into()), ..request }
+    }
+
+    /// Its turbine, if it is such a word.
+    pub fn lost_bar(&self) -> Option<&String> {
+        let Decision::Doubt(doubt) = &self.decision else { return None };
+        let is_one =
+            matches!(**doubt, Doubt::Turbine(_)) && self.reason.as_deref() == Some(LOST_BAR);
+        is_one.then(|| doubt.name())
     }
 
     /// Whether it is a person's retraction, signed or not. No plant can answer one.

@@ -187,6 +187,11 @@ pub enum Refusal {
     AnothersWord { member: String },
     #[error("it may be an earlier try at something that its signer has withdrawn; sign again")]
     SignerTookBack,
+    #[error(
+        "what it would stop has been done by another request, or what that was about has ended. \
+         See what stands now"
+    )]
+    DoneOtherwise,
 }
 
 impl Refusal {
@@ -240,7 +245,7 @@ impl Refusal {
             Refusal::Superseded => "superseded",
             Refusal::Withdrawn => "withdrawn",
             Refusal::TakenBack | Refusal::SignerTookBack => "taken_back",
-            Refusal::TooLate { .. } => "too_late",
+            Refusal::TooLate { .. } | Refusal::DoneOtherwise => "too_late",
             Refusal::NotWithdrawable => "not_withdrawable",
             Refusal::KeyReplaced => "key_replaced",
             Refusal::DatedAhead => "dated_ahead",

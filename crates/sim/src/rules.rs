@@ -76,13 +76,20 @@ impl Rules {
             };
             require(is_not_its_to_say, "a retraction always stands")?;
         }
-        if let (Decision::Withdraw(_), Some(refusal)) = (proposal.decision(), &entry.refusal) {
+        if let (Decision::Withdraw(enclosed), Some(refusal)) = (proposal.decision(), &entry.refusal)
+        {
             use Refusal::*;
             // The last three are for what a captured node has spoilt, or a second withdrawal.
             let has_cause = matches!(
                 refusal,
                 TooLate { .. } | NotAMember | NotWithdrawable | NotOwner | SignatureUsed
             );
+            let is_done = |proposal| {
+                let step = step(&Entry { proposal, ..entry.clone() }, false, self.time);
+                step.is_none_or(|it| self.lockouts.is_done(&it))
+            };
+            let has_cause =
+                has_cause || *refusal == DoneOtherwise && enclosed.open().is_some_and(is_done);
             require(has_cause || !was_signed, "a withdrawal that comes first stands")?;
         }
         if let Decision::Retraction(retracted) = proposal.decision() {

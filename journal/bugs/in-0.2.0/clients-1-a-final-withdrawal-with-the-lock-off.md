@@ -6,6 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `Ledger::effect` calls a withdrawal `too_late` only if that very proposal or signature is spent. It does not look at whether the same thing has been done by another try.
 
-**Open.** A withdrawal could be `too_late` if the grant that it would keep has ended. Clears, releases, reliefs and overrides take the same path. A handover keeps its grant's id, and needs a check of its own.
+**Fix.** Under rules 7 the order refuses a withdrawal as `too_late` if things stand as if its request had been granted. That goes for lock-offs, clears, releases,
+reliefs, dispatches, handovers, overrides, holds and enrolments. It still voids the signer's tries, since the ledger can't tell an ended grant from one that a liar keeps back.
+`authority::a_withdrawal_is_too_late_once_another_try_has_done_the_same` has the kinds.
 
 **Case.** `clients_cases.withdrawal_is_final_though_the_lock_is_off`.

@@ -9,7 +9,8 @@ there. A pending lock under her new key is refused too, and `adopt` does not lis
 **Cause.** `Node::migrate` restores grants from the survivor's ledger, but a retraction only by forwarding its proposal. That is refused as `bad_signature`, or
 dropped if `forward_of` does not know the node's key. An entry that lies in a gap is missed too.
 
-**Open.**
+**Fix.** The survivor brings each person's bar from its ledger, once for each turbine, as it brings doubts. Under rules 6 that puts the row in doubt instead.
+It costs a second retraction where the first is carried over too. What was only *pending* under a key that is left out is still refused: a retraction then raises `unheeded`.
 
 **Cases.** `tools_cases.a_dark_survivor_restores_a_retraction_under_a_persons_new_key`,
 `tools_cases.a_dark_survivor_restores_a_retraction_from_a_node_with_a_new_key`,

@@ -7,6 +7,6 @@ p2 is only behind, but `adopt --abandon-later-decisions` says "its order is not 
 
 **Cause.** `has_another_order` takes an entry of the tail for backdated if it is older than the survivor's agreed time, though that time has been set back since.
 
-**Open.**
+**Fix.** An entry is not taken for backdated if a setting of the time that this node missed comes before it.
 
 **Case.** `tools_cases.a_dark_survivor_that_missed_a_fall_of_the_time_adopts`.

@@ -7,6 +7,6 @@ Found by an independent tester of the operator's tools. It has the cause of [ver
 **Cause.** `Fall::redate` moves a deadline only if its grant is dated after the new time. So it misses every crew that has been out for longer than the
 correction.
 
-**Open.**
+**Fix.** See [verdict-3](verdict-3-setting-the-time-moves-deadlines.md).
 
 **Case.** `tools_cases.setting_the_time_does_not_put_off_a_crew_that_has_long_been_out`.

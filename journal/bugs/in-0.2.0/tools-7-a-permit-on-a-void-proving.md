@@ -8,6 +8,6 @@ dead by sam, countersigned by cat".
 **Cause.** A permit shows the entry at `changed_at`, which `Lockouts::redate` leaves alone, as in tools-2. `api/permits.rs` does not hold that entry's basis
 against the present one.
 
-**Open.**
+**Fix.** Under rules 7 a turbine whose proving a setting ends needs a word. Under any rules, no permit is given on another basis than the present one.
 
 **Case.** `tools_cases.no_new_permit_rests_on_a_proving_that_setting_the_time_has_voided`.

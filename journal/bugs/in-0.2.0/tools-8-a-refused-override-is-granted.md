@@ -8,6 +8,6 @@ ends the lockout.
 **Cause.** `Ledger::would_spend` is false for a motion that has lapsed. So its node turns it away, and `Membership::use_up`, which would remember the refusal,
 never sees it.
 
-**Open.**
+**Fix.** The node signs a lapsed motion whose approvals hold, so the order refuses it for good. It costs an entry, and the answer is 202 and then `refused`.
 
 **Case.** `tools_cases.a_motion_that_was_refused_as_lapsed_stays_so_when_the_time_is_set`.

@@ -7,6 +7,6 @@ Found by an independent tester of the operator's tools.
 **Cause.** `Work::rule` and `Work::lockout` count `due_in` afresh from the restore, and `Hold::is_like` takes that grant for the same. A dispatch that has
 expired becomes a hold, and keeps its date.
 
-**Open.**
+**Fix.** Under rules 7 a grant that is restored is due no later than it was at the survivor.
 
 **Case.** `tools_cases.a_crew_that_is_restored_stays_overdue`.

@@ -100,6 +100,17 @@ class Turbines:
         turbine, aboard = self.lockouts.get(lockout, {}).get("turbine"), self.crew_at(lockout) or {}
         return turbine, entry["crew"] if entry["kind"] in ("dispatch", "relieve") else aboard.get("crew")
 
+    def has_done(self, request):
+        """Whether things stand as if it had been granted."""
+        kind, id = request.get("kind"), self.lockout_of(request)
+        if id not in self.lockouts:
+            return kind in (*FREEING, "relieve")
+        if kind == "dispatch":
+            return plain((self.crew_at(id) or {"crew": ""})["crew"]) == plain(request["crew"])
+        if request.get("remove"):
+            return bool(set(request["remove"]) - self.locks_at(id).keys())
+        return kind in ("handover", "override") and self.lockouts[id]["owner"] == request.get("to")
+
     def objection_to_word(self, entry, lockout):
         if not self.has_register:
             is_anothers = lockout.get("word") and lockout["giver"] not in {entry["author"], *self.out}
@@ -220,6 +231,10 @@ def replay(history):
     yield None, turbines
 
 
+def began_on_older_rules(history):
+    return any(one["kind"] == "rules" for one in history.order.values())
+
+
 def signature_was_spent(history, reason, entry=None):
     """A person signs once for each millisecond, and only so many later signatures may overtake one.
     With no entry, the request was turned away, and its twin may have been pending."""
@@ -232,11 +247,10 @@ def signature_was_spent(history, reason, entry=None):
     twins = set().union(*(reasons for reasons in drafts.values() if reason in reasons))
     overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs) if entry else 0
     # Rules 6 gave this code for a try that went with a withdrawal too.
-    is_of_rules_6 = any(one["kind"] == "rules" for one in history.order.values())
     return (
         any(one["reason"] in twins for one in theirs)
         or overtaking >= OVERTAKING_SIGNATURES_MAX
-        or (is_of_rules_6 and signer_took_back(history, reason, entry))
+        or (began_on_older_rules(history) and signer_took_back(history, reason, entry))
     )
 
 
@@ -253,7 +267,9 @@ def protects(request):
 def withdraws_its_like(history, entry, reason):
     """The entry takes back the same kind of request on the same grant, and the node that drafted this may not have known."""
     call, target = history.asked[reason], history.by_id.get(entry.get("decision"), {})
-    if (entry["kind"], entry["status"]) != ("withdraw", "final") or target.get("reason") not in history.asked:
+    # One that is too late only for another request's sake voids its like too.
+    is_first = entry["code"] in (None, "too_late") and target.get("position", 0) > entry["position"]
+    if entry["kind"] != "withdraw" or not is_first or target.get("reason") not in history.asked:
         return False
     body, fields = history.asked[target["reason"]].body, ("kind", "lockout", "dispatch", "lock", "grant", "isolated")
     is_alike = all(body.get(field) == call.body.get(field) for field in fields)
@@ -352,6 +368,11 @@ def personal_rules_hold(history):
 @check("D11")
 def withdrawals_are_exact(history):
     """Of a proposal and its withdrawal the first stands, and nothing else is called withdrawn."""
+    done = {
+        entry["position"]
+        for entry, turbines in replay(history)
+        if entry and entry["kind"] == "withdraw" and turbines.has_done(history.by_id.get(entry["decision"], {}))
+    }
     for position, entry in history.order.items():
         if entry["kind"] == "withdraw":
             history.examined += 1
@@ -363,7 +384,9 @@ def withdrawals_are_exact(history):
                 yield f"position {position} withdraws {target or entry['decision']}"
             elif entry["status"] == "final" and not set(askers(entry)) & set(askers(target)):
                 yield f"position {position} withdraws another's {target}"
-            elif entry["code"] == "too_late" and target.get("position", position) >= position:
+            elif entry["status"] == "final" and position in done and not began_on_older_rules(history):
+                yield f"position {position} withdraws what another request had done: {target}"
+            elif entry["code"] == "too_late" and position not in done and target.get("position", position) >= position:
                 yield f"position {position} is too late for {target or entry['decision']}, which was not before it"
             elif entry["code"] == "not_withdrawable" and not history.happened("liar", entry["author"]):
                 yield f"position {position} could not withdraw {target or entry['decision']}"

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestamp};
 
+use super::time::Setting;
 use super::{LEAD_MAX, Ledger};
 use crate::edition::Edition;
 use crate::membership::Membership;
@@ -20,7 +21,7 @@ pub(super) enum Effect {
     Membership(Membership),
     Vouch(Vouch),
     Announce(Rules),
-    SetTime(Timestamp),
+    SetTime(Setting),
     /// With the id of its hold. What it encloses is judged in the next entry.
     Restore(Hash),
     /// The proposal that it encloses is refused, in the next entry.
@@ -50,7 +51,7 @@ impl Ledger {
             let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
             dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max)
         } else {
-            self.set_time(self.agreed_time);
+            self.set_time(Setting::at(self.agreed_time), Edition::of(self.roster()));
             self.agreed_time
         };
         let (before, mut entries) = (self.begin_head(time), Vec::new());
@@ -214,7 +215,7 @@ impl Ledger {
     }
 
     fn end_head(&mut self, before: &Arc<Roster>) {
-        let time_set = self.time_to_set.take().map(|to| self.set_time(to));
+        let time_set = self.time_to_set.take().map(|to| self.set_time(to, Edition::of(before)));
         // Rounds that are under way carry the old time.
         if self.roster() != before || time_set.is_some() {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
@@ -245,6 +246,15 @@ impl Ledger {
         let mut verdict = self.judge(&case, proposal);
         if forwarded_by.is_some() && !proposal.decision().protects() {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
+        }
+        // Only the order can say this, since a node that is behind may not know the grant at all. It
+        // voids the signer's tries all the same: a liar may be keeping that grant back.
+        if let Some(withdrawn) = enclosed.as_ref().filter(|_| verdict.is_ok())
+            && case.edition >= Edition::Rules7
+            && self.work.is_done(withdrawn.decision())
+        {
+            self.work.heed_withdrawal(&case, withdrawn, forwarded_by.is_some());
+            verdict = Err(Refusal::DoneOtherwise);
         }
         let is_granted = verdict.is_ok();
         let bars = match forwarded_by {
@@ -491,7 +501,9 @@ impl Ledger {
             }
             Act::Override { grant } => work.end(grant.id),
             Act::Register(amendment) => return work.amend(amendment, case).map(Effect::Work),
-            &Act::SetTime { to } => return Ok(Effect::SetTime(to)),
+            &Act::SetTime { to } => {
+                return Ok(Effect::SetTime(Setting::of(to, case.request, case.time)));
+            }
             act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };
         change.map(work::Change::Lockouts).map(Effect::Work)

@@ -44,7 +44,7 @@ pub struct Ledger {
     pub(crate) under_rules_5: Option<Arc<[Vec<u8>; 2]>>,
     /// Only while a head is judged: the time that a motion in it has set.
     #[serde(skip)]
-    time_to_set: Option<Timestamp>,
+    time_to_set: Option<time::Setting>,
 }
 
 impl Ledger {
@@ -159,6 +159,11 @@ impl Ledger {
     /// Its next lockout will need a word, whatever the register says.
     pub fn is_retracted(&self, turbine: &str) -> bool {
         self.work.lockouts.is_retracted(turbine)
+    }
+
+    /// Each turbine that has a bar, with the person whose that is.
+    pub fn bars(&self) -> impl Iterator<Item = (&String, Option<String>)> {
+        self.work.lockouts.bars()
     }
 
     /// The locks that are not where their owners were sent, by turbine.

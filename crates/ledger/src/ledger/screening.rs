@@ -113,14 +113,22 @@ impl Ledger {
 
     /// The lockouts whose word a proposal would take back, if it is a retraction that would be granted.
     pub fn would_retract(&self, proposal: &Proposal) -> Vec<&Lockout> {
-        let (Decision::Retraction(it), author) = (proposal.decision(), proposal.author()) else {
+        let decision = proposal.decision();
+        if !matches!(decision, Decision::Retraction(_) | Decision::Doubt(_))
+            || self.ensure_member(proposal.author(), decision).is_err()
+        {
             return Vec::new();
-        };
-        let turbines = self.ensure_member(author, proposal.decision());
+        }
         let crypto = &Crypto::new(self.fleet);
         let case = self.case(crypto, self.roster(), proposal);
-        let turbines = turbines.and_then(|_| self.work.readings(it, &case));
-        turbines.iter().flatten().filter_map(|turbine| self.lockout_on(turbine)).collect()
+        let turbines = match decision {
+            Decision::Retraction(it) => self.work.readings(it, &case).unwrap_or_default(),
+            Decision::Doubt(it) if self.work.first_of(it, &case).is_some() => {
+                Vec::from_iter(case.lost_bar().cloned())
+            }
+            _ => Vec::new(),
+        };
+        turbines.iter().filter_map(|turbine| self.lockout_on(turbine)).collect()
     }
 
     /// The lockouts that a proposal may yet put a hold on, if it is a restore that would be granted.
@@ -145,23 +153,24 @@ impl Ledger {
         request: &Request,
         made: Timestamp,
     ) -> Result<Vec<Signer>, Refusal> {
-        self.ensure_may_ask(author, request, made)?;
+        self.ensure_may_ask(author, request, made.max(self.agreed_time))?;
         self.screen_newcomer(author, request, made)
     }
 
     /// Whether this is a motion whose approvals the order would spend, whatever its verdict.
-    pub fn would_spend(&self, author: MemberId, request: &Request, made: Timestamp) -> bool {
+    pub fn would_spend(&self, author: MemberId, request: &Request) -> bool {
+        // One that has lapsed must stay so if the time is set back, which only the order can see to.
         matches!(request.decision, Decision::Motion(_))
-            && self.ensure_may_ask(author, request, made).is_ok()
+            && self.ensure_may_ask(author, request, Timestamp::default()).is_ok()
     }
 
     fn ensure_may_ask(
         &self,
         author: MemberId,
         request: &Request,
-        made: Timestamp,
+        time: Timestamp,
     ) -> Result<(), Refusal> {
-        let (crypto, time) = (&Crypto::new(self.fleet), made.max(self.agreed_time));
+        let crypto = &Crypto::new(self.fleet);
         self.ensure_member(author, &request.decision)?;
         if let Decision::Motion(approved) = &request.decision {
             self.membership.check_approvals(

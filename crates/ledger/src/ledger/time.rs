@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Timestamp};
 
 use super::Ledger;
-use crate::Decision;
+use crate::edition::Edition;
+use crate::{CLOCK_ERROR_MAX, Decision, Request};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -36,19 +37,48 @@ impl Settings {
     }
 }
 
+/// A grant that would be older than this was given before the time went wrong.
+const WORK_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// What a motion sets the time to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Setting {
+    pub to: Timestamp,
+    /// The right time when it is passed. `to` is as old as the stewards' draft.
+    now: Timestamp,
+}
+
+impl Setting {
+    pub fn at(to: Timestamp) -> Setting {
+        Setting { to, now: to }
+    }
+
+    /// Its node's clock tells how long the stewards took, unless that is as wrong as the fleet's time.
+    pub fn of(to: Timestamp, request: &Request, agreed: Timestamp) -> Setting {
+        let Decision::Motion(approved) = &request.decision else { return Setting::at(to) };
+        let latest = approved.motion.lapses.min(agreed.before(CLOCK_ERROR_MAX));
+        let now = Some(request.intended(to)).filter(|it| (to..=latest).contains(it));
+        Setting { to, now: now.unwrap_or(to) }
+    }
+}
+
 /// A fall of the agreed time.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Fall {
     pub to: Timestamp,
+    /// How far the time was ahead.
     by: Duration,
+    pub edition: Edition,
 }
 
 impl Fall {
-    /// Moves a date that was given while the time was wrong, and another that was counted from it.
-    pub fn redate(&self, since: &mut Timestamp, counted: Option<&mut Timestamp>) {
-        if *since > self.to {
-            counted.into_iter().chain([since]).for_each(|it| *it = it.before(self.by));
-        }
+    /// Moves a date that was given while the time was wrong, and a deadline that was counted from it.
+    /// Nothing shows when the time went wrong, so in doubt the deadline comes early and not late.
+    pub fn redate(&self, since: &mut Timestamp, deadline: Option<&mut Timestamp>) {
+        let is_wrong = *since > self.to;
+        let may_be_wrong = is_wrong || self.edition >= Edition::Rules7 && self.by <= WORK_MAX;
+        let dates = deadline.filter(|_| may_be_wrong).into_iter().chain(is_wrong.then_some(since));
+        dates.for_each(|it| *it = it.before(self.by));
     }
 }
 
@@ -64,9 +94,10 @@ impl Ledger {
     }
 
     /// A later time is left to the next head to bring.
-    pub(super) fn set_time(&mut self, to: Timestamp) {
+    pub(super) fn set_time(&mut self, Setting { to, now }: Setting, edition: Edition) {
+        let by = self.agreed_time.since(if edition >= Edition::Rules7 { now } else { to });
         let to = to.min(self.agreed_time);
-        let fall = Fall { to, by: self.agreed_time.since(to) };
+        let fall = Fall { to, by, edition };
         self.agreed_time = to;
         self.work.settings.count += 1;
         let place = (self.order_hash(), self.times_set());

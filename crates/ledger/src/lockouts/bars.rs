@@ -27,6 +27,10 @@ impl Lockouts {
         self.retracted_as.all(turbine).map(|name| self.bar_under(name)).max()
     }
 
+    pub fn bars(&self) -> impl Iterator<Item = (&String, Option<String>)> {
+        self.retracted.iter().map(|name| (name, self.bar_under(name).person))
+    }
+
     fn bar_under(&self, name: &str) -> Bar {
         Bar { person: self.reported.get(&self.report_key(name)).cloned() }
     }

@@ -207,9 +207,13 @@ impl Lockouts {
         self.crews.get(crew)?.first().copied()
     }
 
-    /// Nobody can tell how much is left of a proving, so each ends.
+    /// Nobody can tell how much is left of a proving, so each ends. The last permit rests on it, so
+    /// its turbine needs a word.
     pub fn redate(&mut self, fall: Fall) {
         for lockout in self.by_turbine.values_mut() {
+            if lockout.rests_on_a_proving() && fall.edition >= Edition::Rules7 {
+                lockout.doubt();
+            }
             lockout.proved_dead = None;
             fall.redate(&mut lockout.since, lockout.due.as_mut());
             lockout

@@ -158,7 +158,7 @@ impl Lockout {
         self.proved_dead = None;
     }
 
-    fn doubt(&mut self) {
+    pub(super) fn doubt(&mut self) {
         self.isolation.take_if(|word| word.isolated);
         (self.needs_isolation, self.proved_dead) = (true, None);
     }

@@ -170,6 +170,19 @@ impl Lockout {
         Change::Put(Box::new(next))
     }
 
+    pub(crate) fn due_as_soon_as(&self, grant: &Hold) -> Change {
+        let mut next = self.clone();
+        if next.id == grant.id {
+            next.due = next.due.into_iter().chain(grant.due).min();
+        }
+        if let Some((sent, due)) =
+            next.dispatch.as_mut().filter(|it| it.id == grant.id).zip(grant.due)
+        {
+            sent.due = sent.due.min(due);
+        }
+        Change::Put(Box::new(next))
+    }
+
     fn with(&self, edit: impl FnOnce(&mut Lockout)) -> Verdict {
         let mut next = self.clone();
         edit(&mut next);

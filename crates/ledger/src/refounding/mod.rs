@@ -111,7 +111,9 @@ impl Refounding {
         if *checkpoint != Ledger::found(old).checkpoint(Height::default()) {
             self.certificate.verify(&crypto, &attesters)?;
         }
-        if !checkpoint.matches(&self.ledger) {
+        let next = self.ledger.roster();
+        if !checkpoint.matches(&self.ledger) || next.epoch == attesters.epoch && **next != attesters
+        {
             return Err(RefoundingError::WrongLedger);
         }
         let (certified, base) = (self.ledger.roster(), self.base()?);

@@ -12,7 +12,7 @@ use crate::once::retakes::Asker;
 use crate::once::spent::Signed;
 use crate::{
     Approval, Decision, Doubt, Lockout, Owner, Person, PersonalKey, PersonalSignature, Proposal,
-    Refusal, Request, Role, Signer, Void,
+    Refusal, Request, Role, Signer, Void, is_same_name,
 };
 
 enum Authority {
@@ -240,7 +240,36 @@ impl Work {
         Ok(needed)
     }
 
-    /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
+    /// Whether things stand as if this had been granted. People go back up on a final withdrawal, so
+    /// one is too late then, whichever request did it.
+    pub fn is_done(&self, decision: &Decision) -> bool {
+        use Decision::*;
+        let live = decision.cites().and_then(|grant| self.lockouts.around(grant));
+        let is = |owner: &Owner, name| owner.person().is_some_and(|it| is_same_name(it, name));
+        match (decision, live) {
+            (Enrol { person, key }, _) => self
+                .register()
+                .and_then(|it| it.person(person))
+                .is_ok_and(|it| it.key.as_ref() == Some(key)),
+            (LockOff { .. } | Clear { .. } | Release { .. } | Relieve { .. }, None) => true,
+            (EndHold { .. } | Override(_), None) => true,
+            (Dispatch { crew, .. }, Some(live)) => {
+                live.dispatch.as_ref().is_some_and(|it| is_same_name(&it.crew, crew))
+            }
+            (Handover { grant, to }, Some(live)) => {
+                live.as_holds().any(|it| it.id == *grant && is(&it.owner, to))
+            }
+            (Override(order), Some(live)) if order.remove.is_empty() => {
+                order.to.as_ref().is_some_and(|to| is(&live.holder, to))
+            }
+            (Override(order), Some(live)) => {
+                order.remove.iter().any(|person| live.locks.iter().all(|it| it.person != *person))
+            }
+            _ => false,
+        }
+    }
+
+    /// For a withdrawal that holds. Its signer's other signatures of the same go with it.
     /// So do a token's other tries, unless it was forwarded: a thief could void the next key's.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal, is_forwarded: bool) {
         let (decision, withdrawal) = (withdrawn.decision(), (case.id, case.time, case.edition));

@@ -95,6 +95,16 @@ pub(crate) struct Case<'a> {
 }
 
 impl<'a> Case<'a> {
+    /// Who asked, on its node's word.
+    fn token(&self) -> Option<String> {
+        Some(format!("{} at {}", self.request.operator, self.roster.get(self.author)?.name))
+    }
+
+    /// As [`Request::lost_bar`], under rules that know of those.
+    pub fn lost_bar(&self) -> Option<&'a String> {
+        self.request.lost_bar().filter(|_| self.edition >= Edition::Rules7)
+    }
+
     /// For another proposal, at the same place in the order.
     pub fn of(&self, other: &'a Proposal) -> Case<'a> {
         let (id, author, made) = (other.id(), other.author(), other.made());
@@ -291,6 +301,9 @@ impl Work {
         let word = |isolated| Isolation { isolated, by: author, said: time, source: None };
         self.ensure_rows_hold(&request.decision)?;
         let change = match &request.decision {
+            _ if let Some(turbine) = case.lost_bar() => {
+                lockouts.retract(vec![turbine.clone()], word(false), case.token())
+            }
             Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), word(false))),
             Decision::EndHold { hold, .. } => lockouts.end_hold(hold),
             // It was final, and it still does what a lockout is for.
@@ -408,10 +421,11 @@ impl Work {
     /// back one that people have ended.
     pub fn first_of(&self, doubt: &Doubt, case: &Case) -> Option<Hash> {
         let once = doubt.once(case.crypto.fleet());
+        let once = case.lost_bar().map_or(once, |_| Hash::of("lost bar", &once));
         let counts = self.step() > 0
             && doubt.is_in(self.register().ok()?)
             && self.restored.has_room(case.author)
-            && !self.restored.doubts(doubt)
+            && (case.lost_bar().is_some() || !self.restored.doubts(doubt))
             && !self.restored.contains(once);
         counts.then_some(once)
     }
@@ -492,6 +506,9 @@ impl Work {
         for (live, hold) in Vec::from_iter(others).into_iter().chain([(own, hold)]) {
             if !live.as_holds().any(|it| it.is_like(grant) || it == hold) {
                 self.lockouts.make(live.held_by(hold), position, case.edition);
+            } else if live.changed_at == position && case.edition >= Edition::Rules7 {
+                // It has just been granted again, and its time counted afresh.
+                self.lockouts.make(live.due_as_soon_as(grant), position, case.edition);
             }
         }
     }

@@ -60,9 +60,8 @@ impl Work {
     /// Whose it is, unless it is a plant's. With no signature that counts, that is a token at a node.
     fn speaker(&self, it: &Retracted, case: &Case) -> Option<String> {
         self.reporter(it, case).map(|it| it.name.clone()).or_else(|| {
-            let node = &case.roster.get(case.author)?.name;
-            (case.request.is_by_a_person() && case.edition >= Edition::Rules7)
-                .then(|| format!("{} at {node}", case.request.operator))
+            case.token()
+                .filter(|_| case.request.is_by_a_person() && case.edition >= Edition::Rules7)
         })
     }
 

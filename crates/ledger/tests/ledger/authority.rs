@@ -90,3 +90,27 @@ fn many_aims_take_little_room_and_bring_no_try_back() {
     assert_eq!(fleet.submit(1, early), Err(Refusal::SignerTookBack));
     fleet.ask(1, &["sam", "sue"], to_sue).unwrap();
 }
+
+#[test]
+fn a_withdrawal_is_too_late_once_another_try_has_done_the_same() {
+    for kind in 0..6 {
+        let (mut fleet, id, dispatch) = Fleet::at_work();
+        let lock = if kind < 2 { fleet.lock_on(id, "ada") } else { Hash::ZERO };
+        if kind == 5 {
+            fleet.ask(0, &["sam"], Decision::Clear { dispatch }).unwrap();
+        }
+        let (signers, decision) = &[
+            (&["ada"][..], Decision::LockOff { lock }),
+            (&["cat", "cy"], fleet.overriding(&["ada"], None, false)),
+            (&["sam"], Decision::Clear { dispatch }),
+            (&["sam"], Decision::Relieve { dispatch, crew: "C2".into() }),
+            (&["sam", "sue"], Decision::Handover { grant: id, to: "sue".into() }),
+            (&["sam"], Decision::Dispatch { lockout: id, crew: "C2".into() }),
+        ][kind];
+        let first = fleet.signed(1, signers, decision.clone());
+        let withdrawal = Decision::Withdraw(Enclosed::of(&fleet.sign_request(1, first)));
+        let withdrawal = fleet.signed(1, &signers[..1], withdrawal);
+        fleet.ask(2, signers, decision.clone()).unwrap();
+        assert_eq!(fleet.submit(1, withdrawal), Err(Refusal::DoneOtherwise), "{decision:?}");
+    }
+}

@@ -3,7 +3,7 @@
 use tidewatch_fleet::{Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
     Act, Amendment, Crew, Decision, Doubt, Enclosed, Forward, Held, Hold, Ledger, Owner, Proposal,
-    Refusal, Restore, Role, Turbine, Void,
+    Refusal, Request, Restore, Role, Turbine, Void,
 };
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout};
@@ -352,6 +352,24 @@ fn a_liar_that_doubts_every_key_stops_no_protection_and_the_stewards_undo_it() {
     rows.people.retain(|it| it.name != "bo");
     new.enact(Act::Register(rows.into())).unwrap();
     new.ask(0, &["ada"], Decision::LockOff { lock }).unwrap();
+}
+
+#[test]
+fn a_survivor_brings_a_persons_bar_once_and_only_after_a_refounding() {
+    let bring = |fleet: &mut Fleet| {
+        let row = fleet.ledger.register().unwrap().turbine("T002").unwrap().clone();
+        let proposal = fleet.sign_request(SURVIVOR, Request::of_a_lost_bar(row, "ada"));
+        let is_awaited = !fleet.ledger.would_retract(&proposal).is_empty();
+        fleet.order(&[&proposal]);
+        assert_eq!(is_awaited, fleet.live().is_barred());
+        fleet.live().reported_by.clone()
+    };
+    let (mut old, _) = locked_out();
+    assert_eq!(bring(&mut old), None);
+    let mut new = refounded(old);
+    assert_eq!(bring(&mut new).as_deref(), Some("ada at p002"));
+    new.ask(0, &["sam", "cat"], crate::proving_dead::proving(&new, "sam")).unwrap();
+    assert_eq!(bring(&mut new), None);
 }
 
 #[test]

@@ -101,6 +101,29 @@ fn nothing_that_was_granted_meanwhile_lasts_a_year_longer() {
 }
 
 #[test]
+fn a_deadline_moves_by_the_error_however_long_its_crew_was_out_or_the_stewards_took() {
+    let error = MINUTE * 60;
+    for (out_for, stewards_take) in [(10, 0), (200, 0), (10, 300)] {
+        let (mut fleet, ..) = Fleet::at_work();
+        let due = |fleet: &Fleet| fleet.live().dispatch.as_ref().unwrap().due;
+        let right = due(&fleet).before(error);
+        fleet.wait(MINUTE * out_for);
+        let motion = fleet.motion(Act::SetTime { to: fleet.time.before(error) }, &[0, 1]);
+        fleet.wait(MINUTE * stewards_take);
+        fleet.submit(0, Request::by("desk", motion).dated_by(fleet.time.before(error))).unwrap();
+        assert_eq!(due(&fleet), right, "out for {out_for} min, and they take {stewards_take}");
+    }
+}
+
+#[test]
+fn a_turbine_whose_proving_it_ends_needs_a_word() {
+    let (mut fleet, ..) = Fleet::at_work();
+    fleet.ask(0, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
+    fleet.enact(Act::SetTime { to: fleet.time }).unwrap();
+    assert_eq!(fleet.live().basis(fleet.time), None);
+}
+
+#[test]
 fn a_later_time_is_left_for_the_voters_to_bring() {
     let mut fleet = Fleet::of(4);
     fleet.enact(Act::SetTime { to: fleet.time.after(DAY * 365) }).unwrap();

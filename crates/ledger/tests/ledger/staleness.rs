@@ -66,7 +66,7 @@ fn a_person_withdraws_from_any_node_and_the_first_can_not_propose_it_again() {
 }
 
 #[test]
-fn a_withdrawal_that_comes_first_stands_though_its_lock_has_gone_meanwhile() {
+fn a_withdrawal_that_comes_first_is_too_late_if_its_lock_has_gone_meanwhile() {
     let (mut fleet, id, _) = Fleet::at_work();
     let off = Decision::LockOff { lock: fleet.lock_on(id, "ada") };
     let request = fleet.signed(3, &["ada"], off.clone());
@@ -75,7 +75,9 @@ fn a_withdrawal_that_comes_first_stands_though_its_lock_has_gone_meanwhile() {
     let withdrawal = fleet.sign_request(1, request);
     fleet.wait(SECOND);
     fleet.ask(2, &["ada"], off).unwrap();
-    assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+    assert_eq!(fleet.order(&[&withdrawal]), [Err(Refusal::DoneOtherwise)]);
+    fleet.lock_on(id, "ada");
+    assert_eq!(fleet.order(&[&pending]), [Err(Refusal::NoSuchLock)]);
 }
 
 #[test]

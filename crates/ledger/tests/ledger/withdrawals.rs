@@ -202,11 +202,11 @@ fn a_second_try_is_void_though_its_node_kept_the_lock_itself_back() {
     let [shown, kept] = [(); 2].map(|()| fleet.signed(HERE, &["ada"], LockOff { lock: on.id() }));
     let shown = fleet.sign_request(HERE, shown);
     fleet.ledger = real;
-    fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
+    assert_eq!(fleet.ask(THERE, &["ada"], withdraw(&shown)), Err(Refusal::DoneOtherwise));
     for number in 0..50 {
         let his = fleet.signed(HERE, &["bo"], LockOff { lock: Hash([number; 32]) });
         let his = fleet.sign_request(HERE, his);
-        fleet.ask(HERE, &["bo"], withdraw(&his)).unwrap();
+        assert_eq!(fleet.ask(HERE, &["bo"], withdraw(&his)), Err(Refusal::DoneOtherwise));
     }
     assert_eq!(fleet.order(&[&on]), [Ok(on.id())]);
     assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignerTookBack));
@@ -231,7 +231,11 @@ fn so_it_does_however_many_withdrawals_follow_from_its_node() {
     for decision in [release.clone()].into_iter().chain(others) {
         let pending = fleet.sign(0, decision);
         let withdrawal = fleet.sign(0, withdraw(&pending));
-        assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+        let verdicts = match *pending.decision() == release {
+            true => vec![Ok(withdrawal.id()), Err(Refusal::Withdrawn)],
+            false => vec![Err(Refusal::DoneOtherwise)],
+        };
+        assert_eq!(fleet.order(&[&withdrawal]), verdicts);
     }
     assert_eq!(fleet.order(&[&forgotten]), [Err(Refusal::TakenBack)], "the turbine is free");
     fleet.wait(MINUTE);

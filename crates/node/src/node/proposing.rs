@@ -68,7 +68,7 @@ impl Node {
             // Only the order can refuse a motion for good. Turned away here, it could be brought again.
             Err(refusal)
                 if !matches!(refusal, Refusal::AlreadyPending { .. })
-                    && ledger.would_spend(self.me, &request, made) => {}
+                    && ledger.would_spend(self.me, &request) => {}
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {

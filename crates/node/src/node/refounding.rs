@@ -13,7 +13,8 @@ use std::sync::Arc;
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Doubt, Enclosed, Entry, Forward, Hold, Ledger, Lockout,
-    Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
+    Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Retracted, Succession, Void,
+    is_same_name,
 };
 
 use super::Node;
@@ -126,7 +127,8 @@ impl Node {
         new: &Genesis,
     ) -> Result<(), Contradiction> {
         let digest = Refounding::digest(new);
-        if !self.follows_from_trust(refounding) && !self.rests_on_trust(refounding, digest) {
+        if !self.follows_from_trust(refounding) && !self.rests_on_trust(archive, refounding, digest)
+        {
             return Err(Contradiction::Roster(self.sync.trust.roster().epoch));
         }
         // A roster may be final here, with too few left to certify it.
@@ -153,12 +155,21 @@ impl Node {
 
     fn has_another_order(&self, archive: &Archive, draft: &Refounding) -> bool {
         let (ours, height) = (self.ledger(), draft.certificate.checkpoint.height);
-        // This node has seen its own time come with no such entry.
-        let is_backdated =
-            |it: &Entry| it.position > ours.position() && it.agreed_time < ours.agreed_time();
+        // This node has seen its own time come with no such entry, unless it has missed a setting.
+        let is_backdated = |it: &Entry| {
+            it.position > ours.position()
+                && it.agreed_time < ours.agreed_time()
+                && draft.ledger.times_set() <= ours.times_set()
+        };
+        let sets_time = |it: &Entry| {
+            it.position > ours.position()
+                && it.refusal.is_none()
+                && it.proposal.decision().sets_time()
+        };
+        let mut until_set = draft.tail.split_inclusive(sets_time).take(1).flatten();
         archive.contradicts_any(draft.ledger.order(), &draft.tail)
             || (height <= self.agreement.head() && !self.could_follow(&draft.ledger))
-            || draft.tail.iter().any(is_backdated)
+            || until_set.any(is_backdated)
     }
 
     /// Whether this node's ledger could have come from `earlier`. A forger can copy the order's
@@ -166,8 +177,16 @@ impl Node {
     fn could_follow(&self, earlier: &Ledger) -> bool {
         let mut unchanged =
             self.ledger().lockouts().filter(|it| it.changed_at <= earlier.position());
+        // A setting of the time moves every lockout's dates, and ends provings and the words beside them.
+        let was_set = self.ledger().times_set() != earlier.times_set();
+        let undated = |it: &Lockout| {
+            let grants = Vec::from_iter(it.as_holds().map(|it| Hold { due: None, ..it }));
+            (grants, it.retraction, it.reported_by.clone(), it.changed_at)
+        };
+        let is_alike = |ours, theirs| ours == theirs || was_set && undated(ours) == undated(theirs);
         earlier.position() <= self.ledger().position()
-            && unchanged.all(|it| earlier.lockout_on(&it.turbine) == Some(it))
+            && unchanged
+                .all(|it| earlier.lockout_on(&it.turbine).is_some_and(|was| is_alike(it, was)))
     }
 
     /// Whether its chain passes through this node's newest roster, or ends with the very checkpoint
@@ -190,9 +209,10 @@ impl Node {
     }
 
     /// For one from before this node's newest roster, which a survivor that was dark can't have drafted
-    /// again. It must owe nothing to whatever has been replaced since: its chain is this node's, over
-    /// a third of that roster's weight attested under their present keys, and its stewards approved.
-    fn rests_on_trust(&self, refounding: &Refounding, digest: Hash) -> bool {
+    /// again. It must owe nothing to whatever has been replaced since: its chain is this node's, that
+    /// roster's stewards approved, and over a third of its weight attested under their present keys or
+    /// this node's own order bears the ledger out.
+    fn rests_on_trust(&self, archive: &Archive, refounding: &Refounding, digest: Hash) -> bool {
         let (trust, certificate) = (&self.sync.trust, &refounding.certificate);
         let (roster, epoch) = (trust.roster(), certificate.checkpoint.height.epoch);
         let next_roster = |it: &Succession| it.certificate.checkpoint.roster_hash;
@@ -203,8 +223,31 @@ impl Node {
         let (crypto, approvals) = (&self.agreement.crypto, &refounding.approvals);
         epoch < roster.epoch
             && ours.eq(refounding.successions.iter().map(next_roster))
-            && roster.weight_of(&attesters) >= roster.honest_minimum()
+            && (roster.weight_of(&attesters) >= roster.honest_minimum()
+                || self.comes_from(archive, refounding))
             && Approval::suffice(approvals, crypto, &roster.stewards, digest).is_ok()
+    }
+
+    /// Whether this node's own entries lead from that ledger to its own. Any roster would do for that if
+    /// it has been changed since, so it must also be the one of this node's chain.
+    fn comes_from(
+        &self,
+        archive: &Archive,
+        Refounding { ledger, certificate, .. }: &Refounding,
+    ) -> bool {
+        let (ours, mut theirs) = (self.ledger(), ledger.clone());
+        let (roster, epoch) = (ledger.roster(), certificate.checkpoint.height.epoch);
+        let closing = self.sync.trust.chain().closing(epoch).map(|it| &it.certificate.checkpoint);
+        let mut entries = archive.all_after(ledger.position()).0;
+        entries.retain(|it| it.position <= ours.position());
+        for head in entries.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
+            theirs.replay(&self.agreement.crypto, head[0].agreed_time, head);
+        }
+        (roster.epoch == epoch || closing.is_some_and(|it| it.names(roster)))
+            && theirs.order() == ours.order()
+            && theirs.register() == ours.register()
+            && theirs.lockouts().eq(ours.lockouts())
+            && theirs.bars().eq(ours.bars())
     }
 
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
@@ -342,7 +385,8 @@ impl Node {
         // A proof may not hold there. If it does, the doubt of its key leaves no entry.
         let doubts =
             doubts.into_iter().map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
-        let requests = restores.into_iter().map(asking).chain(voids).chain(doubts);
+        let bars = lost_bars(base, &last);
+        let requests = restores.into_iter().map(asking).chain(bars).chain(voids).chain(doubts);
         for (sequence, request) in (0..).zip(requests.chain(self.heard_of(&last))) {
             let origin = Origin { author: self.me, start, sequence };
             again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
@@ -376,6 +420,27 @@ impl Node {
         heard.sort_by_key(|it| it.origin());
         heard.into_iter().map(|it| it.request().clone()).collect()
     }
+}
+
+/// The bars that stand in `last` and are news to `base`. Their retractions are carried over too, but may
+/// not count: a key that signed one may be left out, or its node removed since. A plant's needs no
+/// bringing where a register names its platform, since the refounding asks that for a new word.
+fn lost_bars(base: &Ledger, last: &Ledger) -> Vec<Request> {
+    let known = BTreeSet::from_iter(base.bars());
+    let is_lost = |bar @ (turbine, _): &(&String, Option<String>)| {
+        let [then, now] = [base, last].map(|it| it.lockout_on(turbine)?.retraction);
+        !known.contains(bar) || now > then
+    };
+    let bring = |(turbine, person): (&String, Option<String>)| {
+        let plain =
+            Request::by("tidewatch", Decision::Retraction(Retracted::Turbine(turbine.clone())));
+        match (base.register().map(|it| it.turbine(turbine)), person) {
+            (Some(Ok(row)), Some(person)) => Some(Request::of_a_lost_bar(row.clone(), &person)),
+            (_, Some(_)) => Some(plain.by_hand()),
+            (register, None) => register.is_none().then_some(plain),
+        }
+    };
+    last.bars().filter(is_lost).filter_map(bring).collect()
 }
 
 /// With its proposal, if the new fleet can check that and there is room for it.

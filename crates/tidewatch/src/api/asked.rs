@@ -356,7 +356,7 @@ impl Asked {
             expires_in: self.expires_in_s.map(Duration::from_secs),
             due_in: self.due_in_s.map(Duration::from_secs),
             after: None,
-            ..Request::by(operator, decision)
+            ..Request::by(operator, decision).dated_by(crate::clock::wall())
         })
     }
 }

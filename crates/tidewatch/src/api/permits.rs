@@ -74,7 +74,13 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
             let lockout = lockouts::find(node, &given)?;
             match node.isolation(now)(lockout) {
                 _ if node.boardable(now)(lockout) => {
-                    Ok((lockout.changed_at, node.alarm_time(now), node.ledger().permitted(lockout)))
+                    let time = node.alarm_time(now);
+                    Ok((
+                        lockout.changed_at,
+                        time,
+                        lockout.basis(time),
+                        node.ledger().permitted(lockout),
+                    ))
                 }
                 known if known.allows_boarding() => Err(not_safe()),
                 other if other.is_awaited() && Some(Instant::now()) < patience => {
@@ -90,17 +96,17 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
-    let (latest, checked, permitted) = last_change().await?;
+    let (latest, checked, basis, permitted) = last_change().await?;
     if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
     let permit = ledger::Permit::of(*proof);
-    if permit.has_lapsed(checked) {
-        return Err(refusal("the word that its last change rested on has lapsed: give one again"));
-    }
     let (leaf, code) = (permit.leaf.clone(), permit::encode(permit));
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
-    // Rules 6 let the register move someone who has a lock on.
+    // Under rules 6, a setting of the time or a change of the register can outdate its last change.
+    if Some(&boarding.isolated) != basis.as_ref() {
+        return Err(refusal("the word that its last change rested on has ended: give one again"));
+    }
     if let Some(moved) = boarding.people.iter().find(|it| !permitted.contains(it)) {
         return Err(refusal(format!(
             "{moved} has left its crew since its last change. They must take their lock off first"

@@ -161,6 +161,9 @@ fn subject(
             let (person, key) = (Some(void.person), Some(void.key.to_string()));
             Subject { person, key, decision: void.by.id(), ..none }
         }
+        Decision::Doubt(_) if request.lost_bar().is_some() => {
+            Subject { isolated: Some(false), by_hand: Some(true), ..none }
+        }
         Decision::Doubt(doubt) => {
             let (changes, name) = (vec![doubt.in_words()], Some(doubt.name().clone()));
             match *doubt {

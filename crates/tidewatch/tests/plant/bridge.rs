@@ -520,7 +520,8 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         match plant_says {
             Some(word) => say(word),
             None => {
-                _ = decide(&node, json!({"kind": "isolation", "turbine": "T1", "isolated": false}))
+                let anothers = json!({"isolated": false, "bridge": "another"});
+                node.post::<Value>("/v1/turbines/T1/isolation", &anothers).unwrap();
             }
         }
         let retraction = is_ordered(false);

@@ -119,7 +119,7 @@ fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell()
 }
 
 #[test]
-fn a_turbine_answers_its_operators_retraction_only_by_turning_false_and_true_again() {
+fn a_turbine_answers_another_bridges_retraction_only_by_turning_false_and_true_again() {
     let (fleet, address) = (Fleet::live(1), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
     let start = || bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
@@ -133,7 +133,8 @@ fn a_turbine_answers_its_operators_retraction_only_by_turning_false_and_true_aga
     decide(&node, lockout("T042"));
     server.type_line("Isolated true");
     until("the word", is_isolated);
-    decide(&node, json!({"kind": "isolation", "turbine": "T042", "isolated": false}));
+    let anothers = json!({"isolated": false, "bridge": "another"});
+    node.post::<Value>("/v1/turbines/T042/isolation", &anothers).unwrap();
     first.prints("does not answer");
     drop(first);
 
