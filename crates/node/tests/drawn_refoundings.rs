@@ -314,8 +314,10 @@ fn play(seed: u64) -> usize {
         node.check_refounding(archive, &draft, &new.genesis).unwrap();
         let log = node.migrate(archive, &draft, &new.genesis, Box::new(BTreeMap::new()));
         let is_late = history[*seen].0.position() > kept.position();
-        assert!(is_late || log.len() == 1, "one that knows no more brings something");
-        brought.extend(log[1..].iter().map(|it| (member, codec::decode::<Record>(it).unwrap())));
+        let mut records = Vec::from_iter(log[1..].iter().map(|it| codec::decode(it).unwrap()));
+        records.retain(|it| !matches!(it, Record::Watches(_)));
+        assert!(is_late || records.is_empty(), "one that knows no more brings something");
+        brought.extend(records.into_iter().map(|it| (member, it)));
         let later_keys = keys(&history[*seen].0);
         let ended = keys(kept).into_iter().filter(|it| is_late && !later_keys.contains(it));
         let (ended, told) = (Vec::from_iter(ended), node.left_out(archive, kept));
