@@ -170,10 +170,13 @@ impl Node {
 
     /// Takes over what an earlier start [owed](Node::owed_and_unsaved). Each keeps its id.
     pub fn owe_again(&mut self, now: Now, mut owed: Vec<Proposal>, out: &mut Vec<Effect>) {
-        owed.retain(|it| it.author() == self.me && is_retraction(it));
+        owed.retain(|it| {
+            it.author() == self.me && is_retraction(it) && !self.ledger().is_spent(it)
+        });
         for proposal in owed {
             let id = proposal.id();
             self.mend_log(out);
+            self.hear_not_isolated(now, proposal.request(), out);
             self.reopen(proposal, out);
             self.release(now, id);
         }

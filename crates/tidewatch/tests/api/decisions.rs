@@ -395,7 +395,8 @@ fn a_repeat_of_a_retraction_stops_a_word_that_was_on_its_way_and_is_known_to_a_n
     run(&fleet, "lockout T042 --key people/sam.key").exits(0);
     let plain = Caller::operator(&fleet, 0);
     let node = plain.with("Idempotency-Key", "word 17");
-    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T042"});
+    let word =
+        json!({"kind": "isolation", "isolated": false, "turbine": "T042", "bridge": "plant"});
     let first = node.grant(word.clone());
     let id = &plain.get("/v1/lockouts/T042").expect(200)["lockout"]["id"];
     let late =
@@ -505,7 +506,8 @@ fn a_retraction_is_taken_whatever_its_key_was_used_for() {
                 json!({"kind": "isolation", "isolated": true, "lockout": id, "after": after}),
             );
             let node = plain.with("Idempotency-Key", key);
-            let word = node.send("POST", "/v1/turbines/T042/isolation", r#"{"isolated": false}"#);
+            let said = r#"{"isolated": false, "bridge": "plant"}"#;
+            let word = node.send("POST", "/v1/turbines/T042/isolation", said);
             assert_eq!(plain.outcome(&word.expect(202))["status"], "final");
             assert_eq!(live()["isolation"]["isolated"], false, "{key}");
         }
