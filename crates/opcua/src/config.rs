@@ -70,17 +70,24 @@ impl TryFrom<String> for Address {
     fn try_from(text: String) -> Result<Address, Self::Error> {
         let named = text.strip_prefix("nsu=").and_then(|rest| rest.split_once(';'));
         let (namespace, id) = named.map_or((None, &*text), |(uri, id)| (Some(uri.into()), id));
-        let id = id.parse().or(Err("give a node id, as in nsu=urn:example;s=Rotor or ns=2;i=7"))?;
+        let id: NodeId = id.parse().or(Err("give a node id, as in nsu=urn:example;s=Rotor"))?;
+        // The standard fixes only the first two.
+        if namespace.is_none() && id.namespace > 1 {
+            return Err("after a restart, a namespace's number may be another turbine's. \
+                Give its URI from the server's NamespaceArray, as in nsu=urn:example;s=Rotor");
+        }
         Ok(Address { namespace, id })
     }
 }
 
 impl Address {
-    /// A server may number its namespaces differently each time that it starts.
+    /// A server may number its namespaces differently each time that it starts or loads a program, so this
+    /// asks it afresh.
     pub async fn resolve(&self, session: &Session) -> Result<NodeId> {
         let mut id = self.id.clone();
         if let Some(uri) = &self.namespace {
-            id.namespace = session.get_namespace_index(uri).await?;
+            let number = session.read_namespace_array().await?.get_index(uri);
+            id.namespace = number.with_context(|| format!("it has no namespace {uri}"))?;
         }
         Ok(id)
     }

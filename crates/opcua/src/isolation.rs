@@ -1,173 +1,163 @@
-//! A turbine's own word on whether it is isolated.
+//! Reading a turbine's own word on whether it is isolated, for its [`Variable`].
 //!
-//! A boolean names no lockout. So it is read afresh after the lockout was seen, never taken from a
-//! queue: the word is then that the turbine was isolated while that lockout stood.
-//!
-//! Nor does it name a retraction, and one that stays true says nothing new. It answers a retraction
-//! only if it was read to be false after that, and has turned true since. That goes for one from
-//! before the lockout too, which only the order shows. One that stays true does confirm a word that stands,
-//! so a gap or a restart clears by itself.
+//! Any `false` counts, whatever state its server is in, unless it is Bad: a controller that is switched off
+//! reads so. A `true` counts only if it is plainly good, its server runs, and the address named the same
+//! variable before and after it was read.
 
 use std::convert::Infallible;
-use std::time::Instant;
+use std::thread;
 
 use anyhow::Result;
 use opcua::client::Session;
-use opcua::types::{AttributeId, StatusCode, Variant};
-use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Reporter, View, Watch, Word};
-use tidewatch::client::Client;
-use tidewatch_fleet::Hash;
-use tidewatch_ledger::REFOUNDING_STEP;
+use opcua::types::{AttributeId, DataValue, Variant};
+use tidewatch::api::Quality;
+use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Outlets, uptime};
+use tidewatch_bridging::{Heard, Reading, Sight, Speaker, Variable};
 
-use crate::browse;
 use crate::config::Address;
+use crate::{browse, status};
 
 pub struct Follower<'a> {
-    node: &'a Client,
-    watch: &'a Watch,
+    to: &'a Outlets,
     turbine: &'a str,
-    variable: &'a Address,
+    address: &'a Address,
+    variable: Variable,
     word: IsolationWord,
-    answered: Option<Answered>,
-    /// A lockout, and whether the turbine has answered every retraction from before it.
-    earlier: Option<(Hash, bool)>,
-}
-
-/// If the turbine is true now, it has answered every retraction up to here.
-#[derive(Clone, Copy)]
-struct Answered {
-    position: u64,
-    /// The last of them.
-    retraction: Option<u64>,
-}
-
-impl Answered {
-    /// Otherwise there was a refounding, and positions before and after it can't be compared.
-    fn is_followed_by(self, retraction: u64) -> bool {
-        retraction / REFOUNDING_STEP <= self.retraction.unwrap_or(0) / REFOUNDING_STEP
-            && retraction % REFOUNDING_STEP > self.position
-    }
 }
 
 impl<'a> Follower<'a> {
-    pub fn new(
-        node: &'a Client,
-        watch: &'a Watch,
-        reporter: &Reporter,
-        turbine: &'a str,
-        variable: &'a Address,
-    ) -> Self {
-        Follower {
-            node,
-            watch,
-            turbine,
-            variable,
-            word: IsolationWord::on(turbine, watch, reporter),
-            answered: None,
-            earlier: None,
+    pub fn new(to: &'a Outlets, turbine: &'a str, address: &'a Address) -> Self {
+        let word = IsolationWord::on(turbine, Speaker::new(rand::random()), to);
+        let mut follower = Follower { to, turbine, address, variable: Variable::default(), word };
+        if to.owed.has(turbine) {
+            follower.hear(Heard::False, None);
+            follower.lose_source();
         }
+        follower
     }
 
     /// After each session that ends, or does not begin.
     pub fn lose_source(&mut self) {
-        self.word.lose_plant();
-        self.word.give(self.node, self.watch.view().as_deref(), Instant::now() + LOOK_EVERY);
+        self.hear(Heard::Gap, self.sight());
+    }
+
+    fn sight(&self) -> Option<Sight> {
+        self.to.watch.view().map(|it| it.sight(self.turbine))
+    }
+
+    fn hear(&mut self, heard: Heard, sight: Option<Sight>) {
+        self.word.hear(heard);
+        self.word.give(sight.as_ref());
+        self.word.note(false);
     }
 
     pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {
-        let id = self.variable.resolve(session).await?;
-        let (mut last_status, mut was_stale) = (None, false);
+        let (turbine, mut id) = (self.turbine, self.address.resolve(session).await?);
+        let (mut was_unreadable, mut was_stuck) = (false, false);
         loop {
-            let (view, asked) = (self.watch.view(), Some(Instant::now()));
-            let read = browse::read(session, &id, AttributeId::Value);
-            let (data, is_running) = tokio::try_join!(read, browse::is_running(session))?;
-            let status = if is_running { data.status() } else { StatusCode::BadOutOfService };
-            let isolated = match data.value {
-                Some(Variant::Boolean(isolated)) if status.is_good() => Some(isolated),
-                _ => None,
-            };
-            if last_status.replace(status) != Some(status) && isolated.is_none() {
-                tracing::warn!(turbine = self.turbine, %status, "it gives no good boolean for its isolation");
+            let (sight, asked) = (self.sight(), uptime());
+            let data = browse::read(session, &id, AttributeId::Value).await?;
+            // The session may end at the next question.
+            if reading(&data, false) == Reading::DoubtfulFalse {
+                self.hear(Heard::False, sight);
             }
-            let lockout = view.as_ref().and_then(|it| it.lockout_on(self.turbine));
-            let retraction = lockout.and_then(|it| it.retraction);
-            if isolated == Some(false) {
-                self.answered =
-                    view.as_ref().map(|it| Answered { position: it.position(), retraction });
-                self.earlier = lockout.map(|it| (it.id, true));
+            let (named, is_running) =
+                tokio::try_join!(self.address.resolve(session), browse::is_running(session))?;
+            let is_the_same = std::mem::replace(&mut id, named) == id;
+            let reading = reading(&data, is_running && is_the_same);
+            let heard =
+                self.variable.read((reading, asked), sight.as_ref(), |it| self.word.is_own(it));
+            if heard != Heard::False {
+                self.hear(heard, sight);
             }
-            // Only a refounding shortens the order, and it gives those positions out again.
-            let end = view.as_ref().filter(|it| it.is_current()).map(|it| it.position());
-            self.answered.take_if(|it| end.is_some_and(|end| end < it.position));
-            let word = isolated.and_then(|it| self.meaning(it, view.as_deref()));
-            let stands = lockout.and_then(|it| it.isolation.as_ref()).is_some_and(|it| it.isolated);
-            let is_stale = isolated == Some(true)
-                && !stands
-                && match word {
-                    Some(word) => {
-                        matches!(word, Word::Isolated { after, .. } if after != retraction)
-                    }
-                    None => lockout.is_some_and(|it| self.earlier == Some((it.id, false))),
-                };
-            if !std::mem::replace(&mut was_stale, is_stale) && is_stale {
+            if has_begun(&mut was_unreadable, reading == Reading::Unreadable) {
+                let status = data.status();
+                tracing::warn!(turbine, %status, is_running, "it gives no good boolean for its isolation");
+            }
+            let live = sight.and_then(|it| it.lockout);
+            if has_begun(&mut was_stuck, live.is_some_and(|it| self.variable.is_stuck(heard, it))) {
                 let remedy = "It must turn false and true again, or an operator give the word";
-                tracing::warn!(
-                    turbine = self.turbine,
-                    "its true does not answer the last retraction. {remedy}"
-                );
+                tracing::warn!(turbine, "its true does not answer the last retraction. {remedy}");
             }
-            let confirmation = lockout.map(|it| Word::StillIsolated { lockout: it.id });
-            match word.or(confirmation) {
-                _ if isolated.is_none() => self.word.lose_plant(),
-                Some(word) => _ = self.word.hear(word, asked),
-                None => self.word.listen(asked),
-            }
-            self.word.give(self.node, view.as_deref(), Instant::now() + LOOK_EVERY);
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
+}
 
-    /// Of a reading that was made after `view` was.
-    fn meaning(&mut self, isolated: bool, view: Option<&View>) -> Option<Word> {
-        if !isolated {
-            return Some(Word::NotIsolated);
+/// For a turbine that an earlier start owed a retraction, and that is no source's now.
+pub fn retract_former(turbine: &str, to: &Outlets) {
+    let mut word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), to);
+    word.hear(Heard::False);
+    while to.owed.has(turbine) {
+        if let Some(error) = word.take_answers() {
+            tracing::warn!(turbine, %error, "the node refuses a retraction that was owed");
         }
-        let lockout = view?.lockout_on(self.turbine)?;
-        if lockout.retraction.is_none() && !self.has_answered_before(lockout.id)? {
-            return None;
-        }
-        // The retraction of its own last `false` is ordered after that was read.
-        if let Some((answered, last)) = self.answered.zip(lockout.retraction)
-            && answered.retraction != Some(last)
-        {
-            // A node on an old disk shows old retractions.
-            view.filter(|it| it.is_current())?;
-            let is_own = answered.is_followed_by(last)
-                && self.word.are_own(self.node, answered.position, last % REFOUNDING_STEP)?;
-            let next = Answered { position: last % REFOUNDING_STEP, retraction: Some(last) };
-            self.answered = is_own.then_some(next);
-        }
-        let after = lockout.retraction.filter(|_| self.answered.is_some());
-        Some(Word::Isolated { lockout: lockout.id, after })
+        word.ask(None);
+        word.note(false);
+        thread::sleep(LOOK_EVERY);
     }
+}
 
-    fn has_answered_before(&mut self, lockout: Hash) -> Option<bool> {
-        if self.earlier.is_none_or(|(id, _)| id != lockout) {
-            let after = self.answered.map(|it| it.position);
-            self.earlier = Some((lockout, self.word.are_own_before(self.node, after, lockout)?));
+fn has_begun(was: &mut bool, is: bool) -> bool {
+    !std::mem::replace(was, is) && is
+}
+
+fn reading(data: &DataValue, is_source_sound: bool) -> Reading {
+    match &data.value {
+        Some(Variant::Boolean(it)) if is_source_sound && status::is_plainly_good(data.status()) => {
+            Reading::Good(*it)
         }
-        self.earlier.map(|(_, has_answered)| has_answered)
+        Some(value) if may_be_false(value) && status::quality(data.status()) != Quality::Bad => {
+            Reading::DoubtfulFalse
+        }
+        _ => Reading::Unreadable,
+    }
+}
+
+/// A program that is loaded again may give the variable another type.
+fn may_be_false(value: &Variant) -> bool {
+    match value {
+        Variant::Boolean(it) => !it,
+        Variant::String(text) => tidewatch::mqtt::words::may_be_false(text.as_ref().as_bytes()),
+        Variant::Variant(inner) => may_be_false(inner),
+        Variant::Array(all) => all.values.iter().any(may_be_false),
+        _ => value.as_f64() == Some(0.0),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use opcua::types::StatusCode;
+
+    use super::Reading::*;
     use super::*;
 
+    fn read(value: impl Into<Variant>, status: impl Into<StatusCode>, runs: bool) -> Reading {
+        reading(&DataValue { status: Some(status.into()), ..DataValue::value_only(value) }, runs)
+    }
+
     #[test]
-    fn a_retraction_from_across_a_refounding_is_never_taken_for_the_turbines_own() {
-        let answered = Answered { position: 12, retraction: Some(9) };
-        assert!(answered.is_followed_by(13));
-        assert!(![11, REFOUNDING_STEP + 13].into_iter().any(|it| answered.is_followed_by(it)));
+    fn any_false_counts_unless_it_is_bad() {
+        assert_eq!(read(false, StatusCode::Good, true), Good(false));
+        assert_eq!(read(false, StatusCode::Good, false), DoubtfulFalse);
+        for status in [StatusCode::UncertainSensorNotAccurate, StatusCode::GoodLocalOverride] {
+            assert_eq!(read(false, status, true), DoubtfulFalse);
+        }
+        for value in [Variant::Byte(0), Variant::Double(0.0), "FALSE".into(), vec![false].into()] {
+            assert_eq!(read(value, StatusCode::Good, true), DoubtfulFalse);
+        }
+        assert_eq!(read(false, StatusCode::BadNoCommunication, true), Unreadable);
+        assert_eq!(read(false, 0x18, true), Unreadable);
+        assert_eq!(read(Variant::Empty, StatusCode::Good, true), Unreadable);
+    }
+
+    #[test]
+    fn a_true_counts_only_if_it_is_plainly_good() {
+        assert_eq!([0, 0xc0].map(|status| read(true, status, true)), [Good(true); 2]);
+        for status in [StatusCode::GoodLocalOverride.bits(), 0x18, 0xd8, 0x4000_0000, 0x4000] {
+            assert_eq!(read(true, status, true), Unreadable);
+        }
+        assert_eq!(read(true, StatusCode::Good, false), Unreadable);
+        assert_eq!(read(1, StatusCode::Good, true), Unreadable);
     }
 }

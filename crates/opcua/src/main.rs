@@ -14,6 +14,7 @@ mod isolation;
 mod readings;
 mod server;
 mod session;
+mod status;
 mod undecodable;
 mod values;
 
@@ -22,7 +23,7 @@ use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
-use tidewatch::bridge::{self, Reporter, Watch, Writer, for_ever};
+use tidewatch::bridge::{self, Outlets, Owed, Reporter, Watch, Writer, for_ever};
 use tidewatch::cli::print;
 use tidewatch::client::Connection;
 use tidewatch::logging;
@@ -76,6 +77,11 @@ fn run(args: &Args) -> Result<()> {
     let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, reporter, dropped_key, *stale_after_s);
+    let speaking = sources.iter().filter(|it| it.isolated.is_some());
+    let speaking = Vec::from_iter(speaking.map(|it| it.name.clone()));
+    let owed = Owed::open(pki.join("owed.json"), &speaking);
+    let to =
+        &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
 
     thread::scope(|threads| {
         if let Some(serve) = serve {
@@ -84,6 +90,9 @@ fn run(args: &Args) -> Result<()> {
                 block_on(server::run(serve, identity, watch, turbines))
             };
             threads.spawn(move || for_ever("serving", run));
+        }
+        for turbine in to.owed.all().into_keys().filter(|it| !speaking.contains(it)) {
+            threads.spawn(move || isolation::retract_former(&turbine, to));
         }
         for source in sources {
             let keys = format!("{name}/{}/", source.name);
@@ -95,7 +104,7 @@ fn run(args: &Args) -> Result<()> {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word = isolation::Follower::new(node, watch, reporter, &source.name, variable);
+            let mut word = isolation::Follower::new(to, &source.name, variable);
             let run = move || {
                 let failure =
                     block_on(session::run(source, identity, async |it| word.follow(it).await));

@@ -24,8 +24,8 @@ use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
 use crate::config::Source;
 use crate::identity::Identity;
-use crate::session;
 use crate::undecodable::Undecodable;
+use crate::{session, status};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
@@ -258,11 +258,7 @@ fn take(last: &mut Update, data: &DataValue, skew: Skew, changes: &mut Vec<Chang
             None
         }
     };
-    last.quality = Some(match value {
-        Some(_) if status.is_good() => Quality::Good,
-        Some(_) if status.is_uncertain() => Quality::Uncertain,
-        _ => Quality::Bad,
-    });
+    last.quality = Some(if value.is_some() { status::quality(status) } else { Quality::Bad });
     // A bad reading comes with no value, and the last one stands in.
     last.set = value.map(Scalar).or(last.set.take());
     last.source_time = data.source_timestamp.and_then(|it| skew.source_time(it));

@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::alarms::Contact;
 use super::extract::{Json, Path, Query};
+use super::for_bridges::ForBridges;
 use super::freshness::{Patience, Staleness};
 use super::record::name;
 use super::register::explain;
@@ -40,6 +41,9 @@ pub struct Lockouts {
     /// The names of the register's turbines, if they were asked for and there is a register.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registered: Option<BTreeSet<String>>,
+    /// Only with `registered=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub for_bridges: Option<ForBridges>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -273,6 +277,7 @@ pub async fn lockouts(
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
             isolation_states: ledger.lockouts().map(state).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
+            for_bridges: registered.then(|| ForBridges::of(node, now)),
             registered: (ledger.register().filter(|_| registered))
                 .map(|register| register.turbines().map(|it| it.name.clone()).collect()),
         }))

@@ -16,6 +16,7 @@ mod decisions;
 mod drafts;
 mod export;
 pub mod extract;
+mod for_bridges;
 pub mod freshness;
 mod gate;
 mod history;

@@ -6,20 +6,23 @@
 mod aside;
 mod isolation;
 mod overflow;
+mod owed;
 mod reports;
 mod session;
 mod turbines;
 mod writer;
 
 use std::convert::Infallible;
+use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-pub use self::isolation::{IsolationWord, Word};
+pub use self::isolation::{IsolationWord, Outlets};
 pub use self::overflow::Overflow;
-pub use self::reports::{Hearing, Reporter};
+pub use self::owed::Owed;
+pub use self::reports::Reporter;
 pub use self::turbines::{FleetIsolation, LOOK_EVERY, State, TurbineState, View, Watch, turbines};
 pub use self::writer::{Change, Writer, check_texts};
 use crate::api::{Identity, Status};
@@ -28,6 +31,15 @@ use crate::folder::tokens::Role;
 
 const RETRY: Duration = Duration::from_secs(1);
 const REMIND_EVERY: Duration = Duration::from_secs(60);
+
+/// Between looks while something waits for the node's answer.
+pub const LOOK_SOON: Duration = Duration::from_millis(25);
+
+/// The time that a bridge goes by. It starts from an hour, so that what came just before has a time too.
+pub fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed() + Duration::from_secs(3600)
+}
 
 /// Waits for the node. One that is down will be back, but one that refuses the token won't change
 /// its mind.

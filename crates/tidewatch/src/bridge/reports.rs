@@ -10,30 +10,22 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tidewatch_bridging::Hearing;
 use tidewatch_fleet::Hash;
 
-use super::LOOK_EVERY;
+use super::uptime;
 use crate::api::{LISTENING_EVERY, Listened, Listening, Status};
 use crate::cli::print;
-use crate::client::{Client, ClientError};
+use crate::client::Client;
 
 /// A job that has not come round for this long is stuck. Each waits for its source for 2 s at most.
 const ROUND_MAX: Duration = Duration::from_secs(5);
 /// A node takes no longer name.
 const NAME_BYTES_MAX: usize = 64;
 
-/// What is heard of one turbine's plant.
-#[derive(Clone, Copy, Default)]
-pub struct Hearing {
-    pub connection: Option<u32>,
-    /// The lockout for which it has said "isolated" through that connection.
-    pub isolated: Option<Hash>,
-    /// A time that its last word was said after.
-    pub said_after: Option<Instant>,
-}
-
 #[derive(Clone, Default)]
 pub struct Reporter {
+    bridge: String,
     known: Arc<Mutex<Known>>,
     has_news: Arc<Condvar>,
 }
@@ -46,23 +38,22 @@ struct Known {
     /// It changes when the node may have lost what it had saved.
     memory: Option<String>,
     /// The connections in the last report that counted.
-    told: BTreeSet<u32>,
-    /// When the node last answered a report, if only to refuse it.
-    answered_at: Option<Instant>,
+    told: BTreeMap<String, u32>,
     /// The next report is not to wait for its second.
     is_urged: bool,
 }
 
 impl Known {
     fn turbines(&self) -> Vec<Listened> {
+        let age_s = |at| uptime().saturating_sub(at).as_secs_f32().ceil() as u32;
         let listened = |(turbine, (hearing, at)): (&String, &(Hearing, Instant))| {
             let hearing = if at.elapsed() < ROUND_MAX { *hearing } else { Hearing::default() };
             Listened {
                 turbine: turbine.clone(),
                 connection: hearing.connection,
                 isolated: hearing.isolated,
-                quiet_s: hearing.said_after.map(|it| it.elapsed().as_secs_f32().ceil() as u32),
-                not_isolated_s: None,
+                quiet_s: hearing.connection.map(|_| age_s(hearing.said_after)),
+                not_isolated_s: hearing.false_at.map(age_s),
             }
         };
         self.turbines.iter().map(listened).collect()
@@ -79,14 +70,14 @@ impl Reporter {
         if bridge.len() > NAME_BYTES_MAX {
             bridge = print::short(Hash::of("bridge", &bridge));
         }
-        let (node, reporter) = (node.clone(), Reporter::default());
+        let (node, reporter) = (node.clone(), Reporter { bridge, ..Reporter::default() });
         let (own, mut last) = (reporter.clone(), Listening::default());
-        let run = move || own.report(&node, &bridge, &mut last);
+        let run = move || own.report(&node, &mut last);
         thread::spawn(|| super::for_ever("telling the node", run));
         reporter
     }
 
-    fn report(&self, node: &Client, bridge: &str, last: &mut Listening) -> Result<Infallible> {
+    fn report(&self, node: &Client, last: &mut Listening) -> Result<Infallible> {
         let mut is_memory_known = false;
         loop {
             self.known().is_urged = false;
@@ -99,13 +90,9 @@ impl Reporter {
             let sessions = if is_memory_known { self.known().sessions() } else { BTreeSet::new() };
             // An empty report gets the first ticket.
             let turbines = last.ticket.as_ref().map_or(Vec::new(), |_| self.known().turbines());
-            let (bridge, ticket) = (bridge.into(), last.ticket.clone());
+            let (bridge, ticket) = (self.bridge.clone(), last.ticket.clone());
             let report = Listening { bridge, ticket, turbines, sessions, start: None };
             let answer = node.post::<Listening>("/v1/listening", &report);
-            if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {
-                self.known().answered_at = Some(Instant::now());
-                self.has_news.notify_all();
-            }
             let start = std::mem::replace(last, answer?).start;
             // A report counts only with a ticket of the node's present start.
             if last.start != start {
@@ -113,7 +100,8 @@ impl Reporter {
                 continue;
             }
             let mut known = self.known();
-            known.told = report.turbines.iter().filter_map(|it| it.connection).collect();
+            let told = |it: Listened| Some((it.turbine, it.connection?));
+            known.told = report.turbines.into_iter().filter_map(told).collect();
             drop(self.has_news.wait_timeout_while(known, LISTENING_EVERY, |it| !it.is_urged));
         }
     }
@@ -167,22 +155,12 @@ impl Reporter {
         }
     }
 
-    /// Whether the node would take a word that came through this connection.
-    pub(super) fn has_told_of(&self, connection: u32) -> bool {
-        self.known().told.contains(&connection)
+    /// The connection through which the node would take a word of this turbine.
+    pub(super) fn told(&self, turbine: &str) -> Option<u32> {
+        self.known().told.get(turbine).copied()
     }
 
-    pub(crate) fn is_answered(&self, since: Instant) -> bool {
-        self.known().answered_at >= Some(since)
-    }
-
-    /// The same, but if the node has not answered, it is told now and given a moment.
-    pub(crate) fn await_answer(&self, since: Instant) -> bool {
-        if !self.is_answered(since) {
-            self.urge();
-            let is_unanswered = |known: &mut Known| known.answered_at < Some(since);
-            drop(self.has_news.wait_timeout_while(self.known(), LOOK_EVERY, is_unanswered));
-        }
-        self.is_answered(since)
+    pub(super) fn bridge(&self) -> &str {
+        &self.bridge
     }
 }

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tidewatch_bridging::{Bar, Locked, Sight};
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{has_same_readings, is_same_name};
+use tidewatch_ledger::{has_same_readings, is_same_name, skeleton};
 
+use super::uptime;
 use crate::api::{
     Isolated, IsolationState, Lockout, Lockouts, Register, Time, Turbine, WhyUnknown,
 };
@@ -101,21 +103,27 @@ pub struct FleetIsolation {
 
 /// The node's latest answer.
 pub struct View {
-    asked: Instant,
+    asked: Duration,
     answer: Lockouts,
+    /// The turbines that it says are retracted, by what all spellings of a name share.
+    retracted: BTreeMap<Vec<u8>, Vec<String>>,
 }
 
 impl View {
-    pub fn is_current(&self) -> bool {
-        self.answer.current && self.asked.elapsed() < AGE_MAX
+    fn new(asked: Duration, answer: Lockouts) -> View {
+        let mut retracted = BTreeMap::<_, Vec<_>>::new();
+        for name in answer.for_bridges.iter().flat_map(|it| &it.retracted) {
+            retracted.entry(skeleton(name).collect()).or_default().push(name.clone());
+        }
+        View { asked, answer, retracted }
     }
 
-    pub fn position(&self) -> u64 {
-        self.answer.position
+    fn is_current(&self) -> bool {
+        self.answer.current && uptime() < self.asked + AGE_MAX
     }
 
     /// As far as the node knew, whether or not it is current. Of several, only one that is spelt so.
-    pub fn lockout_on(&self, turbine: &str) -> Option<&Lockout> {
+    fn lockout_on(&self, turbine: &str) -> Option<&Lockout> {
         match self.lockouts_on(turbine)[..] {
             [only] => Some(only),
             ref all => all.iter().copied().find(|it| has_same_readings(&it.turbine, turbine)),
@@ -123,12 +131,43 @@ impl View {
     }
 
     /// All that the name could mean.
-    pub fn lockouts_on(&self, turbine: &str) -> Vec<&Lockout> {
+    fn lockouts_on(&self, turbine: &str) -> Vec<&Lockout> {
         self.answer.lockouts.iter().filter(|it| is_same_name(&it.turbine, turbine)).collect()
     }
 
-    pub fn is_being_isolated(&self, lockout: &Lockout) -> bool {
-        self.answer.being_isolated.contains(&lockout.turbine)
+    pub fn is_registered(&self, name: &str) -> bool {
+        self.answer.registered.is_some() && self.rows(name) > 0
+    }
+
+    pub fn sight(&self, turbine: &str) -> Sight {
+        let alike = self.retracted.get(&Vec::from_iter(skeleton(turbine)));
+        let is_retracted = alike.into_iter().flatten().any(|it| is_same_name(it, turbine));
+        let proof_age = self.answer.for_bridges.as_ref().and_then(|it| it.proof_age_ms);
+        Sight {
+            position: self.answer.position,
+            is_current: self.is_current(),
+            proven: proof_age.and_then(|ms| self.asked.checked_sub(Duration::from_millis(ms))),
+            bar: Bar::of(is_retracted, self.lockouts_on(turbine).iter().map(|it| self.locked(it))),
+            lockout: self.lockout_on(turbine).map(|it| self.locked(it)),
+        }
+    }
+
+    fn locked(&self, live: &Lockout) -> Locked {
+        let state = self.answer.isolation_states.get(&live.turbine);
+        let retraction = live.isolation.as_ref().filter(|it| !it.isolated);
+        let named = retraction.map_or(live.since, |it| it.time);
+        let age = self.answer.for_bridges.as_ref().map(|it| it.time.0.duration_since(named.0));
+        Locked {
+            id: live.id,
+            retraction: live.retraction,
+            named_at: age.and_then(|it| self.asked.checked_sub(it.try_into().ok()?)),
+            word: live.isolation.as_ref().map(|it| it.isolated),
+            needs_word: live.needs_isolation,
+            is_being_isolated: self.answer.being_isolated.contains(&live.turbine),
+            is_proved: live.proved_dead.is_some(),
+            has_lapsed: state.is_some_and(|it| it.why == Some(WhyUnknown::Lapsed)),
+            is_reported: live.reported_by.is_some(),
+        }
     }
 
     /// How many turbines a name could mean. With no register, any name is one.
@@ -173,7 +212,7 @@ pub struct Watch {
 struct Known {
     view: Option<Arc<View>>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
-    retracted: BTreeMap<String, Option<Instant>>,
+    retracted: BTreeMap<String, Option<Duration>>,
 }
 
 impl Watch {
@@ -186,10 +225,10 @@ impl Watch {
 
     fn follow(&self, node: &Client) -> Result<Infallible> {
         loop {
-            let asked = Instant::now();
+            let asked = uptime();
             let answer = node.get("/v1/lockouts?stale=true&registered=true")?;
             let mut known = self.known();
-            known.view = Some(Arc::new(View { asked, answer }));
+            known.view = Some(Arc::new(View::new(asked, answer)));
             known.retracted.retain(|_, saved| saved.is_none_or(|at| at >= asked));
             drop(known);
             thread::sleep(LOOK_EVERY);
@@ -204,12 +243,14 @@ impl Watch {
         self.known().view.clone()
     }
 
-    pub(super) fn owe_retraction(&self, turbine: &str) {
-        self.known().retracted.insert(turbine.into(), None);
-    }
-
-    pub(super) fn settle_retraction(&self, turbine: &str) {
-        self.known().retracted.insert(turbine.into(), Some(Instant::now()));
+    /// Whether the node has yet to save a retraction that is due.
+    pub(super) fn set_retracting(&self, turbine: &str, is_retracting: bool) {
+        let retracted = &mut self.known().retracted;
+        if is_retracting {
+            retracted.insert(turbine.into(), None);
+        } else if let Some(saved) = retracted.get_mut(turbine) {
+            saved.get_or_insert_with(uptime);
+        }
     }
 
     pub fn fleet_isolation(&self) -> FleetIsolation {

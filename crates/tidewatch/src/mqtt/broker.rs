@@ -153,7 +153,8 @@ pub enum Packet {
 pub struct Message {
     pub topic: String,
     payload: Option<Bytes>,
-    /// It was published before this subscription, perhaps days before.
+    /// It was published before this subscription, perhaps days before. But see
+    /// [`Requests::subscribe_as_published`].
     pub is_retained: bool,
     /// The broker says that it has sent it before.
     pub is_resent: bool,
@@ -187,6 +188,10 @@ pub enum Delivery {
 
 pub trait Requests {
     fn subscribe(&self, filters: Vec<String>) -> Result<()>;
+    /// Where the protocol can, a message then has the retain flag if its publisher set it.
+    fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
+        self.subscribe(filters)
+    }
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()>;
     fn acknowledge(&self, id: u16) -> Result<()>;
 }

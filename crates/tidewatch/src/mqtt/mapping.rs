@@ -10,13 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::payload::{self, quality_of_code, quality_of_word};
-use crate::api::{Quality, Scalar, Time, Update};
+use super::payload::{self, quality, time};
+use crate::api::{Scalar, Update};
 
 const TOPIC_BYTES_MAX: usize = 256;
-
-/// As seconds this is the year 5138, and as milliseconds 1973. So no real time is ambiguous.
-const SECONDS_MAX: f64 = 1e11;
 
 /// What a message says of one key.
 #[derive(Debug)]
@@ -180,29 +177,6 @@ fn parse(payload: &[u8]) -> Result<Value> {
         (_, Ok(number)) => Ok(number.into()),
         _ if text.is_empty() || text.contains(char::is_control) => bail!("the payload is not text"),
         _ => Ok(text.into()),
-    }
-}
-
-fn time(value: &Value) -> Result<Time> {
-    let time = match (value.as_str(), value.as_f64()) {
-        (Some(text), _) => text.parse().ok(),
-        (_, Some(number)) => {
-            let ms = if number < SECONDS_MAX { number * 1000.0 } else { number };
-            jiff::Timestamp::from_millisecond(ms.round() as i64).ok().map(Time)
-        }
-        _ => None,
-    };
-    time.context("its time is neither RFC 3339 nor seconds or milliseconds since 1970")
-}
-
-fn quality(value: &Value) -> Quality {
-    // Java prints a code of 32 bits with a sign.
-    let code = |it: i64| u32::try_from(it).or(i32::try_from(it).map(i32::cast_unsigned)).ok();
-    match value {
-        Value::String(word) => quality_of_word(word),
-        Value::Bool(true) => Quality::Good,
-        Value::Bool(false) => Quality::Bad,
-        _ => value.as_i64().and_then(code).map_or(Quality::Uncertain, quality_of_code),
     }
 }
 

@@ -10,7 +10,7 @@ mod inbound;
 mod laps;
 pub mod mapping;
 pub mod outbound;
-mod payload;
+pub mod payload;
 mod probes;
 mod replays;
 pub mod sparkplug;
@@ -18,6 +18,7 @@ mod states;
 mod turbines;
 mod v3;
 mod v5;
+pub mod words;
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -34,7 +35,7 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Overflow, Reporter, Watch, Writer, for_ever};
+use crate::bridge::{self, Outlets, Overflow, Owed, Reporter, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -67,7 +68,7 @@ pub struct Args {
     /// Where to note the last decision published. Without this file, it starts from the first.
     #[arg(long, env = "TIDEWATCH_MQTT_BOOKMARK", value_name = "FILE")]
     bookmark: Option<PathBuf>,
-    /// The folder in which --map notes the messages that were saved, and keeps those that must wait.
+    /// The folder in which it notes the messages that were saved, and keeps those that must wait.
     /// Without this, it is ~/.local/state/tidewatch/mqtt.
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     notes: Option<PathBuf>,
@@ -122,9 +123,13 @@ fn claim_name(fleet: Hash, bridge: &str) -> Result<UnixDatagram> {
     })
 }
 
+fn note_file(folder: &Path, fleet: Hash, bridge: &str, kind: &str) -> PathBuf {
+    folder.join(format!("{}-{bridge}.{kind}", print::short(fleet)))
+}
+
 /// Without notes, a power cut that took bridge and broker would put old readings over new ones.
 fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Laps, Overflow)> {
-    let file = |kind| folder.join(format!("{}-{bridge}.{kind}", print::short(fleet)));
+    let file = |kind| note_file(folder, fleet, bridge, kind);
     let open = || -> Result<_> {
         fs::create_dir_all(folder)?;
         files::flush_folder_of(folder)?;
@@ -250,7 +255,11 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             threads.spawn(move || for_ever("following the register", run));
         }
         if let Some(prefix) = &args.isolation {
-            let mut isolations = Isolations::of(ours, watch, reporter);
+            let owed =
+                Owed::open(note_file(&folder, served.first_fleet, &bridge, "owed"), turbines);
+            let (node, watch, reporter) = (node.clone(), watch.clone(), reporter.clone());
+            let mut isolations =
+                Isolations::of(ours, broker, Outlets { node, watch, reporter, owed });
             let run = move || isolations.follow(counter, broker, prefix);
             threads.spawn(|| counter.count_for_ever());
             threads.spawn(|| for_ever("bringing word of isolation", run));

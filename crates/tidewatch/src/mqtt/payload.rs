@@ -1,11 +1,15 @@
-//! What plants' programs write, whichever kind of topic it is on: text, and codes of quality.
+//! What plants' programs write, whichever kind of topic it is on: text, times and codes of quality.
 
 use std::borrow::Cow;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use serde_json::Value;
 
-use crate::api::Quality;
+use crate::api::{Quality, Time};
+
+/// As seconds this is the year 5138, and as milliseconds 1973. So no real time is ambiguous.
+const SECONDS_MAX: f64 = 1e11;
 
 /// Windows begins a text with a byte-order mark, and C ends one with a NUL or fills its buffer with them.
 pub fn text(payload: &[u8]) -> Result<String> {
@@ -29,6 +33,34 @@ pub fn quality_of_code(code: u32) -> Quality {
 pub fn quality_of_word(word: &str) -> Quality {
     let is_bad = ["bad", "error"].iter().any(|it| word.to_lowercase().starts_with(it));
     Quality::from_str(word, true).unwrap_or(if is_bad { Quality::Bad } else { Quality::Uncertain })
+}
+
+pub fn time(value: &Value) -> Result<Time> {
+    let time = match (value.as_str(), value.as_f64()) {
+        (Some(text), _) => text.parse().ok(),
+        (_, Some(number)) => {
+            let ms = if number < SECONDS_MAX { number * 1000.0 } else { number };
+            jiff::Timestamp::from_millisecond(ms.round() as i64).ok().map(Time)
+        }
+        _ => None,
+    };
+    time.context("its time is neither RFC 3339 nor seconds or milliseconds since 1970")
+}
+
+pub fn quality(value: &Value) -> Quality {
+    // Java prints a code of 32 bits with a sign.
+    let code = |it: i64| u32::try_from(it).or(i32::try_from(it).map(i32::cast_unsigned)).ok();
+    match value {
+        Value::String(word) => quality_of_word(word),
+        Value::Bool(true) => Quality::Good,
+        Value::Bool(false) => Quality::Bad,
+        _ => value.as_i64().and_then(code).map_or(Quality::Uncertain, quality_of_code),
+    }
+}
+
+/// Good, and nothing more. Other good codes say that a value is forced, or made up.
+pub fn is_plainly_good(value: &Value) -> bool {
+    quality(value) == Quality::Good && value.as_i64().is_none_or(|code| code == 192)
 }
 
 #[cfg(test)]

@@ -1,50 +1,82 @@
 //! How fresh a broker's messages are.
 //!
 //! A message may have waited in the broker's queue for days, and does not say so. But it was published
-//! after any that came before it. So a *probe* from the bridge to itself dates all that follow, and so
-//! does a spell in which a broker that was owed no acknowledgement sent nothing.
+//! after any that came before it. So a *probe* from the bridge to itself dates all that follow. Nothing else
+//! does: a broker that is quiet may be waiting for a slow link.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 
 use super::broker::{Delivery, Message, Session};
+use crate::bridge::uptime;
 
-const PROBE_EVERY: Duration = Duration::from_secs(2);
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// A broker may hang up on a probe. So after a connection that ended with none back, the next waits before
+/// its first, and hears retractions meanwhile. The wait doubles, from and to these.
+const WAIT_MIN: Duration = Duration::from_secs(2);
+const WAIT_MAX: Duration = Duration::from_secs(300);
+const MISSED_AFTER: Duration = Duration::from_secs(30);
 
-/// Of one connection.
 pub struct Probes {
     pub topic: String,
     /// Tells its probes from those of an earlier connection.
     mark: [u8; 8],
-    began: Instant,
-    sent_at: Option<Instant>,
-    /// Whatever comes next was published after this.
-    pub published_after: Option<Instant>,
+    wait: Duration,
+    next_at: Duration,
+    first_sent: Option<Duration>,
+    has_warned: bool,
+    /// Whatever comes next reached the broker after this.
+    pub published_after: Option<Duration>,
 }
 
 impl Probes {
     pub fn at(topic: String) -> Probes {
-        let (mark, began) = (rand::random(), Instant::now());
-        Probes { topic, mark, began, sent_at: None, published_after: None }
+        Probes {
+            topic,
+            mark: rand::random(),
+            wait: Duration::ZERO,
+            next_at: Duration::ZERO,
+            first_sent: None,
+            has_warned: false,
+            published_after: None,
+        }
+    }
+
+    /// Subscribes a new connection to `filter`, and to the probes if they need not wait.
+    pub fn subscribe(&mut self, session: &Session, filter: String) -> Result<()> {
+        let wait = match (self.first_sent, self.published_after) {
+            (None, _) => self.wait,
+            (Some(_), None) => (self.wait * 2).clamp(WAIT_MIN, WAIT_MAX),
+            (Some(_), Some(_)) => Duration::ZERO,
+        };
+        *self = Probes { wait, next_at: uptime() + wait, ..Probes::at(self.topic.clone()) };
+        let own = wait.is_zero().then(|| self.topic.clone());
+        session.requests.subscribe_as_published([filter].into_iter().chain(own).collect())
     }
 
     pub fn send_if_due(&mut self, session: &Session) -> Result<()> {
-        if self.published_after.max(self.sent_at).is_none_or(|at| at.elapsed() >= PROBE_EVERY) {
-            let age_ms = self.began.elapsed().as_millis() as u64;
-            self.sent_at = Some(Instant::now());
-            let probe = [self.mark, age_ms.to_be_bytes()].concat();
-            session.requests.publish(&self.topic, probe, Delivery::AtLeastOnce)?;
+        let now = uptime();
+        if now < self.next_at {
+            return Ok(());
         }
-        Ok(())
+        if self.first_sent.is_none() && !self.wait.is_zero() {
+            session.requests.subscribe(vec![self.topic.clone()])?;
+        }
+        let first_sent = *self.first_sent.get_or_insert(now);
+        let is_missed = self.published_after.is_none() && now >= first_sent + MISSED_AFTER;
+        if is_missed && !std::mem::replace(&mut self.has_warned, true) {
+            let topic = &self.topic;
+            tracing::warn!("no `true` counts until the broker passes on what is sent to {topic}");
+        }
+        self.next_at = now + PROBE_EVERY;
+        let probe = [self.mark, (now.as_millis() as u64).to_be_bytes()].concat();
+        session.requests.publish(&self.topic, probe, Delivery::AtLeastOnce)
     }
 
-    /// Says whether it is one of this connection's.
-    pub fn hear(&mut self, probe: &Message) -> bool {
-        let age = probe.payload().ok().and_then(|it| it.strip_prefix(&self.mark)?.try_into().ok());
-        let age = age.map(|ms| Duration::from_millis(u64::from_be_bytes(ms)));
-        let sent = age.filter(|it| *it <= self.began.elapsed()).map(|it| self.began + it);
-        self.published_after = self.published_after.max(sent);
-        sent.is_some()
+    pub fn hear(&mut self, probe: &Message) {
+        let sent = probe.payload().ok().and_then(|it| it.strip_prefix(&self.mark)?.try_into().ok());
+        let sent = sent.map(|ms| Duration::from_millis(u64::from_be_bytes(ms)));
+        self.published_after = self.published_after.max(sent.filter(|it| *it <= uptime()));
     }
 }

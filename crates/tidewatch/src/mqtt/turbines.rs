@@ -1,50 +1,31 @@
 //! The topics on which a plant says whether each of its turbines is isolated.
+//!
+//! To acknowledge a `false` is to accept it. So a message stays with the broker until the node has every
+//! `false` so far, or the bridge has [noted](crate::bridge::Owed) that on disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
-use serde_json::Value;
-use tidewatch_fleet::Hash;
+use tidewatch_bridging::{self as bridging, Hearing, Said, Speaker, Topic};
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
 use super::broker::{Broker, Message, OnDisconnect};
-use super::payload;
 use super::probes::Probes;
+use super::words;
 use crate::api::ANY_TURBINE;
-use crate::bridge::{Hearing, IsolationWord, LOOK_EVERY, Reporter, View, Watch, Word, Writer};
+use crate::bridge::{IsolationWord, LOOK_EVERY, LOOK_SOON, Outlets, View, Writer, uptime};
 
-/// A broker may send only one message ahead, and the plant is unheard until that is acknowledged. So this
-/// is how long a node that answers has, to save a retraction.
-const WITHHELD_MAX: Duration = Duration::from_secs(2);
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
 const WORDS_MAX: usize = 2000;
-
-#[derive(Deserialize)]
-struct Said {
-    /// The lockout that the plant acted on, so that an old word can't be taken for the next one's.
-    lockout: Hash,
-    after: Option<u64>,
-}
-
-/// A `false` needs nothing else, and is taken however it is spelt. A `true` must be exact.
-fn word_in(message: &Message) -> Result<Word> {
-    let text = payload::text(message.payload()?)?;
-    let said = serde_json::from_str(&text).unwrap_or(Value::String(text));
-    let word = said.get("isolated").unwrap_or(&said);
-    let spelt = word.as_str().map_or_else(|| word.to_string(), str::to_lowercase);
-    if ["false", "0"].contains(&spelt.as_str()) {
-        return Ok(Word::NotIsolated);
-    }
-    ensure!(said["isolated"] == true, "it has no boolean `isolated`");
-    let Said { lockout, after } = Said::deserialize(said)?;
-    Ok(Word::Isolated { lockout, after })
-}
+/// In how many of a topic's levels a turbine's name is looked for.
+const LEVELS_MAX: usize = 8;
+/// A sound disk has flushed a note well within this.
+const NOTE_WAIT: Duration = Duration::from_secs(1);
 
 /// The turbines that the bridge speaks for.
 pub struct Ours {
@@ -59,9 +40,12 @@ impl Ours {
         Ours { names: Mutex::new(names.into()), named: named.into() }
     }
 
+    fn is_named(&self, turbine: &str) -> bool {
+        self.named.iter().any(|it| is_same_name(it, turbine))
+    }
+
     fn may_gain(&self, turbine: &str) -> bool {
-        let is_named = self.named.iter().any(|it| is_same_name(it, turbine));
-        is_named || self.named.is_empty() && !turbine.is_empty()
+        self.is_named(turbine) || self.named.is_empty() && !turbine.is_empty()
     }
 
     fn names(&self) -> Vec<String> {
@@ -78,6 +62,13 @@ impl Ours {
         names.iter().filter(|it| is_same_name(it, name)).cloned().collect()
     }
 
+    /// Those that some of its levels name, as in `T044/state`.
+    fn mentioned_in(&self, topic: &str) -> BTreeSet<String> {
+        let levels = &Vec::from_iter(topic.split('/').take(LEVELS_MAX));
+        let parts = (1..=levels.len()).flat_map(|count| levels.windows(count));
+        parts.flat_map(|part| self.meant_by(&part.join("/"))).collect()
+    }
+
     /// Says whether it is new, and no other spelling of one that was there.
     pub fn add(&self, turbine: &str) -> bool {
         let (is_new, is_lacking) = (self.meant_by(turbine).is_empty(), !self.has(turbine));
@@ -86,166 +77,201 @@ impl Ours {
     }
 }
 
+struct Plant {
+    topic: Topic,
+    word: IsolationWord,
+    has_warned: bool,
+}
+
+impl Plant {
+    /// Says whether its word has changed.
+    fn hear(&mut self, name: &str, message: bridging::Message, view: Option<&View>) -> bool {
+        let live = match message.said {
+            Said::True { .. } => view.and_then(|it| it.sight(name).lockout),
+            _ => None,
+        };
+        let retains = live.is_some() && message.is_retained && message.probed.is_some();
+        if retains && !std::mem::replace(&mut self.has_warned, true) {
+            let remedy = "Have its plant publish it unretained";
+            tracing::warn!(turbine = name, "a retained `true` can't keep it isolated. {remedy}");
+        }
+        if message.said == Said::False {
+            self.word.call_it(name);
+        }
+        self.topic.hear(uptime(), message, live).is_some_and(|heard| self.word.hear(heard))
+    }
+
+    fn owe(&mut self, name: &str) {
+        let message = bridging::Message { said: Said::False, is_retained: false, probed: None };
+        self.hear(name, message, None);
+    }
+
+    fn listen(&mut self, broker: Hearing) {
+        let heard = broker.connection.and_then(|_| self.topic.listen(broker.said_after));
+        heard.into_iter().for_each(|it| _ = self.word.hear(it));
+    }
+}
+
 /// Each turbine's word, by its name. That of a stranger is kept in case the register turns out to give
 /// it to this platform, and its retraction is proposed at once, for the node to judge.
 pub struct Isolations<'a> {
-    words: BTreeMap<String, IsolationWord>,
+    plants: BTreeMap<String, Plant>,
     ours: &'a Ours,
-    watch: &'a Watch,
-    reporter: &'a Reporter,
-    /// To the broker.
-    connection: Option<u32>,
-    /// A broker may hang up on a probe, so one that never came back is not followed by another at once.
-    probes: bool,
+    to: Outlets,
+    /// The connection to the broker, and until when all that reached it has come.
+    broker: Hearing,
+    probes: Probes,
+    /// The turbines whose word has changed in this round.
+    changed: BTreeSet<String>,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(ours: &'a Ours, watch: &'a Watch, reporter: &'a Reporter) -> Isolations<'a> {
-        let words = BTreeMap::new();
-        let mut all = Isolations { words, ours, watch, reporter, connection: None, probes: true };
+    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets) -> Isolations<'a> {
+        let (probes, owed) =
+            (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.all());
+        let (plants, broker, changed) = Default::default();
+        let mut all = Isolations { plants, ours, to, broker, probes, changed };
         // The node knows them by these spellings, whatever the plant's are.
-        ours.names().iter().for_each(|turbine| _ = all.word_on(turbine));
+        ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
+        owed.iter().for_each(|(turbine, name)| all.plant_of(turbine).1.owe(name));
         all
     }
 
-    fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
+    fn plant_of(&mut self, turbine: &str) -> (&String, &mut Plant) {
         let is_it = |it: &str| has_same_readings(it, turbine);
-        if !self.words.keys().any(|it| is_it(it)) {
-            let mut word = IsolationWord::on(turbine, self.watch, self.reporter);
-            let mut alike = self.words.iter().filter(|(it, _)| is_same_name(it, turbine));
-            if self.ours.has(turbine) && alike.any(|(_, other)| other.says_not_isolated()) {
-                word.hear(Word::NotIsolated, None);
-            } else if self.connection.is_some() {
-                word.listen(None);
+        if !self.plants.keys().any(|it| is_it(it)) {
+            let word =
+                IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
+            let mut plant = Plant {
+                topic: Topic::new(uptime(), self.ours.is_named(turbine)),
+                word,
+                has_warned: false,
+            };
+            plant.listen(self.broker);
+            let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
+            if self.ours.has(turbine)
+                && alike.any(|(_, other)| other.word.speaker().hearing().false_at.is_some())
+            {
+                plant.owe(turbine);
             }
-            self.words.insert(turbine.into(), word);
+            self.plants.insert(turbine.into(), plant);
         }
-        self.words.iter_mut().find(|(it, _)| is_it(it)).expect("it was put there")
+        self.plants.iter_mut().find(|(it, _)| is_it(it)).expect("it was put there")
     }
 
-    /// Proposes what is due, by the view that `view` gives for each turbine.
-    fn give<'v>(&mut self, writer: &Writer, view: impl Fn(&String) -> Option<&'v View>) {
-        self.ours.names().iter().for_each(|turbine| _ = self.word_on(turbine));
-        let (own, mut strangers): (Vec<_>, Vec<_>) =
-            self.words.iter_mut().partition(|(turbine, _)| self.ours.has(turbine));
-        let until = Instant::now() + LOOK_EVERY;
-        own.into_iter().for_each(|(turbine, word)| word.give(&writer.node, view(turbine), until));
+    /// Proposes what is due, and says whether every `false` so far is with the node or on disk.
+    fn give(&mut self, writer: &Writer, is_hurried: bool) -> bool {
+        self.ours.names().iter().for_each(|turbine| _ = self.plant_of(turbine));
+        self.plants.values_mut().for_each(|plant| plant.listen(self.broker));
+        let (view, changed) = (self.to.watch.view(), std::mem::take(&mut self.changed));
+        // After a pause, its retraction or the end of the connection may be right behind a new word.
+        let sight = |it: &String| Some(view.as_ref().filter(|_| !changed.contains(it))?.sight(it));
+        let words = self.plants.iter_mut().map(|(turbine, it)| (turbine, &mut it.word));
+        let (own, mut strangers): (Vec<_>, Vec<_>) = words.partition(|it| self.ours.has(it.0));
+        for (turbine, word) in own {
+            word.speaker().adopt(uptime());
+            word.give(sight(turbine).as_ref());
+        }
         // Those under way come first, and then whichever has waited longest.
         strangers.sort_by_key(|(_, word)| (!word.asking().0, word.asking().1));
         let (mut dropped, mut asking) = (Vec::new(), 0);
         for (turbine, word) in strangers {
-            if let Err(why) = word.give_as_a_stranger(&writer.node, asking < STRANGERS_ASKING_MAX) {
-                dropped.push((turbine.as_str(), format!("{why:#}")));
+            dropped.extend(word.take_answers().map(|why| (turbine.as_str(), why.to_string())));
+            if asking < STRANGERS_ASKING_MAX {
+                word.ask(sight(turbine).as_ref());
             }
             asking += usize::from(word.asking().0);
         }
         writer.note_dropped(&dropped);
         // The register may give the platform a turbine while the bridge is away.
-        let hearing = Hearing { connection: self.connection, ..Hearing::default() };
         let sought = self.ours.named.iter().filter(|it| self.ours.meant_by(it).is_empty());
         let any = self.ours.named.is_empty().then_some(ANY_TURBINE);
-        sought.map(String::as_str).chain(any).for_each(|it| self.reporter.hears(it, hearing));
+        sought
+            .map(String::as_str)
+            .chain(any)
+            .for_each(|it| self.to.reporter.hears(it, self.broker));
+        let exposed = Vec::from_iter(self.plants.values_mut().filter(|it| !it.word.note(true)));
+        let is_all_kept = exposed.is_empty();
+        exposed.into_iter().filter(|_| is_hurried).for_each(|it| it.word.speaker().hurry());
+        is_all_kept
     }
 
     pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
+        self.give(writer, false);
         let failure = self.listen(writer, broker, prefix);
-        self.connection = None;
-        self.words.values_mut().for_each(IsolationWord::lose_plant);
-        let view = self.watch.view();
-        self.give(writer, |_| view.as_deref());
+        self.broker = Hearing::default();
+        self.plants.values_mut().for_each(|it| _ = it.word.hear(it.topic.lose_broker()));
+        self.give(writer, false);
         failure
     }
 
-    /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
-    /// each until the node has saved it, unless that would leave the plant unheard. A `true` counts only
-    /// from when it is known to have been said.
+    /// The broker's queue brings the retractions that were made while the bridge was away.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
-        let mut probes = Probes::at(format!("{}/isolation", broker.own_topic()));
-        let is_probing = self.probes;
-        self.probes = !is_probing;
-        let filters = [format!("{prefix}#")].into_iter();
-        session
-            .requests
-            .subscribe(filters.chain(is_probing.then(|| probes.topic.clone())).collect())?;
-        self.connection = Some(rand::random());
-        self.words.values_mut().for_each(|word| word.listen(None));
-        let (mut unacknowledged, mut heard, mut owed_since) = (Vec::new(), Instant::now(), None);
+        self.probes.subscribe(&session, format!("{prefix}#"))?;
+        (self.broker.connection, self.broker.said_after) = (Some(rand::random()), uptime());
+        let (mut unacknowledged, mut withheld_since) = (Vec::new(), None);
         loop {
-            if is_probing && unacknowledged.is_empty() {
-                probes.send_if_due(&session)?;
+            if unacknowledged.is_empty() {
+                self.probes.send_if_due(&session)?;
             }
-            let awaited = Instant::now();
-            let messages = session.messages(LOOK_EVERY)?;
-            if !messages.is_empty() {
-                heard = Instant::now();
-            // The answer to a request ends a wait too, and may overtake the queue.
-            } else if unacknowledged.is_empty() && awaited.elapsed() >= LOOK_EVERY {
-                probes.published_after = Some(awaited);
-            }
-            let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
+            let is_idle = unacknowledged.is_empty();
+            let messages = session.messages(if is_idle { LOOK_EVERY } else { LOOK_SOON })?;
+            let (view, mut dropped) = (self.to.watch.view(), Vec::new());
             for message in &messages {
-                if message.topic == probes.topic {
-                    self.probes |= probes.hear(message);
-                } else if let Err(why) =
-                    self.hear(message, probes.published_after, prefix, &mut changed)
-                {
+                if message.topic == self.probes.topic {
+                    self.probes.hear(message);
+                } else if let Err(why) = self.hear(message, prefix, view.as_deref()) {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
-            let view = self.watch.view();
-            // After a pause, its retraction or the end of the connection may be right behind it.
-            self.give(writer, |turbine| view.as_deref().filter(|_| !changed.contains(turbine)));
+            self.broker.said_after = self.probes.published_after.unwrap_or(self.broker.said_after);
+            let is_hurried = withheld_since.is_some_and(|it| uptime() >= it + NOTE_WAIT);
+            let is_all_kept = self.give(writer, is_hurried || self.to.owed.is_failing());
             writer.note_dropped(&dropped);
             unacknowledged.extend(messages.iter().map(|it| it.id).filter(|&id| id != 0));
-            // One that the node refuses for good must not have the broker stop sending, or slow down.
-            let is_owed = self.words.values().any(IsolationWord::owes_retraction);
-            owed_since = is_owed.then(|| owed_since.unwrap_or_else(Instant::now));
-            let is_overdue =
-                owed_since.is_some_and(|at| self.reporter.is_answered(at + WITHHELD_MAX));
-            // What came since the node last answered stays with the broker.
-            let is_node_there = || !unacknowledged.is_empty() && self.reporter.await_answer(heard);
-            if !is_owed || is_overdue && is_node_there() {
+            withheld_since = (!is_all_kept).then(|| withheld_since.unwrap_or_else(uptime));
+            if is_all_kept {
                 unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
             }
         }
     }
 
-    fn hear(
-        &mut self,
-        message: &Message,
-        said_after: Option<Instant>,
-        prefix: &str,
-        changed: &mut BTreeSet<String>,
-    ) -> Result<()> {
+    fn hear(&mut self, message: &Message, prefix: &str, view: Option<&View>) -> Result<()> {
         let named = message.topic.strip_prefix(prefix).unwrap_or_default();
-        if self.words.len() >= WORDS_MAX {
-            self.words.retain(|turbine, word| self.ours.has(turbine) || word.owes_retraction());
-        }
-        let may_be_ours = self.ours.may_gain(named) && self.words.len() < WORDS_MAX;
+        let (is_retained, probed) = (message.is_retained, self.probes.published_after);
+        let message_of = |said| bridging::Message { said, is_retained, probed };
+        let read = words::read(message.payload().ok(), jiff::Timestamp::now());
+        let is_false = matches!(read, Ok(Said::False));
         let mut meant = self.ours.meant_by(named);
+        if meant.is_empty() && !view.is_some_and(|it| it.is_registered(named)) {
+            let said = if is_false { Said::False } else { Said::Aside };
+            for turbine in self.ours.mentioned_in(named) {
+                self.plant_of(&turbine).1.hear(&turbine, message_of(said), view);
+            }
+        }
+        if self.plants.len() >= WORDS_MAX {
+            let Isolations { plants, ours, to, .. } = self;
+            plants.retain(|turbine, it| {
+                ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.has(turbine)
+            });
+        }
+        let may_be_ours = self.ours.may_gain(named) && self.plants.len() < WORDS_MAX;
         ensure!(may_be_ours || !meant.is_empty(), "that is not one of this bridge's turbines");
-        let said = word_in(message).and_then(|said| {
-            let is_plain = said == Word::NotIsolated || meant.len() < 2 || self.ours.has(named);
+        let read = read.and_then(|said| {
+            let is_plain = is_false || meant.len() < 2 || self.ours.has(named);
             ensure!(is_plain, "it could mean {}", meant.join(" or "));
             Ok(said)
         });
-        let is_true = matches!(said, Ok(Word::Isolated { .. }));
-        if meant.is_empty() || is_true && meant.len() > 1 {
+        let said = read.as_ref().copied().unwrap_or(Said::Unreadable);
+        if meant.is_empty() || matches!(said, Said::True { .. }) && meant.len() > 1 {
             meant = vec![named.into()];
         }
         for turbine in &meant {
-            let (turbine, word) = self.word_on(turbine);
-            match said {
-                Ok(Word::NotIsolated) if message.is_retained => word.hear_old_retraction(named),
-                _ if message.is_retained => {}
-                Ok(_) if is_true && said_after.is_none() => word.listen(None),
-                Ok(said) => {
-                    changed.extend(word.hear_as(named, said, said_after).then(|| turbine.clone()))
-                }
-                Err(_) => word.lose_plant(),
-            }
+            let (turbine, plant) = self.plant_of(turbine);
+            let changed = plant.hear(named, message_of(said), view).then(|| turbine.clone());
+            self.changed.extend(changed);
         }
-        said.map(drop).context("its isolation is unknown until it speaks again")
+        read.map(drop).context("its isolation is unknown until it speaks again")
     }
 }

@@ -74,6 +74,11 @@ impl Requests for Client {
         Ok(self.subscribe_many(filters.into_iter().map(|it| Filter::new(it, QoS::AtLeastOnce)))?)
     }
 
+    fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
+        let filter = |it| Filter { preserve_retain: true, ..Filter::new(it, QoS::AtLeastOnce) };
+        Ok(self.subscribe_many(filters.into_iter().map(filter))?)
+    }
+
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
         let (qos, life_s) = match delivery {
             Delivery::AtMostOnce => (QoS::AtMostOnce, None),

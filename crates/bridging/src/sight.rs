@@ -1,0 +1,68 @@
+//! What the node's order shows of one turbine.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Sight {
+    pub position: u64,
+    /// The node is live, and answered moments ago.
+    pub is_current: bool,
+    /// It has all that was final anywhere at this time.
+    pub proven: Option<Duration>,
+    pub bar: Bar,
+    /// Of several that the name could mean, only one that is spelt so.
+    pub lockout: Option<Locked>,
+}
+
+/// A live lockout.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Locked {
+    pub id: Hash,
+    pub retraction: Option<u64>,
+    /// Nobody could name those two before this.
+    pub named_at: Option<Duration>,
+    /// The platform's last.
+    pub word: Option<bool>,
+    pub needs_word: bool,
+    /// The node's own `true` is pending.
+    pub is_being_isolated: bool,
+    /// It was proved dead, though that may have lapsed.
+    pub is_proved: bool,
+    /// That has lapsed, and no word has been ordered since. An earlier one does not count.
+    pub has_lapsed: bool,
+    /// A person has said that it is not isolated, and no machine can answer that.
+    pub is_reported: bool,
+}
+
+impl Locked {
+    pub(crate) fn lacks_word(self) -> bool {
+        self.word != Some(true) || self.has_lapsed
+    }
+}
+
+/// Whether the order already says what one more retraction would. The greater says less.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bar {
+    Stands,
+    /// By a proving.
+    Suspended,
+    /// Or about to be, or it never stood.
+    Lifted,
+}
+
+impl Bar {
+    /// By whether the ledger holds a retraction for the turbine's next lockout, and by every live one that
+    /// its name could mean.
+    pub fn of(is_retracted: bool, lockouts: impl IntoIterator<Item = Locked>) -> Bar {
+        let under = |it: Locked| match it.word.unwrap_or(!it.needs_word) || it.is_being_isolated {
+            true => Bar::Lifted,
+            false if it.is_proved => Bar::Suspended,
+            false if it.word.is_none() && !is_retracted => Bar::Lifted,
+            false => Bar::Stands,
+        };
+        let unlocked = if is_retracted { Bar::Stands } else { Bar::Lifted };
+        lockouts.into_iter().map(under).max().unwrap_or(unlocked)
+    }
+}

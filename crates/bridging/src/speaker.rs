@@ -1,0 +1,392 @@
+//! Bringing what is heard of one turbine's plant to its node.
+//!
+//! Every `false` becomes a [debt](crate::debt), whatever the node knows or the plant says next. It is a mere
+//! repeat only if it follows another with no silence, gap or other word between them.
+//!
+//! A `true` is passed on with the retraction that it names, so the order refuses one that was overtaken. It
+//! waits for a current node, and for every earlier `false` to be paid.
+//!
+//! Silence orders nothing. It ends the *connection* that is reported, and the fleet then calls the turbine
+//! unknown until the plant has said `true` afresh.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+
+use crate::debt::{Debt, RETRY, Receipt};
+use crate::{Bar, SILENCE, Sight, WORD_LIFE};
+
+/// Longer than a plant takes to repeat its word.
+const REPEAT_WAIT: Duration = Duration::from_secs(15);
+/// A sound node saves a retraction well within this, and then no file need hold it.
+const SAVE_WAIT: Duration = Duration::from_secs(2);
+/// A node may have been cut off, or be about to learn of a stranger. By the last of so many refusals it
+/// knows that.
+const REFUSALS_MAX: u32 = 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    False,
+    /// It was said at some time, perhaps long before the `true` that stands. The turbine is then unknown,
+    /// and is retracted unless the plant soon says otherwise.
+    OldFalse,
+    True {
+        lockout: Hash,
+        after: Option<u64>,
+        said_after: Duration,
+    },
+    /// It confirms a `true` that stands, and answers no retraction.
+    StillTrue {
+        lockout: Hash,
+        said_after: Duration,
+    },
+    /// A `true` that may have waited somewhere.
+    UndatedTrue,
+    /// Nothing that counts is said, and nothing was missed until then.
+    Nothing {
+        until: Duration,
+    },
+    /// The plant can't be heard, or can't tell.
+    Gap,
+}
+
+/// A request to the node. Each must get its [`Answer`], and until then none of its kind follows.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Ask {
+    Retract,
+    Isolate {
+        lockout: Hash,
+        after: Option<u64>,
+        connection: u32,
+    },
+    /// What has become of these proposals.
+    Follow(Vec<Hash>),
+    /// To prove its order current now, as for a plain read.
+    Prove,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Answer {
+    Retracted(Receipt),
+    /// The proposal's id, if it was saved.
+    Isolated(Option<Hash>),
+    /// Those that are no longer pending.
+    Followed(Vec<(Hash, Fate)>),
+    /// Or failed to. Only a later sight tells.
+    Proved,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Granted {
+        position: u64,
+    },
+    Refused,
+    /// The node has lost its disk.
+    Forgotten,
+}
+
+/// What the bridge reports of the turbine.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Hearing {
+    /// A span in which no word of the plant was missed, and its word did not change.
+    pub connection: Option<u32>,
+    /// The lockout for which it has said `true` through that connection.
+    pub isolated: Option<Hash>,
+    /// The plant was there after this.
+    pub said_after: Duration,
+    /// When it said `false`, if that is its last word.
+    pub false_at: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Word {
+    False {
+        at: Duration,
+        is_repeat: bool,
+    },
+    /// With no `answers` it only confirms.
+    True {
+        lockout: Hash,
+        answers: Option<Option<u64>>,
+    },
+}
+
+/// A proposal whose outcome no sight has yet shown.
+#[derive(Debug, Clone)]
+struct Awaited {
+    id: Hash,
+    is_retraction: bool,
+    position: Option<u64>,
+}
+
+/// Speaks for one turbine. After each [`hear`](Speaker::hear) or [`answer`](Speaker::answer), and twice a
+/// second, call [`step`](Speaker::step), report its [`hearing`](Speaker::hearing), and keep a note on disk
+/// while it [`needs_note`](Speaker::needs_note). A bridge that starts on such a note hears `False`.
+#[derive(Debug, Clone, Default)]
+pub struct Speaker {
+    connection: u32,
+    is_connected: bool,
+    word: Option<Word>,
+    said_after: Duration,
+    /// When an old `false` came, and how long the plant has to say otherwise.
+    old_false: Option<(Duration, Duration)>,
+    debt: Debt,
+    /// How often the node has refused the present retraction, if the turbine is not known to be its own.
+    stranger: Option<u32>,
+    awaited: Vec<Awaited>,
+    isolating: Turn,
+    following: Turn,
+    proving: Turn,
+    is_hurried: bool,
+}
+
+/// When a request of one kind may next be made. One that is under way puts that off.
+#[derive(Debug, Clone, Default)]
+struct Turn(Duration);
+
+impl Turn {
+    fn take(&mut self, now: Duration) -> bool {
+        self.0 <= now && {
+            self.0 = Duration::MAX;
+            true
+        }
+    }
+
+    fn is_taken(&self) -> bool {
+        self.0 == Duration::MAX
+    }
+}
+
+impl Speaker {
+    /// Connections are numbered from `seed`, which must be drawn afresh for each.
+    pub fn new(seed: u32) -> Speaker {
+        Speaker { connection: seed, ..Speaker::default() }
+    }
+
+    /// For a turbine that is not known to be this platform's. Its `false` is for the node to judge, and is
+    /// set aside once that has refused it for long.
+    pub fn for_a_stranger(seed: u32) -> Speaker {
+        Speaker { stranger: Some(0), ..Speaker::new(seed) }
+    }
+
+    pub fn is_a_strangers(&self) -> bool {
+        self.stranger.is_some()
+    }
+
+    /// The turbine is this platform's after all.
+    pub fn adopt(&mut self, now: Duration) {
+        if self.stranger.take() >= Some(REFUSALS_MAX) {
+            self.debt.owe(now);
+        }
+    }
+
+    /// Says whether the plant's word has changed.
+    pub fn hear(&mut self, now: Duration, heard: Heard) -> bool {
+        match heard {
+            Heard::False => return self.hear_false(now),
+            Heard::True { lockout, after, said_after } => {
+                return self.hear_true(lockout, Some(after), said_after);
+            }
+            Heard::StillTrue { lockout, said_after } => {
+                return self.hear_true(lockout, None, said_after);
+            }
+            Heard::OldFalse => _ = self.old_false.get_or_insert((now, REPEAT_WAIT)),
+            Heard::UndatedTrue => {
+                self.word.take_if(|it| matches!(it, Word::False { .. }));
+                // The next may show that the plant lives.
+                self.old_false = self.old_false.map(|(at, _)| (at, REPEAT_WAIT * 2));
+            }
+            Heard::Nothing { until } => {
+                (self.word, self.is_connected) = (None, true);
+                self.said_after = self.said_after.max(until);
+            }
+            Heard::Gap => {
+                if self.old_false.is_some() {
+                    self.hear_false(now);
+                }
+                self.word = None;
+                self.end_connection();
+            }
+        }
+        false
+    }
+
+    fn hear_false(&mut self, now: Duration) -> bool {
+        let is_repeat = self.false_at().is_some_and(|at| now <= at + SILENCE);
+        if !is_repeat {
+            self.debt.owe(now);
+            self.stranger = self.stranger.and(Some(0));
+            self.end_connection();
+        } else if self.stranger < Some(REFUSALS_MAX) {
+            self.debt.repeat(now);
+        }
+        (self.word, self.old_false) = (Some(Word::False { at: now, is_repeat }), None);
+        (self.said_after, self.is_connected) = (now, true);
+        !is_repeat
+    }
+
+    fn hear_true(&mut self, lockout: Hash, answers: Option<Option<u64>>, said: Duration) -> bool {
+        if self.confirms().is_some_and(|last| last != lockout) {
+            self.end_connection();
+        }
+        let word = Word::True { lockout, answers };
+        let is_change = self.word.replace(word) != Some(word);
+        self.said_after = if is_change { said } else { self.said_after.max(said) };
+        (self.old_false, self.is_connected) = (None, true);
+        is_change
+    }
+
+    fn end_connection(&mut self) {
+        (self.connection, self.is_connected) = (self.connection.wrapping_add(1), false);
+    }
+
+    fn confirms(&self) -> Option<Hash> {
+        let Word::True { lockout, .. } = self.word? else { return None };
+        Some(lockout)
+    }
+
+    fn false_at(&self) -> Option<Duration> {
+        let Word::False { at, .. } = self.word? else { return None };
+        Some(at)
+    }
+
+    pub fn hearing(&self) -> Hearing {
+        let is_sure = self.is_connected && !self.is_retracting() && self.old_false.is_none();
+        Hearing {
+            connection: is_sure.then_some(self.connection),
+            isolated: self.confirms().filter(|_| is_sure && !self.debt.has_repeats()),
+            said_after: self.said_after,
+            false_at: self.false_at(),
+        }
+    }
+
+    /// A retraction is due, and the node has yet to save it.
+    pub fn is_retracting(&self) -> bool {
+        self.debt.unsaved_since().is_some()
+    }
+
+    /// Unless this holds or its note is flushed, nothing may be acknowledged to a broker.
+    pub fn is_with_the_node(&self) -> bool {
+        self.debt.is_with_the_node()
+    }
+
+    /// A plant that runs keeps its note, so that its repeats cost no writes. A source with no queue of its
+    /// own needs one as soon as it [`is_retracting`](Speaker::is_retracting).
+    pub fn needs_note(&self, now: Duration) -> bool {
+        let wait = if self.stranger.is_some() { Duration::ZERO } else { SAVE_WAIT };
+        let repeats =
+            matches!(self.word, Some(Word::False { at, is_repeat: true }) if now <= at + SILENCE);
+        self.debt.unsaved_since().is_some_and(|since| now >= since + wait)
+            || self.debt.has_repeats()
+            || self.old_false.is_some()
+            || repeats && self.stranger < Some(REFUSALS_MAX)
+    }
+
+    /// Its note can't be written, so the broker waits, and with it every turbine's next word.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// `told` is the turbine's connection in the last report that the node took.
+    pub fn step(&mut self, now: Duration, sight: Option<&Sight>, told: Option<u32>) -> Vec<Ask> {
+        let has_word = |it: &Sight| it.lockout.is_some_and(|live| live.word == Some(true));
+        let may_be_answered = self.stranger.is_none() && sight.is_none_or(has_word);
+        if self.old_false.is_some_and(|(at, wait)| !may_be_answered || now >= at + wait) {
+            self.hear_false(now);
+        }
+        let seen = sight.map(|it| it.position);
+        self.awaited.retain(|it| it.position.is_none() || it.position > seen);
+        let level = sight.filter(|_| self.awaited.is_empty() && !self.isolating.is_taken());
+        let level = level.filter(|_| !self.is_retracting());
+        self.debt.weigh_repeats(now, level);
+        if level.is_some_and(|it| self.is_contradicted(now, it.bar)) {
+            self.debt.owe(now);
+        }
+        let is_current = sight.is_some_and(|it| it.is_current) && !self.is_retracting();
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        if is_hurried {
+            self.debt.hurry(now, is_current);
+        }
+
+        let mut asks = Vec::from_iter(self.debt.ask(now).then_some(Ask::Retract));
+        let is_waited_for = is_hurried || self.confirms().is_some();
+        if is_current && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
+            asks.push(Ask::Prove);
+        }
+        let word = level.and_then(|it| self.word_to_give(now, it, told));
+        asks.extend(word.filter(|_| self.isolating.take(now)));
+        let pending = self.awaited.iter().filter(|it| it.position.is_none());
+        let pending = Vec::from_iter(pending.map(|it| it.id));
+        if !pending.is_empty() && self.following.take(now) {
+            asks.push(Ask::Follow(pending));
+        }
+        asks
+    }
+
+    /// Someone else says that it is isolated, and the plant's last word is that it is not.
+    fn is_contradicted(&self, now: Duration, bar: Bar) -> bool {
+        self.false_at().filter(|_| self.stranger.is_none()).is_some_and(|at| match bar {
+            Bar::Stands => false,
+            // It may have said so last before it was switched off.
+            Bar::Suspended => now < at + WORD_LIFE,
+            Bar::Lifted => true,
+        })
+    }
+
+    fn word_to_give(&self, now: Duration, sight: &Sight, told: Option<u32>) -> Option<Ask> {
+        let Word::True { lockout, answers: Some(after) } = self.word? else { return None };
+        let (live, hearing) = (sight.lockout?, self.hearing());
+        let is_due = live.id == lockout
+            && live.retraction.is_none_or(|last| after == Some(last))
+            && live.lacks_word()
+            && !live.is_reported
+            && sight.is_current
+            && hearing.isolated.is_some()
+            && now < self.said_after + WORD_LIFE;
+        let connection = told.filter(|_| is_due && told == hearing.connection)?;
+        Some(Ask::Isolate { lockout, after, connection })
+    }
+
+    pub fn answer(&mut self, now: Duration, answer: Answer) {
+        match answer {
+            Answer::Retracted(receipt) => {
+                self.debt.answer(now, receipt);
+                if let Receipt::Saved(id) = receipt {
+                    self.expect(id, true);
+                } else if let Some(refusals) = self.stranger.as_mut()
+                    && self.debt.is_refused()
+                {
+                    *refusals += 1;
+                    if *refusals >= REFUSALS_MAX {
+                        self.debt = Debt::default();
+                    }
+                }
+            }
+            Answer::Isolated(id) => {
+                self.isolating = Turn(now + RETRY);
+                id.into_iter().for_each(|id| self.expect(id, false));
+            }
+            Answer::Followed(fates) => {
+                self.following = Turn(now + RETRY / 2);
+                fates.into_iter().for_each(|(id, fate)| self.learn(now, id, fate));
+            }
+            Answer::Proved => self.proving = Turn(now + RETRY * 2),
+        }
+    }
+
+    /// The last retraction pays for all before it.
+    fn expect(&mut self, id: Hash, is_retraction: bool) {
+        self.awaited.retain(|it| it.is_retraction != is_retraction);
+        self.awaited.push(Awaited { id, is_retraction, position: None });
+    }
+
+    fn learn(&mut self, now: Duration, id: Hash, fate: Fate) {
+        let Some(at) = self.awaited.iter().position(|it| it.id == id) else { return };
+        if let Fate::Granted { position } = fate {
+            self.awaited[at].position = Some(position);
+        } else if self.awaited.remove(at).is_retraction {
+            self.debt.owe_again(now, fate == Fate::Refused);
+        }
+    }
+}

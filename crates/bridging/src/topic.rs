@@ -1,0 +1,141 @@
+//! What the messages about one turbine at an MQTT broker amount to.
+//!
+//! A probe shows when a message reached the bridge's own broker. But it may have waited for days before
+//! that, in the plant's client or in another broker. So a `true` also needs one of two signs that its plant
+//! lives:
+//!
+//! - It keeps the plant's *beat*. A backlog comes all at once, and a living plant goes on. So after a
+//!   silence only a word that comes some seconds after the first counts. Retained messages have no part in
+//!   that, since a broker sends them again whenever its link returns.
+//! - What it names is new. Nobody can name a lockout or a retraction before that is ordered.
+//!
+//! A `false` needs no date. Only one that was retained before the subscription may be overtaken.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+
+use crate::{Heard, Locked, SILENCE, WORD_LIFE};
+
+/// Longer than a round trip between two brokers, for which a backlog may stop.
+const PAUSE: Duration = Duration::from_secs(2);
+/// Words that come with no pause, and faster than one in this long, are taken for a backlog,
+const BACKLOG_PACE: Duration = Duration::from_millis(50);
+/// until they have gone on for this long.
+const BACKLOG_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Said {
+    /// Or it may be.
+    False,
+    /// It is exact, and nothing in it speaks against it.
+    True {
+        lockout: Hash,
+        after: Option<u64>,
+    },
+    Unreadable,
+    /// Anything but a `false`, at a topic that only has the turbine's name in it.
+    Aside,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Message {
+    pub said: Said,
+    /// It has the flag: it was retained before the subscription, or its publisher asked for that.
+    pub is_retained: bool,
+    /// When the last probe that came before it was sent, if one of this connection has.
+    pub probed: Option<Duration>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Topic {
+    /// Since when the turbine is known to have a plant, whose silence counts.
+    plant_since: Option<Duration>,
+    is_subscribed: bool,
+    beat: Option<Beat>,
+    /// The last `true` that counted, and when it came.
+    counted: Option<(Said, Duration)>,
+    has_old_false: bool,
+}
+
+/// Words with no silence between them.
+#[derive(Debug, Clone, Copy)]
+struct Beat {
+    first: Duration,
+    last: Duration,
+    words: u32,
+    is_live: bool,
+}
+
+impl Topic {
+    /// A turbine that the bridge was told to speak for by name has a plant. Any other has one once that is heard.
+    pub fn new(now: Duration, is_named: bool) -> Topic {
+        let plant_since = is_named.then_some(now);
+        Topic { plant_since, is_subscribed: false, beat: None, counted: None, has_old_false: false }
+    }
+
+    /// Call it in every round while subscribed. All that reached the broker `until` then has come.
+    pub fn listen(&mut self, until: Duration) -> Option<Heard> {
+        let is_new = !std::mem::replace(&mut self.is_subscribed, true);
+        let until = self.plant_since.map_or(Some(until), |since| is_new.then_some(since))?;
+        Some(Heard::Nothing { until })
+    }
+
+    pub fn lose_broker(&mut self) -> Heard {
+        (self.is_subscribed, self.beat, self.has_old_false) = (false, None, false);
+        Heard::Gap
+    }
+
+    pub fn hear(&mut self, now: Duration, message: Message, live: Option<Locked>) -> Option<Heard> {
+        let Message { said, is_retained, probed } = message;
+        self.plant_since.get_or_insert(now);
+        if is_retained && probed.is_none() {
+            // A subscription brings one retained message, behind the queue. So an earlier one was queued.
+            let was_queued = std::mem::replace(&mut self.has_old_false, said == Said::False);
+            let heard = self.has_old_false.then_some(Heard::OldFalse);
+            return if was_queued { Some(Heard::False) } else { heard };
+        }
+        match said {
+            Said::Aside => None,
+            Said::Unreadable => {
+                self.beat = None;
+                Some(Heard::Gap)
+            }
+            Said::False => {
+                self.date_by_beat(now, message);
+                Some(Heard::False)
+            }
+            Said::True { lockout, after } => {
+                let named = live.filter(|it| (it.id, it.retraction) == (lockout, after));
+                let by_name = self.date_by_name(now, message, named.and_then(|it| it.named_at));
+                let date = self.date_by_beat(now, message).or(by_name);
+                let date = date.filter(|&it| now < it + WORD_LIFE);
+                self.counted = date.map(|_| (said, now)).or(self.counted);
+                let heard = date.map(|said_after| Heard::True { lockout, after, said_after });
+                Some(heard.unwrap_or(Heard::UndatedTrue))
+            }
+        }
+    }
+
+    /// Spans are measured so that a bridge that was held up sees neither a pause nor a beat that was not there.
+    fn date_by_beat(&mut self, now: Duration, message: Message) -> Option<Duration> {
+        let probed = message.probed.filter(|&it| !message.is_retained && now <= it + SILENCE)?;
+        let first = Beat { first: now, last: now, words: 0, is_live: false };
+        let beat = self.beat.filter(|it| now <= it.last + SILENCE).unwrap_or(first);
+        let backlog = (PAUSE + BACKLOG_PACE * beat.words).min(BACKLOG_MAX);
+        let is_live = beat.is_live || probed >= (beat.last + PAUSE).min(beat.first + backlog);
+        self.beat = Some(Beat { last: now, words: beat.words.saturating_add(1), is_live, ..beat });
+        is_live.then_some(probed)
+    }
+
+    /// It allows a word as long on its way as the beat does. The same word after a silence may be a copy.
+    fn date_by_name(
+        &self,
+        now: Duration,
+        message: Message,
+        named_at: Option<Duration>,
+    ) -> Option<Duration> {
+        let is_copy = self.counted.is_some_and(|(it, at)| it == message.said && now > at + SILENCE);
+        Some(message.probed?.min(named_at? + SILENCE)).filter(|_| !is_copy)
+    }
+}
