@@ -1,14 +1,15 @@
 //! Finding a source's variables. Each is named by the browse names on the way to it.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
 use opcua::types::{
     AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, DataTypeId, DataValue,
-    EUInformation, NodeClass, NodeId, ReadValueId, ReferenceDescription, ReferenceTypeId,
-    ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
+    EUInformation, ExpandedNodeId, NodeClass, NodeId, ReadValueId, ReferenceDescription,
+    ReferenceTypeId, ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
 };
+use tidewatch_fleet::Hash;
 
 use crate::config::Address;
 use crate::session;
@@ -25,6 +26,17 @@ pub struct Variable {
     pub unit: Option<String>,
 }
 
+/// A digest of a node's children, in any order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Listing(Hash);
+
+impl Listing {
+    pub fn of(children: &[ReferenceDescription]) -> Listing {
+        let line = |it: &ReferenceDescription| format!("{} {}", it.node_id, it.browse_name.name);
+        Listing(Hash::of("listing", &BTreeSet::from_iter(children.iter().map(line))))
+    }
+}
+
 #[derive(Default)]
 pub struct Found {
     pub variables: Vec<Variable>,
@@ -32,6 +44,8 @@ pub struct Found {
     pub left_out: Vec<(String, String)>,
     /// The nodes that the source would not browse. It may later.
     pub shut: Vec<NodeId>,
+    /// Each object, and each variable that has others under it, with what it had.
+    pub folders: Vec<(NodeId, Listing)>,
 }
 
 pub async fn variables(
@@ -73,9 +87,18 @@ pub async fn variables(
                 continue;
             }
         };
+        let is_part =
+            |it: &ReferenceDescription| it.reference_type_id != ReferenceTypeId::HasProperty;
+        if !is_variable || children.iter().any(is_part) {
+            found.folders.push((id.clone(), Listing::of(&children)));
+        }
         let mut unit = None;
         for child in children {
-            let (name, id) = (child.browse_name.name, child.node_id.node_id);
+            let name = child.browse_name.name;
+            let Some(id) = local(session, child.node_id).await else {
+                found.left_out.push((format!("{path}/{name}"), "it is another server's".into()));
+                continue;
+            };
             if name.as_ref() == "EngineeringUnits" {
                 match undecodable.read(session, &id).await? {
                     Some(property) => unit = unit_in(property),
@@ -102,6 +125,15 @@ pub async fn variables(
     let bulky = found.variables.extract_if(.., |it| bulky.contains(&it.id));
     found.left_out.extend(bulky.map(|it| (it.path, "a reading can't be an array or bytes".into())));
     Ok(found)
+}
+
+/// Its id at this server, if it is of this server. The same id may be an unrelated node's here.
+async fn local(session: &Session, target: ExpandedNodeId) -> Option<NodeId> {
+    let mut id = (target.server_index == 0).then_some(target.node_id)?;
+    if !target.namespace_uri.is_empty() {
+        id.namespace = session.get_namespace_index(target.namespace_uri.as_ref()).await.ok()?;
+    }
+    Some(id)
 }
 
 /// Those that are declared as arrays or bytes, as far as the source will say. One such value may be

@@ -15,6 +15,7 @@ use tidewatch_fleet::Timestamp;
 /// Less may be the time that the measuring took.
 const SKEW_MIN: TimeDelta = TimeDelta::seconds(5);
 
+#[derive(Clone)]
 pub struct Clock(Arc<RwLock<ContextOwned>>);
 
 impl Clock {

@@ -4,6 +4,7 @@
 //! SCADA. Every session is signed and encrypted. Each job has its own thread and session, so none
 //! waits behind another.
 
+mod audit;
 mod browse;
 mod chains;
 mod clock;
@@ -29,6 +30,7 @@ use tidewatch::client::Connection;
 use tidewatch::logging;
 use tidewatch_fleet::Hash;
 
+use self::audit::Audit;
 use self::config::Config;
 use self::identity::Identity;
 use self::undecodable::Undecodable;
@@ -97,9 +99,10 @@ fn run(args: &Args) -> Result<()> {
         for source in sources {
             let keys = format!("{name}/{}/", source.name);
             let writer = writer.setting_aside();
-            let mut odd = Undecodable::default();
-            let run =
-                move || block_on(readings::follow(source, identity, &keys, &writer, &mut odd));
+            let (mut odd, mut audit) = (Undecodable::default(), Audit::default());
+            let run = move || {
+                block_on(readings::follow(source, identity, &keys, &writer, (&mut odd, &mut audit)))
+            };
             if !source.nodes.is_empty() {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }

@@ -5,11 +5,13 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use opcua::client::{MonitoredItemMap, OnSubscriptionNotificationCore, Session};
+use opcua::sync::Mutex;
 use opcua::types::{
     DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
     MonitoringParameters, NodeId, NotificationMessage, StatusChangeNotification, StatusCode,
@@ -20,6 +22,7 @@ use tidewatch::bridge::{Change, Writer};
 use tidewatch_observed::Value;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 
+use crate::audit::{Audit, Namespaces};
 use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
 use crate::config::Source;
@@ -35,6 +38,8 @@ const QUEUE_CHANGES: u32 = 300;
 const KEEP_ALIVE_COUNT: u32 = 4;
 const LIFETIME_COUNT: u32 = 120;
 const NOTIFICATION_CHANGES_MAX: u32 = 1000;
+/// How many turns of the audit a change has, to be notified. They do not pass while the node holds this up.
+const MUTE_TURNS: u64 = 20;
 const NOT_RUNNING: &str = "its server says that it is not running";
 
 /// A subscription begins with every value, so all are stale from the end of one until the next.
@@ -43,21 +48,29 @@ pub async fn follow(
     identity: &Identity,
     keys: &str,
     writer: &Writer,
-    undecodable: &mut Undecodable,
+    (undecodable, audit): (&mut Undecodable, &mut Audit),
 ) -> Result<Infallible> {
     let mut has_subscribed = false;
     let mut job = async |session: &Session| {
         ensure!(browse::is_running(session).await?, NOT_RUNNING);
+        let namespaces = Namespaces::of(session).await?;
         let mut found = browse::variables(session, &source.nodes, undecodable).await?;
         undecodable.leave_out(session, &mut found).await?;
-        let Found { variables, left_out, shut } = found;
+        let Found { variables, left_out, shut, .. } = &found;
         writer.apply(
             left_out.iter().map(|(path, why)| Change::dropped(&format!("{keys}{path}"), why)),
         );
         let _heard = writer.hear_source();
-        let ending = subscribe(session, source, &variables, keys, writer).await?;
+        let (ended, ending) = mpsc::channel();
+        let saver = Saver::new(variables, keys, writer.clone(), Clock::of(session), ended);
+        subscribe(session, variables, &saver).await?;
+        tracing::info!(source = source.name, variables = variables.len(), "subscribed");
         has_subscribed = true;
-        watch_over(session, &ending, &shut, writer).await
+        tokio::select! {
+            biased;
+            failure = watch_over(session, &ending, shut, writer) => failure,
+            failure = audit.run(session, (&namespaces, &found), &saver) => failure,
+        }
     };
     let job = async |session: &Session| {
         tokio::select! {
@@ -85,31 +98,21 @@ async fn until_held_up() -> Result<Infallible> {
     }
 }
 
-/// What it returns tells if the source ends the subscription.
-async fn subscribe(
-    session: &Session,
-    source: &Source,
-    variables: &[Variable],
-    keys: &str,
-    writer: &Writer,
-) -> Result<Receiver<StatusCode>> {
-    let (ended, ending) = mpsc::channel();
+async fn subscribe(session: &Session, variables: &[Variable], saver: &Saver) -> Result<()> {
     let mut left = Vec::from_iter(variables.iter().zip(1..));
     while !left.is_empty() {
-        let saver = Saver::new(&left, keys, writer.clone(), Clock::of(session), ended.clone());
-        let statuses = monitor(session, saver, &left).await?;
+        let statuses = monitor(session, saver.clone(), &left).await?;
         // Those that one subscription has no room for get another.
         let may_take_more = statuses.iter().any(StatusCode::is_good);
         for (item, status) in std::mem::take(&mut left).into_iter().zip(statuses) {
             if status == StatusCode::BadTooManyMonitoredItems && may_take_more {
                 left.push(item);
             } else if status.is_bad() {
-                writer.apply([Change::dropped(&format!("{keys}{}", item.0.path), status)]);
+                saver.note_refused(item.1, status);
             }
         }
     }
-    tracing::info!(source = source.name, variables = variables.len(), "subscribed");
-    Ok(ending)
+    Ok(())
 }
 
 /// Makes one subscription, and gives what became of each variable.
@@ -181,17 +184,27 @@ fn request((variable, client_handle): (&Variable, u32)) -> MonitoredItemCreateRe
     )
 }
 
-struct Saver {
+/// For all of a session's subscriptions.
+#[derive(Clone)]
+pub struct Saver {
     writer: Writer,
-    /// Each variable's last reading, by its client handle.
-    last: HashMap<u32, Update>,
+    /// By client handle, which counts the variables from 1.
+    items: Arc<Mutex<HashMap<u32, Item>>>,
     clock: Clock,
+    /// Is told if the source ends a subscription.
     ended: Sender<StatusCode>,
+}
+
+#[derive(Default)]
+struct Item {
+    last: Update,
+    /// The turn of the audit since which reads have differed from that, with nothing notified.
+    differs_since: Option<u64>,
 }
 
 impl Saver {
     fn new(
-        variables: &[(&Variable, u32)],
+        variables: &[Variable],
         keys: &str,
         writer: Writer,
         clock: Clock,
@@ -203,14 +216,50 @@ impl Saver {
             unit: Some(unit.clone().unwrap_or_default()),
             ..Update::default()
         };
-        let last = variables.iter().map(|&(it, handle)| (handle, blank(it))).collect();
-        Saver { writer, last, clock, ended }
+        let items = variables.iter().map(|it| Item { last: blank(it), differs_since: None });
+        Saver { writer, items: Arc::new(Mutex::new((1..).zip(items).collect())), clock, ended }
+    }
+
+    /// If it was for want of room, no new session would do better.
+    fn note_refused(&self, handle: u32, status: StatusCode) {
+        let mut items = self.items.lock();
+        self.writer.apply(items.get(&handle).map(|it| Change::dropped(&it.last.key, status)));
+        if [StatusCode::BadTooManyMonitoredItems, StatusCode::BadTooManySubscriptions]
+            .contains(&status)
+        {
+            items.remove(&handle);
+        }
+    }
+
+    /// Whether what was read shows that the variable's changes are not notified. It is then saved.
+    pub fn is_mute(&self, handle: u32, read: &DataValue, turn: u64) -> bool {
+        let mut items = self.items.lock();
+        let changes = items.get_mut(&handle).and_then(|it| it.check(read, self.clock.skew(), turn));
+        changes.map(|it| self.writer.apply(it)).is_some()
+    }
+}
+
+impl Item {
+    fn check(&mut self, read: &DataValue, skew: Skew, turn: u64) -> Option<Vec<Change>> {
+        let (mut next, mut changes) = (self.last.clone(), Vec::new());
+        take(&mut next, read, skew, &mut changes);
+        let gist =
+            |it: &Update| Some((it.quality.filter(|it| *it != Quality::Bad)?, it.set.clone()));
+        if gist(&next) == gist(&self.last) {
+            self.differs_since = None;
+            return None;
+        }
+        (turn >= *self.differs_since.get_or_insert(turn) + MUTE_TURNS).then(|| {
+            self.last = next;
+            changes
+        })
     }
 }
 
 impl OnSubscriptionNotificationCore for Saver {
     fn on_subscription_notification(&mut self, message: NotificationMessage, _: MonitoredItemMap) {
         let (mut changes, skew) = (Vec::new(), self.clock.skew());
+        let mut items = self.items.lock();
         for part in message.notification_data.iter().flatten() {
             if let Some(change) = part.inner_as::<StatusChangeNotification>() {
                 // If nobody listens, the session is ending anyway.
@@ -218,16 +267,19 @@ impl OnSubscriptionNotificationCore for Saver {
             }
             let data = part.inner_as::<DataChangeNotification>();
             for item in data.iter().flat_map(|it| it.monitored_items.iter().flatten()) {
-                match self.last.get_mut(&item.client_handle) {
+                match items.get_mut(&item.client_handle) {
                     // Its unit may be another now, and only a new session reads that.
-                    Some(last)
+                    Some(Item { last, .. })
                         if last.quality.is_some() && item.value.status().semantics_changed() =>
                     {
                         changes.push(Change::dropped(&last.key, "its meaning has changed"));
-                        self.last.remove(&item.client_handle);
+                        items.remove(&item.client_handle);
                         let _ = self.ended.send(StatusCode::BadInvalidState);
                     }
-                    Some(last) => take(last, &item.value, skew, &mut changes),
+                    Some(Item { last, differs_since }) => {
+                        *differs_since = None;
+                        take(last, &item.value, skew, &mut changes);
+                    }
                     None => {
                         changes.push(Change::dropped("a source", "a value that nobody asked for"))
                     }
@@ -279,6 +331,11 @@ fn value(variant: &Variant, skew: Skew) -> Result<Option<Value>> {
     };
     Ok(Some(match variant {
         Variant::Empty => return Ok(None),
+        Variant::String(text) if text.is_null() => return Ok(None),
+        Variant::LocalizedText(text) if text.text.is_null() => return Ok(None),
+        Variant::DateTime(time) if time.is_null() || skew.as_given(**time).is_null() => {
+            return Ok(None);
+        }
         // By way of its digits, or 11.4 would become 11.399999618530273.
         Variant::Float(number) => return Ok(finite(number.to_string().parse()?)),
         &Variant::Double(number) => return Ok(finite(number)),
@@ -300,7 +357,27 @@ fn value(variant: &Variant, skew: Skew) -> Result<Option<Value>> {
 
 #[cfg(test)]
 mod tests {
+    use opcua::types::{DateTime, LocalizedText, UAString};
+
     use super::*;
+
+    #[test]
+    fn a_null_of_any_type_is_no_value() {
+        let nulls: [Variant; _] =
+            [UAString::null().into(), LocalizedText::null().into(), DateTime::null().into()];
+        assert_eq!(nulls.map(|it| value(&it, Skew::default()).unwrap()), [None, None, None]);
+        assert_eq!(value(&"".into(), Skew::default()).unwrap(), Some(Value::Text("".into())));
+    }
+
+    #[test]
+    fn a_variable_is_mute_only_once_reads_have_long_differed_from_what_was_notified() {
+        let mut item = Item::default();
+        take(&mut item.last, &DataValue::value_only(0), Skew::default(), &mut Vec::new());
+        let reads = [(90, 1), (0, 2), (90, 30), (91, 49), (91, 50), (91, 51)];
+        let is_mute =
+            |(it, turn)| item.check(&DataValue::value_only(it), Skew::default(), turn).is_some();
+        assert_eq!(reads.map(is_mute), [false, false, false, false, true, false]);
+    }
 
     #[test]
     fn an_overflow_is_counted_and_its_value_is_still_saved() {

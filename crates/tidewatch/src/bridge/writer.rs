@@ -267,9 +267,6 @@ impl Writer {
                         unit.clear();
                     }
                     update.stale_after_s = update.set.as_ref().map(|_| self.stale_after_s);
-                    if self.aside().is_some() && check_texts(&update).is_ok() {
-                        self.session().written.insert(update.key.clone());
-                    }
                     dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
@@ -484,11 +481,22 @@ impl Writer {
         }
     }
 
+    /// It may be a later one than they were heard in, and the loss of their source must find them there.
+    fn session_for(&self, updates: &[Update]) -> Option<u32> {
+        let mut session = self.session();
+        let id = session.id(&self.reporter);
+        if matches!(self.when_full, WhenFull::SetAside(_)) {
+            let readings = updates.iter().filter(|it| it.set.is_some());
+            session.written.extend(readings.map(|it| it.key.clone()));
+        }
+        id
+    }
+
     /// `None` if the node can't tell whether an attempt was saved.
     fn post_once(&self, updates: &[Update]) -> Result<Option<Saved>, Unsaved> {
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (ticket, key) = (self.await_ticket(), hex::encode(rand::random::<[u8; 16]>()));
-        let batch = json!({"updates": updates, "session": self.session().id(&self.reporter)});
+        let batch = json!({"updates": updates, "session": self.session_for(updates)});
         let mut is_marked = false;
         persist(|| match self.node.write(&batch, &key, Some(&ticket)) {
             Err(ClientError::Problem(problem)) if problem.code == "outcome_unknown" => Ok(Ok(None)),

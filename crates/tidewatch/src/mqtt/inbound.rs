@@ -11,7 +11,7 @@ use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::doubts::{Doubts, is_shared, weigh_null};
 use super::laps::Laps;
 use super::mapping::{self, Mapping, Said};
-use super::replays::{Saved, Verdict};
+use super::replays::{RUN_MIN, Saved, Verdict};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
 
@@ -36,7 +36,9 @@ pub fn save_messages(
     let (own, probe) = (broker.own_topic(), rand::random::<[u8; 16]>());
     let is_probing = std::mem::replace(probes, !*probes);
     let mut filters = mapping::filters(map);
-    filters.extend(is_probing.then(|| own.clone()));
+    // Not where plants listen: all that they said again would be another burst.
+    let count = format!("{own}/count");
+    filters.extend([own.clone(), count.clone()].into_iter().filter(|_| is_probing));
     session.requests.subscribe(filters)?;
     let _heard = writer.hear_source();
     let send_probe = || match is_probing {
@@ -48,6 +50,7 @@ pub fn save_messages(
     let (mut is_probed, mut has_probed_again) = (false, false);
     laps.reconnect();
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
+    let mut burst = 0;
     loop {
         let messages = session.messages(QUIET);
         laps.hear_answers(&session);
@@ -59,7 +62,12 @@ pub fn save_messages(
             {
                 send_probe()?;
             }
+            // The end of a burst may have been dropped too, and only a later message's number shows that.
+            if is_probed && std::mem::take(&mut burst) >= RUN_MIN {
+                session.requests.publish(&count, probe.into(), Delivery::AtLeastOnce)?;
+            }
         }
+        burst += messages.iter().filter(|it| it.id != 0).count();
         let judged = messages.iter().map(|it| (saved.judge(it, || laps.has_gone_back(broker)), it));
         // Saving a retained message would make it look new.
         let mut due =

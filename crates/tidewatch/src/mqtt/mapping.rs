@@ -153,7 +153,7 @@ pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Sai
         object.get(verb)?.as_str().map(String::from)
     };
     let update = match (only("insert"), only("remove")) {
-        (None, None) if value.is_object() || value.is_array() || value.is_null() => {
+        (None, None) if value.is_object() || value.is_array() || is_no_value(&value) => {
             return mapping.pick(&key, &value);
         }
         (None, None) => Update { key, set: Some(Scalar::deserialize(value)?), ..Update::default() },
@@ -162,10 +162,14 @@ pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Sai
     Ok(vec![Said::Update(update)])
 }
 
+fn is_no_value(value: &Value) -> bool {
+    value.is_null() || value.as_str().is_some_and(payload::is_no_number)
+}
+
 /// Or it is part of something that is.
 fn is_null(object: &Value, pointer: &str) -> bool {
     let ends = pointer.match_indices('/').map(|(at, _)| at).chain([pointer.len()]);
-    ends.filter_map(|end| object.pointer(&pointer[..end])).any(Value::is_null)
+    ends.filter_map(|end| object.pointer(&pointer[..end])).any(is_no_value)
 }
 
 /// JSON, or else a number as a controller prints it, or else text. `nan` and `inf` are null.

@@ -18,6 +18,14 @@ pub fn text(payload: &[u8]) -> Result<String> {
     Ok(text.trim_start().trim_end_matches(|it: char| it == '\0' || it.is_whitespace()).into())
 }
 
+/// How C, Java, JavaScript, .NET and Windows print the NaN or the infinity of a failed sensor.
+pub fn is_no_number(text: &str) -> bool {
+    let word = text.trim().trim_start_matches(['+', '-']).to_ascii_lowercase();
+    ["nan", "nanq", "nans", "qnan", "snan", "inf", "infinity", "∞"].contains(&&*word)
+        || word.starts_with("nan(") && word.ends_with(')')
+        || ["1.#inf", "1.#ind", "1.#qnan", "1.#snan"].contains(&word.trim_end_matches('0'))
+}
+
 /// Sparkplug's three codes, OPC Classic's byte, and Ignition's and OPC UA's 32 bits. No two of them
 /// disagree but on 0, which is taken for bad. What is not understood is not good.
 pub fn quality_of_code(code: u32) -> Quality {
@@ -75,6 +83,14 @@ mod tests {
             assert_eq!(text(payload).unwrap(), "12");
         }
         assert!(text(b"\xb0C").is_err());
+    }
+
+    #[test]
+    fn a_nan_is_known_in_each_languages_spelling() {
+        let failed =
+            ["NaN", "-Infinity", "+Inf", "-nan(ind)", "1.#INF", "-1.#IND00", "1.#QNAN0", "-∞"];
+        assert_eq!(failed.map(is_no_number), [true; 8]);
+        assert_eq!(["Info", "Nantes", "1.5", ""].map(is_no_number), [false; 4]);
     }
 
     #[test]

@@ -26,7 +26,7 @@ use crate::files;
 const SAVED_MAX: usize = 1 << 20;
 
 /// So many numbers in a row show that a broker counts, and does not just take any that is free.
-const RUN_MIN: usize = 8;
+pub const RUN_MIN: usize = 8;
 
 /// In a print's place in the file, above a number: messages were in doubt, and may not have been weighed.
 const DOUBTS: u64 = 1;
@@ -241,7 +241,8 @@ impl Saved {
             self.prints.pop_front();
         }
         self.prints.push_back(print);
-        self.has_skipped |= self.place == Place::News && rises && !follows && self.run >= RUN_MIN;
+        self.has_skipped |=
+            self.place == Place::News && !falls_back && !follows && self.run >= RUN_MIN;
         self.run = if follows { self.run + 1 } else { 0 };
         (self.place, self.last_id, self.has_doubts) = (Place::News, message.id, false);
         Verdict::New

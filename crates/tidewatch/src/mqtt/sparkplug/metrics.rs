@@ -1,6 +1,6 @@
 //! The metrics of one edge node or device, as its birth declared them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use srad_types::constants::BDSEQ;
@@ -19,7 +19,8 @@ const NAME_BYTES_MAX: usize = 256;
 pub struct Metrics {
     keys: String,
     declared: BTreeMap<String, Declared>,
-    aliases: BTreeMap<u64, String>,
+    /// The names that have each alias, by the template that they are members of. Instances may share one.
+    aliases: BTreeMap<(u64, String), BTreeSet<String>>,
 }
 
 struct Declared {
@@ -37,6 +38,8 @@ struct Pass<'a> {
     all_declared: bool,
     /// The metrics whose last write was historical, and that write.
     overwritten: BTreeMap<String, Update>,
+    /// The aliases that could have meant several metrics.
+    unclear: BTreeSet<(u64, String)>,
 }
 
 /// What a metric says of its value. A template says it of all its members.
@@ -93,7 +96,8 @@ impl Metrics {
 
     fn take(&mut self, payload: &Payload, is_birth: bool, changes: &mut Vec<Change>) -> bool {
         let (time, overwritten) = (payload.timestamp, BTreeMap::new());
-        let mut pass = Pass { is_birth, changes, all_declared: true, overwritten };
+        let mut pass =
+            Pass { is_birth, changes, all_declared: true, overwritten, unclear: BTreeSet::new() };
         let terms = Terms { time, is_historical: false, is_null: false, quality: Quality::Good };
         self.take_all("", &payload.metrics, terms, &mut pass);
         // History is made of writes, and the last write stands. So the live value is put back, and
@@ -112,7 +116,14 @@ impl Metrics {
         for metric in metrics {
             let named = metric.name.as_ref().filter(|name| !name.is_empty());
             let name = named.map(|name| format!("{folder}{name}"));
-            let name = name.or_else(|| self.aliases.get(&metric.alias?).cloned());
+            let alias = metric.alias.filter(|_| name.is_none());
+            let meant = alias.into_iter().flat_map(|it| self.meant_by(it, folder)).take(2);
+            let mut meant = Vec::from_iter(meant.cloned());
+            if let Some(alias) = alias.filter(|_| meant.len() > 1) {
+                self.doubt_alias((alias, folder), Terms::of(metric, outer), pass);
+                continue;
+            }
+            let name = name.or(meant.pop());
             let Some(name) = name.filter(|name| name.len() <= NAME_BYTES_MAX) else {
                 pass.all_declared = false;
                 let why = format!("a metric has no usable name, and the alias {:?}", metric.alias);
@@ -120,7 +131,7 @@ impl Metrics {
                 continue;
             };
             if let Some(alias) = metric.alias.filter(|_| pass.is_birth) {
-                self.aliases.insert(alias, name.clone());
+                self.aliases.entry((alias, folder.into())).or_default().insert(name.clone());
             }
             let terms = Terms::of(metric, outer);
             if let Err(why) = self.take_one(&name, metric, terms, pass) {
@@ -130,6 +141,30 @@ impl Metrics {
                 if let Some(live) = live.filter(|_| !terms.is_historical) {
                     lower(live, Quality::Bad, terms, pass);
                 }
+            }
+        }
+    }
+
+    /// The folder's own metrics that have this alias, or else those of the templates within it.
+    fn meant_by(&self, alias: u64, folder: &str) -> impl Iterator<Item = &String> {
+        let key = (alias, folder.to_owned());
+        let count = if self.aliases.contains_key(&key) { 1 } else { usize::MAX };
+        let from = self.aliases.range(key..).take(count);
+        from.take_while(move |((it, of), _)| *it == alias && of.starts_with(folder))
+            .flat_map(|it| it.1)
+    }
+
+    /// One of them has a new value, and nothing tells which.
+    fn doubt_alias(&mut self, (alias, folder): (u64, &str), terms: Terms, pass: &mut Pass) {
+        let why = format!("several metrics have the alias {alias}");
+        pass.changes.push(Change::dropped(&self.keys, why));
+        if terms.is_historical || !pass.unclear.insert((alias, folder.into())) {
+            return;
+        }
+        for name in Vec::from_iter(self.meant_by(alias, folder).cloned()) {
+            self.lower_members(&format!("{name}/"), Terms { is_null: true, ..terms }, pass);
+            if let Some(live) = self.declared.get_mut(&name).and_then(|it| it.live.as_mut()) {
+                lower(live, Quality::Bad, terms, pass);
             }
         }
     }

@@ -49,6 +49,21 @@ fn data_takes_its_name_and_type_from_the_latest_birth() {
 }
 
 #[test]
+fn an_alias_is_looked_up_within_its_template_and_one_that_is_unclear_marks_all_that_it_could_mean()
+{
+    let holding = |member| TemplateValue(Template { metrics: vec![member], ..Template::default() });
+    let gas = || holding(declare("gas", 1, DataType::Int8, IntValue(0)));
+    let mut group = group();
+    let birth =
+        [("a", 10), ("b", 11)].map(|(name, alias)| declare(name, alias, DataType::Template, gas()));
+    hear(&mut group, "NBIRTH/e", 0, &birth);
+    let data = [by_alias(10, holding(by_alias(1, IntValue(90))))];
+    assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["p/wind/e/a/gas 90 Good"]);
+    let marked = hear(&mut group, "NDATA/e", 2, &[by_alias(1, IntValue(5))]);
+    assert_eq!(marked, ["dropped", "p/wind/e/a/gas 90 Bad", "p/wind/e/b/gas 0 Bad"]);
+}
+
+#[test]
 fn the_death_of_an_earlier_life_is_ignored() {
     let mut group = group();
     assert_eq!(hear(&mut group, "NDEATH/e", 0, &[life(6)]), [""; 0]);
