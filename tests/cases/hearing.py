@@ -46,6 +46,33 @@ def mqtt_bridge_restart_beside_an_old_retained_false(site):
     return stays_isolated(site, "after a restart, with the plant repeating its true")
 
 
+def running_plant_story(site, *flags):
+    """For longer than a repeat waits for its proof, with no lockout and an idle fleet."""
+    site.found(4, register=True)
+    site.start_broker(settings="max_inflight_messages 1\n")
+    site.start_bridge(*WORDS, *flags)
+    for _ in range(18):
+        site.publish("isolated/T042", b'{"isolated": false}', "-q", "1")
+        time.sleep(3)
+    lockout = site.crew_sent("T042", "C3")
+    site.publish("isolated/T042", b'{"isolated": false}', "-q", "1")
+    began = time.monotonic()
+    site.say("T042", lockout, True)
+    is_safe = within(15, lambda: site.is_safe("T042", "p002"))
+    took, ordered = time.monotonic() - began, len(site.plants_retractions("T042"))
+    return is_safe and ordered == 1, f"{ordered} retractions were ordered, and safe is {is_safe} after {took:.1f} s"
+
+
+@case
+def running_plant_orders_one_retraction(site):
+    return running_plant_story(site)
+
+
+@case
+def running_plant_orders_one_retraction_though_no_note_can_be_written(site):
+    return running_plant_story(site, "--notes", "broker.conf/notes")
+
+
 @case
 def retained_false_that_the_plant_does_not_answer(site):
     edges.isolated_over_mqtt(site)

@@ -243,8 +243,9 @@ impl Item {
     fn check(&mut self, read: &DataValue, skew: Skew, turn: u64) -> Option<Vec<Change>> {
         let (mut next, mut changes) = (self.last.clone(), Vec::new());
         take(&mut next, read, skew, &mut changes);
-        let gist =
-            |it: &Update| Some((it.quality.filter(|it| *it != Quality::Bad)?, it.set.clone()));
+        let gist = |it: &Update| {
+            Some((it.quality.filter(|it| *it != Quality::Bad)?, it.set.clone().map(|it| it.0)))
+        };
         if gist(&next) == gist(&self.last) {
             self.differs_since = None;
             return None;

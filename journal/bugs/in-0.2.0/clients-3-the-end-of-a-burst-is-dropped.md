@@ -6,6 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `--map` learns of a drop only from the number of a later message. `save_messages` probes after a backlog only if the connection's first probe has not come back.
 
-**Open.** The bridge could probe whenever the broker falls quiet after a backlog.
+**Fix.** When the broker falls quiet after eight messages or more, the bridge sends itself one, whose number shows a skip. It goes to a topic that plants do not listen to, or all that they said again would be the next burst.
+
+**Cost.** One small message after each burst.
 
 **Case.** `clients_cases.end_of_a_burst_is_dropped`.

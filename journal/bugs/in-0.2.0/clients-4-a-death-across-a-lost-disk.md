@@ -6,6 +6,6 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** A death marks only the keys in `Session::written`. `Writer::apply` notes a key before its batch is posted. The lost disk then begins a new session, which empties that list, and `post` sends the batch again under the new session.
 
-**Open.** Keys could be noted under the session that their batch is saved in.
+**Fix.** A key is noted when its batch is given a session, at each try. It costs nothing.
 
 **Case.** `clients_cases.sparkplug_death_across_a_lost_disk`.
