@@ -2,7 +2,7 @@
 //!
 //! A controller whose program is loaded again may keep its sessions, and leave their items on variables that
 //! nobody writes any more. So silence alone does not show that a value is steady. Each turn reads some
-//! variables and browses one folder, and what differs takes a new session.
+//! variables, browses one folder and compares the clocks, and what differs takes a new session.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use opcua::client::Session;
 use opcua::types::{AttributeId, NodeId, ReadValueId, TimestampsToReturn, VariableId, Variant};
 
 use crate::browse::{self, Found, Listing};
+use crate::clock::Clock;
 use crate::readings::Saver;
 use crate::session;
 
@@ -40,6 +41,8 @@ impl Audit {
         let (mut batches, mut folders) =
             (handles.chunks(READS_PER_TURN).cycle(), found.folders.iter().cycle());
         let (began, mut flaw, mut turn) = (Instant::now(), None, 0);
+        let clock = Clock::of(session);
+        let first = clock.compare(session).await;
         loop {
             tokio::time::sleep(TURN).await;
             turn += 1;
@@ -53,6 +56,14 @@ impl Audit {
                 && Listing::of(&children) != *listing
             {
                 flaw = Some(format!("it has other nodes under {id} now"));
+            }
+            if clock
+                .compare(session)
+                .await
+                .zip(first)
+                .is_some_and(|(it, first)| it.has_moved_from(first))
+            {
+                flaw = Some("its clock or ours has been set".into());
             }
             if let Some(flaw) = flaw.as_ref().filter(|_| began.elapsed() >= self.session_life) {
                 let was_sound = began.elapsed() >= LIFE_MAX * 2;

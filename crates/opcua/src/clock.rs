@@ -8,9 +8,11 @@ use std::sync::Arc;
 use chrono::TimeDelta;
 use opcua::client::Session;
 use opcua::sync::RwLock;
-use opcua::types::{ContextOwned, DateTime};
+use opcua::types::{AttributeId, ContextOwned, DateTime, VariableId, Variant};
 use tidewatch::api::Time;
 use tidewatch_fleet::Timestamp;
+
+use crate::browse;
 
 /// Less may be the time that the measuring took.
 const SKEW_MIN: TimeDelta = TimeDelta::seconds(5);
@@ -25,6 +27,31 @@ impl Clock {
 
     pub fn skew(&self) -> Skew {
         Skew(self.0.read().options().client_offset)
+    }
+
+    /// Asks the source what time it is.
+    pub async fn compare(&self, session: &Session) -> Option<Comparison> {
+        let (id, asked) = (VariableId::Server_ServerStatus_CurrentTime.into(), DateTime::now());
+        let told = browse::read(session, &id, AttributeId::Value).await.ok()?.value;
+        let Some(Variant::DateTime(told)) = told else { return None };
+        Some(Comparison { asked, told: self.skew().as_given(*told), answered: DateTime::now() })
+    }
+}
+
+/// The source's time, between two of ours.
+#[derive(Clone, Copy)]
+pub struct Comparison {
+    asked: DateTime,
+    told: DateTime,
+    answered: DateTime,
+}
+
+impl Comparison {
+    /// Whether either clock has been set since. A source whose time stands still shows nothing.
+    pub fn has_moved_from(self, earlier: Comparison) -> bool {
+        let passed = self.told - earlier.told;
+        let (least, most) = (self.asked - earlier.answered, self.answered - earlier.asked);
+        !passed.is_zero() && (passed <= least - SKEW_MIN || passed >= most + SKEW_MIN)
     }
 }
 

@@ -7,13 +7,14 @@
 use std::convert::Infallible;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use opcua::client::Session;
 use opcua::types::{AttributeId, DataValue, Variant};
 use tidewatch::api::Quality;
 use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Outlets, uptime};
 use tidewatch_bridging::{Heard, Reading, Sight, Speaker, Variable};
 
+use crate::changes::Changes;
 use crate::config::Address;
 use crate::{browse, status};
 
@@ -22,13 +23,15 @@ pub struct Follower<'a> {
     turbine: &'a str,
     address: &'a Address,
     variable: Variable,
+    changes: Changes,
     word: IsolationWord,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(to: &'a Outlets, turbine: &'a str, address: &'a Address) -> Self {
         let word = IsolationWord::on(turbine, Speaker::new(rand::random()), to);
-        let mut follower = Follower { to, turbine, address, variable: Variable::default(), word };
+        let (variable, changes) = (Variable::default(), Changes::new());
+        let mut follower = Follower { to, turbine, address, variable, changes, word };
         if to.owed.has(turbine) {
             follower.hear(Heard::False, None);
             follower.lose_source();
@@ -38,7 +41,15 @@ impl<'a> Follower<'a> {
 
     /// After each session that ends, or does not begin.
     pub fn lose_source(&mut self) {
+        self.hear_changes();
+        self.changes.lose_session();
         self.hear(Heard::Gap, self.sight());
+    }
+
+    fn hear_changes(&mut self) {
+        if self.changes.take().iter().any(is_false) {
+            self.hear(Heard::False, None);
+        }
     }
 
     fn sight(&self) -> Option<Sight> {
@@ -52,19 +63,23 @@ impl<'a> Follower<'a> {
     }
 
     pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {
-        let (turbine, mut id) = (self.turbine, self.address.resolve(session).await?);
+        let (turbine, id) = (self.turbine, self.address.resolve(session).await?);
         let (mut was_unreadable, mut was_stuck) = (false, false);
         loop {
             let (sight, asked) = (self.sight(), uptime());
             let data = browse::read(session, &id, AttributeId::Value).await?;
             // The session may end at the next question.
-            if reading(&data, false) == Reading::DoubtfulFalse {
+            if is_false(&data) {
                 self.hear(Heard::False, sight);
+            }
+            if let Err(error) = self.changes.subscribe_if_due(session, &id).await {
+                tracing::warn!(turbine, %error, "with no subscription, a false between two reads is missed");
             }
             let (named, is_running) =
                 tokio::try_join!(self.address.resolve(session), browse::is_running(session))?;
-            let is_the_same = std::mem::replace(&mut id, named) == id;
-            let reading = reading(&data, is_running && is_the_same);
+            ensure!(named == id, "it has numbered its namespaces anew");
+            self.hear_changes();
+            let reading = reading(&data, is_running);
             let heard =
                 self.variable.read((reading, asked), sight.as_ref(), |it| self.word.is_own(it));
             if heard != Heard::False {
@@ -102,14 +117,16 @@ fn has_begun(was: &mut bool, is: bool) -> bool {
     !std::mem::replace(was, is) && is
 }
 
-fn reading(data: &DataValue, is_source_sound: bool) -> Reading {
+fn is_false(data: &DataValue) -> bool {
+    data.value.as_ref().is_some_and(may_be_false) && status::quality(data.status()) != Quality::Bad
+}
+
+fn reading(data: &DataValue, is_running: bool) -> Reading {
     match &data.value {
-        Some(Variant::Boolean(it)) if is_source_sound && status::is_plainly_good(data.status()) => {
+        Some(Variant::Boolean(it)) if is_running && status::is_plainly_good(data.status()) => {
             Reading::Good(*it)
         }
-        Some(value) if may_be_false(value) && status::quality(data.status()) != Quality::Bad => {
-            Reading::DoubtfulFalse
-        }
+        _ if is_false(data) => Reading::DoubtfulFalse,
         _ => Reading::Unreadable,
     }
 }

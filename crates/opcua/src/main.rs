@@ -7,6 +7,7 @@
 mod audit;
 mod browse;
 mod chains;
+mod changes;
 mod clock;
 mod config;
 mod connection;

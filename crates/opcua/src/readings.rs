@@ -137,8 +137,8 @@ async fn monitor(
         }
         made => made?,
     };
-    let add = async |some: &[_]| {
-        let requests = some.iter().copied().map(request).collect();
+    let add = async |some: &[(&Variable, u32)]| {
+        let requests = some.iter().map(|(it, handle)| request(&it.id, *handle)).collect();
         session.create_monitored_items(subscription, TimestampsToReturn::Source, requests).await
     };
     let items = session::in_requests(variables, add).await?;
@@ -169,7 +169,7 @@ async fn watch_over(
     }
 }
 
-fn request((variable, client_handle): (&Variable, u32)) -> MonitoredItemCreateRequest {
+pub fn request(id: &NodeId, client_handle: u32) -> MonitoredItemCreateRequest {
     let parameters = MonitoringParameters {
         client_handle,
         sampling_interval: SAMPLE_EVERY.as_millis() as f64,
@@ -177,11 +177,7 @@ fn request((variable, client_handle): (&Variable, u32)) -> MonitoredItemCreateRe
         discard_oldest: true,
         ..MonitoringParameters::default()
     };
-    MonitoredItemCreateRequest::new(
-        variable.id.clone().into(),
-        MonitoringMode::Reporting,
-        parameters,
-    )
+    MonitoredItemCreateRequest::new(id.clone().into(), MonitoringMode::Reporting, parameters)
 }
 
 /// For all of a session's subscriptions.

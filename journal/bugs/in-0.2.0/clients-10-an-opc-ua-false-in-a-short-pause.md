@@ -6,6 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `Follower::follow` only polls the variable, so it sees nothing between two reads, however far apart they come.
 
-**Open.** It could also subscribe to the variable with a queue, and retract on any `false` from that.
+**Fix.** The same session subscribes to the variable with a queue of 300, and any `false` from there retracts. A `true` is still taken only from a read. A server that refuses the subscription is only read, which is logged each minute.
+
+**Cost.** One more subscription at the server.
 
 **Case.** `clients_cases.opcua_false_in_a_short_pause`.

@@ -6,6 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `Clock::skew` is measured only when the channel is renewed. Until then every source time is corrected by the old skew.
 
-**Open.** The skew could be taken from each notification's own time, or from the reads that `watch_over` makes.
+**Fix.** The server's time is read twice a second. If it has moved 5 s against ours, a new session measures the skew afresh. A notification's own time would not do, since it may have waited for the node.
+
+**Cost.** One small read twice a second.
 
 **Case.** `clients_cases.opcua_clock_that_is_put_right`.

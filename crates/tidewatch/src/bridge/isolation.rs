@@ -205,11 +205,10 @@ impl Caller {
 
     /// A proxy may decode a path, and tidy its slashes and dots. It leaves a query alone.
     fn post(&self, name: &str, word: &Value) -> Result<Record, ClientError> {
-        let path = match name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it)) {
-            true => format!("/v1/turbines/{name}/isolation"),
-            false => format!("/v1/turbines/-/isolation?turbine={}", segment(name)),
-        };
-        self.to.node.post(&path, word)
+        let plain = name.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
+        let query =
+            if plain == name { String::new() } else { format!("?turbine={}", segment(name)) };
+        self.to.node.post(&format!("/v1/turbines/{plain}/isolation{query}"), word)
     }
 
     fn fate(&self, id: Hash) -> Option<Fate> {
