@@ -303,15 +303,15 @@ impl Speaker {
         if level.is_some_and(|it| self.is_contradicted(now, it.bar)) {
             self.debt.owe(now);
         }
-        let is_current = sight.is_some_and(|it| it.is_current) && !self.is_retracting();
+        let may_be_proved = sight.is_none_or(|it| it.is_current) && !self.is_retracting();
         let is_hurried = std::mem::take(&mut self.is_hurried);
         if is_hurried {
-            self.debt.hurry(now, is_current);
+            self.debt.hurry(now, may_be_proved);
         }
 
         let mut asks = Vec::from_iter(self.debt.ask(now).then_some(Ask::Retract));
         let is_waited_for = is_hurried || self.confirms().is_some();
-        if is_current && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
+        if may_be_proved && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
             asks.push(Ask::Prove);
         }
         let word = level.and_then(|it| self.word_to_give(now, it, told));
