@@ -6,13 +6,12 @@
 use std::sync::Arc;
 
 use chrono::TimeDelta;
-use opcua::client::Session;
+use opcua::client::services::Read;
+use opcua::client::{Session, UARequest};
 use opcua::sync::RwLock;
-use opcua::types::{AttributeId, ContextOwned, DateTime, VariableId, Variant};
+use opcua::types::{ContextOwned, DateTime, NodeId, VariableId};
 use tidewatch::api::Time;
 use tidewatch_fleet::Timestamp;
-
-use crate::browse;
 
 /// Less may be the time that the measuring took.
 const SKEW_MIN: TimeDelta = TimeDelta::seconds(5);
@@ -29,12 +28,12 @@ impl Clock {
         Skew(self.0.read().options().client_offset)
     }
 
-    /// Asks the source what time it is.
+    /// By the time on an answer, which is what the library measures too.
     pub async fn compare(&self, session: &Session) -> Option<Comparison> {
-        let (id, asked) = (VariableId::Server_ServerStatus_CurrentTime.into(), DateTime::now());
-        let told = browse::read(session, &id, AttributeId::Value).await.ok()?.value;
-        let Some(Variant::DateTime(told)) = told else { return None };
-        Some(Comparison { asked, told: self.skew().as_given(*told), answered: DateTime::now() })
+        let (id, asked) = (NodeId::from(VariableId::Server_ServerStatus_State), DateTime::now());
+        let answer = Read::new(session).node(id.into()).send(session.channel()).await.ok()?;
+        let told = self.skew().as_given(answer.response_header.timestamp);
+        Some(Comparison { asked, told, answered: DateTime::now() })
     }
 }
 
