@@ -107,6 +107,11 @@ def bridge_that_never_reached_its_node(site, trigger):
     """leads-1. The bridge was installed with a wrong token, and the plant says NOT isolated. The control's token is
     right."""
     site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    config = site.dir / "fleet/p001/config.toml"
+    config.write_text('plants = ["T044"]\n' + config.read_text())
+    site.start("p001")
+    site.await_live("p001")
     site.start_broker()
     wrong = {"TIDEWATCH_TOKEN": site.nodes["p002"]["token"]} if trigger else {}
     site.spawn(

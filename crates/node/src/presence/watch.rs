@@ -225,6 +225,10 @@ impl Watch {
         self
     }
 
+    pub fn is_lost(&self) -> bool {
+        matches!(self.ended, Some(Ended::Lost(_)))
+    }
+
     pub fn has_a_word(&self) -> bool {
         self.word.is_some()
     }

@@ -58,6 +58,8 @@ pub(crate) struct Watches {
     plants: Vec<String>,
     /// The latest that each plant can have last said "not isolated", and whether a word has answered it.
     falses: BTreeMap<Key, (Duration, bool)>,
+    /// Those that the register last gave this platform.
+    rows: Vec<String>,
     /// The ledger's position when they were last held against it, unless they have changed since.
     reviewed_at: Option<u64>,
     /// Since the last changes were taken, they have learnt what an older record would wrongly deny.
@@ -357,16 +359,16 @@ impl Watches {
         self.reviewed_at = Some(ledger.position());
         let own = ledger.lockouts().filter(|it| platform_of(ledger, &it.turbine) == Some(me));
         own.for_each(|it| _ = self.kept.own(&it.turbine));
-        for key in self.kept.keys() {
+        let moved = self.rows.iter().filter(|it| platform_of(ledger, it) != Some(me));
+        for turbine in Vec::from_iter(moved.cloned()) {
+            self.end(&turbine, Ended::Unheard);
+        }
+        self.rows = rows_of(ledger, me).map(String::from).collect();
+        let unsettled =
+            self.kept.all.iter().filter(|(key, it)| key.pending.is_some() || it.is_lost());
+        for key in Vec::from_iter(unsettled.map(|it| it.0.clone())) {
             let live = ledger.lockout_on(&key.turbine).filter(|_| !key.is_any()).map(|it| it.id);
-            let row = ledger.register().and_then(|it| it.turbine(&key.turbine).ok());
-            let is_anothers = row.is_some() && platform_of(ledger, &key.turbine) != Some(me);
-            self.kept.change(&key, |watch| {
-                watch.review(live, ledger.register().is_some());
-                if is_anothers {
-                    watch.end(Ended::Unheard);
-                }
-            });
+            self.kept.change(&key, |watch| watch.review(live, ledger.register().is_some()));
             if key.pending.is_some_and(|it| !is_open(&it)) {
                 self.kept.remove(&key);
             }
