@@ -117,9 +117,14 @@ impl Node {
 
     /// Takes the order's verdict on a proposal, which may be one of this node's.
     pub(super) fn resolve(&mut self, id: Hash, is_granted: bool) {
-        let own = self.proposals.open_as(&id);
-        if own.is_some_and(|it| matches!(it.decision(), Decision::Isolation { .. })) {
-            self.presence.tell().judged(id, is_granted);
+        match self.proposals.open_as(&id).map(|it| it.decision()) {
+            Some(Decision::Isolation { .. }) => self.presence.tell().judged(id, is_granted),
+            // With no register, the word that answers it may be another member's.
+            Some(Decision::Retraction(it)) if is_granted && self.ledger().register().is_none() => {
+                let turbines = self.meant_by(it, None);
+                turbines.iter().for_each(|it| self.presence.watches.retraction_granted(it));
+            }
+            _ => {}
         }
         self.proposals.resolve(&id);
     }

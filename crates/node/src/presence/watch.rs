@@ -42,7 +42,7 @@ pub(super) enum Ended {
     Unheard,
     /// This disk has no record of it. The same goes for that.
     Unrecorded,
-    /// A NOT isolated was heard. Only a word that is granted answers it.
+    /// A NOT isolated was heard, and the order may lack it. Only a word that is granted answers it.
     Retracted,
     /// A person's NOT isolated may have been lost under this lockout, or under any while the node has
     /// yet to be live. No plant overrules a person, so only a word by hand answers it.
@@ -140,6 +140,12 @@ impl Watch {
     pub fn end(&mut self, why: Ended) {
         self.word.take_if(|_| why > Ended::Unheard);
         self.ended = self.ended.filter(|_| !matches!(why, Ended::Lost(_))).max(Some(why));
+    }
+
+    pub fn leave_retraction_to_the_order(&mut self) {
+        if self.ended == Some(Ended::Retracted) {
+            self.ended = Some(Ended::Unheard);
+        }
     }
 
     /// Takes one line of a report. Says whether its listener is new here.

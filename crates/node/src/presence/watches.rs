@@ -60,8 +60,8 @@ pub(crate) struct Watches {
     falses: BTreeMap<Key, (Duration, bool)>,
     /// Those that the register last gave this platform.
     rows: Vec<String>,
-    /// The ledger's position when they were last held against it, unless they have changed since.
-    reviewed_at: Option<u64>,
+    /// The ledger's position at the last review, and whether it was current, unless they have changed since.
+    reviewed_at: Option<(u64, bool)>,
     /// Since the last changes were taken, they have learnt what an older record would wrongly deny.
     has_new_doubt: bool,
 }
@@ -249,8 +249,19 @@ impl Watches {
 
     /// Whether its plant has lately said "not isolated", and no word has been granted since.
     pub fn is_contradicted(&self, now: Duration, turbine: &str) -> bool {
-        let mut falses = self.kept.alike(turbine).filter_map(|(key, _)| self.falses.get(key));
-        falses.any(|&(at, is_answered)| !is_answered && now < at + FALSE_COUNTS_FOR)
+        let all = || self.kept.alike(turbine).filter_map(|(key, _)| self.falses.get_key_value(key));
+        let counts = |(_, &(at, is_answered)): (_, &(Duration, bool))| {
+            !is_answered && now < at + FALSE_COUNTS_FOR
+        };
+        let own = all().find(|(key, _)| has_same_readings(&key.turbine, turbine));
+        own.map_or_else(|| all().any(counts), counts)
+    }
+
+    /// The order has this node's NOT isolated, and will see that a word answers it.
+    pub fn retraction_granted(&mut self, turbine: &str) {
+        for key in Vec::from_iter(self.kept.alike(turbine).map(|it| it.0.clone())) {
+            self.kept.change(&key, Watch::leave_retraction_to_the_order);
+        }
     }
 
     /// The listeners that hear a turbine's plant now, and through which connections.
@@ -310,7 +321,9 @@ impl Watches {
         let (watch, own) = (self.kept.remove(&key), Key { pending: None, ..key });
         if is_granted && watch.has_a_word() {
             self.kept.put(&own, watch);
-            self.falses.entry(own).and_modify(|(_, is_answered)| *is_answered = true);
+            let falses = self.kept.alike(&own.turbine).filter_map(|(key, _)| self.falses.get(key));
+            let last = falses.map(|it| it.0).max();
+            self.falses.extend(last.map(|at| (own, (at, true))));
         }
     }
 
@@ -348,22 +361,21 @@ impl Watches {
         (ledger, me, is_live): (&Ledger, MemberId, bool),
         is_open: impl Fn(&Hash) -> bool,
     ) {
-        let is_reviewed = !is_live || self.reviewed_at == Some(ledger.position());
-        if is_reviewed && self.kept.changed.is_empty() {
+        let at = Some((ledger.position(), is_live));
+        if std::mem::replace(&mut self.reviewed_at, at) == at && self.kept.changed.is_empty() {
             return;
         }
         self.make_room(now, ledger, me);
+        let before =
+            std::mem::replace(&mut self.rows, rows_of(ledger, me).map(String::from).collect());
+        for moved in before.iter().filter(|it| platform_of(ledger, it) != Some(me)) {
+            self.end(moved, Ended::Unheard);
+        }
         if !is_live {
             return;
         }
-        self.reviewed_at = Some(ledger.position());
-        let own = ledger.lockouts().filter(|it| platform_of(ledger, &it.turbine) == Some(me));
+        let own = self.rows.iter().filter_map(|it| ledger.lockout_on(it));
         own.for_each(|it| _ = self.kept.own(&it.turbine));
-        let moved = self.rows.iter().filter(|it| platform_of(ledger, it) != Some(me));
-        for turbine in Vec::from_iter(moved.cloned()) {
-            self.end(&turbine, Ended::Unheard);
-        }
-        self.rows = rows_of(ledger, me).map(String::from).collect();
         let unsettled =
             self.kept.all.iter().filter(|(key, it)| key.pending.is_some() || it.is_lost());
         for key in Vec::from_iter(unsettled.map(|it| it.0.clone())) {

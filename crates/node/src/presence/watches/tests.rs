@@ -280,6 +280,25 @@ fn no_report_answers_a_not_isolated_that_the_order_lacks() {
     assert_eq!(platform.doubt(), None);
 }
 
+#[test]
+fn once_the_order_has_it_the_plant_can_bear_out_another_members_word() {
+    let mut platform = Platform::hearing(Some(7));
+    platform.watches.hear_not_isolated("T042", None);
+    platform.watches.retraction_granted("T042");
+    assert_eq!(platform.doubt_of_next("T042"), PLANT_SILENT);
+    platform.report("b", [confirming(7, NEXT)]);
+    assert_eq!(platform.doubt_of_next("T042"), None);
+}
+
+#[test]
+fn a_word_answers_a_false_under_another_spelling_for_its_own_turbine_alone() {
+    let mut watches = Platform::new().watches;
+    watches.hear_not_isolated("A01-02", Some(at(0)));
+    watches.give_word(at(1), WORD, (LOCKOUT, "A12"), None);
+    watches.judged(WORD, true);
+    assert_eq!(["A12", "A102"].map(|it| watches.is_contradicted(at(2), it)), [false, true]);
+}
+
 /// Under a lockout that has outlived the disk, by a person.
 #[test]
 fn after_a_lost_disk_every_word_must_be_said_afresh() {
