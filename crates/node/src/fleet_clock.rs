@@ -29,6 +29,8 @@ pub(crate) struct FleetClock {
     upper: Timestamp,
     /// The earliest median of those that have proved this node current since it started.
     awaited: Option<Timestamp>,
+    /// How often the time had been set, when such a round was first seen not to know it.
+    unknown_at: Option<u32>,
     pub steady: SteadyClock,
     /// How often the time had been set, when it last looked.
     times_set: u32,
@@ -43,7 +45,8 @@ impl FleetClock {
             // If that is unset, it counts on from the setting, so long as that is no old news.
             let is_unset = now.wall.after(LAG_MAX) < ledger.agreed_time();
             let goes_on = is_unset && self.was_current && is_current;
-            *self = FleetClock { times_set: ledger.times_set(), ..FleetClock::default() };
+            let (times_set, unknown_at) = (ledger.times_set(), self.unknown_at);
+            *self = FleetClock { times_set, unknown_at, ..FleetClock::default() };
             if goes_on {
                 self.see_round((ledger.agreed_time(), ledger.agreed_time()));
             }
@@ -82,7 +85,16 @@ impl FleetClock {
 
     /// Takes the median of a round that would give a node its first proof, and says whether the reading is
     /// fit to date by. After a start in a stall it is not, until there is a head from after that.
-    pub fn has_caught_up(&mut self, now: Duration, median: Timestamp, agreed: Timestamp) -> bool {
+    ///
+    /// If the round does not know the time, that head is one which sets it. Until then the ledger has
+    /// provings that may have lapsed while the fleet was down.
+    pub fn has_caught_up(&mut self, now: Duration, median: Timestamp, ledger: &Ledger) -> bool {
+        if median >= Timestamp::UNKNOWN
+            && *self.unknown_at.get_or_insert(ledger.times_set()) == ledger.times_set()
+        {
+            return false;
+        }
+        let agreed = ledger.agreed_time();
         // Slow rounds keep agreed time far behind the latest, and the first may have been of wrong clocks.
         let earliest = *self.awaited.insert(self.awaited.map_or(median, |it| it.min(median)));
         earliest >= Timestamp::UNKNOWN || earliest <= self.read(now).max(agreed).after(LAG_MAX)

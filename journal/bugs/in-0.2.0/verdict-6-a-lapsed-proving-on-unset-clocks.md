@@ -8,4 +8,6 @@ the turbine safe to board, and nodes gave permits. Reads with `proof_wait` or `s
 **Cause.** The ledger ends provings when it orders a winner whose time is unknown. But `FleetClock::has_caught_up` lets a node be live as soon as a round's median is unknown,
 which is some rounds before that. Until then `alarm_time` is the agreed time from before the blackout.
 
-**Open.** The case is `verdict_cases.a_proving_lapses_in_a_blackout`.
+**Fix.** A round that does not know the time gives a node its first proof only once the ledger has set the time since. That costs such a start a few rounds.
+
+The case is `verdict_cases.a_proving_lapses_in_a_blackout`.

@@ -86,7 +86,7 @@ impl Node {
         if let Some(as_of) = found.proofs.reached_by(order)
             && let Some(clocks @ (median, _)) = self.agreement.last_clocks()
             // A node that is live must not date a release so early that it has expired already.
-            && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger.agreed_time()))
+            && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger))
         {
             self.freshness.prove(as_of);
             self.clock.see_round(clocks);
