@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import zlib
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
@@ -150,7 +151,8 @@ def main():
         sys.exit("The cases need the packages that scripts/install-tools installs. Run that first.")
 
     usual, delicate = usual_seconds(), read_list("delicate.txt", 2, 0, all_cases())
-    cases.sort(key=lambda case: -usual.get(case, 0))
+    # The cases of one script are alike in their load, so those that take as long are mixed.
+    cases.sort(key=lambda case: (-usual.get(case, 0), zlib.crc32(case.encode())))
     outcomes, failed, began = [], [], time.monotonic()
     limit = lambda case: CASE_ON_REQUEST_SECONDS_MAX if case in on_request else CASE_SECONDS_MAX
     for group in [it for it in cases if it not in delicate], [it for it in cases if it in delicate]:
