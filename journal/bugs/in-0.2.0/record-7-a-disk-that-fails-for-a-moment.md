@@ -11,3 +11,5 @@
 **Tests.** The case `a_disk_that_fails_for_three_seconds`. The doubling, and the start that fails, have no test.
 
 **Cost.** After many relapses a mended disk waits up to five minutes.
+
+The growing wait at first applied to a full disk too, so a sixth fill kept the node out for minutes. `outside.full_disk_restart` showed that. A disk that is seen to be full now has no such wait.

@@ -175,7 +175,10 @@ async fn await_room(folder: &Folder, handle: &Handle) {
     let began = Instant::now();
     handle.disk_failed().await;
     // A node hears nothing while it starts, so a disk that only seems sound must not keep it starting.
-    let doublings = relapses_since(began).min(DOUBLINGS_MAX);
+    // One that is seen to be full needs no such wait, since its room will be seen too.
+    let room = folder.room();
+    let is_full = spawn_blocking(move || room.is_full()).await.unwrap_or(false);
+    let doublings = if is_full { 0 } else { relapses_since(began).min(DOUBLINGS_MAX) };
     tokio::time::sleep(ROOM_CHECK_EVERY * ((1 << doublings) - 1)).await;
     loop {
         tokio::time::sleep(ROOM_CHECK_EVERY).await;
