@@ -10,6 +10,7 @@
 //! arrive as arguments, so the simulator runs what ships.
 
 mod debt;
+mod encodings;
 mod sight;
 mod speaker;
 mod topic;
@@ -18,6 +19,7 @@ mod variable;
 use std::time::Duration;
 
 pub use self::debt::Receipt;
+pub use self::encodings::may_be_false;
 pub use self::sight::{Bar, Locked, Sight};
 pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker};
 pub use self::topic::{Message, Said, Topic};
