@@ -50,6 +50,8 @@ pub enum Key<'a> {
     SignedExtent,
     /// The time of alarms, and what the wall clock said then.
     AlarmClock,
+    /// The turbines that each member's last sign claimed.
+    Claims,
 }
 
 impl Key<'_> {
@@ -74,6 +76,7 @@ impl Key<'_> {
             Key::SignedExtent => vec![SIGNED_EXTENT],
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
+            Key::Claims => b"l".into(),
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

@@ -138,6 +138,9 @@ impl Node {
             let outputs = presence.look(&world, &retracted);
             self.presence = presence;
             self.carry_out(now, outputs, out);
+            if self.ledger().register().is_none() {
+                self.presence.claims().save(now.uptime, out);
+            }
             self.save_watches(out);
             self.log.flush_watches(out);
         }

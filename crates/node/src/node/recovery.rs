@@ -63,7 +63,7 @@ impl Node {
             disk,
             witness: Witness::load(&archive),
             vouching: Default::default(),
-            presence: Presence::start(watches, now.wall, seed),
+            presence: Presence::start(watches, &archive, now.wall, seed),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),

@@ -1,9 +1,12 @@
 //! What members say to show that they are there, and that their plants are.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement, Timestamp,
 };
+use tidewatch_ledger::{canonical, skeleton};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -28,9 +31,25 @@ impl From<Hash> for Tag {
 }
 
 impl Tag {
-    /// With no register, a member claims by this a turbine whose plant it listens to.
+    const CLAIM: u8 = 0xc1;
+
+    /// With no register, a member claims by this a turbine whose plant it listens to. No one form is
+    /// shared by just the spellings of one name. So it begins with what they all have, and ends with its own.
     pub(super) fn of_turbine(name: &str) -> Tag {
-        Hash::of("claimed turbine", &tidewatch_ledger::canonical(name)).into()
+        let [a, b, c, d, ..] = Hash::of("claimed turbines", &Vec::from_iter(skeleton(name))).0;
+        let [e, f, g, ..] = Hash::of("claimed turbine", &canonical(name)).0;
+        Tag([Tag::CLAIM, a, b, c, d, e, f, g])
+    }
+
+    pub(super) fn may_be_a_claim(self) -> bool {
+        self.0[0] == Tag::CLAIM
+    }
+
+    /// The claims that could be of the same turbine.
+    pub(super) fn alike(self) -> RangeInclusive<Tag> {
+        let [mark, a, b, c, d, ..] = self.0;
+        let ending = |it| Tag([mark, a, b, c, d, it, it, it]);
+        ending(0)..=ending(u8::MAX)
     }
 }
 

@@ -14,6 +14,7 @@
 
 mod beacons;
 mod bridges;
+mod claims;
 mod contacts;
 mod duties;
 mod listing;
@@ -38,6 +39,7 @@ use tidewatch_ledger::Ledger;
 use tidewatch_observed::sessions::{Heard, List};
 
 pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
+use self::claims::Claims;
 pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
 use self::duties::Duties;
@@ -53,6 +55,7 @@ pub use self::watches::Changes;
 pub(crate) use self::watches::Watches;
 pub use self::words::Silence;
 use self::words::WORDS_MAX;
+use crate::archive::Archive;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const VESSEL_SIGNS_EVERY: Duration = Duration::from_secs(3);
@@ -132,8 +135,15 @@ enum Spending {
 
 impl Presence {
     /// Serials start from the wall clock. If that has gone back, the first sign counts one head later.
-    pub fn start(watches: Watches, wall: Timestamp, seed: [u8; 32]) -> Presence {
-        Presence { watches, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
+    pub fn start(watches: Watches, archive: &Archive, wall: Timestamp, seed: [u8; 32]) -> Presence {
+        let mut presence =
+            Presence { watches, signer: Signer::from_serial(wall.0), seed, ..Presence::default() };
+        presence.signs.claims = Claims::load(archive);
+        presence
+    }
+
+    pub fn claims(&mut self) -> &mut Claims {
+        &mut self.signs.claims
     }
 
     /// `proven` is the uptime that the order is proved no older than, once it has this head.

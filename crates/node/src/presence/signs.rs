@@ -1,11 +1,12 @@
 //! The latest sign of each member, and how long it counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use super::beacons::{Beacons, Date};
+use super::claims::Claims;
 use super::message::{Doubt, Sign, Tag};
 
 /// Nothing counts that can't be proved newer than this. What is left of the minute is for the read.
@@ -23,8 +24,7 @@ const EARLY_KEPT_FOR: Duration = Duration::from_secs(5);
 pub(super) struct Signs {
     pub beacons: Beacons,
     held: BTreeMap<MemberId, Held>,
-    /// The authors of the held signs that list each tag.
-    listing: BTreeSet<(Tag, MemberId)>,
+    pub claims: Claims,
     /// Those that cite no head known here, by neighbour and author, so that a liar's replay of an old
     /// one can't push out one that is only a moment ahead.
     early: BTreeMap<(MemberId, MemberId), (Sign, Duration)>,
@@ -56,21 +56,9 @@ impl Signs {
         };
         let rank = (date.head, sign.body.serial);
         if self.held.get(&author).is_none_or(|it| rank > (it.date.head, it.sign.body.serial)) {
-            let last = self.held.get(&author).into_iter().flat_map(|it| &it.sign.body.words);
-            last.for_each(|it| _ = self.listing.remove(&(it.0, author)));
-            self.listing.extend(sign.body.words.iter().map(|it| (it.0, author)));
+            self.claims.replace(author, sign.body.words.iter().map(|it| it.0));
             self.held.insert(author, Held { sign, date, came_at });
         }
-    }
-
-    pub fn list_nothing(&self) -> bool {
-        self.listing.is_empty()
-    }
-
-    /// Those whose last sign lists this, however old it is.
-    pub fn listing(&self, tag: Tag) -> impl Iterator<Item = MemberId> {
-        let from = self.listing.range((tag, MemberId(0))..);
-        from.take_while(move |it| it.0 == tag).map(|it| it.1)
     }
 
     pub fn date_early(&mut self, now: Duration) {

@@ -89,14 +89,16 @@ impl Presence {
             let own = platform_of(world.ledger, &lockout.turbine);
             all.extend(own.map(|it| said(it, lockout.id.into())).filter(|it| it.1 == RETRACTING));
         }
-        let may_be_claimed = !self.signs.list_nothing() || !self.words.is_empty();
+        let may_be_claimed = !self.signs.claims.is_empty() || !self.words.is_empty();
         if may_be_claimed && world.ledger.register().is_none() && rests_on_a_platform(lockout) {
             let tag = Tag::of_turbine(&lockout.turbine);
-            let own = self.words.binary_search_by_key(&tag, |it| it.0).map(|_| world.me);
-            let claimants = self.signs.listing(tag).chain(own);
-            let counts =
-                |it: &MemberId| Some(*it) != platform && world.roster.active(*it).is_some();
-            all.extend(claimants.filter(counts).map(|it| said(it, tag)));
+            let own = self.words.binary_search_by_key(&tag, |it| it.0).map(|_| (tag, world.me));
+            let claims = self.signs.claims.like(tag).chain(own);
+            let claims =
+                claims.filter(|&(_, by)| Some(by) != platform && world.roster.active(by).is_some());
+            // One that is heard claims a lockout by that one's own spelling, if it is of its turbine.
+            let claims = claims.map(|(claim, by)| (claim == tag, said(by, tag)));
+            all.extend(claims.filter(|&(is_it, it)| is_it || it.1 == Said::Nothing).map(|it| it.1));
         }
         all
     }
