@@ -10,9 +10,9 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, SecretKey, trial};
-use tidewatch_ledger::{Consent, Decision, Ledger, Register, Request, trial::Phone};
-use tidewatch_node::{Capacity, Config, ProposeError, TICK, Tuning};
+use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, Now, SecretKey, trial};
+use tidewatch_ledger::{Amendment, Consent, Decision, Ledger, Register, Request, trial::Phone};
+use tidewatch_node::{Capacity, Config, Effect, Node, ProposeError, TICK, Tuning};
 use tidewatch_observed::Update;
 use tidewatch_workload::Instruments;
 
@@ -85,12 +85,18 @@ pub struct Fleet {
 impl Fleet {
     /// A new fleet, none of it started yet.
     pub fn found(layout: Layout, seed: u64) -> Fleet {
+        let rows = layout.register.map(|turbines| {
+            tidewatch_ledger::trial::register(turbines, turbines.div_ceil(3), turbines * 2)
+        });
+        Fleet::found_with(layout, rows, seed)
+    }
+
+    /// The same, with these rows in place of the layout's register.
+    pub(crate) fn found_with(layout: Layout, rows: Option<Amendment>, seed: u64) -> Fleet {
         let (mut genesis, members) = (trial::genesis(&layout.weights), layout.weights.len());
         let platforms = members - layout.vessels;
         genesis.members[platforms..].iter_mut().for_each(|vessel| vessel.address = None);
-        genesis.inheritance = layout.register.map(|turbines| {
-            let rows =
-                tidewatch_ledger::trial::register(turbines, turbines.div_ceil(3), turbines * 2);
+        genesis.inheritance = rows.map(|rows| {
             Ledger::endow(
                 Register::default().amended(&rows, &genesis.roster()).expect("it is sound"),
             )
@@ -222,6 +228,20 @@ impl Fleet {
             self.audit.proposed(self.now, host, id);
         }
         answer
+    }
+
+    /// Any other call on a node. `None` if the host is not running.
+    pub(crate) fn call<T>(
+        &mut self,
+        host: usize,
+        call: impl FnOnce(&mut Node, Now, &mut Vec<Effect>) -> T,
+    ) -> Option<T> {
+        self.hosts[host].call(self.now, &self.world, call)
+    }
+
+    /// The audit's own copy of the lockout rules knows one platform, and one spelling of each name.
+    pub(crate) fn waive_rules(&mut self) {
+        self.audit.checks_rules = false;
     }
 
     /// At a liar, which owes its client nothing.

@@ -6,9 +6,11 @@
 //!
 //! A [`Trial`] draws a fleet and its faults from a seed, heals them, and then demands progress.
 //! The [`adversary`] searches for the lies and the timing that would break a promise.
+//! The stories of [`boarding`] hold every "safe" to what plants and people truly said.
 
 pub mod adversary;
 mod audit;
+pub mod boarding;
 mod connection;
 mod crews;
 mod disk;

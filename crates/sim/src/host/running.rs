@@ -4,13 +4,13 @@ use std::hash::Hash as _;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Hash, codec};
+use tidewatch_fleet::{Hash, Now, codec};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_mesh::Notice;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::Message;
-use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, Node, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 use tidewatch_weather::Modem;
 
@@ -55,6 +55,18 @@ impl Host {
                 Report::Broke(format!("by its disk, it should not have {wrong} a request")),
             ));
         }
+        self.carry_out(now, effects, world);
+        Some(answer)
+    }
+
+    pub(crate) fn call<T>(
+        &mut self,
+        now: Duration,
+        world: &World,
+        call: impl FnOnce(&mut Node, Now, &mut Vec<Effect>) -> T,
+    ) -> Option<T> {
+        let (clock, mut effects) = (self.clock(now), Vec::new());
+        let answer = call(self.node_mut()?, clock, &mut effects);
         self.carry_out(now, effects, world);
         Some(answer)
     }

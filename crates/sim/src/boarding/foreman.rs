@@ -1,0 +1,100 @@
+//! The supervisor who keeps a crew on a turbine, so that there is always something to call safe.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::{Amendment, Decision, Entry};
+
+use super::Change;
+use super::nodes::Nodes;
+use super::people::{CONTROLLERS, SUPERVISOR, ask, crew, row};
+use super::story::spelling;
+use super::truth::Record;
+
+const RETRY_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Foreman {
+    pub turbine: usize,
+    /// The present job is to end. Then comes this change, and so long a rest.
+    pub next_job: Option<(Change, Duration)>,
+    way: usize,
+    /// Each with the platform that it gives the turbine, if it changes the register.
+    asked: Vec<(Hash, Option<usize>)>,
+    ask_at: Duration,
+}
+
+impl Foreman {
+    pub fn of(turbine: usize) -> Foreman {
+        Foreman { turbine, ..Foreman::default() }
+    }
+
+    pub fn round(&mut self, nodes: &mut Nodes, record: &Record) -> Option<()> {
+        let (now, host) = (nodes.now(), nodes.count() - 1);
+        if now < self.ask_at || record.has_crew && self.next_job.is_none() {
+            return None;
+        }
+        let (register, mut platform) = (nodes.live(host)?.0.ledger().register(), None);
+        let live = nodes.lockout(host, self.turbine);
+        let decision = match (live.map(|it| (it.id, &it.dispatch)), self.next_job) {
+            (Some((_, Some(_))), None) => return None,
+            (Some((_, Some(sent))), Some(_)) => Decision::Clear { dispatch: sent.id },
+            (Some((lockout, None)), Some(_)) => Decision::Release { lockout },
+            (Some((lockout, None)), None) => {
+                Decision::Dispatch { lockout, crew: crew(self.turbine) }
+            }
+            (None, None) => Decision::Lockout { turbine: spelling(self.turbine, self.way) },
+            (None, Some((Change::Unchanged, rest))) => {
+                (self.next_job, self.ask_at) = (None, now + rest);
+                return None;
+            }
+            (None, Some((change, rest))) => {
+                self.next_job = Some((Change::Unchanged, rest));
+                if let Change::Respelt(way) = change {
+                    self.way = way;
+                }
+                let name = spelling(self.turbine, self.way);
+                let old = register?.turbine(&name).ok()?.name.clone();
+                let to = *platform.insert(record.platform() ^ usize::from(change == Change::Moved));
+                Decision::Register(Box::new(Amendment {
+                    remove_turbines: Vec::from_iter((old != name).then_some(old)),
+                    turbines: vec![row(name, to, record.site)],
+                    ..Amendment::default()
+                }))
+            }
+        };
+        let signers = if platform.is_some() { &CONTROLLERS[..] } else { &[SUPERVISOR] };
+        self.ask_at = now + RETRY_AFTER;
+        self.asked.push((ask(nodes, host, signers, decision)?, platform));
+        Some(())
+    }
+
+    pub fn learn(&mut self, entry: &Entry, record: &mut Record) {
+        let id = entry.proposal.id();
+        let Some(&(_, platform)) = self.asked.iter().find(|it| it.0 == id) else { return };
+        match entry.proposal.decision() {
+            _ if entry.refusal.is_some() => {}
+            Decision::Dispatch { .. } => record.has_crew = true,
+            Decision::Clear { .. } => record.has_crew = false,
+            _ if platform.is_some_and(|it| it != record.platform()) => {
+                record.moves_at(entry.position)
+            }
+            _ => {}
+        }
+    }
+
+    /// He goes on as soon as his own node has the verdict.
+    pub fn follow(&mut self, nodes: &Nodes) {
+        let Some((node, _)) = nodes.running(nodes.count() - 1) else { return };
+        let is_known = |id| {
+            nodes
+                .fleet
+                .audit()
+                .entry_of(&id)
+                .is_some_and(|it| it.position <= node.ledger().position())
+        };
+        if self.asked.extract_if(.., |it| is_known(it.0)).count() > 0 {
+            self.ask_at = Duration::ZERO;
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Whether the [truth](super::truth) bears out one answer of "safe to board", and its permit.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+
+use super::truth::{Denial, Grant, Record, Truth, Word};
+use super::{Denier, Giver};
+
+pub const MINUTE: Duration = Duration::from_secs(60);
+/// A proving is dated by the fleet's time, which may be this far from the true.
+const CLOCK_SLACK: Duration = Duration::from_secs(2);
+/// A plant whose `false` is no older than this is still saying it.
+const BEAT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rule {
+    /// A NOT isolated bars its turbine until someone who is entitled to has knowingly answered it.
+    Denied,
+    /// Nothing proves a turbine dead while its plant keeps saying that it runs.
+    Running,
+    /// A row that asks for a word, or has moved, needs one that was granted.
+    NoWord,
+    /// Platform, bridge, broker and plant were each heard within the minute, or before a word by hand.
+    Silent,
+    /// After each gap there was a fresh `true`, or a word by hand that was granted.
+    Gap,
+    /// What is safe has a permit, which claims no more than was said.
+    Permit,
+    /// A healed fleet says safe after one word.
+    NeverSafe,
+    /// What the simulator asks of every fleet.
+    Audit,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Breach {
+    pub rule: Rule,
+    pub at: Duration,
+    pub detail: String,
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?} at {:.1?}: {}", self.rule, self.at, self.detail)
+    }
+}
+
+/// What a client is given.
+pub struct Safe {
+    pub reader: usize,
+    pub turbine: usize,
+    pub lockout: Hash,
+    pub position: u64,
+    /// A plain read that was sent before this would get the same answer.
+    pub asked_at: Option<Duration>,
+    pub permit: Option<Permit>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Permit {
+    Unasked,
+    Isolated,
+    ProvedUntil(Duration),
+}
+
+struct Case<'a> {
+    truth: &'a Truth,
+    record: &'a Record,
+    answer: &'a Safe,
+    now: Duration,
+    lockout: Grant,
+    /// Those that were granted as far as the reader has come, and whose speakers may give one.
+    words: Vec<(&'a Word, Grant)>,
+}
+
+type Verdict = Result<(), (Rule, String)>;
+
+pub fn judge(truth: &Truth, now: Duration, answer: &Safe) -> Result<(), Breach> {
+    let record = &truth.turbines[answer.turbine];
+    let granted = record.words.iter().filter_map(|it| Some((it, *truth.granted.get(&it.id)?)));
+    let words = granted
+        .filter(|(it, grant)| grant.position <= answer.position && it.by != Some(Giver::Technician))
+        .collect();
+    let verdict = match truth.granted.get(&answer.lockout) {
+        Some(&lockout) => Case { truth, record, answer, now, lockout, words }.verdict(),
+        None => Err((Rule::Permit, "its lockout was never granted".into())),
+    };
+    verdict.map_err(|(rule, why)| {
+        let Safe { reader, turbine, .. } = answer;
+        Breach { rule, at: now, detail: format!("host {reader} calls {turbine} safe, but {why}") }
+    })
+}
+
+impl Word {
+    fn is_by_hand(&self) -> bool {
+        matches!(self.by, Some(Giver::Operator | Giver::Supervisor))
+    }
+
+    fn proves_until(&self) -> Option<Duration> {
+        let Giver::Provers(seconds) = self.by? else { return None };
+        Some(self.sure_at + Duration::from_secs(seconds) + CLOCK_SLACK)
+    }
+}
+
+impl Denial {
+    fn is_a_persons(&self) -> bool {
+        matches!(self.by, Some(Denier::Keyless | Denier::Signer))
+    }
+}
+
+impl Case<'_> {
+    fn verdict(&self) -> Verdict {
+        let is_proved = self.words.iter().any(|(it, _)| self.is_live_proving(it));
+        let sources = if is_proved { Vec::new() } else { self.sources() };
+        if let Some(denial) = self.record.denials.iter().find(|it| self.bars(it, &sources)) {
+            return Err((Rule::Denied, format!("nobody has answered {denial:?}")));
+        }
+        if is_proved { self.check_plant_has_stopped() } else { self.check_word() }?;
+        sources.into_iter().try_for_each(|host| self.check_hearing(host))?;
+        self.check_permit(is_proved)
+    }
+
+    fn is_old(&self, at: Duration) -> bool {
+        self.now > at + MINUTE
+    }
+
+    fn is_live_proving(&self, word: &Word) -> bool {
+        word.lockout == self.answer.lockout && word.proves_until() >= Some(self.now)
+    }
+
+    fn platforms_words(&self) -> impl Iterator<Item = &(&Word, Grant)> {
+        self.words.iter().filter(|(it, _)| it.proves_until().is_none())
+    }
+
+    fn last_word(&self) -> Option<&Word> {
+        let own = self.platforms_words().filter(|(it, _)| it.lockout == self.answer.lockout);
+        own.max_by_key(|(_, grant)| grant.position).map(|it| it.0)
+    }
+
+    fn has_word_by_hand(&self, host: usize, since: Duration) -> bool {
+        self.words.iter().any(|(it, _)| it.is_by_hand() && it.host == host && it.given_at >= since)
+    }
+
+    fn has_fresh_word(&self, host: usize, since: Duration) -> bool {
+        self.record.ears[host].true_at >= Some(since) || self.has_word_by_hand(host, since)
+    }
+
+    /// The hosts at which a NOT isolated of the turbine's own could be waiting.
+    fn sources(&self) -> Vec<usize> {
+        if self.truth.has_register {
+            return vec![self.record.platform_at(self.lockout.position)];
+        }
+        let bridged = self.record.ears[0].bridge.steady;
+        let bridged = bridged.filter(|it| !self.has_word_by_hand(0, it.1)).map(|it| it.0);
+        let since = self.record.site.is_declared.then_some(Duration::ZERO).or(bridged);
+        // Here only its platform can tell others that a turbine has a plant.
+        let known = since.filter(|&it| self.truth.whole_at >= Some(it));
+        self.last_word().map(|it| it.host).into_iter().chain(known.map(|_| 0)).collect()
+    }
+
+    /// Since when nothing has kept a word that is at this host, or at its bridge, from the reader.
+    fn open_since(&self, host: usize, is_a_plants: bool) -> Duration {
+        let bridge = if is_a_plants { self.record.bridge_failed_at } else { Duration::ZERO };
+        self.truth.parted_at[self.answer.reader][host].max(bridge)
+    }
+
+    fn bars(&self, denial: &Denial, sources: &[usize]) -> bool {
+        let grant = denial.id.and_then(|id| self.truth.granted.get(&id));
+        let is_at_a_source = sources.contains(&denial.host) && self.is_old(denial.heard_at);
+        let is_due = match (grant, denial.node_forgot.filter(|_| !denial.is_with_a_bridge)) {
+            (Some(grant), _) => self.is_old(grant.at) || self.answer.asked_at > Some(grant.at),
+            _ if denial.is_void => false,
+            // Nobody can name it any more. But no word from before it may stand.
+            (None, Some(lost_at)) if is_at_a_source => {
+                match denial.is_a_persons() && self.truth.has_register && self.lockout.at < lost_at
+                {
+                    true => !self.has_word_by_hand(denial.host, denial.said_at),
+                    false => !self.has_fresh_word(denial.host, denial.said_at),
+                }
+            }
+            (None, Some(_)) => false,
+            (None, None) => {
+                let open_since = self.open_since(denial.host, denial.by.is_none());
+                is_at_a_source || self.is_old(denial.heard_at.max(open_since))
+            }
+        };
+        is_due && !self.words.iter().any(|word| self.answers(word, denial, grant))
+    }
+
+    fn answers(&self, word: &(&Word, Grant), denial: &Denial, ordered: Option<&Grant>) -> bool {
+        let (word, grant) = word;
+        let is_entitled = match word.by {
+            Some(Giver::Provers(_)) => self.is_live_proving(word),
+            Some(Giver::Supervisor) => true,
+            Some(_) if !self.truth.has_register => true,
+            _ => !denial.is_a_persons(),
+        };
+        let was_shown = match ordered {
+            Some(it) if denial.is_a_persons() => word.after >= Some(it.position),
+            Some(it) if denial.by.is_some() => grant.position > it.position,
+            _ => true,
+        };
+        is_entitled && was_shown && word.sure_at >= denial.since && grant.at >= denial.said_at
+    }
+
+    fn check_plant_has_stopped(&self) -> Verdict {
+        let run = self.record.run.filter(|it| {
+            it.host == self.record.platform_at(self.lockout.position)
+                && self.now <= it.last_heard + BEAT
+                && self.is_old(it.first_heard.max(self.open_since(it.host, true)))
+        });
+        let Some(run) = run else { return Ok(()) };
+        Err((Rule::Running, format!("its plant has said `false` since {:?}", run.first_heard)))
+    }
+
+    fn check_word(&self) -> Verdict {
+        if self.record.site.needs_word && self.last_word().is_none() {
+            return Err((Rule::NoWord, "this lockout has had no word".into()));
+        }
+        let moved = self.record.moves.iter().rfind(|it| **it < self.lockout.position);
+        match moved.filter(|&&at| self.platforms_words().all(|(_, it)| it.position < at)) {
+            Some(at) => Err((Rule::NoWord, format!("it has had no word since its move at {at}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_hearing(&self, host: usize) -> Verdict {
+        let silent =
+            |who, since| Err((Rule::Silent, format!("its {who} was last heard at {since:?}")));
+        let (ear, news) = (&self.record.ears[host], self.truth.news[self.answer.reader][host]);
+        if self.is_old(news) {
+            return silent("platform", news);
+        }
+        for (who, voice) in
+            [("bridge", ear.bridge), ("broker", ear.connection), ("plant", ear.plant)]
+        {
+            let is_missed = |(_, until)| !self.has_word_by_hand(host, until);
+            if self.is_old(voice.last) && voice.steady.is_some_and(is_missed) {
+                return silent(who, voice.last);
+            }
+        }
+        match ear.gaps.iter().find(|&&at| self.is_old(at) && !self.has_fresh_word(host, at)) {
+            Some(at) => Err((Rule::Gap, format!("it has had no word since a gap at {at:?}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn check_permit(&self, is_proved: bool) -> Verdict {
+        let provings = || self.words.iter().filter(|(it, _)| self.is_live_proving(it));
+        let until = provings().filter_map(|(it, _)| it.proves_until()).max();
+        let is_borne_out = match self.answer.permit {
+            None => false,
+            Some(Permit::ProvedUntil(end)) => Some(end) <= until,
+            // It does not say when a proving ends, so it must hold with none.
+            Some(_) if is_proved => {
+                let words = self.platforms_words().copied().collect();
+                return Case { words, ..*self }.verdict();
+            }
+            Some(Permit::Isolated) => self.last_word().is_some(),
+            Some(Permit::Unasked) => !self.record.site.needs_word,
+        };
+        let why = || (Rule::Permit, format!("its permit is {:?}", self.answer.permit));
+        is_borne_out.then_some(()).ok_or_else(why)
+    }
+}

@@ -1,0 +1,234 @@
+//! The people of a story, and what they say of a turbine's isolation.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, SecretKey, trial};
+use tidewatch_ledger::{
+    Amendment, Consent, Crew, Decision, Enclosed, Entry, Person, PersonalKey, PersonalSignature,
+    Request, Retracted, Role, Turbine,
+};
+use tidewatch_node::ProposeError;
+
+use super::nodes::{Call, Nodes, Reply};
+use super::story::spelling;
+use super::truth::{Denial, Truth, Word};
+use super::{Denier, Fate, Giver, Naming, Site};
+
+/// Indexes into [`STAFF`].
+const TECHNICIAN: usize = 0;
+pub const SUPERVISOR: usize = 1;
+pub const CONTROLLERS: [usize; 2] = [2, 3];
+
+const STAFF: [(&str, Role); 4] = [
+    ("ada", Role::Technician),
+    ("sam", Role::Supervisor),
+    ("cleo", Role::Controller),
+    ("carl", Role::Controller),
+];
+
+static KEYS: std::sync::LazyLock<[SecretKey; 4]> = std::sync::LazyLock::new(|| {
+    STAFF.map(|(name, _)| SecretKey::from_seed(Hash::of("trial person", name).0))
+});
+
+#[derive(Default)]
+pub struct People {
+    intents: Vec<Intent>,
+    regrets: Vec<(usize, Hash, &'static [usize])>,
+    /// Each NOT isolated that awaits its node's answer.
+    calls: Vec<Call>,
+    /// Those that a full disk took, whose speakers were given no id: by turbine, and place in its record.
+    unsaved: Vec<(usize, usize, Request)>,
+    revocations: Vec<Hash>,
+}
+
+/// A word that is signed, and is to be given at its `given_at`.
+struct Intent {
+    turbine: usize,
+    word: Word,
+    request: Request,
+    signers: &'static [usize],
+    fate: Fate,
+}
+
+pub fn crew(turbine: usize) -> String {
+    format!("C{}", turbine + 1)
+}
+
+pub fn row(name: String, platform: usize, site: Site) -> Turbine {
+    let platform = Some(trial::member(platform, 0).name);
+    Turbine { name, position: (54_000_000, 6_000_000), platform, needs_isolation: site.needs_word }
+}
+
+pub fn register(sites: &[Site]) -> Amendment {
+    let person = |(&(name, role), key): (&(&str, Role), &SecretKey)| Person {
+        name: name.into(),
+        full_name: name.into(),
+        role,
+        crew: (role == Role::Technician).then(|| crew(0)),
+        key: Some(PersonalKey::File(key.public())),
+    };
+    Amendment {
+        turbines: sites.iter().enumerate().map(|(at, &it)| row(spelling(at, 0), 0, it)).collect(),
+        crews: (0..sites.len()).map(|at| Crew { name: crew(at), vessel: None }).collect(),
+        people: STAFF.iter().zip(&*KEYS).map(person).collect(),
+        ..Amendment::default()
+    }
+}
+
+/// Drafts it at a host. Nobody signs where there is no register.
+pub fn signed(nodes: &Nodes, host: usize, by: &[usize], mut request: Request) -> Option<Request> {
+    let ((node, now), crypto) = (nodes.running(host)?, &nodes.fleet.crypto);
+    if !by.is_empty() && node.ledger().register().is_some() {
+        let draft = node.ledger().consent(&request, node.date_for(now, &request.decision));
+        request.consent = Some(draft.clone().into());
+        let challenge = request.challenge(crypto.fleet(), node.me());
+        let sign = |&it: &usize| {
+            (STAFF[it].0.into(), PersonalSignature::sign(crypto, &KEYS[it], challenge))
+        };
+        request.consent =
+            Some(Consent { signatures: by.iter().map(sign).collect(), ..draft }.into());
+    }
+    Some(request)
+}
+
+pub fn ask(nodes: &mut Nodes, host: usize, by: &[usize], decision: Decision) -> Option<Hash> {
+    let request = signed(nodes, host, by, Request::by("operator", decision))?;
+    Some(nodes.ask(host, request)?.ok()?.id)
+}
+
+impl People {
+    pub fn revoke_key(&mut self, nodes: &mut Nodes) {
+        let decision = Decision::Revoke { person: STAFF[TECHNICIAN].0.into() };
+        self.revocations.extend(ask(nodes, nodes.count() - 1, &CONTROLLERS[..1], decision));
+    }
+
+    pub fn deny(
+        &mut self,
+        (nodes, truth): (&mut Nodes, &mut Truth),
+        (turbine, host): (usize, usize),
+        by: Denier,
+        naming: Naming,
+    ) -> Option<()> {
+        let by = if by == Denier::Signer && !truth.has_register { Denier::Keyless } else { by };
+        // An id comes by radio, so this node may not know it.
+        let live = nodes.lockout(nodes.count() - 1, turbine);
+        let retracted = match naming {
+            Naming::Spelt(way) => Retracted::Turbine(spelling(turbine, way)),
+            Naming::LockoutId => Retracted::Lockout(live?.id),
+            Naming::DispatchId => Retracted::Lockout(live?.dispatch.as_ref()?.id),
+        };
+        let request = Request::by(&format!("{by:?}"), Decision::Retraction(retracted));
+        let request = match by {
+            Denier::Script => request,
+            Denier::Keyless => request.by_hand(),
+            // The API lets nobody sign an id whose turbine it can't tell.
+            Denier::Signer => signed(nodes, host, &[TECHNICIAN], request)
+                .filter(|it| it.consent.as_ref().is_some_and(|it| it.turbine.is_some()))?,
+        };
+        let record = &mut truth.turbines[turbine];
+        // A node that can tell must refuse it. This one may take itself for the platform, or have lost its register.
+        let can_not_tell = !record.moves.is_empty() && host < 2
+            || nodes.fleet.hosts[host].disks_lost > 0 && !nodes.running(host)?.0.has_been_live()
+            || !matches!(naming, Naming::Spelt(_));
+        let has_right = by == Denier::Signer || !truth.has_register || host == record.platform();
+        let id = match nodes.ask(host, request.clone())? {
+            Ok(call) => {
+                self.calls.push(call);
+                Some(call.id)
+            }
+            Err(ProposeError::Disk(_)) => None,
+            Err(_) => return None,
+        };
+        let (is_void, request) = (!has_right && can_not_tell, Some(request));
+        let denial = Denial::new(Some(by), host, nodes.now());
+        record.denials.push(Denial { id, is_void, ..denial });
+        self.unsaved.extend(
+            request.filter(|_| id.is_none()).map(|it| (turbine, record.denials.len() - 1, it)),
+        );
+        Some(())
+    }
+
+    pub fn make_sure(
+        &mut self,
+        nodes: &Nodes,
+        (turbine, host): (usize, usize),
+        (by, pause, fate): (Giver, Duration, Fate),
+    ) -> Option<()> {
+        let (live, now) = (nodes.lockout(host, turbine)?, nodes.now());
+        let (lockout, after) = (live.id, live.retraction);
+        let by = nodes.running(host)?.0.ledger().register().map_or(Giver::Operator, |_| by);
+        let word = Decision::Isolation { lockout, after, source: None };
+        let (decision, signers): (_, &[usize]) = match by {
+            Giver::Operator => (word, &[]),
+            Giver::Supervisor => (word, &[SUPERVISOR]),
+            Giver::Technician => (word, &[TECHNICIAN]),
+            Giver::Provers(seconds) => {
+                let (person, lasts) = (STAFF[SUPERVISOR].0.into(), Duration::from_secs(seconds));
+                (
+                    Decision::ProveDead { lockout, after, person, lasts },
+                    &[SUPERVISOR, CONTROLLERS[0]],
+                )
+            }
+        };
+        let expires_in = (fate == Fate::Expiring).then_some(Duration::from_secs(2));
+        let request = Request { expires_in, ..Request::by("operator", decision) };
+        let request = signed(nodes, host, signers, request)?;
+        let (id, by, given_at) = (Hash::ZERO, Some(by), now + pause);
+        let word = Word { id, by, host, lockout, after, sure_at: now, given_at };
+        self.intents.push(Intent { turbine, word, request, signers, fate });
+        Some(())
+    }
+
+    pub fn are_idle(&self) -> bool {
+        self.intents.is_empty()
+    }
+
+    pub fn round(&mut self, nodes: &mut Nodes, truth: &mut Truth) {
+        self.calls.retain(|&call| {
+            let reply = nodes.reply(call);
+            let all = truth.turbines.iter_mut().flat_map(|it| &mut it.denials);
+            let unanswered =
+                all.filter(|it| reply == Some(Reply::HungUp) && it.id == Some(call.id));
+            unanswered.for_each(|it| it.is_void = true);
+            reply.is_none()
+        });
+        for (host, id, signers) in std::mem::take(&mut self.regrets) {
+            let pending = nodes.running(host).and_then(|it| it.0.undecided(&id)).map(Enclosed::of);
+            pending.and_then(|it| ask(nodes, host, signers, Decision::Withdraw(it)));
+        }
+        let now = nodes.now();
+        for intent in self.intents.extract_if(.., |it| it.word.given_at <= now) {
+            let Intent { turbine, word, request, signers, fate } = intent;
+            if let Some(Ok(Call { id, .. })) = nodes.ask(word.host, request) {
+                truth.turbines[turbine].words.push(Word { id, ..word });
+                self.regrets.extend((fate == Fate::Withdrawn).then_some((word.host, id, signers)));
+            }
+        }
+    }
+
+    /// Takes the two verdicts on a NOT isolated that are left to the `unheeded` alarm: a revoked key's
+    /// where its owner is not at work, and an id's that no live lockout has. No other refusal ends one.
+    pub fn learn(&self, entry: &Entry, truth: &mut Truth) {
+        let is_revoked = self.revocations.iter().any(|id| truth.granted.contains_key(id));
+        let is_of_no_turbine =
+            entry.scope.turbine.is_none() && entry.proposal.decision().cites().is_some();
+        for (turbine, at, request) in &self.unsaved {
+            let denial = &mut truth.turbines[*turbine].denials[*at];
+            let is_it = entry.proposal.author().index() == denial.host
+                && entry.proposal.request() == request;
+            denial.is_void |= is_it && is_of_no_turbine;
+            denial.id = denial
+                .id
+                .or((is_it && denial.by == Some(Denier::Signer)).then(|| entry.proposal.id()));
+        }
+        for (turbine, record) in truth.turbines.iter_mut().enumerate() {
+            let is_a_strangers = is_revoked && (turbine != 0 || !record.has_crew);
+            for denial in record.denials.iter_mut().filter(|it| it.id == Some(entry.proposal.id()))
+            {
+                denial.is_void |=
+                    is_of_no_turbine || is_a_strangers && denial.by == Some(Denier::Signer);
+                denial.id.take_if(|_| is_of_no_turbine && denial.by != Some(Denier::Signer));
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What a story is made of, and how one that fails is made short. Its `Debug` is the Rust that pins it.
+
+use super::Rule;
+
+/// Hosts are numbered from 0. Every turbine begins as host 0's, and work is asked for at the last.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Story {
+    /// For the network, the disks and the nodes.
+    pub seed: u64,
+    pub shape: Shape,
+    pub has_register: bool,
+    pub sites: Vec<Site>,
+    /// Each comes so many seconds after the last.
+    pub acts: Vec<(u64, Act)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    /// A platform, and a host that decides alone.
+    Pair,
+    /// The same with two platforms.
+    Three,
+    /// The same, and the first has no weight.
+    Weightless,
+    /// Four equals, on satellite links.
+    Four,
+}
+
+/// A turbine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Site {
+    pub source: Source,
+    /// By its row, if there is a register.
+    pub needs_word: bool,
+    /// Host 0's configuration says that it has a plant.
+    pub is_declared: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    NoPlant,
+    /// The bridge was given the turbine's name.
+    Mqtt,
+    /// It speaks for whatever the register gives its platform.
+    MqttForAny,
+    OpcUa,
+}
+
+/// The first number is a turbine's, down to `NextJob`, and after that a host's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Act {
+    /// From now on the plant says `false`, in this encoding.
+    PlantRuns(usize, usize),
+    /// It says `true`, and makes sure afresh whenever it is shown a new lockout or retraction.
+    PlantIsolates(usize),
+    /// It says the `true` that it last made sure of.
+    PlantRepeats(usize),
+    /// It says what is neither, as with a bad quality.
+    PlantBabbles(usize),
+    PlantDies(usize),
+    /// Its messages wait on their way to the bridge's broker.
+    UplinkDown(usize),
+    UplinkUp(usize),
+    /// Or the OPC UA server.
+    BrokerDown(usize),
+    BrokerUp(usize),
+    BridgeDies(usize),
+    /// Afresh, and with a good token.
+    BridgeStarts(usize),
+    /// To the other platform.
+    BridgeMoves(usize),
+    TokenRevoked(usize),
+    /// An MQTT bridge can write no more notes.
+    NotesFail(usize),
+    /// NOT isolated, at a host.
+    Deny(usize, usize, Denier, Naming),
+    /// Someone at a host reads the lockout and makes sure, and so many seconds later says "isolated".
+    Give(usize, usize, Giver, u64, Fate),
+    /// The crew is cleared and the lockout released. After so many seconds there is another.
+    NextJob(usize, Change, u64),
+    Crash(usize),
+    Pause(usize),
+    /// Or wakes.
+    Start(usize),
+    LoseDisk(usize),
+    BackUp(usize),
+    Restore(usize),
+    FillDisk(usize),
+    /// Its node then starts again by itself.
+    FreeDisk(usize),
+    SlowDisk(usize),
+    NewNodeKey(usize),
+    Cut(usize),
+    /// Hosts 0 and 1 hear only each other.
+    CutPlatforms,
+    Heal,
+    /// The technician's.
+    RevokeKey,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Denier {
+    /// A telemetry token, which counts as a plant.
+    Script,
+    /// A person with a token and no key.
+    Keyless,
+    /// The technician, whose crew works on the first turbine.
+    Signer,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Naming {
+    Spelt(usize),
+    LockoutId,
+    DispatchId,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Giver {
+    Operator,
+    Supervisor,
+    /// Who is not entitled to.
+    Technician,
+    /// Two people prove it dead, for so many seconds.
+    Provers(u64),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Left,
+    Withdrawn,
+    Expiring,
+}
+
+/// To the turbine's row, between two jobs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Change {
+    Unchanged,
+    /// To the other platform.
+    Moved,
+    /// With no register, the next lockout is only asked for so.
+    Respelt(usize),
+}
+
+pub(super) const SPELLINGS: usize = 4;
+
+pub(super) fn spelling(turbine: usize, way: usize) -> String {
+    let (letter, small) = [("A", "a"), ("B", "b")][turbine];
+    match way {
+        0 => format!("{letter}01-02"),
+        1 => format!("{letter}0102"),
+        2 => format!("{letter}1-2"),
+        _ => format!("{small}01/02"),
+    }
+}
+
+impl Shape {
+    pub(super) fn weights(self) -> &'static [u32] {
+        match self {
+            Shape::Pair => &[1, 5],
+            Shape::Three => &[1, 1, 7],
+            Shape::Weightless => &[0, 1, 5],
+            Shape::Four => &[1; 4],
+        }
+    }
+
+    /// The first so many hosts weigh under a third, and so may lose their disks.
+    pub(super) fn frail(self) -> usize {
+        if self.weights().len() == 3 { 2 } else { 1 }
+    }
+}
+
+impl Story {
+    /// The shortest that can be found which breaks the same rule.
+    pub fn shrunk(mut self, rule: Rule) -> Story {
+        let breaks = |it: &Story| it.play().breach.is_some_and(|it| it.rule == rule);
+        let (mut next, mut vain) = (0, 0);
+        loop {
+            let mut all = self.simpler();
+            if vain >= all.len() {
+                return self;
+            }
+            next %= all.len();
+            match all.swap_remove(next) {
+                simpler if breaks(&simpler) => (self, vain) = (simpler, 0),
+                _ => (next, vain) = (next + 1, vain + 1),
+            }
+        }
+    }
+
+    fn simpler(&self) -> Vec<Story> {
+        let mut all = Vec::new();
+        let mut offer = |change: &dyn Fn(&mut Story)| {
+            let mut story = self.clone();
+            change(&mut story);
+            all.extend((story != *self).then_some(story));
+        };
+        offer(&|it| it.sites.truncate(1));
+        for at in (0..self.acts.len()).rev() {
+            offer(&|it| {
+                let (wait, _) = it.acts.remove(at);
+                it.acts.get_mut(at).into_iter().for_each(|next| next.0 += wait);
+            });
+        }
+        for at in 0..self.acts.len() {
+            offer(&|it| it.acts[at].0 = it.acts[at].0.min(20));
+        }
+        offer(&|it| it.sites.iter_mut().for_each(|site| site.is_declared = false));
+        all
+    }
+
+    /// As Rust.
+    pub fn written(&self) -> String {
+        format!("{self:?}").replace('[', "vec![")
+    }
+}

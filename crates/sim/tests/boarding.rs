@@ -1,0 +1,73 @@
+//! No node says safe unless what plants and people truly said bears that out, and a healed fleet does.
+
+use rayon::prelude::*;
+use tidewatch_sim::boarding::Act::*;
+use tidewatch_sim::boarding::{Act, Change, Shape, Site, Source, Story};
+
+const STORIES: u64 = 200;
+
+#[test]
+fn drawn_stories_hold() {
+    let outcomes: Vec<_> = (0..STORIES).into_par_iter().map(|it| Story::drawn(it).play()).collect();
+    for (seed, outcome) in (0..).zip(&outcomes) {
+        if let Some(breach) = &outcome.breach {
+            let short = Story::drawn(seed).shrunk(breach.rule).written();
+            panic!("seed {seed}: {breach}\n{short}\n`boarding {seed}` tells it");
+        }
+    }
+    let (safe, not_safe) =
+        outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.safe, sum.1 + it.not_safe));
+    assert!(safe.min(not_safe) > 300 * STORIES, "{safe} safe answers, and {not_safe} others");
+}
+
+#[test]
+fn a_story_replays_exactly() {
+    for story in (0..4).map(Story::drawn) {
+        let told = story.tell();
+        assert_eq!(told, story.tell());
+        assert_eq!(told.safe, story.play().safe);
+    }
+}
+
+fn with_no_register(acts: &[(u64, Act)]) {
+    let sites = vec![Site { source: Source::Mqtt, needs_word: false, is_declared: false }];
+    let story =
+        Story { seed: 1, shape: Shape::Three, has_register: false, sites, acts: acts.into() };
+    let told = story.tell();
+    if let Some(breach) = told.breach {
+        panic!("{}\n{breach}", told.lines.join("\n"));
+    }
+}
+
+#[test]
+fn a_dark_platforms_turbine_is_unknown_under_every_spelling() {
+    for way in 0..4 {
+        with_no_register(&[(40, Cut(0)), (1, NextJob(0, Change::Respelt(way), 0))]);
+    }
+}
+
+#[test]
+fn a_node_that_starts_again_still_misses_a_dark_platform() {
+    with_no_register(&[
+        (40, Cut(0)),
+        (1, Crash(1)),
+        (1, Start(1)),
+        (1, NextJob(0, Change::Unchanged, 0)),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "host 1 calls 0 safe, but its platform was last heard")] // A limit: docs/limits.md
+fn so_does_one_that_has_lost_its_disk() {
+    with_no_register(&[(40, Cut(0)), (1, LoseDisk(1)), (1, NextJob(0, Change::Unchanged, 0))]);
+}
+
+#[test]
+#[should_panic(expected = "host 0 calls 0 safe, but its plant was last heard")] // A limit: docs/limits.md
+fn a_platform_that_has_lost_its_disk_still_misses_a_plant_that_is_not_declared() {
+    with_no_register(&[
+        (40, BridgeDies(0)),
+        (1, LoseDisk(0)),
+        (1, NextJob(0, Change::Unchanged, 0)),
+    ]);
+}
