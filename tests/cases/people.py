@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 
+import boarding_cases
 import bridges
 import edges
 from edges import until, within
@@ -140,6 +141,16 @@ def a_not_isolated_that_the_order_refuses_is_an_alarm_until_it_is_said_again(sit
     site.must("isolated", "T042", "--no-longer", *keys("ada"), node="p002")
     within(10, lambda: alarms(site) == ["not_isolated"])
     return expect(*checks, ("once Ada has said it", alarms(site), ["not_isolated"]))
+
+
+@case
+def a_plant_gives_its_word_again_once_a_proving_has_lapsed(site):
+    edges.isolated_over_mqtt(site)
+    boarding_cases.prove_dead(site, "T042", 20)
+    look = lambda: site.get("/v1/lockouts/T042/permit", "p003")
+    until("a permit on the proving", lambda: look().get("proved_dead"))
+    is_back = within(50, lambda: (it := look()).get("isolated") and not it["proved_dead"])
+    return expect(("a permit on the plant's word", bool(is_back), True), ("safe", site.is_safe("T042", "p003"), True))
 
 
 @case

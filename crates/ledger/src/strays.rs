@@ -63,13 +63,13 @@ impl Work {
     }
 
     /// A change of the register makes no new permit, so it may not alter who is on one. Nor may it
-    /// free a crew to be sent away from one of its locks.
+    /// free a relieved crew to be sent away from one of its locks.
     pub(crate) fn ensure_crews_stay(
         &self,
         before: &Register,
         after: &Register,
     ) -> Result<(), Refusal> {
-        for lockout in self.lockouts.iter() {
+        for (lockout, _) in self.lockouts.crewed() {
             for (_, person) in lockout.locked_on() {
                 let stays = before.crew_of(person).is_none_or(|was| {
                     after.crew_of(person).is_some_and(|it| is_same_name(it, was))

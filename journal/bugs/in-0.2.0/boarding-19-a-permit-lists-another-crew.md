@@ -6,7 +6,7 @@
 
 **Cause.** A change of the register makes no new entry for the lockout.
 
-**Fix.** Rules 7 refuse a change that moves someone with a lock on, or alters who is on a permit. Under rules 6 the node withholds such a permit.
+**Fix.** Rules 7 refuse a change that moves someone with a lock on a crewed turbine, or alters who is on a permit. Under rules 6 the node withholds such a permit.
 
 **Tests.** `authority::the_register_does_not_change_who_is_on_a_permit`, `boarding_cases.permit_lists_someone_of_another_crew`.
 
