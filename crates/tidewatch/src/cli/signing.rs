@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tidewatch_fleet::{Crypto, Purpose};
+use tidewatch_fleet::{Crypto, Purpose, Timestamp};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Consent, Decision, Request, Retracted, is_same_name, words,
 };
@@ -80,8 +80,8 @@ impl Signer {
     pub fn sign(&self, draft: &Draft) -> Result<Signing> {
         let at = draft.request.consent.as_ref().context("the draft has no date")?.at;
         ensure!(
-            at <= clock::wall().after(CLOCK_ERROR_MAX) || draft.request.decision.protects(),
-            "the node dated the draft {}, which would put off its expiry. Check both clocks",
+            is_credible(at, clock::wall(), &draft.request.decision),
+            "the node dated the draft {}, well ahead of this machine's clock. Check both clocks",
             print::time(at.into())
         );
         let challenge = draft.request.challenge(draft.fleet, draft.via);
@@ -92,6 +92,18 @@ impl Signer {
             signature: Some(signature),
             passkey: None,
         })
+    }
+}
+
+/// A date ahead would put off an expiry. What protects can bear that, so only a gross one stops it,
+/// and none on a clock that was plainly never set.
+fn is_credible(date: Timestamp, now: Timestamp, decision: &Decision) -> bool {
+    const GROSS: Duration = Duration::from_secs(30 * 24 * 3600);
+    const START_OF_2026: Timestamp = Timestamp(1_767_225_600_000);
+    match decision {
+        Decision::Retraction(_) => true,
+        _ if decision.protects() => date <= now.after(GROSS) || now < START_OF_2026,
+        _ => date <= now.after(CLOCK_ERROR_MAX),
     }
 }
 
@@ -182,9 +194,18 @@ fn agrees(asked: &Value, drafted: &Value) -> bool {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use tidewatch_fleet::{Hash, Timestamp};
+    use tidewatch_fleet::Hash;
 
     use super::*;
+
+    #[test]
+    fn a_slow_or_unset_clock_signs_what_protects_and_nothing_that_frees() {
+        let (date, lockout) = (Timestamp(1_800_000_000_000), Hash([1; 32]));
+        for now in [date.before(Duration::from_secs(300)), Timestamp(0)] {
+            assert!(is_credible(date, now, &Decision::LockOn { lockout, person: "ada".into() }));
+            assert!(!is_credible(date, now, &Decision::Release { lockout }));
+        }
+    }
 
     #[test]
     fn a_node_can_not_have_something_else_signed() {
