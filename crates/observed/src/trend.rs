@@ -19,6 +19,8 @@ pub struct Bucket {
     pub summary: Option<Summary>,
     /// Marks, and readings that were left out since their source called them bad or stale.
     pub bad: u64,
+    /// Those of its numbers that their source called uncertain.
+    pub uncertain: u64,
     /// Updates may be missing from it, so its summary may be of only some.
     pub has_gap: bool,
 }
@@ -108,6 +110,7 @@ impl Trend {
             bucket.bad += 1;
         } else if let Some(number) = number(&value) {
             bucket.summary = Some(Summary::with(bucket.summary, number));
+            bucket.uncertain += u64::from(source.quality == Some(Quality::Uncertain));
             let has_room = self.units.len() < UNITS_MAX;
             self.units.extend(has_room.then(|| source.unit.unwrap_or_default()));
         }
@@ -196,7 +199,7 @@ mod tests {
             plain(130, 9.0),
         ]);
         assert_eq!(found[0].summary, Some(Summary { count: 2, min: 1.0, mean: 2.5, max: 4.0 }));
-        assert_eq!(found[1], Bucket { summary: None, bad: 1, has_gap: false });
+        assert_eq!(found[1], Bucket { summary: None, bad: 1, uncertain: 0, has_gap: false });
         assert_eq!(found[2].summary.map(|it| (it.count, it.mean)), Some((2, 0.0)));
     }
 

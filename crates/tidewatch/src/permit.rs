@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use qrcode::{EcLevel, QrCode};
 use tidewatch_fleet::codec;
@@ -30,8 +30,11 @@ pub fn encode(mut permit: Permit) -> String {
 
 /// From any text that has a permit's code in it, such as a scanner's output or a printed permit.
 pub fn decode(text: &str) -> Result<Permit> {
-    let (_, code) = text.split_once(PREFIX).context("there is no permit's code in it")?;
-    let digits: String = code.chars().take_while(char::is_ascii_alphanumeric).collect();
+    let digits_of =
+        |it: &str| String::from_iter(it.chars().take_while(char::is_ascii_alphanumeric));
+    let mut codes = text.split(PREFIX).skip(1).map(digits_of);
+    let digits = codes.next().context("there is no permit's code in it")?;
+    ensure!(codes.all(|it| it == digits), "there is more than one permit's code in it");
     let bytes = BASE32_NOPAD.decode(digits.as_bytes()).context("the code is damaged")?;
     codec::decode(&bytes).context("the code is damaged")
 }

@@ -517,10 +517,10 @@ fn a_trend_counts_a_backlog_where_it_was_measured_as_json_and_as_csv() {
     let csv = csv.header("Authorization", format!("Bearer {}", listing.token));
     assert_eq!(
         csv.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap(),
-        "time,count,min,mean,max,bad,gap,mixed_units\n\
-         2020-01-01T00:00:00.000Z,2,1.0,2.5,4.0,0,false,false\n\
-         2020-01-01T00:01:00.000Z,0,,,,0,false,false\n\
-         2020-01-01T00:02:00.000Z,0,,,,1,false,false\n"
+        "time,count,min,mean,max,bad,gap,mixed_units,uncertain,unit\n\
+         2020-01-01T00:00:00.000Z,2,1.0,2.5,4.0,0,false,false,1,kW\n\
+         2020-01-01T00:01:00.000Z,0,,,,0,false,false,0,kW\n\
+         2020-01-01T00:02:00.000Z,0,,,,1,false,false,0,kW\n"
     );
     let too_fine = node.get::<Value>("/v1/observed/trend?key=p001/r&bucket_s=1");
     assert!(matches!(too_fine, Err(ClientError::Problem(problem)) if problem.status == 400));

@@ -1,6 +1,5 @@
 //! A key's history in buckets, for a plot or a spreadsheet.
 
-use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
@@ -16,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::history::Filling;
-use super::{Api, Problem, Time, history, observed};
+use super::{Api, Problem, Time, csv, history, observed};
 use crate::clock;
 
 /// More than a screen has pixels across, and a quarter of a megabyte of JSON.
@@ -83,6 +82,9 @@ pub struct Bucket {
     pub max: Option<f64>,
     /// Marks, and readings that were left out since their quality was `bad` or `stale`.
     pub bad: u64,
+    /// Those of `count` whose quality was `uncertain`.
+    #[serde(default)]
+    pub uncertain: u64,
     /// Updates may be missing here: this node lacks them, and their author did not supply them.
     pub gap: bool,
 }
@@ -169,7 +171,8 @@ impl Buckets {
     }
 }
 
-fn bucket((start, trend::Bucket { summary, bad, has_gap }): (Timestamp, trend::Bucket)) -> Bucket {
+fn bucket((start, found): (Timestamp, trend::Bucket)) -> Bucket {
+    let trend::Bucket { summary, bad, uncertain, has_gap } = found;
     Bucket {
         time: start.into(),
         count: summary.map_or(0, |it| it.count),
@@ -177,21 +180,22 @@ fn bucket((start, trend::Bucket { summary, bad, has_gap }): (Timestamp, trend::B
         mean: summary.map(|it| it.mean),
         max: summary.map(|it| it.max),
         bad,
+        uncertain,
         gap: has_gap,
     }
 }
 
 impl Trend {
-    /// It holds no member's text, so nothing needs quoting and no spreadsheet can run any of it.
     pub fn to_csv(&self) -> String {
-        let mut csv = String::from("time,count,min,mean,max,bad,gap,mixed_units\n");
+        let mut text = String::from("time,count,min,mean,max,bad,gap,mixed_units,uncertain,unit\n");
         let is_mixed = self.units.len() > 1;
-        for Bucket { time, count, min, mean, max, bad, gap } in &self.buckets {
+        let unit = csv::inert(self.units.first().filter(|_| !is_mixed).map_or("", String::as_str));
+        for Bucket { time, count, min, mean, max, bad, uncertain, gap } in &self.buckets {
             let [min, mean, max] =
                 [min, mean, max].map(|it| it.map(|it| format!("{it:?}")).unwrap_or_default());
-            let _ =
-                writeln!(csv, "{:.3},{count},{min},{mean},{max},{bad},{gap},{is_mixed}", time.0);
+            text += &format!("{:.3},{count},{min},{mean},{max},{bad},{gap},{is_mixed},", time.0);
+            text += &csv::row([&uncertain.to_string(), &unit]);
         }
-        csv
+        text
     }
 }

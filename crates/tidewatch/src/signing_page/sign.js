@@ -3,11 +3,18 @@
 //
 // The console may be a captured node's. All that it can do here is to open the page with a request in its address,
 // which is read once. Words that are not the draft's own give a signature that no node takes.
+//
+// Only the console can send the answer, and it may have been reloaded, left or closed meanwhile. So the page closes
+// only once the console says that it has taken the answer, and otherwise says that it was not sent.
 
 import { challengeOf, create, sign } from "./passkey.js";
 
 /** For this long after the page comes into view, no touch counts. Whoever opened it chose the moment. */
 const READING_MS = 1200;
+/** A console that is there answers at once, unless the phone has put its tab to sleep. */
+const TAKING_MS = 1500;
+const NOT_SENT = "The console has not taken this. Go back to it, and unless it shows that it has, do it again. "
+  + "If a turbine is NOT isolated, warn the crew by radio now.";
 
 /** @typedef {{ title: string, words: string[], note: string, verb: string, work: () => Promise<unknown> }} Task */
 
@@ -56,6 +63,23 @@ function startReading() {
   if (!document.hidden) timer = setTimeout(() => (agree.disabled = false), READING_MS);
 }
 
+/** @param {unknown} answer */
+function handOver(answer) {
+  byId("buttons").hidden = true;
+  byId("note").textContent = "Handing it to the console…";
+  const giveUp = setTimeout(() => {
+    byId("title").textContent = "NOT sent";
+    Object.assign(byId("note"), { textContent: NOT_SENT, className: "failed" }).scrollIntoView({ block: "nearest" });
+  }, TAKING_MS);
+  addEventListener("message", ({ source, data }) => {
+    if (source !== opener || data !== "taken") return;
+    clearTimeout(giveUp);
+    close();
+  });
+  // A signature and a public key are no secrets, and the page does not know the fleet's addresses.
+  opener?.postMessage(answer, "*");
+}
+
 /** @param {Task} task */
 function offer({ title, words, note, verb, work }) {
   const line = (/** @type {string} */ text) => Object.assign(document.createElement("li"), { textContent: legible(text) });
@@ -73,9 +97,7 @@ function offer({ title, words, note, verb, work }) {
     if (event.detail > 0 && landedAt < readAt) return;
     agree.disabled = true;
     try {
-      // A signature and a public key are no secrets, and the page does not know the fleet's addresses.
-      opener.postMessage(await work(), "*");
-      close();
+      handOver(await work());
     } catch (error) {
       byId("note").textContent = `The passkey was not used, and nothing was sent (${/** @type {Error} */ (error).name}).`;
       agree.disabled = false;

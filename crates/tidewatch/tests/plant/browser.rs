@@ -72,6 +72,7 @@ impl Browser {
             "--disable-gpu",
             "--disable-dev-shm-usage",
             "--disable-component-update",
+            "--disable-background-networking",
         ];
         if rustix::process::geteuid().is_root() {
             arguments.push("--no-sandbox");

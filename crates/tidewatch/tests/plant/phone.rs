@@ -422,7 +422,7 @@ fn check_with_no_network(phone: &Phone, picture: &Path, code: &str) {
     let page = &phone.page;
     page.visit(&format!("http://localhost:{FIRST_PORT}/console/check.html"));
     page.upload("#photo", picture);
-    page.shows("#outcome", "The permit holds");
+    page.shows("#outcome", "The fleet granted this");
     for words in
         ["T042 was locked out", "crew C3", "ada, bo", "does NOT prove that it still stands"]
     {
@@ -441,7 +441,7 @@ fn check_with_no_network(phone: &Phone, picture: &Path, code: &str) {
         let said = verdict(&[&code[..at], other, &code[at + 1..]].concat());
         assert!(said.contains("does NOT hold") || said.contains("Can't tell"), "{at}: {said}");
     }
-    assert!(verdict(code).contains("The permit holds"));
+    assert!(verdict(code).contains("The fleet granted this"));
 
     // The same signers are too few in a fleet that has one more member, of twice the weight of the rest.
     page.evaluate(

@@ -1,11 +1,17 @@
 // The state and the alarms at the top of the page: one alarm for each cause, and none when all is well.
+//
+// No alarm is cut short, and those about people come first. They stay in view while they leave room to work. When
+// they don't, they scroll with the page, and a line that names each kind stays in their place.
 
 import { badge, button, byId, element, setText, showList } from "./dom.js";
+import { failedRequests } from "./requests.js";
 import { view } from "./view.js";
 import { count, someOf, span } from "./words.js";
 
 /** A margin under this share of all weight is thin. */
 const THIN_MARGIN = 0.05;
+/** Of the screen's height. */
+const PINNED_SHARE_MAX = 0.3;
 
 const STATES = {
   live: { kind: "normal", word: "Live" },
@@ -15,33 +21,46 @@ const STATES = {
 };
 
 const RISKS = {
-  not_isolated: { kind: "danger", several: "People may be on turbines that are not known to be isolated." },
-  isolation_unknown: { kind: "danger", several: "People may be on turbines whose isolation is unknown." },
-  unheeded: { kind: "danger", several: "Turbines were said to be NOT isolated, and that did not count." },
-  stray_lock: { kind: "danger", several: "People have locks on turbines that they were not sent to." },
-  held: { kind: "danger", several: "People may be on turbines since before a refounding." },
-  vessel_dark: { kind: "warning", several: "People are recorded on turbines, and their vessels are dark." },
-  overdue: { kind: "warning", several: "Work is overdue." },
+  not_isolated: { kind: "danger", mark: "Not isolated", several: "People may be on turbines that are not known to be isolated." },
+  isolation_unknown: { kind: "danger", mark: "Isolation unknown", several: "People may be on turbines whose isolation is unknown." },
+  unheeded: { kind: "danger", mark: "Said to be NOT isolated", several: "Turbines were said to be NOT isolated, and that did not count." },
+  stray_lock: { kind: "danger", mark: "Stray lock", several: "People have locks on turbines that they were not sent to." },
+  held: { kind: "danger", mark: "Held", several: "People may be on turbines since before a refounding." },
+  vessel_dark: { kind: "warning", mark: "Vessel not heard", several: "People are recorded on turbines, and their vessels are not heard." },
+  overdue: { kind: "warning", mark: "Overdue", several: "Work is overdue." },
+};
+
+/** An alarm of a kind that this page does not know is shown in the node's words. */
+export const riskOf = ({ kind }) => RISKS[kind] ?? { kind: "warning", mark: kind.replaceAll("_", " ") };
+
+const UNSURE = {
+  kind: "warning",
+  brief: "Alarms may be missing",
+  headline: "Alarms about people may be missing.",
+  detail: "This node can't yet tell who is silent.",
 };
 
 export const howOld = ({ age }) => (age === null ? "of unknown age" : `${span(age)} old`);
 
 export function showAlarms(trust) {
-  const { kind, word } = STATES[trust.state];
+  const isUnsure = trust.current && !view.areAlarmsCurrent;
+  const { kind, word } = isUnsure ? { kind: "warning", word: "Live, alarms unknown" } : STATES[trust.state];
   showList(byId("state"), [word], () => badge(kind, word));
   document.title = `${view.status.name}: ${word} · Tidewatch`;
   document.body.classList.toggle("old", !trust.current);
 
   // Who is in reach is part of an old view, and what a cut explains is not raised a second time.
   const alarms = [
+    ...peopleAtRisk(),
+    unheardWord(),
     !trust.current && oldView(trust),
-    ...peopleAtRisk(trust),
+    isUnsure && UNSURE,
     trust.current && outOfReach(),
     diskFailure(),
     wrongClock(),
     equivocation(),
-  ];
-  showList(byId("alarms"), alarms.filter(Boolean), ({ kind, headline, detail, aged, endedBy }) =>
+  ].filter(Boolean);
+  showList(byId("alarms"), alarms, ({ kind, headline, detail, aged, endedBy }) =>
     element(`li.${kind}`,
       element("strong", headline),
       // Kept out of the item, so that a screen reader is not interrupted every second.
@@ -52,37 +71,58 @@ export function showAlarms(trust) {
       })));
   if (!trust.current) setText("view-age", `Its view is ${howOld(trust)}.`);
 
+  // The list of requests may be scrolled out of view too.
+  const failed = failedRequests().filter(({ isRetraction }) => !isRetraction);
+  const news = failed.length > 0 ? [{ brief: `See what became of your ${count(failed.length, "request")}` }] : [];
+  const isCrowded = news.length > 0 || byId("alarms").offsetHeight > innerHeight * PINNED_SHARE_MAX;
+  const summary = (some) => some.map(({ brief, headline }) => brief ?? headline).join(" · ");
+  const red = alarms.filter(({ kind }) => kind === "danger");
+  document.body.classList.toggle("crowded", isCrowded);
+  Object.assign(byId("alarm-summary"), { hidden: !isCrowded, className: red.length > 0 ? "danger" : "warning" });
+  setText("alarm-summary", summary([...alarms, ...news]));
+
   // A dialog lies above all that.
-  const dangers = alarms.filter((alarm) => alarm?.kind === "danger").map(({ headline }) => headline);
+  const dangers = isCrowded && red.length > 0 ? [summary(red)] : red.map(({ headline }) => headline);
   for (const list of document.querySelectorAll("dialog .dangers")) {
     showList(list, dangers, (headline) => element("li", headline));
   }
 }
 
 function oldView({ state }) {
-  const [{ kind, cause }, { standing }] = [STATES[state], view.status];
+  const [{ kind, word, cause }, { standing }] = [STATES[state], view.status];
   const headline = standing === "active" ? cause : `This node was ${standing}, and the fleet no longer answers it.`;
   const upgrade = view.status.must_upgrade ? ` It must be upgraded: ${view.status.must_upgrade}.` : "";
-  return { kind, headline, aged: true, detail: `Any turbine may be locked out, with a crew aboard.${upgrade}` };
+  return { kind, brief: word, headline, aged: true, detail: `Any turbine may be locked out, with a crew aboard.${upgrade}` };
 }
 
-/** To a node that is cut off, every vessel seems dark. An alarm of any other kind is shown in the node's words. */
-function peopleAtRisk({ current }) {
+function peopleAtRisk() {
   return [...new Set([...Object.keys(RISKS), ...view.alarms.map(({ kind }) => kind)])].map((risk) => {
-    const { kind = "warning", several } = RISKS[risk] ?? {};
-    const raised = view.alarms.filter((alarm) => alarm.kind === risk && (current || risk !== "vessel_dark"));
+    const { kind, mark, several } = riskOf({ kind: risk });
+    const raised = view.alarms.filter((alarm) => alarm.kind === risk);
+    const turbines = [...new Set(raised.map(({ turbine }) => turbine))];
     const who = ({ turbine, crew, people }) => `${turbine} (${people.join(", ") || (crew ? `crew ${crew}` : "no crew")})`;
     return raised.length > 0 && {
       kind,
+      brief: `${mark}: ${turbines.length > 2 ? count(turbines.length, "turbine") : turbines.join(", ")}`,
       headline: raised.length > 1 && several ? several : raised[0].detail,
-      detail: someOf(raised.filter(({ turbine }) => turbine).map(who)),
+      detail: raised.filter(({ turbine }) => turbine).map(who).join(", "),
     };
   });
 }
 
+function unheardWord() {
+  const failed = failedRequests().filter(({ isRetraction }) => isRetraction);
+  return failed.length > 0 && {
+    kind: "danger",
+    brief: "Your NOT isolated may not count",
+    headline: "Your NOT isolated may not count. Warn the crew by radio.",
+    detail: failed.map(({ words, outcome: [, word] }) => `${words}: ${word}.`).join(" "),
+  };
+}
+
 function diskFailure() {
   const detail = view.status.disk_failure;
-  return detail && { kind: "danger", headline: "This node can save nothing, so it takes no proposals.", detail };
+  return detail && { kind: "danger", brief: "This node can save nothing", headline: "This node can save nothing, so it takes no proposals.", detail };
 }
 
 function wrongClock() {

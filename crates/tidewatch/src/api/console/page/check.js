@@ -1,23 +1,32 @@
-// The page that checks a permit. It asks nothing of any node.
+// The page that checks a permit. It asks nothing of any node, so it never says that a permit still holds.
 
 import { badge, byId, element, setText } from "./dom.js";
 import { decodeQR } from "./noble/noble.min.js";
 import { UnknownRoster, verifyPermit } from "./verify.js";
 import { keptRosters } from "./offline.js";
-import { clock, permitTerms } from "./words.js";
+import { clock, permitTerms, span } from "./words.js";
 
 const NOTICE = "This proves that it was granted at that time. It does NOT prove that it still stands: "
   + "check at a live node before boarding.";
+const CHECKED = "Only the fleet's signature was checked. The turbine may have been released since, or be NOT isolated.";
+/** As a node allows. The code does not say when a node last checked it, so here this runs from the grant. */
+const BOARD_WITHIN_MS = 5 * 60_000;
 /** Of a photograph's longer side, in pixels. A smaller copy has less of a screen's moiré. */
 const SIZES = [2400, 1600, 1100];
 
 function tell(kind, word, ...lines) {
   byId("outcome").replaceChildren(element(`p.${kind}`, badge(kind, word), ...lines.map((line) => element("span", line))));
+  byId("outcome").scrollIntoView({ block: "nearest" });
 }
 
 function check(code) {
   try {
-    tell("final", "The permit holds", ...permitTerms(verifyPermit(code, keptRosters())), element("span.notice", NOTICE));
+    const permit = verifyPermit(code, keptRosters());
+    const age = Date.now() - permit.time;
+    const granted = `The fleet granted this ${span(age)} ago`;
+    const heading = age > BOARD_WITHIN_MS ? ["refused", "Too old to board on", `${granted}. Only a live node can say more.`] : ["warning", granted];
+    const rest = permit.hasOtherText ? ["The text around the code was NOT checked. Go only by what is shown here."] : [];
+    tell(...heading, CHECKED, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
   } catch (error) {
     if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
     else tell("refused", "The permit does NOT hold", error.message);

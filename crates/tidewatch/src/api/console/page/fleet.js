@@ -35,7 +35,7 @@ export function showFleet({ state }) {
   byId("gauge-reach").style.width = `${(100 * reachable) / total}%`;
   byId("gauge-needed").style.left = `${(100 * needed) / total}%`;
 
-  const members = view.members.map((member) => ({ ...member, look: look(member) }));
+  const members = view.members.map((member) => ({ ...member, look: look(member, state) }));
   showChart(members.filter(({ status }) => status !== "removed"));
   showMembers(members);
 }
@@ -48,9 +48,10 @@ function describeLink({ up, down, sent_kbit }) {
   return [way("Uplink", up), way("downlink", down), ...(sent.length ? [`sending ${sent.join(", ")}`] : [])].join(" · ");
 }
 
-function look({ name, status, reachable }) {
+function look({ name, status, reachable }, state) {
   if (status !== "active") return status;
   if (name === view.status.name) return "here";
+  if (state === "lost") return "unknown";
   return reachable ? "reached" : "dark";
 }
 
@@ -68,7 +69,7 @@ function showChart(members) {
 
 /** Those who need attention come first. */
 function showMembers(members) {
-  const rank = ({ look }) => ["expelled", "dark", "here", "reached", "removed"].indexOf(look);
+  const rank = ({ look }) => ["expelled", "dark", "here", "reached", "unknown", "removed"].indexOf(look);
   const asked = byId("find-member").value.trim().toLowerCase();
   const matching = members.filter(({ name }) => name.includes(asked)).sort((a, b) => rank(a) - rank(b));
   const hidden = matching.length - MEMBERS_SHOWN;
@@ -82,6 +83,7 @@ const proofAgainst = (name) => view.equivocations.find(({ member }) => member ==
 const STANDINGS = {
   here: ["normal", "This node"],
   reached: ["normal", "In reach"],
+  unknown: ["warning", "Unknown"],
   dark: ["warning", "Out of reach"],
   expelled: ["danger", "Expelled"],
   removed: ["normal", "Removed"],

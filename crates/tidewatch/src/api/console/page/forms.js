@@ -13,7 +13,7 @@ const supervisors = () => people(({ role }) => role !== "technician");
 
 const crewField = () => ({ name: "crew", label: "Crew", options: named(view.register?.crews) });
 const personField = (label) => ({ name: "person", label, options: people() });
-const DUE = { name: "hours", label: "Overdue after, in hours (12 if empty)", type: "number", optional: true };
+const DUE = { name: "hours", label: "Overdue after, in hours (12 if empty)", type: "number", range: { min: 0, max: 24 * 365 }, optional: true };
 const due = (hours) => (hours ? { due_in_s: Math.round(hours * 3600) } : {});
 
 export const lockOut = (turbine) => ({
@@ -45,7 +45,7 @@ export const clear = ({ turbine, dispatch }) => ({
 export const release = ({ id, turbine }) => ({
   words: () => `Release ${turbine}`,
   decision: () => ({ kind: "release", lockout: id }),
-  caution: "No crew is recorded there. Once this is final, the turbine may be started.",
+  caution: "Make sure that nobody is there. Once this is final, the turbine may be started.",
 });
 
 export function lockOn({ id, turbine, dispatch }) {
@@ -104,7 +104,7 @@ export const isolation = ({ id, turbine, retraction }, isolated) => ({
 export const proveDead = ({ id, turbine, retraction }) => ({
   fields: [
     { name: "person", label: "Supervisor at the worksite", options: supervisors() },
-    { name: "hours", label: "Good for, in hours (12 at most)", type: "number" },
+    { name: "hours", label: "Good for, in hours (12 at most)", type: "number", range: { min: 0, max: 12 } },
   ],
   words: ({ person }) => `${person || "…"} has isolated ${turbine} and proved it dead`
     + (retraction ? `, though it was NOT isolated at position ${retraction}` : ""),

@@ -1,6 +1,6 @@
 // Live lockouts and their crews, and the answer to "what about this turbine?"
 
-import { howOld } from "./alarms.js";
+import { howOld, riskOf } from "./alarms.js";
 import { badge, button, byId, element, setText, showList, showRows } from "./dom.js";
 import * as forms from "./forms.js";
 import { read } from "./node.js";
@@ -10,6 +10,7 @@ import { LEASE_MS, moment, msSince, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { clock, count, provenBy } from "./words.js";
 
+/** Only lockouts with no people, no alarm and no word against them are ever left out. */
 const LOCKOUTS_SHOWN = 50;
 
 export function showLockouts(trusted) {
@@ -19,17 +20,19 @@ export function showLockouts(trusted) {
   const matching = lockouts
     .filter((it) => it.turbine.toUpperCase().includes(asked) || isLike(it.turbine, asked) || isOn(it, asked))
     .sort((one, other) => urgency(other) - urgency(one));
-  const hidden = matching.length - LOCKOUTS_SHOWN;
+  const shown = Math.max(LOCKOUTS_SHOWN, matching.filter(urgency).length);
+  const hidden = matching.length - shown;
   const others = lockouts.length - matching.length;
 
   setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trusted)}`);
   showList(byId("verdict"), asked ? [verdict(asked, lockouts, current)] : [], (said) => badge(...said));
   showRows("lockouts", [
-    ...matching.slice(0, LOCKOUTS_SHOWN).map((lockout) => ({
+    ...matching.slice(0, shown).map((lockout) => ({
       ...lockout,
       current,
       isSafe: current && safe_to_board.includes(lockout.turbine),
       state: states[lockout.turbine],
+      risks: risksOn(lockout),
       isPersonal: view.register !== null,
     })),
     hidden > 0 && `${hidden} more. Type a turbine's name to find it.`,
@@ -39,17 +42,25 @@ export function showLockouts(trusted) {
   ], row);
 }
 
-/** Turbines with an alarm come first, and then those with people. */
-function urgency({ turbine, dispatch, locks, holds = [] }) {
-  if (view.alarms.some((alarm) => alarm.turbine === turbine)) return 2;
-  return dispatch || locks.length > 0 || holds.length > 0 ? 1 : 0;
+const risksOn = ({ turbine }) => [...new Set(view.alarms.filter((alarm) => alarm.turbine === turbine).map(riskOf))];
+
+/** Red alarms come first, then other alarms, then people, and then turbines that are not isolated. */
+function urgency(lockout) {
+  const [{ turbine, dispatch, locks, holds = [] }, risks] = [lockout, risksOn(lockout)];
+  if (risks.length > 0) return risks.some(({ kind }) => kind === "danger") ? 4 : 3;
+  if (dispatch || locks.length > 0 || holds.length > 0) return 2;
+  return view.ledger.isolation_states?.[turbine]?.state === "not_isolated" ? 1 : 0;
 }
 
-/** Whether this is the name of the crew that was sent there, or of someone with a lock on it. */
-function isOn({ dispatch, locks }, asked) {
-  const fullName = (person) => view.register?.people.find(({ name }) => name === person)?.full_name;
-  const names = [dispatch?.crew, ...locks.flatMap(({ person }) => [person, fullName(person)])];
-  return names.some((name) => name?.toUpperCase() === asked);
+/** By their name, their full name or whole words of that. */
+const isCalled = ({ name, full_name }, asked) => isLike(name, asked) || ` ${full_name.toUpperCase()} `.includes(` ${asked} `);
+
+/** Whether this names a crew or a person that is recorded there: sent, with a lock on, or held for. */
+function isOn({ dispatch, locks, holds = [] }, asked) {
+  const crews = [dispatch, ...holds].map((it) => it?.crew).filter(Boolean);
+  const locked = [...locks.map(({ person }) => person), ...holds.filter(({ kind }) => kind === "lock").map(({ owner }) => owner)];
+  const people = view.register?.people.filter(({ name, crew }) => locked.includes(name) || crews.includes(crew)) ?? [];
+  return [...crews, ...locked].some((name) => isLike(name, asked)) || people.some((person) => isCalled(person, asked));
 }
 
 /** Only a current view may say that a turbine has no lockout. */
@@ -65,9 +76,12 @@ function verdict(asked, lockouts, current) {
     return ["pending", "Lockout pending, not in force"];
   }
   const places = lockouts.filter((it) => isOn(it, asked)).map(({ turbine }) => turbine);
-  if (places.length > 0) return ["warning", `${asked} is on ${places.join(", ")}`];
-  if (view.register?.turbines.every(({ name }) => !isLike(name, asked))) return ["warning", "Not in the register"];
-  return ["normal", `No lockout under the name ${asked}`];
+  const { turbines, crews = [], people = [] } = view.register ?? {};
+  const isPerson = people.some((person) => isCalled(person, asked));
+  if (places.length > 0) return ["warning", `${asked} ${isPerson ? "has a lock or a crew" : "is"} on ${places.join(", ")}`];
+  if (!turbines || turbines.some(({ name }) => isLike(name, asked))) return ["normal", `No lockout under the name ${asked}`];
+  if (isPerson || crews.some(({ name }) => isLike(name, asked))) return ["normal", `${asked} is not recorded on any turbine`];
+  return ["warning", "Not in the register"];
 }
 
 /** Case, punctuation and leading zeros do not tell two names apart, whichever is dropped first. */
@@ -87,7 +101,7 @@ function isLike(one, other) {
 }
 
 function row(lockout) {
-  const { turbine, holder, reason, since, dispatch, locks, holds = [], current, state } = lockout;
+  const { turbine, holder, reason, since, dispatch, locks, holds = [], current, state, risks } = lockout;
   const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
   const when = (time) => clock(time, now());
   return element("li.lockout",
@@ -96,14 +110,15 @@ function row(lockout) {
       element("span", dispatch ? element("strong", `Crew ${dispatch.crew} dispatched`) : noCrew),
       locks.length > 0 && element("span", `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
       holds.length > 0 && element("strong", `Held since a refounding for ${holds.map(heldFor).join(", ")}`),
-      dispatch && element("span", boarding(lockout)),
+      element("span.marks", (dispatch || state?.state === "not_isolated") && boarding(lockout), ...risks.map(({ kind, mark }) => badge(kind, mark))),
       current && state?.state === "unknown" && element("small", `${state.detail}${state.since ? ` Unknown since ${when(state.since)}.` : ""}`),
+      state?.state === "not_isolated" && !lockout.reported_by && element("small", state.detail),
       lockout.proved_dead && element("small", provenBy(lockout.proved_dead)),
       lockout.reported_by && element("small", `${lockout.reported_by} said that it is NOT isolated`),
       element("small", `held by ${holder} since ${when(since)}`, reason && element("q", reason)),
       dispatch && element("small", `dispatched by ${dispatch.dispatcher}, due ${when(dispatch.due)}`)),
     current ? badge("final", "Locked out") : badge("warning", "Last known"),
-    element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout))));
+    element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout)), lifting(lockout)));
 }
 
 const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
@@ -111,7 +126,7 @@ const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind}
 function boarding({ isSafe, current, holds, state }) {
   if (isSafe) return badge("final", "Safe to board");
   if (holds) return badge("danger", "Do NOT board: held");
-  if (!current) return badge("danger", "Do NOT board on this view");
+  if (!current && state?.state !== "not_isolated") return badge("danger", "Do NOT board on this view");
   return badge("danger", `Do NOT board: ${state?.state === "unknown" ? "isolation unknown" : "not isolated"}`);
 }
 
@@ -126,6 +141,10 @@ function action({ turbine }, label, form) {
 
 const permitButton = (lockout) =>
   lockout.isSafe && button("Permit", `Permit ${lockout.turbine}`, () => openPermit(lockout));
+
+/** A trial fleet has no *More*, and there too a person's NOT isolated is lifted only by hand. */
+const lifting = (lockout) =>
+  !lockout.isPersonal && lockout.reported_by && action(lockout, "Isolated", () => forms.isolation(lockout, true));
 
 /** In a trial fleet, what a token did is for that token to undo, at that node. */
 function tokenActions(lockout) {
@@ -181,11 +200,11 @@ export function showMore({ current }) {
 }
 
 function lessUsual(lockout) {
-  const { turbine, dispatch, isolation } = lockout;
+  const { turbine, dispatch } = lockout;
   const offer = (label, form, detail) => ({ lockout, label, form, detail });
   const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
   return [
-    isPlatform && !isolation?.isolated && offer("Isolated", "isolation", true),
+    isPlatform && offer("Isolated", "isolation", true),
     offer("Not isolated", "isolation", false),
     offer("Proved dead", "proveDead"),
     dispatch && offer("Relieve", "relieve"),

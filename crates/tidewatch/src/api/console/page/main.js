@@ -3,25 +3,30 @@
 import { showAlarms } from "./alarms.js";
 import { byId, setText } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { lockOut } from "./forms.js";
+import { isolation, lockOut } from "./forms.js";
 import { refreshMore, showLockouts, showMore } from "./lockouts.js";
-import { Problem, read, session } from "./node.js";
+import { complaint, read, session } from "./node.js";
 import { keepChecker, keepRoster } from "./offline.js";
 import { showOrder, showPending } from "./order.js";
 import { showPermit } from "./permit.js";
-import { propose } from "./propose.js";
+import { propose, showCaution } from "./propose.js";
 import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
+import { refreshRequests, showRequests } from "./requests.js";
 import { refreshTelemetry, showTelemetry, watch } from "./telemetry.js";
+import { refreshTrend } from "./trend.js";
 import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, trust, view } from "./view.js";
 import { refreshWhatIf } from "./what-if.js";
 
+/** Alarms first: if a later panel fails to draw, the page still says how far to trust it. */
+const PANELS = [
+  showAlarms, showPermit, showCaution, showLockouts, showMore, showRequests, showPending, showOrder, showRegister, showFleet,
+  showTelemetry,
+];
+
 function draw() {
   const trusted = trust();
-  // Alarms first: if a later panel fails to draw, the page still says how far to trust it.
-  for (const show of [showAlarms, showPermit, showLockouts, showMore, showPending, showOrder, showRegister, showFleet, showTelemetry]) {
-    show(trusted);
-  }
+  for (const show of PANELS) show(trusted);
 }
 
 let keptEpoch = null;
@@ -36,7 +41,9 @@ async function signIn() {
     await Promise.all([refreshLockouts(), refreshRegister()]);
   } catch (error) {
     byId("sign-in").hidden = false;
-    return setText("sign-in-problem", error instanceof Problem ? error.message : "The node does not answer.");
+    // The browser sends no header with other characters.
+    const canBeSent = /^[ -~]*$/.test(session.token());
+    return setText("sign-in-problem", canBeSent ? complaint(error) : "That is not a token: it has characters that no token has.");
   }
   const [{ name, role }, node] = [view.who, view.status.name];
   setText("node-name", node);
@@ -55,10 +62,15 @@ async function signIn() {
     event.preventDefault();
     if (mayPropose) propose(lockOut(byId("turbine").value.trim()));
   };
+  byId("not-isolated").onclick = () => {
+    if (byId("ask").reportValidity()) propose(isolation({ turbine: byId("turbine").value.trim() }, false));
+  };
 
   watch(node);
   keep(refreshLockouts, 1000, draw);
   keep(refreshMore, 1000, draw);
+  keep(refreshRequests, 1000, draw);
+  keep(refreshTrend, 1000, () => {});
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);
   keep(refreshMembers, 2000, draw);

@@ -28,9 +28,14 @@ async function send(path, { headers, msMax = ANSWER_MS_MAX, ...options } = {}) {
     signal: AbortSignal.timeout(msMax),
     ...options,
   });
-  if (!response.ok) throw new Problem(response.status, await response.json());
-  return response;
+  if (response.ok) return response;
+  const body = await response.json().catch(() => null);
+  // A proxy's error says nothing of what the node did.
+  const isTheNodes = typeof body?.code === "string" && body.status === response.status;
+  throw isTheNodes ? new Problem(response.status, body) : new Error(`HTTP ${response.status}`);
 }
+
+export const complaint = (error) => (error instanceof Problem ? error.message : "The node does not answer.");
 
 /** Reads what the node has, however old. It is for `view.js` to say how old that is. */
 export async function read(path, query, msMax) {

@@ -3,17 +3,19 @@
 import { badge, button, element, setText, showRows } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { download, proofOfFinality } from "./node.js";
+import { actOn, named, retracts } from "./outcome.js";
 import { propose } from "./propose.js";
-import { now, view } from "./view.js";
-import { briefly, clock, describe } from "./words.js";
+import { isOurs, now, view } from "./view.js";
+import { clock, describe } from "./words.js";
 
 const PENDING_SHOWN = 20;
 
 export function showPending({ current }) {
   const ours = (record) => record.author === view.status.name;
-  const pending = view.pending.toSorted((a, b) => ours(b) - ours(a));
-  const hidden = pending.length - PENDING_SHOWN;
-  const rows = pending.slice(0, PENDING_SHOWN).map((record) => ({
+  const pending = view.pending.toSorted((a, b) => retracts(b) - retracts(a) || ours(b) - ours(a));
+  const shown = Math.max(PENDING_SHOWN, pending.filter(retracts).length);
+  const hidden = pending.length - shown;
+  const rows = pending.slice(0, shown).map((record) => ({
     ...worded(record),
     made: clock(record.made, now()),
   }));
@@ -22,13 +24,16 @@ export function showPending({ current }) {
     hidden > 0 && `${hidden} more.`,
     pending.length === 0 && (current ? "Nothing is pending." : "None known here."),
   ], (record) =>
-    element("li.waiting", what(record, `waiting since ${record.made}`), badge("pending", "Pending"), withdrawButton(record)));
+    element("li.waiting",
+      what(record, `waiting since ${record.made}`, retracts(record) && `It may yet be refused. ${actOn(record)}`),
+      badge("pending", "Pending"),
+      !retracts(record) && withdrawButton(record)));
 }
 
 /** Only one who signed it may withdraw it, or the token that asked for it. */
-function withdrawButton({ id, kind, words, signed_by, author, operator }) {
-  const isOurs = author === view.status.name && operator === view.who.name;
-  return kind !== "withdraw" && (isOurs || signed_by?.length > 0)
+function withdrawButton(record) {
+  const { id, kind, words, signed_by } = record;
+  return kind !== "withdraw" && (isOurs(record) || signed_by?.length > 0)
     && element("span.buttons.operator", button("Withdraw…", `Withdraw: ${words}`, () => propose(withdraw(id, words))));
 }
 
@@ -43,11 +48,12 @@ export function showOrder({ current }) {
 
 export const worded = (record) => ({ ...record, words: describe(record) });
 
-function what({ words, author, operator, signed_by, reason, detail }, when) {
+function what({ words, author, operator, signed_by, reason, detail }, when, advice) {
   return element("span.what",
     element("span", words),
+    advice && element("strong.problem", advice),
     element("small", `${signed_by?.join(", ") || operator} at ${author} · ${when}`, reason && element("q", reason)),
-    detail && element("small", briefly(detail)));
+    detail && element("small", named(detail)));
 }
 
 export function entry(record) {

@@ -14,7 +14,12 @@ function askSigningPage(origin, request) {
     const page = window.open(`${origin}/#${encodeURIComponent(JSON.stringify(request))}`);
     if (!page) throw new Declined(`The browser did not open ${origin}. Allow this page to open windows.`);
     const listening = new AbortController();
-    addEventListener("message", (event) => event.source === page && event.origin === origin && resolve(event.data), listening);
+    addEventListener("message", (event) => {
+      if (event.source !== page || event.origin !== origin) return;
+      // Without this, the page tells its person that nothing was sent.
+      page.postMessage("taken", origin);
+      resolve(event.data);
+    }, listening);
     // The page answers and then closes, but the two may be noticed in either order.
     let wasClosed = false;
     const watch = setInterval(() => {

@@ -2,12 +2,12 @@
 
 import { byId, element, setText } from "./dom.js";
 import { Problem, read } from "./node.js";
-import { now, trust, view } from "./view.js";
-import { permitTerms } from "./words.js";
+import { moment, msSince, now, trust, view } from "./view.js";
+import { clock, permitTerms } from "./words.js";
 
 /** The node holds its answer back until it has proved itself current, and the lockout's last change has a certificate. */
 const ANSWER_MS_MAX = 60_000;
-/** A permit that is lacking only because the node or this view was behind is asked for again, after this long. */
+/** A permit that has been overtaken, or is lacking only because the node was behind, is asked for again after this long. */
 const AGAIN_MS = 2000;
 
 /** What was last asked for, so that a slow answer about another turbine is dropped. */
@@ -20,7 +20,7 @@ export function openPermit({ id, turbine }) {
   byId("permit-print").hidden = true;
   byId("permit-print").onclick = () => {
     showPermit(trust());
-    if (self.permit) print();
+    if (asked.permit) print();
   };
   byId("permit-close").onclick = () => byId("permit").close();
   byId("permit").showModal();
@@ -28,11 +28,14 @@ export function openPermit({ id, turbine }) {
 }
 
 async function ask(self) {
-  self.againAt = Infinity;
+  // Taken before the node answers, so that whatever happens after its answer differs from it.
+  Object.assign(self, { againAt: Infinity, grounds: grounds(), at: moment() });
   try {
     const permit = await read(`lockouts/${self.id}/permit`, { stale: false }, ANSWER_MS_MAX);
     if (asked !== self) return;
     byId("permit-body").replaceChildren(
+      element("p", element("strong", `Board by ${clock(permit.board_by, 0)}, or check again.`),
+        ` Checked ${clock(permit.checked, 0)} at ${view.status.name}.`),
       // As an image, an SVG document can run nothing.
       element("img", { src: `data:image/svg+xml,${encodeURIComponent(permit.svg)}`, alt: "The permit's QR code" }),
       ...permitTerms(permit).map((line) => element("p", line)),
@@ -43,7 +46,7 @@ async function ask(self) {
   } catch (error) {
     const why = error instanceof Problem ? error.message : "the node does not answer";
     if (!(error instanceof Problem) || error.status === 503) self.againAt = performance.now() + AGAIN_MS;
-    if (asked === self) byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}.`));
+    if (asked === self) byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why.replace(/\.$/, "")}. Do NOT board.`));
   }
 }
 
@@ -52,12 +55,23 @@ export function showPermit({ current }) {
   if (!byId("permit").open) return;
   if (current && performance.now() > asked.againAt) ask(asked);
   const { permit } = asked;
-  if (!permit || (current && !isOvertaken(permit))) return;
-  asked.permit = null;
-  if (!current) asked.againAt = performance.now() + AGAIN_MS;
+  const why = permit && objection(permit, current);
+  if (!why) return;
+  Object.assign(asked, { permit: null, againAt: performance.now() + AGAIN_MS });
   byId("permit-print").hidden = true;
-  const why = current ? `${permit.turbine} has changed since this permit was given` : "this view is old";
   byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
+}
+
+function objection(permit, current) {
+  if (!current) return "this view is old";
+  if (asked.grounds !== grounds() || isOvertaken(permit)) return `${permit.turbine} has changed since this permit was given`;
+  return msSince(asked.at) > Date.parse(permit.board_by) - Date.parse(permit.checked) && "its time to board has passed";
+}
+
+/** All that the page knows of the lockout, and whose word it rests on. */
+function grounds() {
+  const lockout = view.ledger.lockouts.find(({ id }) => id === asked.id);
+  return JSON.stringify([lockout, view.ledger.isolation_states?.[lockout?.turbine]?.rests_on]);
 }
 
 function isOvertaken({ turbine, crew, people, position, proved_dead: provedDead }) {

@@ -2,56 +2,75 @@
 
 import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
-import { Problem, post, read } from "./node.js";
+import { complaint, post, read } from "./node.js";
+import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
 import { Declined, signDraft, signDraftHere } from "./passkeys.js";
-import { LEASE_MS, isOverdue, now, trust, view } from "./view.js";
+import { forget, leaveToDialog, note } from "./requests.js";
+import { LEASE_MS, hasExpired, isOverdue, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
-import { briefly, clock } from "./words.js";
+import { allOf, headline } from "./words.js";
 
-const CUT_OFF = "This view is old. The proposal will stay pending until the node is back with the fleet.";
-const FIND_OUT = "Look under Pending and in the order, at a live node.";
+const CUT_OFF = "This view is old. If the node saves this, it stays pending until the node is back with the fleet.";
+const LOST = "This page has lost its node, so this may not be saved at all. Use another node.";
 /** Longer than a double tap takes. */
 const READING_MS = 800;
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, 500));
-const isRefusal = (error) => error instanceof Problem && error.status < 500;
-/** The failures of a node that come before it signs anything. */
-const isPutOff = (error) => error instanceof Problem && ["not_current", "overloaded", "tokens_unreadable"].includes(error.code);
 
 /** Stands for the dialog now open, so that a late answer can't land in another one. */
 let opened = null;
+leaveToDialog(() => (opened?.isShowing() ? opened.key : undefined));
 
-let guard = null;
+let [guard, readAt] = [null, 0];
 
 /** When the finger that is down landed, wherever that was. A click is dated by when it lifts. */
 let landedAt = null;
 addEventListener("pointerdown", (event) => (landedAt = event.timeStamp));
 addEventListener("click", () => (landedAt = null));
 
-/** The button may have appeared just where a finger is about to land again. */
+// A busy page may get a touch only after the timer has run, so what counts is when the finger landed.
+byId("proposal").addEventListener("click", (event) => {
+  const isEarly = event.detail > 0 && (landedAt ?? event.timeStamp) < readAt;
+  if (isEarly && event.target.matches("button:not(#dismiss)")) event.preventDefault();
+}, { capture: true });
+
+/** A button may have appeared just where a finger is about to land again. */
 function guardAgainstSecondTap() {
-  byId("confirm").classList.add("unread");
-  // A busy page may get a touch only after the timer has run, so what counts is when the finger landed.
-  const readAt = performance.now() + READING_MS;
-  byId("confirm").onclick = (event) => event.detail === 0 || (landedAt ?? event.timeStamp) >= readAt;
+  byId("proposal").classList.add("unread");
+  readAt = performance.now() + READING_MS;
   clearTimeout(guard);
-  guard = setTimeout(() => byId("confirm").classList.remove("unread"), READING_MS);
+  guard = setTimeout(() => byId("proposal").classList.remove("unread"), READING_MS);
+}
+
+/** Gives one of the lesser buttons its work or, with none, takes it away. */
+function offerAlso(id, work) {
+  byId(id).hidden = !work;
+  byId(id).onclick = (event) => event.defaultPrevented || work();
 }
 
 function open(fields) {
   const self = (opened = {
     isShowing: () => opened === self && byId("propose").open,
-    tell(kind, word, sentence) {
-      if (!self.isShowing()) return;
+    tell(...outcome) {
+      if (!self.isShowing() || self.told === String(outcome)) return;
+      self.told = String(outcome);
+      const [kind, word, sentence] = withWarning(outcome, self.isRetraction);
       byId("outcome").replaceChildren(element(`p.${kind}`, badge(kind, word), sentence));
       byId("dismiss").scrollIntoView({ block: "nearest" });
+    },
+    /** Tells how it ended. If the dialog is closed, that is left to the list of requests. */
+    end(...outcome) {
+      if (!self.isShowing()) return;
+      self.offer();
+      self.tell(...outcome);
+      forget(self.key);
     },
     /** Gives the main button its label and its work or, with neither, takes it away. */
     offer(label, work) {
       if (!self.isShowing()) return;
       if (work && (!self.work || byId("confirm").disabled)) guardAgainstSecondTap();
       byId("confirm").hidden = byId("confirm").disabled = !work;
-      byId("older").hidden = true;
+      byId("older").hidden = byId("end-draft").hidden = true;
       setText("confirm", label ?? "");
       self.work = work;
     },
@@ -72,12 +91,12 @@ function open(fields) {
   return self;
 }
 
-function field({ name, label, options, type = "text", optional = type === "checkbox" }) {
+function field({ name, label, options, type = "text", optional = type === "checkbox", range }) {
   const common = { id: name, required: !optional };
   const choices = options && [["", ""], ...options].map(([value, text]) => element("option", { value }, text));
   return element(`label.${type}`, label, choices
     ? element("select", common, ...choices)
-    : element("input", { ...common, type, step: "any", autocomplete: "off", spellcheck: false }));
+    : element("input", { ...common, ...range, type, step: "any", autocomplete: "off", spellcheck: false }));
 }
 
 /** Takes one of `forms.js`. */
@@ -96,10 +115,14 @@ export function propose({ fields = [], words, decision, caution, needsReason }) 
     byId("answers").disabled = true;
     try {
       const request = { ...(await decision(given)), reason: given.reason || undefined };
-      if (!self.isShowing()) return;
-      setText("question", (self.words = words(given)));
-      setText("dismiss", "Close");
-      send(self, request, crypto.getRandomValues(new Uint32Array(4)).join("-"));
+      self.words = words(given);
+      if (self.isShowing()) {
+        setText("question", self.words);
+        setText("dismiss", "Close");
+      }
+      Object.assign(self, { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), isRetraction: retracts(request) });
+      note(self.key, { words: self.words, isRetraction: self.isRetraction });
+      send(self, request);
     } catch (error) {
       if (!self.isShowing()) return;
       byId("answers").disabled = false;
@@ -109,17 +132,23 @@ export function propose({ fields = [], words, decision, caution, needsReason }) 
   }
 
   byId("answers").oninput = ask;
-  setText("caution", trust().current ? caution : `${caution} ${CUT_OFF}`);
+  self.caution = caution;
+  showCaution(trust());
   ask();
   // A repeated Enter must not confirm what has not been read.
   byId(fields[0]?.name ?? "dismiss").focus();
 }
 
+/** The node may be lost or cut off while the form is open. */
+export function showCaution({ current, state }) {
+  if (!opened?.caution) return;
+  setText("caution", current || opened.key ? opened.caution : `${opened.caution} ${state === "lost" ? LOST : CUT_OFF}`);
+}
+
 /** Opens a draft that someone else began, for the next to sign. */
 export function join(draft) {
-  const self = open([]);
-  self.words = draft.words[0];
-  setText("question", "Read, then sign");
+  const self = Object.assign(open([]), { words: headline(draft), key: `draft ${draft.id}`, isRetraction: retracts(draft) });
+  setText("question", draft.kind === "handover" ? self.words : "Read, then sign");
   setText("dismiss", "Close");
   byId("dismiss").focus();
   gather(self, draft);
@@ -129,72 +158,106 @@ export function join(draft) {
  * The request and its key are fixed, so that sending it again is a repeat and not a second proposal. Once a try
  * has gone unanswered, a refusal settles nothing: the node may have lost the first since.
  */
-async function send(self, request, key, isInDoubt = false) {
+async function send(self, request, isInDoubt = false) {
   let draft;
+  self.tell("normal", "Sending", "The node has yet to say that it has this.");
   try {
-    draft = await post("drafts", request, key);
+    draft = await post("drafts", request, self.key);
   } catch (error) {
     if (isRefusal(error)) {
-      self.offer();
       const isPending = view.pending.some(({ id }) => id === error.conflictsWith);
       const rival = isPending ? ". That is still pending: it is not agreed, and protects nobody yet." : "";
-      if (!isInDoubt) return self.tell("refused", "Refused", briefly(error.message) + rival);
-      return self.tell("warning", "Unknown", `The first try may have been proposed. ${FIND_OUT} The repeat was refused: ${briefly(error.message)}`);
+      if (!isInDoubt) return conclude(self, ["refused", "Refused", named(error.message) + rival]);
+      self.offer();
+      return self.tell(...unknown(`The first try may have been proposed. The repeat was refused: ${named(error.message)}.`));
     }
     isInDoubt ||= !isPutOff(error);
-    self.offer("Send again", () => send(self, request, key, isInDoubt));
-    if (!isInDoubt) return self.tell("warning", "Not taken", briefly(error.message));
-    return self.tell("warning", "Unknown", "The node did not confirm it, but may have saved it. Sending again is safe.");
+    self.offer("Send again", () => send(self, request, isInDoubt));
+    if (isUnsaved(error)) return tellUnsaved(self, error);
+    if (!isInDoubt) return self.tell("warning", "Not taken", named(error.message));
+    return self.tell("warning", "Unknown", "The node did not confirm it, so it may or may not be saved. Sending again is safe.");
   }
-  if (draft.decision) follow(self, draft.renewal ?? draft.decision);
-  else if (self.isShowing()) gather(self, draft, key);
+  if (draft.decision) return follow(self, draft.renewal ?? draft.decision);
+  note(self.key, { draft: draft.id, isUnsigned: true });
+  if (self.isShowing()) gather(self, draft);
+}
+
+function conclude(self, outcome) {
+  note(self.key, { outcome, isOver: true });
+  self.end(...outcome);
+}
+
+function tellUnsaved(self, { message }) {
+  note(self.key, { whyUnsaved: message });
+  self.tell(...unsaved(message));
 }
 
 /** Shows what is to be signed, until the last signer has done so here or on a phone of their own. */
-async function gather(self, draft, key = `draft ${draft.id}`) {
+async function gather(self, draft) {
+  const { key, words, isRetraction } = self;
   let [isGone, isOutOfTouch, isSignatureInDoubt] = [false, false, false];
+  /** Those begun here that have not failed. */
+  let signings = 0;
   const isOpen = () => self.isShowing() && !draft.decision && !isGone;
-  const tellNeeds = () => self.tell("pending", "To sign",
+  const tellNeeds = () => self.tell(isRetraction ? "warning" : "pending", "To sign",
     `${draft.signed_by.length > 0 ? `Signed by ${draft.signed_by.join(", ")}. ` : ""}`
-    + `It needs ${draft.needs.join(" and ")}, at ${view.status.name}. Nothing is proposed until then.`);
+    + `It needs ${allOf(draft.needs)}, at ${view.status.name}. Nothing is proposed until then.`);
   // Answers can cross, and signatures are only ever added.
   const take = (later) => {
     const isNews = later.decision || later.signed_by.length > draft.signed_by.length;
     if (!isOpen() || !(isNews || isOutOfTouch)) return;
     if (isNews) [draft, isSignatureInDoubt] = [later, false];
     isOutOfTouch = false;
-    if (draft.decision) follow(self, draft.decision);
+    if (draft.decision) follow(self, draft.renewal ?? draft.decision);
     else tellNeeds();
   };
   // Someone else may sign at any time. A draft does not outlive its node, but what it became does.
   async function miss(error) {
     if (!isOpen()) return;
+    if (isUnsaved(error)) return tellUnsaved(self, error);
     if (error.status !== 404) {
       isOutOfTouch = true;
-      return self.tell("warning", "Unknown", `The node does not say whether it has been proposed. ${FIND_OUT}`);
+      return self.tell(...unknown("The node does not say whether it has been proposed."));
     }
     isGone = true;
     self.offer();
-    self.tell("warning", "Unknown", `The node no longer has this draft, and it may have been proposed. ${FIND_OUT}`);
+    self.tell(...unknown("The node no longer has this draft, and it may have been proposed."));
     const record = await read("decisions", { key }).catch(() => null);
     if (record) follow(self, record.id);
   }
-  const { domain } = view.register;
+  async function endDraft() {
+    try {
+      const last = await post(`drafts/${draft.id}/withdrawal`);
+      if (last.decision) return take(last);
+      isGone = true;
+      conclude(self, ["normal", "Ended", "Nothing was proposed, and nobody can sign this draft now."]);
+    } catch (error) {
+      if (isOpen()) self.tell("warning", "Not ended", `It may still be signed. ${complaint(error)}`);
+    }
+  }
+  const domain = view.register?.domain;
   const signHere = domain && !draft.needs_signing_page && (() => signDraftHere(domain, draft));
   function offerSigning() {
     const isPinned = Boolean(draft.signing_origin);
     self.offer("Sign with passkey", () => sign(isPinned || !signHere ? () => signDraft(draft) : signHere));
-    byId("older").hidden = !(isPinned && signHere);
-    byId("older").onclick = () => sign(signHere);
+    offerAlso("older", isPinned && signHere && (() => sign(signHere)));
+    offerAlso("end-draft", draft.signed_by.length > 0 && endDraft);
   }
   async function sign(askPhone) {
+    signings++;
     try {
-      take(await post(`drafts/${draft.id}/signatures`, await askPhone()));
+      const signature = await askPhone();
+      note(key, { words, isRetraction, draft: draft.id, isUnsigned: false });
+      take(await post(`drafts/${draft.id}/signatures`, signature));
     } catch (error) {
-      if (!isOpen()) return;
-      if (error.status === 404) return miss(error);
+      signings--;
       isSignatureInDoubt ||= !(error instanceof Declined || isRefusal(error) || isPutOff(error));
-      if (!isSignatureInDoubt) self.tell("refused", "Not signed", briefly(error.message));
+      if (error.status === 404) return miss(error);
+      const refusal = ["refused", "Not signed", named(error.message)];
+      if (!self.isShowing() && !isSignatureInDoubt) note(key, { outcome: refusal, isOver: draft.signed_by.length === 0 });
+      if (!isOpen()) return;
+      if (isUnsaved(error)) tellUnsaved(self, error);
+      else if (!isSignatureInDoubt) self.tell(...refusal);
       else self.tell("warning", "Unknown", "The node did not confirm a signature, but may have it. Signing again is safe.");
     }
     if (isOpen()) offerSigning();
@@ -214,33 +277,31 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
       if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
     const isInformed = !isForOthers || shown !== null;
-    if (isInformed && !self.work && isOpen()) offerSigning();
+    if (isOpen() && !isRetraction && !isOutOfTouch && !isSignatureInDoubt && hasExpired(draft)) {
+      self.offer();
+      self.tell(...EXPIRED);
+    } else if (isInformed && !self.work && isOpen()) offerSigning();
     await pause();
     await read(`drafts/${draft.id}`, {}, LEASE_MS).then(take, miss);
   }
+  // Whoever closes what nobody has signed has thought better of it.
+  const isUntouched = !draft.decision && draft.signed_by.length === 0 && signings === 0 && !isSignatureInDoubt;
+  if (isUntouched && !isRetraction) forget(key);
 }
 
 async function follow(self, id) {
+  note(self.key, { id });
   self.offer();
-  const tellPending = () => self.tell("pending", "Pending",
-    "Saved, but not known here to be agreed. Do not act on it. Closing this does not withdraw it.");
-  tellPending();
-  let [record, wasAnswered] = [{ status: "pending" }, true];
-  while (record.status === "pending" && self.isShowing()) {
+  let record = { status: "pending", isolated: !self.isRetraction, only_here: !trust().current };
+  self.tell(...outcomeOf(record));
+  for (let wait = 0; self.isShowing(); wait = 5) {
     const paused = pause();
-    const answer = await read(`decisions/${id}`, { wait: 5 }).catch(() => null);
+    const answer = await read(`decisions/${id}`, { wait, late: true }).catch(() => null);
     record = answer ?? record;
-    if (record.status !== "pending") break;
-    if (answer && !wasAnswered) tellPending();
-    if (!answer && wasAnswered) self.tell("warning", "Unknown", `It was saved, and may be final by now. The node does not say. ${FIND_OUT}`);
-    wasAnswered = answer !== null;
-    if (record.kind !== "withdraw") self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
+    if (record.status !== "pending") return conclude(self, outcomeOf({ ...record, late: record.late || isOverdue(record) }));
+    self.tell(...(answer ? outcomeOf(record) : unknown("It was saved, and may be final by now. The node does not say.")));
+    const mayWithdraw = wait > 0 && record.kind !== "withdraw" && !self.isRetraction;
+    if (mayWithdraw) self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
     await paused;
   }
-  self.offer();
-  const agreed = `at position ${record.position}, ${clock(record.agreed_time, now())}`;
-  if (record.code === "repeated") self.tell("warning", "Unknown", `An earlier try was judged first, and may have been granted. ${FIND_OUT}`);
-  else if (record.status === "refused") self.tell("refused", "Refused", briefly(record.detail));
-  else if (isOverdue(record)) self.tell("warning", "Final, but late", `Agreed ${agreed}. Check that it is still wanted.`);
-  else if (record.status === "final") self.tell("final", "Final", `Agreed by the fleet ${agreed}.`);
 }

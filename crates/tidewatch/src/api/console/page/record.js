@@ -1,9 +1,10 @@
 // Searching the whole order by turbine, crew, person and time.
 
 import { byId, setText, showRows } from "./dom.js";
-import { Problem, download, read, readText } from "./node.js";
+import { complaint, download, read, readText } from "./node.js";
 import { entry, worded } from "./order.js";
-import { count } from "./words.js";
+import { now, trust } from "./view.js";
+import { clock, count } from "./words.js";
 
 const FOUND_ENOUGH = 200;
 /** The node reads the whole order from its disk. */
@@ -17,11 +18,25 @@ export function openRecord() {
     event.preventDefault();
     search().catch(complain);
   };
-  byId("record-csv").onclick = () =>
-    readText("order.csv", filter(), CSV_MS_MAX).then((text) => download("order.csv", text), complain);
+  byId("record-csv").onclick = () => save().catch(complain);
+  // So what is shown, what is downloaded and what the fields say never differ.
+  byId("record-filter").oninput = clear;
   byId("record-close").onclick = () => byId("record").close();
   byId("record").onclose = () => (asked = null);
+  clear();
   byId("record").showModal();
+}
+
+function clear() {
+  asked = null;
+  setText("record-note", "");
+  showRows("found", [], entry);
+}
+
+async function save() {
+  const wasCurrent = trust().current;
+  const text = await readText("order.csv", filter(), CSV_MS_MAX);
+  download(wasCurrent && trust().current ? "order.csv" : "order-INCOMPLETE-node-not-current.csv", text);
 }
 
 function filter() {
@@ -31,7 +46,7 @@ function filter() {
 }
 
 async function search() {
-  const [query, found] = [(asked = filter()), []];
+  const [query, found, wasCurrent] = [(asked = filter()), [], trust().current];
   setText("record-note", "Searching…");
   showRows("found", [], entry);
   let after = 0;
@@ -42,10 +57,11 @@ async function search() {
     after = next;
   }
   showRows("found", found.map(worded), entry);
-  const rest = after == null ? "in all that this node has." : "so far. Narrow the search, or download it whole.";
-  setText("record-note", `${count(found.length, "decision")} ${rest}`);
+  const rest = after == null ? `in all that this node had at ${clock(now(), 0)}.` : "so far. Narrow the search, or download it whole.";
+  const doubt = wasCurrent && trust().current ? "" : " This node is NOT current, so later decisions may be missing.";
+  setText("record-note", `${count(found.length, "decision")} ${rest}${doubt}`);
 }
 
 function complain(error) {
-  setText("record-note", error instanceof Problem ? error.message : "The node does not answer.");
+  setText("record-note", complaint(error));
 }

@@ -3,8 +3,8 @@
 import { button, byId, element, setText, showList, showRows } from "./dom.js";
 import * as forms from "./forms.js";
 import { join, propose } from "./propose.js";
-import { view } from "./view.js";
-import { count } from "./words.js";
+import { hasExpired, view } from "./view.js";
+import { allOf, count, headline } from "./words.js";
 
 const ACTIONS = {
   "New passkey": forms.offerKey,
@@ -16,7 +16,7 @@ const ACTIONS = {
 };
 
 export function showRegister() {
-  const { register, drafts } = view;
+  const [register, drafts] = [view.register, view.drafts.filter((draft) => !hasExpired(draft))];
   byId("register-panel").hidden = !register;
   byId("drafts-panel").hidden = drafts.length === 0;
   if (!register) return;
@@ -44,7 +44,7 @@ function draftRow(draft) {
   const { words, signed_by, needs } = draft;
   return element("li.waiting",
     element("span.what",
-      element("span", words[0]),
-      element("small", `signed by ${signed_by.join(", ")} · needs ${needs.join(" and ")}`)),
+      element("span", headline(draft)),
+      element("small", `signed by ${signed_by.join(", ")} · needs ${allOf(needs)}`)),
     element("span.buttons.operator", button("Read and sign…", `Read and sign: ${words[0]}`, () => join(draft))));
 }

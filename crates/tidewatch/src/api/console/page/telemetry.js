@@ -14,7 +14,7 @@ const FRESH_MS = 30_000;
 const VOUCH_MS_MAX = 3000;
 const SEARCH_EVERY_MS = 10_000;
 
-/** `trends` holds, for each key, the numbers seen since this member was chosen. */
+/** `trends` holds, for each key, the numbers seen since this member was chosen, or since the last that was not good. */
 let watched = null;
 
 const authors = () => ["fleet", ...view.members.map(({ name }) => name)];
@@ -44,21 +44,24 @@ async function search(asked) {
 export async function refreshTelemetry() {
   const asked = watched;
   const queries = asked.part ? (await search(asked)).map((key) => ({ key })) : [{ prefix: `${asked.name}/` }];
-  const readEach = async (further, msMax) =>
-    (await Promise.all(queries.map((query) => read("observed", { ...query, ...further }, msMax)))).flatMap(({ values }) => values);
+  const readEach = (further, msMax) =>
+    Promise.all(queries.map((query) => read("observed", { ...query, ...further }, msMax)));
   // A node is live before its telemetry has caught up, and may have an old disk's until then.
   const vouched = view.status.observed_caught_up
     && await readEach({ stale: false }, VOUCH_MS_MAX).catch(console.info);
-  const values = vouched || await readEach();
-  Object.assign(asked, { values, isBehind: !vouched });
-  for (const { key, value, time } of values.slice(0, VALUES_SHOWN)) {
+  const pages = vouched || await readEach();
+  const [values, incomplete] = ["values", "incomplete"].map((field) => pages.flatMap((page) => page[field] ?? []));
+  Object.assign(asked, { values, incomplete: [...new Set(incomplete)], isBehind: !vouched });
+  for (const { key, value, time, quality = "good" } of values.slice(0, VALUES_SHOWN)) {
     const trend = asked.trends.get(key) ?? [];
-    if (typeof value !== "number" || trend.at(-1)?.time === time) continue;
-    asked.trends.set(key, [...trend, { time, value }].slice(-TREND_POINTS_MAX));
+    if (quality !== "good") asked.trends.delete(key);
+    else if (typeof value === "number" && trend.at(-1)?.time !== time) {
+      asked.trends.set(key, [...trend, { time, value }].slice(-TREND_POINTS_MAX));
+    }
   }
 }
 
-export function showTelemetry() {
+export function showTelemetry({ state }) {
   showList(byId("watched"), authors(), (name) =>
     element("option", { value: name, selected: name === watched.name }, name));
 
@@ -67,10 +70,11 @@ export function showTelemetry() {
     const { key, type, value, unit } = reading;
     const age = now() - Math.min(Date.parse(reading.time), Date.parse(reading.source_time ?? reading.time));
     const plotted = type !== "set" && typeof value !== "string";
-    return { key, value, unit, plotted, age: span(age), doubt: doubt(reading, age), trend: watched.trends.get(key) ?? [] };
+    return { key, value, unit, plotted, age: span(age), doubt: doubt(reading, age, state), trend: watched.trends.get(key) ?? [] };
   });
   showRows("telemetry", [
     watched.isBehind && "This node has not caught up with these values. There may be later ones.",
+    watched.incomplete?.length > 0 && `Values of ${watched.incomplete.join(", ")} may be missing here.`,
     ...tiles,
     values.length > VALUES_SHOWN && `Only the first ${VALUES_SHOWN} keys are shown. Type part of another.`,
     watched.values?.length === 0 && `This node holds nothing under ${watched.name}/${watched.part && ` with “${watched.part}” in its key`}`,
@@ -78,10 +82,11 @@ export function showTelemetry() {
 }
 
 /** Why not to rely on a value, if there is a reason. It turns stale even if the node has gone quiet. */
-function doubt({ type, quality, stale, stale_at: staleAt, conflicts, delayed, ...doubts }, age) {
+function doubt({ type, quality, stale, stale_at: staleAt, conflicts, delayed, author, ...doubts }, age, state) {
   const { in_doubt: isInDoubt, others = [], elements_in_doubt: elements = [] } = doubts;
   const reasons = [
-    watched.isBehind && "last known",
+    (watched.isBehind || state === "lost") && "last known",
+    isOutOfReach(author) && `${author} is out of reach`,
     ["bad", "uncertain"].includes(quality) && quality,
     delayed && `delayed: as it stood ${span(now() - Date.parse(delayed.as_of))} ago`,
     (isInDoubt || elements.length > 0) && "in doubt",
@@ -93,6 +98,9 @@ function doubt({ type, quality, stale, stale_at: staleAt, conflicts, delayed, ..
   const old = !staleAt && type === "register" && age > FRESH_MS;
   return reasons.length || old ? [...reasons, `${span(age)} old`].join(", ") : null;
 }
+
+const isOutOfReach = (author) =>
+  author !== view.status.name && view.members.some(({ name, reachable }) => name === author && !reachable);
 
 function worded(value) {
   if (Array.isArray(value)) return value.join(", ") || "none";
@@ -110,7 +118,7 @@ function tile({ key, value, unit, plotted, age, doubt, trend }) {
 
 /** A sparkline fills its box however little the value moved, so say how much that was. */
 function range(trend) {
-  const values = trend.map(({ value }) => Number(value.toPrecision(4)));
+  const values = trend.map(({ value }) => Number(figure(value)));
   return values.length < 2 ? "" : ` · ${Math.min(...values)} to ${Math.max(...values)}`;
 }
 

@@ -1,9 +1,10 @@
-// One key's history, plotted: its mean, the band from least to greatest, and its gaps.
+// One key's history, plotted: its mean, the band from least to greatest, and its gaps. The line joins only
+// buckets in which every reading was good.
 
 import { byId, element, legible, setText } from "./dom.js";
-import { download, read, readText } from "./node.js";
-import { now } from "./view.js";
-import { figure, span } from "./words.js";
+import { complaint, download, read, readText } from "./node.js";
+import { now, trust } from "./view.js";
+import { clock, figure, span } from "./words.js";
 
 /* global uPlot */
 
@@ -17,24 +18,35 @@ const ANSWER_MS_MAX = 120_000;
 let plot = null;
 /** What was last asked for, so that a slow answer to an earlier question is dropped. */
 let asked = null;
+/** When the next bucket is worth reading. */
+let againAt = Infinity;
 
 export function openTrend(key) {
   setText("trend-title", key);
-  byId("trend-span").onchange = () => load(key);
+  const begin = () => {
+    plot?.destroy();
+    plot = null;
+    setText("trend-note", "Reading the history…");
+    load(key);
+  };
+  byId("trend-span").onchange = begin;
   byId("trend-close").onclick = () => byId("trend").close();
   byId("trend").showModal();
-  load(key);
+  begin();
+}
+
+export async function refreshTrend() {
+  if (byId("trend").open && performance.now() > againAt) await load(asked.key);
 }
 
 async function load(key) {
+  againAt = Infinity;
   const spanS = Number(byId("trend-span").value);
   const bucketS = Math.ceil(spanS / BUCKETS);
   const toS = Math.ceil(now() / 1000 / bucketS) * bucketS;
   const [from, to] = [toS - spanS, toS].map((seconds) => new Date(seconds * 1000).toISOString());
-  const query = (asked = { key, from, to, bucket_s: bucketS });
-  plot?.destroy();
-  plot = null;
-  setText("trend-note", "Reading the history…");
+  // The span ends now, so nothing is written after it. A gap still reaches back as far as any reading came late.
+  const query = (asked = { key, from, to, bucket_s: bucketS, late_s: 0 });
   byId("trend-csv").onclick = () =>
     readText("observed/trend", { ...query, format: "csv" }, ANSWER_MS_MAX)
       .then((text) => download(`${key.replaceAll(/\W/g, "-")}.csv`, text), fail);
@@ -44,16 +56,20 @@ async function load(key) {
   } catch (error) {
     if (asked === query) fail(error);
   }
+  if (asked === query) againAt = performance.now() + bucketS * 1000;
 }
 
-const fail = (error) => setText("trend-note", `The history could not be read: ${error.message}`);
+const fail = (error) => setText("trend-note", `The history could not be read${plot ? ", so this plot is old" : ""}. ${complaint(error)}`);
 
-function draw({ buckets, units, bucket_s: bucketS }) {
+function draw({ buckets, units, bucket_s: bucketS, incomplete = [] }) {
   const total = (field) => buckets.reduce((sum, bucket) => sum + Number(bucket[field]), 0);
   setText("trend-note", [
-    `${total("count")} readings, in buckets of ${bucketS} s.`,
-    total("gap") && `History is missing where it is hatched, for ${span(total("gap") * bucketS * 1000)} in all.`,
+    `${total("count")} readings, in buckets of ${bucketS} s, as of ${clock(now(), now())}.`,
+    !trust().current && "This node is not current, so there may be others.",
+    incomplete.length > 0 && `Readings of ${incomplete.join(", ")} may be missing.`,
+    total("gap") && `History is missing where it is hatched, for ${span(total("gap") * bucketS * 1000)} in all. So is any earlier reading that was sent only then.`,
     total("bad") && `${total("bad")} bad or stale readings are left out.`,
+    total("uncertain") && `${total("uncertain")} readings are uncertain, and are drawn as rings.`,
     units.length > 1 && `The unit changed (${units.map((unit) => unit || "none").join(", ")}), so the numbers can't be compared.`,
   ].filter(Boolean).join(" "));
 
@@ -65,15 +81,19 @@ function draw({ buckets, units, bucket_s: bucketS }) {
   const breaks = lineBreaks(buckets);
   // uPlot draws a line across an undefined, and breaks it at a null.
   const numbers = ["mean", "min", "max"].map((field) =>
-    buckets.map((bucket, at) => bucket[field] ?? (breaks[at] ? null : undefined)));
+    buckets.map((bucket, at) => (isInDoubt(bucket) ? null : bucket[field] ?? (breaks[at] ? null : undefined))));
+  const doubted = ["min", "max"].map((field) => buckets.map((bucket) => (isInDoubt(bucket) ? bucket[field] : null)));
+  const ring = (label) => ({ label, value, stroke: warning, paths: () => null, points: { show: true, size: 7 } });
   const utc = (seconds) => new Date(seconds * 1000).toISOString().replace("T", " ");
   const ticks = (_, splits) => splits.map((seconds) => utc(seconds).slice(bucketS > 360 ? 5 : 11, 16));
+  plot?.destroy();
   plot = new uPlot({
     width: byId("trend-plot").clientWidth,
     height: HEIGHT,
     tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
     series: [{ label: "UTC", value: (_, seconds) => (seconds ? utc(seconds).slice(0, 19) : "--") },
-      { label: "Mean", value, stroke: ink, points: { show: true, size: 3, fill: ink } }, edge("Least"), edge("Greatest")],
+      { label: "Mean", value, stroke: ink, points: { show: true, size: 3, fill: ink } }, edge("Least"), edge("Greatest"),
+      ring("In doubt, from"), ring("to")],
     bands: [{ series: [3, 2], fill: line }],
     axes: [{ ...axis, space: 90, values: ticks }, {
       ...axis,
@@ -84,8 +104,10 @@ function draw({ buckets, units, bucket_s: bucketS }) {
     // The readout is of one bucket, its time too.
     cursor: { dataIdx: (_chart, _series, at) => nearestFilled(buckets, at) },
     hooks: { draw: [(chart) => hatchGaps(chart, buckets, bucketS, warning)] },
-  }, [times, ...numbers], byId("trend-plot"));
+  }, [times, ...numbers, ...doubted], byId("trend-plot"));
 }
+
+const isInDoubt = ({ bad, uncertain }) => bad > 0 || uncertain > 0;
 
 function nearestFilled(buckets, at) {
   const distance = (other) => (buckets[other].count ? Math.abs(other - at) : Infinity);

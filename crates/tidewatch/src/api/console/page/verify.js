@@ -10,6 +10,7 @@ import { clock } from "./words.js";
 const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** Its place among the purposes that a signature can have. */
 const ATTESTATION = 4;
+const CODE = /TIDEWATCH-PERMIT:(\w+)/g;
 const MEMBERS_MAX = 4096;
 const CLOCK_ERROR_MAX_MS = 60_000;
 
@@ -37,7 +38,8 @@ export function verifyPermit(text, rosters) {
   if (!isOverAThird(attesters.filter(keepsKey), newest.members)) {
     throw new UnknownRoster("It rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node.");
   }
-  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position };
+  const hasOtherText = text.replace(CODE, "").trim() !== "";
+  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, hasOtherText };
 }
 
 function hash(label, ...parts) {
@@ -77,26 +79,17 @@ function rootOf(leaf, siblings, otherPeaks, size) {
   return otherPeaks.toSpliced(place, 0, peak).reduceRight((right, left) => branch(left, right));
 }
 
-/** The changes of roster that may follow the certificate are not read. */
+/** The changes of roster that may follow the certificate are read only to find where the code ends. */
 function decode(text) {
-  const digits = text.match(/TIDEWATCH-PERMIT:(\w+)/)?.[1];
+  const [digits, another] = new Set([...text.matchAll(CODE)].map((match) => match[1]));
+  if (another) throw new Error("There is more than one permit's code in it.");
   if (!digits) throw new Error("There is no permit's code in it.");
   try {
-    const { take, number, string, list, option, members, struct } = reader(base32nopad.decode(digits));
+    const { take, number, string, list, option, members, struct, end } = reader(base32nopad.decode(digits));
     const digest = () => take(32);
     const provedDead = () => ({ by: string(), countersigned_by: string(), since: number(), until: number() });
     const basis = (form = number()) => ({ isolated: form > 0, proved_dead: form === 2 ? provedDead() : null });
-    return {
-      leaf: struct(() => ({
-        position: number(),
-        time: number(),
-        id: digest(),
-        turbine: option(string),
-        boarding: option(() => ({ crew: string(), people: list(string), ...basis() })),
-        whole: digest(),
-      })),
-      siblings: list(digest),
-      otherPeaks: list(digest),
+    const certificate = () => ({
       checkpoint: struct(() => ({
         height: struct(() => ({ epoch: number(), round: number() })),
         position: number(),
@@ -108,7 +101,28 @@ function decode(text) {
       })),
       attesters: list(members).flat(),
       signature: take(48),
+    });
+    const [key, sumKey, possession] = [32, 96, 64 + 48].map((length) => () => take(length));
+    const address = () => [take(number() ? 16 : 4), number()];
+    const member = () =>
+      [number(), string(), key(), sumKey(), possession(), number(), option(address), number(), list(key), list(() => [number(), sumKey()])];
+    const succession = () => [certificate(), members(), list(member), option(() => [list(key), take(1)]), number()];
+    const permit = {
+      leaf: struct(() => ({
+        position: number(),
+        time: number(),
+        id: digest(),
+        turbine: option(string),
+        boarding: option(() => ({ crew: string(), people: list(string), ...basis() })),
+        whole: digest(),
+      })),
+      siblings: list(digest),
+      otherPeaks: list(digest),
+      ...certificate(),
     };
+    list(succession);
+    end();
+    return permit;
   } catch {
     throw new Error("The code is damaged.");
   }
@@ -152,6 +166,9 @@ function reader(bytes) {
     const start = at;
     return { ...fields(), bytes: bytes.subarray(start, at) };
   }
+  function end() {
+    if (at < bytes.length) throw new RangeError("something follows it");
+  }
   const string = () => new TextDecoder().decode(take(number()));
-  return { take, number, string, list, option: (item) => (number() ? item() : null), members, struct };
+  return { take, number, string, list, option: (item) => (number() ? item() : null), members, struct, end };
 }

@@ -20,6 +20,8 @@ export const view = {
   members: [],
   equivocations: [],
   alarms: [],
+  /** Even a live node may not yet know who is silent. */
+  areAlarmsCurrent: false,
   drafts: [],
   /** Null in a trial fleet. */
   register: null,
@@ -55,10 +57,10 @@ export async function refreshLockouts() {
   const status = await read("status");
   // Pending first: a proposal that becomes final between the two reads is then in both, not neither.
   const { pending } = await readAll("pending", "pending");
-  const [ledger, { alarms }] = await Promise.all([read("lockouts"), read("alarms")]);
+  const [ledger, { alarms, current: areAlarmsCurrent }] = await Promise.all([read("lockouts"), read("alarms")]);
   const granted = ledger.lockouts.flatMap(({ id, dispatch }) => [id, dispatch?.id]);
   const ordered = new Set([...granted, ...view.order.map(({ id }) => id)]);
-  Object.assign(view, { asked, status, ledger, alarms, pending: pending.filter(({ id }) => !ordered.has(id)) });
+  Object.assign(view, { asked, status, ledger, alarms, areAlarmsCurrent, pending: pending.filter(({ id }) => !ordered.has(id)) });
 }
 
 export async function refreshOrder() {
@@ -73,6 +75,12 @@ export async function refreshOrder() {
 
 /** Expiry bounds the agreed time, so a grant caught in a fleet-wide stall can arrive after it. */
 export const isOverdue = ({ status, expires_at }) => status === "final" && now() > Date.parse(expires_at);
+
+/** Whether a draft is past signing, as far as the node's clock can be trusted. */
+export const hasExpired = (draft) => !view.status.clock_alarm && now() > Date.parse(draft.expires_at);
+
+/** Whether this token asked for it, at this node. */
+export const isOurs = (record) => record.author === view.status.name && record.operator === view.who.name;
 
 export async function refreshMembers() {
   view.members = (await readAll("members", "members")).members;

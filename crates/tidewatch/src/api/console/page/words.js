@@ -29,6 +29,21 @@ export function someOf(names) {
   return names.length > 5 ? `${shown} and ${names.length - 5} more` : shown;
 }
 
+/** "ada and two controllers", of ["ada", "a controller", "a controller"]. */
+export function allOf(signers) {
+  const worded = (signer) => {
+    const times = signers.filter((it) => it === signer).length;
+    return times > 1 && signer.startsWith("a ") ? `${times === 2 ? "two" : times} ${signer.slice(2)}s` : signer;
+  };
+  return [...new Set(signers)].map(worded).join(" and ");
+}
+
+/** A draft in one line. The words that are signed for a handover give only the id of what is handed over. */
+export function headline({ kind, words, turbine, request: { consent } }) {
+  if (kind !== "handover") return words[0];
+  return `${words[0]} That is ${consent?.crew ? `the dispatch of crew ${consent.crew}` : `the lockout of ${turbine}`}.`;
+}
+
 export function describe(record) {
   const { kind, crew, person, people = [], to, remove = [] } = record;
   const turbine = record.turbine ?? "a lockout that is not live";
@@ -60,10 +75,10 @@ export function describe(record) {
   }
 }
 
-/** To six figures, as a person reads it. A whole number is given whole. */
+/** To six figures or two decimals, whichever says more. */
 export function figure(number) {
   if (Number.isSafeInteger(number)) return String(number);
-  const rounded = Number(number.toPrecision(6));
+  const rounded = Number(Math.abs(number) >= 1e4 && Math.abs(number) < 1e15 ? number.toFixed(2) : number.toPrecision(6));
   return Math.abs(rounded) < 1e15 ? String(rounded) : rounded.toExponential();
 }
 

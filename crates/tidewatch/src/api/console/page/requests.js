@@ -1,0 +1,116 @@
+// @ts-check
+// The requests of this tab whose end its person has not seen.
+//
+// Each is noted before it is sent, in storage that outlasts a reload. It is forgotten only once its dialog has shown
+// its end, or its person has dismissed it here. So neither a closed dialog, a reload nor a dead node hides an outcome.
+
+import { badge, button, byId, element, showRows } from "./dom.js";
+import { read } from "./node.js";
+import { EXPIRED, isUnsaved, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
+import { LEASE_MS, hasExpired, isOurs, view } from "./view.js";
+import { describe } from "./words.js";
+
+/** @typedef {import("./outcome.js").Outcome} Outcome */
+/** @typedef {import("./outcome.js").Answer} Answer */
+/**
+ * @typedef {object} Note
+ * @property {string} words
+ * @property {boolean} isRetraction
+ * @property {string} [draft] The id of its draft.
+ * @property {boolean} [isUnsigned] Its draft needs a signature, and none has left this page.
+ * @property {string} [id] The decision that it became.
+ * @property {string} [whyUnsaved]
+ * @property {boolean} [isAdopted] This token made it elsewhere, so only bad news is told.
+ * @property {Outcome | null} [outcome] None while it is shown under Pending or To sign.
+ * @property {boolean} [isOver]
+ */
+
+/** @type {Map<string, Note>} By idempotency key. */
+const notes = new Map(JSON.parse(sessionStorage.getItem("requests") ?? "[]"));
+/** Decisions whose end has been seen, though the view may yet list them as pending. */
+const seen = new Set();
+/** @type {() => string | undefined} */
+let keyInDialog = () => undefined;
+
+function store() {
+  try {
+    sessionStorage.setItem("requests", JSON.stringify([...notes]));
+  } catch (error) {
+    // Full storage must not keep a request from being sent.
+    console.info(error);
+  }
+}
+
+/** @type {(key: string, news: Partial<Note>) => void} */
+export function note(key, news) {
+  if (notes.has(key) || news.words) notes.set(key, /** @type {Note} */ ({ ...notes.get(key), ...news }));
+  if (news.id && news.id !== key) notes.delete(news.id);
+  store();
+}
+
+/** @param {string} key */
+export function forget(key) {
+  seen.add(notes.get(key)?.id);
+  notes.delete(key);
+  store();
+}
+
+/** @param {typeof keyInDialog} which */
+export const leaveToDialog = (which) => void (keyInDialog = which);
+
+const unattended = () => [...notes].filter(([key]) => key !== keyInDialog());
+const pending = () => /** @type {Answer[]} */ (view.pending);
+
+/** @type {(path: string, query?: object) => Promise<Answer | null>} */
+const find = (path, query) => read(path, query, LEASE_MS).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+
+/** @type {(key: string, noted: Note) => Promise<Partial<Note>>} */
+async function lookUp(key, noted) {
+  const draft = !noted.id && noted.draft ? await find(`drafts/${noted.draft}`) : null;
+  const id = noted.id ?? (draft ? draft.renewal ?? draft.decision : (await find("decisions", { key }))?.id);
+  const record = id && (pending().find((it) => it.id === id) ?? await find(`decisions/${id}`, { late: true }));
+  if (record?.status === "pending") return { id, outcome: null };
+  // A refusal is worded from the view, which may be a moment behind.
+  if (record) return { id, outcome: outcomeOf(record), isOver: !(/** @type {Answer} */ (view).ledger.position < record.position) };
+  if (draft?.signed_by.length) return { outcome: hasExpired(draft) ? EXPIRED : null };
+  return { outcome: unanswered(noted) };
+}
+
+/** @type {(noted: Note) => Outcome} */
+function unanswered({ id, whyUnsaved, isUnsigned }) {
+  if (id) return unknown("It was saved, and the node does not say what became of it.");
+  if (whyUnsaved) return unsaved(whyUnsaved);
+  if (isUnsigned) return ["refused", "Not sent", "No signature reached this page. Do it again."];
+  return unknown("The node has not confirmed that it has this, so do not count on it.");
+}
+
+export async function refreshRequests() {
+  const followed = new Set([...seen, ...[...notes.values()].map(({ id }) => id)]);
+  for (const record of pending().filter((it) => isOurs(it) && !followed.has(it.id))) {
+    notes.set(record.id, { id: record.id, words: describe(record), isRetraction: retracts(record), isAdopted: true });
+  }
+  for (const [key, noted] of unattended().filter(([, { isOver }]) => !isOver)) {
+    /** @type {Partial<Note>} */
+    const news = await lookUp(key, noted).catch((error) => ({ outcome: isUnsaved(error) ? unsaved(error.message) : unanswered(noted) }));
+    if (notes.get(key) !== noted) continue;
+    if (noted.isAdopted && news.outcome?.[0] === "final") forget(key);
+    else note(key, news);
+  }
+  store();
+}
+
+const told = () => unattended().flatMap(([key, { words, isRetraction, outcome }]) =>
+  (outcome ? [{ key, words, isRetraction, outcome: withWarning(outcome, isRetraction) }] : []));
+
+/** Those that did not plainly succeed. */
+export const failedRequests = () => told().filter(({ outcome }) => outcome[0] !== "final");
+
+export function showRequests() {
+  const rows = told().toReversed();
+  /** @type {HTMLElement} */ (byId("requests-panel")).hidden = rows.length === 0;
+  showRows("requests", rows, (/** @type {typeof rows[0]} */ { key, words, outcome: [kind, word, sentence] }) =>
+    element("li",
+      element("span.what", element("strong", words), element("span", sentence)),
+      badge(kind, word),
+      button("Dismiss", `Dismiss: ${words}`, () => forget(key))));
+}
