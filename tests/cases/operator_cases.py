@@ -663,6 +663,24 @@ def deletions_on_a_dark_nodes_new_disk_outlast_the_upgrade(fleet):
 
 
 @case
+def a_dark_nodes_deletions_and_repeats_are_exact_after_the_upgrade(fleet):
+    """operator-10. Doubt is not enough here: what 0.1.0 had only noted must be applied."""
+    _, stone, _ = releases(fleet)
+    p1, *_, p5 = nodes = fleet.found(5)
+    add = {"updates": [{"key": "p5/count", "add": 7}]}
+    send = lambda: until("the add", lambda: ask(p5, "/v1/observed", add, "transfer-17")[0] == 200)
+    send(), save(p5, {"key": "p5/alarms", "insert": "GAS"}, {"key": "p5/old", "set": 1})
+    install(stone, nodes), level(nodes)
+    cut(p5), p5.lose_disk(), p5.start()
+    send(), save(p5, {"key": "p5/alarms", "remove": "GAS"}, {"key": "p5/old", "delete": True})
+    save(p5, {"key": "p5/alarms", "insert": "FOG"})
+    bring_in_rules_6(fleet, nodes[:-1])
+    heal(), level(nodes), time.sleep(15), level(nodes)
+    shown = {it["key"]: it["value"] for it in get(p1, "/v1/observed?prefix=p5/")["values"]}
+    holds(shown == {"p5/count": 7, "p5/alarms": ["FOG"]}, f"7 was added once, and only FOG left. p1 shows {shown}")
+
+
+@case
 def deletions_on_a_dark_nodes_new_disk_count_with_no_upgrade_control(fleet):
     """operator-10"""
     delete_on_an_empty_disk_of_0_1_0(fleet, is_upgraded=False)

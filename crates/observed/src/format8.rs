@@ -8,6 +8,7 @@
 mod batch;
 mod cell;
 mod meaning;
+mod notes;
 mod wholes;
 
 use tidewatch_fleet::{Hash, Timestamp, hash_chain};
@@ -15,6 +16,7 @@ use tidewatch_fleet::{Hash, Timestamp, hash_chain};
 use self::batch::Op;
 use self::cell::Cell;
 pub use self::meaning::{actions, entries, eras, request};
+pub use self::notes::{Added, Note, Notes};
 pub use self::wholes::{WHOLE, last_writes, wholes};
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Step};

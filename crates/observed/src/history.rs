@@ -193,7 +193,11 @@ pub fn page_by(
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
     let turn = limits.0.as_ref().map_or(0, |it| it.turn);
-    let turns = Turns { roster: Some(roster), turn: eras.map(|it| (turn, it)) };
+    let turns = Turns {
+        roster: Some(roster),
+        turn: eras.filter(|it| !it.is_flat).map(|it| (turn, it)),
+        eras,
+    };
     let trust = (Owner::Checked, Effort::unbounded());
     let Page { items, next } =
         page_within((trust, turns), query, (limits.0, Pager::ordered(limits.1)), segments, read);
@@ -202,15 +206,16 @@ pub fn page_by(
     Page { items, next: next.or(has_more.then(again)) }
 }
 
-/// As [`page_by`] with no eras, for a reader that needs no order. So a gap does not end a page.
+/// As [`page_by`] with no turns, for a reader that needs no order. So a gap does not end a page.
 pub fn unordered_page(
-    roster: &Arc<Roster>,
+    (roster, eras): (&Arc<Roster>, Option<&Eras>),
     query: &Query,
     (bookmark, bytes_max): (Option<Bookmark>, usize),
     segments: &[Timestamp],
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
-    let how = ((Owner::Checked, Effort::unbounded()), Turns { roster: Some(roster), turn: None });
+    let how =
+        ((Owner::Checked, Effort::unbounded()), Turns { roster: Some(roster), turn: None, eras });
     page_within(how, query, (bookmark, Pager::unordered(bytes_max)), segments, read)
 }
 

@@ -33,6 +33,7 @@ pub use replica::errands::{Done, Errand};
 pub use replica::interests::{Interests, Restraint};
 pub use replica::message::{Message, Pace, Reply, Request, Span};
 pub use replica::sequels::{Sequels, Signatures};
+pub use replica::showing::{Showing, Unkept};
 pub use replica::{
     Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,
 };

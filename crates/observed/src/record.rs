@@ -55,12 +55,15 @@ pub enum Record {
     Discard(Hash),
     /// Writes of our own that had idempotency keys, in format 8.
     Keyed8(Vec<Entry>),
-    /// These five were notes by which format 8 rewrote its state. Nothing reads them.
-    Noted8,
+    /// What clients wrote on this disk in format 8, as far as a lost branch must give way to it.
+    Noted8(Vec<format8::Note>),
+    /// The disk was put back from a copy, so the notes before are void.
     Restored8,
-    Added8,
+    Added8(Vec<format8::Added>),
+    /// Nothing reads it.
     Intended8,
-    Renoted8,
+    /// In the place of all that was noted before.
+    Renoted8(Vec<format8::Note>),
     Run(Arc<Run>, Check),
     /// Writes of our own that had idempotency keys, each with its number.
     Keyed(Vec<(Entry, u64)>),
@@ -69,6 +72,9 @@ pub enum Record {
     Delayed(MemberSet, Duration),
     /// Another member's. To history it is as the snapshot that it leads to, which has these places.
     Patch(Arc<Patch>, Vec<Place>, Check),
+    /// One that readers have been shown. It is followed by those of its pages that its author's last did not have. It is
+    /// no part of history, and so is framed as nobody's.
+    Excerpt(Box<Manifest>),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -114,7 +120,36 @@ pub fn patch(patch: &Arc<Patch>, led_to: &Snapshot) -> Vec<u8> {
 }
 
 pub fn snapshot(snapshot: &Snapshot, held: &BTreeMap<PageId, Page>) -> Vec<u8> {
-    let mut bytes = frame(Some(snapshot.author), &Record::Snapshot(snapshot.manifest().into()));
+    let record = frame(Some(snapshot.author), &Record::Snapshot(snapshot.manifest().into()));
+    with_pages(record, snapshot, held)
+}
+
+pub(crate) fn excerpt(excerpt: &Snapshot, last: Option<&Snapshot>) -> Vec<u8> {
+    with_pages(frame(None, &Record::Excerpt(excerpt.manifest().into())), excerpt, &pages_of(last))
+}
+
+/// The excerpt that was logged after its author's `last`.
+pub(crate) fn replay_excerpt(
+    manifest: &Manifest,
+    pages: Unpack,
+    last: Option<&Snapshot>,
+) -> Option<Snapshot> {
+    manifest.assemble(Owner::Checked, &read_pages(pages, pages_of(last)), &Arc::default()).ok()
+}
+
+fn pages_of(snapshot: Option<&Snapshot>) -> BTreeMap<PageId, Page> {
+    let pages = snapshot.into_iter().flat_map(|it| it.contribution.pages());
+    pages.map(|page| (page.id(), page.clone())).collect()
+}
+
+fn read_pages(mut pages: Unpack, mut held: BTreeMap<PageId, Page>) -> BTreeMap<PageId, Page> {
+    while let Ok(page) = pages.chunk().map(Page::new) {
+        held.insert(page.id(), page);
+    }
+    held
+}
+
+fn with_pages(mut bytes: Vec<u8>, snapshot: &Snapshot, held: &BTreeMap<PageId, Page>) -> Vec<u8> {
     let new = || snapshot.contribution.pages().filter(|page| !held.contains_key(&page.id()));
     bytes.reserve_exact(new().map(|page| page.bytes().len() + 4).sum());
     new().for_each(|page| bytes.chunk(page.bytes()));
@@ -135,6 +170,14 @@ pub(crate) fn memory(head: &Head) -> Vec<u8> {
 
 pub(crate) fn delayed(authors: &MemberSet, period: Duration) -> Vec<u8> {
     frame(None, &Record::Delayed(authors.clone(), period))
+}
+
+pub(crate) fn old_notes(
+    format8::Notes { noted, added, .. }: &format8::Notes,
+) -> impl Iterator<Item = Vec<u8>> {
+    let noted = (!noted.is_empty()).then(|| Record::Noted8(noted.clone()));
+    let added = (!added.is_empty()).then(|| Record::Added8(added.clone()));
+    noted.into_iter().chain(added).map(|it| frame(None, &it))
 }
 
 /// Whose record it is, without reading the rest.
@@ -165,7 +208,7 @@ impl Record {
     pub(crate) fn replay_within(
         &self,
         (owner, effort): (Owner, &mut Effort),
-        mut pages: Unpack,
+        pages: Unpack,
         holding: &Holding,
     ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
@@ -182,13 +225,10 @@ impl Record {
                 patch.apply(owner, base, effort).ok().filter(|it| check(it) == *expected)?
             }
             Record::Snapshot(manifest) => {
-                let mut held = holding.pages();
+                let held = holding.pages();
                 let key_pages = manifest.keys.len() + holding.branches().len();
                 effort.spend(KEY_PAGE_EFFORT * key_pages + PAGE_EFFORT * held.len()).ok()?;
-                while let Ok(page) = pages.chunk().map(Page::new) {
-                    held.insert(page.id(), page);
-                }
-                holding.assemble(owner, manifest, &held).ok()?
+                holding.assemble(owner, manifest, &read_pages(pages, held)).ok()?
             }
             _ => return None,
         };

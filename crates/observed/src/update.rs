@@ -108,6 +108,11 @@ pub enum WriteError {
     TooOften { key: String, retry_after: Duration },
     #[error("the disk is behind with earlier writes; try again shortly")]
     Overloaded,
+    #[error(
+        "this node has been removed or expelled, or its key has been replaced, so no other node would take \
+         what it writes. Nothing was written now. Write at another node"
+    )]
+    NotAMember,
     #[error("{0}")]
     Disk(String),
 }

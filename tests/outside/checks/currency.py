@@ -8,6 +8,7 @@ from people import is_unused
 
 from . import after, after_episode, always, at_full_size, check
 from .history import LEAVINGS, STATUS_GAP_S, seconds, where
+from .refusals import could_be_out
 
 NOTICE_S = 30
 REJOIN_S = 120
@@ -240,6 +241,11 @@ def writes_are_taken(history):
         has_failed = history.was_still(call, lambda status: status["disk_failure"] is not None)
         return call.body.get("kind") == "withdraw" and history.is_full(call.node, call.at) and has_failed
 
+    def is_shut_out(call):
+        """C5: a node that is out of the fleet could pass no observed write on."""
+        known = history.position_known(call.node, call.sent)
+        return call.path == "/v1/observed" and could_be_out(history, call, known)
+
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")
     for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
@@ -250,6 +256,7 @@ def writes_are_taken(history):
                 "overloaded": True,
                 # A call that spans a start may have been answered by the process before.
                 "disk_failed": history.is_full(call.node, call.at) or history.is_full(call.node, call.sent),
+                "not_a_member": call.answer["code"] == "not_a_member" and is_shut_out(call),
                 "disk_low": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing"
                 and any(it(call) for it in (names_what_it_saved, may_lack_its_key, may_lie_in_a_gap, may_be_unsaved)),

@@ -22,6 +22,7 @@ use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::vector::Place;
+use crate::update::Action;
 
 /// The last batch of each stream.
 #[derive(Default)]
@@ -272,7 +273,11 @@ impl<'a> Scan<'a> {
                     .filter(|_| !(is_alone && held.is_empty() && run.base().is_some()))?;
                 updates::shown_before(run, key, roster, holdings())
             };
-            return updates::of(run, ends, |it| wanted.has(it), shown);
+            let mut found = updates::of(run, ends, |it| wanted.has(it), shown);
+            found.retain(|it| {
+                !(matches!(it.action, Action::Add(_)) && self.turns.is_repeat(run.author, it.place))
+            });
+            return found;
         }
         // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.
         let kept = |key: &str| {

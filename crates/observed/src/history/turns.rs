@@ -4,7 +4,7 @@
 //! late, so both may follow their successor's first. History is therefore read once for each signing key, and within
 //! that once for each *era*: a disk's starts, up to one that opens another disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -39,13 +39,26 @@ pub struct Eras {
     changed: MemberSet,
     /// No signed fact says that these authors wrote in the order in which their starts are read.
     pub unordered: MemberSet,
+    /// The batches that are known to repeat others. Their adds are no more in history than in a counter.
+    repeats: Arc<BTreeSet<(MemberId, Place)>>,
+    /// All keys and disks are read together.
+    pub(super) is_flat: bool,
 }
 
 impl Eras {
+    /// For a reader that needs no order.
+    pub fn flat(view: &View, query: &Query) -> Eras {
+        let authors = view.last_writes().map(|it| it.0).filter(|&it| query.wants(it));
+        let repeats =
+            authors.flat_map(|author| view.facts(author).repeats().map(move |it| (author, it)));
+        Eras { repeats: Arc::new(repeats.collect()), is_flat: true, ..Eras::default() }
+    }
+
     /// The first page of a `query` has no `plan`, and makes one. Also gives a gap for each author that has
     /// just been found to differ from that.
     pub fn of(view: &View, query: &Query, plan: &mut Option<Plan>) -> (Eras, Vec<Query>) {
-        let (mut eras, mut gaps, mut by_author) = (Eras::default(), Vec::new(), BTreeMap::new());
+        let (mut eras, mut gaps, mut by_author) =
+            (Eras { is_flat: false, ..Eras::flat(view, query) }, Vec::new(), BTreeMap::new());
         let mut have_key = MemberSet::new();
         for branches in view.snapshots().chunk_by(|a, b| a.author == b.author) {
             let author = branches[0].author;
@@ -129,9 +142,14 @@ pub struct Turns<'a> {
     pub roster: Option<&'a Arc<Roster>>,
     /// Only what each author wrote after so many changes of key or era is given.
     pub turn: Option<(usize, &'a Eras)>,
+    pub eras: Option<&'a Eras>,
 }
 
 impl Turns<'_> {
+    pub fn is_repeat(self, author: MemberId, place: Place) -> bool {
+        self.eras.is_some_and(|it| it.repeats.contains(&(author, place)))
+    }
+
     pub fn is_in_turn(self, author: MemberId, start: StartId) -> bool {
         let Some((turn, eras)) = self.turn else { return true };
         let key = KeyId::of_stream(start);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, Roster};
+use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, PublicKey, Roster};
 
 use super::Replica;
 use crate::state::holding::BRANCHES_MAX;
@@ -101,6 +101,14 @@ impl Replica {
     /// that was dark may have brought it, or a thief's accomplice, and only a person can find out which.
     pub fn late_arrivals(&self, now: Duration) -> MemberSet {
         self.retired.late_at.iter().filter(|it| now < *it.1 + LATE_FOR).map(|it| *it.0).collect()
+    }
+
+    /// Whether it knows that no other node would take what it writes, which must then not be confirmed. A next key that
+    /// the fleet has taken will sign for what this one writes meanwhile.
+    pub fn is_shut_out(&self, next_key: impl FnOnce() -> Option<PublicKey>) -> bool {
+        let Some(member) = self.roster.active(self.me) else { return true };
+        let own = KeyId::of_stream(self.writer.start);
+        member.former_keys.iter().any(|it| KeyId::of(it) == own) && next_key() != Some(member.key)
     }
 
     pub fn is_fetching(&self, author: MemberId) -> bool {

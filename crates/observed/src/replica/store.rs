@@ -1,7 +1,7 @@
 //! Every author's holding, and the log that makes them durable.
 //!
-//! What a node admits it may show and pass on at once, since its author has it saved. But it
-//! *claims* to hold a snapshot only once that is flushed.
+//! What a node admits it may pass on at once, since its author has it saved. But it *claims* to
+//! hold a snapshot, and shows it to a client, only once that is flushed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,6 +13,7 @@ use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Time
 use super::replay::{Unfolded, replay};
 use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
+use crate::format8::Notes;
 use crate::idempotency::{Entry, Head, Memory};
 use crate::record::{self, Opening, Record};
 use crate::state::contribution::Contribution;
@@ -21,8 +22,9 @@ use crate::state::facts;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
+use crate::state::vector::Place;
 
-/// What was received can be had again, so it waits this long for a flush to share.
+/// What was received, and has not been shown, waits this long for a flush to share.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
 /// Each flush writes a block again. So a node with interests waits this long for what a relay pushed, and has flushed.
 const RELAYED_FLUSH_EVERY: Duration = Duration::from_secs(10);
@@ -40,15 +42,30 @@ const RECENT_RECORDS: usize = 512;
 struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
-    /// The last that is in line with its sole branch. It is never logged, since a whole snapshot will follow.
+    /// The last that is in line with its sole branch.
     excerpt: Option<Arc<Snapshot>>,
     /// The last that came while the author was taken on a period, for as long as it is ahead of that branch.
     ahead: Option<Arc<Snapshot>>,
     /// One that was ahead when the author's key was retired or its branches changed. Readers join it with those.
     stranded: Option<Arc<Snapshot>>,
+    /// The last of those two that is in this segment of the log. They are logged only when they are read.
+    logged: Option<Arc<Snapshot>>,
 }
 
 impl Kept {
+    /// Gives the records that the log lacks of the excerpts that readers are shown.
+    fn log_excerpts(&mut self) -> Vec<Vec<u8>> {
+        let shown = || self.stranded.iter().chain(&self.ahead);
+        if shown().last().map(|it| it.seal.content)
+            == self.logged.as_ref().map(|it| it.seal.content)
+        {
+            return Vec::new();
+        }
+        let log =
+            |it: &Arc<Snapshot>| record::excerpt(it, self.logged.replace(it.clone()).as_deref());
+        shown().map(log).collect()
+    }
+
     fn urgent_snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
         let branches = self.ahead.as_ref().map_or(self.holding.branches(), std::slice::from_ref);
         branches.iter().chain(&self.stranded)
@@ -72,6 +89,7 @@ pub struct Store {
     nobody: Kept,
     pub changes: Changes,
     pub memory: Memory,
+    pub old_notes: Notes,
     /// The authors whose branches have changed in a way that no bulletin can tell of.
     pub realigned: MemberSet,
     /// Those that may have changed since a view was last brought up to date.
@@ -115,6 +133,7 @@ impl Store {
         };
         let (mut authors, mut keyed, mut head) = (Vec::new(), Vec::new(), None::<Head>);
         let mut delayed = (MemberSet::new(), Duration::ZERO);
+        let (mut old_notes, mut excerpts) = (Notes::default(), BTreeMap::new());
         let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
         for (later, bytes) in (0..records.len()).rev().zip(records) {
             let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
@@ -130,6 +149,15 @@ impl Store {
                     head = Some(next);
                 }
                 (Some((Record::Delayed(authors, period), _)), _) => delayed = (authors, period),
+                (Some((Record::Noted8(notes), _)), _) => old_notes.noted.extend(notes),
+                (Some((Record::Renoted8(notes), _)), _) => old_notes.noted = notes,
+                (Some((Record::Restored8, _)), _) => old_notes.noted.clear(),
+                (Some((Record::Added8(added), _)), _) => old_notes.add(added),
+                (Some((Record::Excerpt(it), pages)), _) if it.author.index() < MEMBERS_MAX => {
+                    let last = &mut kept_mut(&mut authors, it.author).logged;
+                    *last = record::replay_excerpt(&it, pages, last.as_deref()).map(Arc::new);
+                    excerpts.extend(last.clone().map(|last| ((it.author, it.start), last)));
+                }
                 (Some((run @ Record::Run(..), _)), Some(author)) if later >= RECENT_RECORDS => {
                     let holding = &mut kept_mut(&mut authors, author).holding;
                     unfolded.entry(author).or_default().push(run, holding);
@@ -148,7 +176,9 @@ impl Store {
         for (author, mut runs) in unfolded {
             runs.fold_into(&mut kept_mut(&mut authors, author).holding);
         }
-        keyed.retain(|it| kept_mut(&mut authors, me).holding.covers(it.0.place));
+        let own = &kept_mut(&mut authors, me).holding;
+        old_notes.met = own.branches().iter().map(|it| it.seal.content).collect();
+        keyed.retain(|it| own.covers(it.0.place) || was_renamed(it.0.place, own));
         authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         let listed = starts.last().copied().filter(|_| !is_copy);
         let has_a_past = is_copy || head.is_some() || !starts.is_empty();
@@ -164,6 +194,7 @@ impl Store {
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
+            old_notes,
             segment,
             early_bytes: start.0 as usize % (SEGMENT_BYTES / 2),
             state_bytes: 0,
@@ -177,8 +208,22 @@ impl Store {
             flushes: 0,
         };
         store.state_bytes = store.snapshots(None).map(page_bytes).sum();
+        excerpts.into_values().for_each(|it| store.restore_excerpt(it));
         store.log(record::memory(store.memory.head()));
         store
+    }
+
+    fn restore_excerpt(&mut self, excerpt: Arc<Snapshot>) {
+        let author = excerpt.author;
+        if self.holding(author).covers(excerpt.seal.place) {
+            return;
+        }
+        if self.sole_branch(author).is_some_and(|it| it.is_in_line_with(&excerpt)) {
+            self.kept_mut(author).ahead = Some(excerpt);
+        } else {
+            self.kept_mut(author).stranded = Some(excerpt);
+            self.stranded_at.insert(author, Duration::ZERO);
+        }
     }
 
     /// Dates the loss of a disk, once there is a clock to go by.
@@ -233,6 +278,11 @@ impl Store {
         self.kept(author).excerpt.as_ref()
     }
 
+    /// Those that are ahead of their authors' snapshots.
+    pub fn excerpts_ahead(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.authors.iter().filter_map(|it| it.ahead.as_ref())
+    }
+
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.
     pub fn admit_excerpt(&mut self, now: Duration, excerpt: Arc<Snapshot>, is_for_readers: bool) {
         self.touched.insert(excerpt.author);
@@ -251,7 +301,7 @@ impl Store {
         kept.excerpt = Some(excerpt);
     }
 
-    /// Excerpts are not logged, so the next start must know whose urgent keys it may have forgotten.
+    /// Excerpts that nobody reads are not logged, so the next start must know whose urgent keys it may have forgotten.
     pub fn set_delayed(&mut self, now: Duration, authors: MemberSet, period: Duration) {
         let changed = authors.symmetric_difference(&self.delayed.0);
         changed.iter().for_each(|author| self.note_keys_of(now, author));
@@ -293,6 +343,22 @@ impl Store {
     /// Makes the next flush due at once, if it has something of an author that `is_wanted`.
     pub fn hurry(&mut self, is_wanted: impl FnMut(MemberId) -> bool) {
         self.is_awaited |= self.unsaved_authors.iter().any(is_wanted);
+    }
+
+    /// Has all that readers are shown of one author, or of all, flushed at once. Gives the count of flushes by which it is.
+    pub fn secure(&mut self, of: Option<MemberId>) -> u64 {
+        let is_wanted = |author| of.is_none_or(|it| it == author);
+        for author in (0..self.authors.len() as u16).map(MemberId).filter(|&it| is_wanted(it)) {
+            for record in self.authors[author.index()].log_excerpts() {
+                self.log(record);
+                self.unsaved_authors.insert(author);
+            }
+        }
+        if self.unsaved_authors.iter().any(is_wanted) {
+            self.is_awaited = true;
+            return self.flushes + self.flushes_owed();
+        }
+        self.flushes + u64::from(self.saving.iter().flatten().any(|it| is_wanted(it.0)))
     }
 
     /// The first is due at once, since until then a crash would pass for a lost disk.
@@ -409,6 +475,12 @@ impl Store {
                 .extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
             let (delayed, period) = &self.delayed;
             opening.extend((!delayed.is_empty()).then(|| record::delayed(delayed, *period)));
+            opening.extend(record::old_notes(&self.old_notes));
+            for kept in &mut self.authors {
+                if kept.logged.take().is_some() {
+                    opening.extend(kept.log_excerpts());
+                }
+            }
             out.push(Output::Disk(Chore::Roll { closed, opening }));
         }
     }
@@ -506,6 +578,12 @@ impl Store {
         self.touched.insert(author);
         kept_mut(&mut self.authors, author)
     }
+}
+
+/// Whether it is held in a stream of another signing key (see `left_out`).
+fn was_renamed(place: Place, holding: &Holding) -> bool {
+    let mut held = holding.branches().iter().flat_map(|it| it.vector().places());
+    held.any(|it| place.key().stream(it.start.0) == place.start && it.sequence >= place.sequence)
 }
 
 fn page_bytes(snapshot: &Snapshot) -> usize {

@@ -6,7 +6,9 @@
 
 mod absorbing;
 mod forgetting;
+mod presuming;
 mod rate;
+mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -20,6 +22,7 @@ use tidewatch_fleet::{
 };
 
 use self::absorbing::Overlap;
+use self::presuming::Presuming;
 use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
@@ -30,7 +33,7 @@ use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step, Trace};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
-use crate::state::facts::{Buckets, Facts, Ring};
+use crate::state::facts::{Buckets, Facts, Request, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
@@ -63,7 +66,7 @@ pub struct Writer {
     /// All that this member has had up to that one, the oldest first.
     keys: Vec<KeyId>,
     /// The roster has it.
-    is_key_known: bool,
+    pub is_key_known: bool,
     pub start: StartId,
     nonces: ChaCha20Rng,
     tip: Contribution,
@@ -73,10 +76,13 @@ pub struct Writer {
     met: BTreeSet<Hash>,
     /// The starts that this one knows to have ended and may be yet to name, the latest last.
     heard: Vec<StartId>,
+    presuming: Presuming,
     /// The buckets for which this start has signed a horizon.
     forgotten: Buckets,
     /// The keys for receipts, the next to be used first.
     turns: BTreeMap<Ring, VecDeque<String>>,
+    /// What the tip has in each, once that has been asked for.
+    held_receipts: Option<BTreeMap<String, Vec<(Request, Place)>>>,
     receipts: u64,
     rates: Rates,
     /// A branch that was too large may now fit, and the uptime before which that is not tried.
@@ -99,8 +105,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// `earlier` are the starts that are listed beside its key.
-    pub fn new(config: &Config, start: StartId, earlier: Vec<StartId>, shares: Shares) -> Writer {
+    /// `earlier` are the starts that are listed beside its key, of which the first so many were `copied`.
+    pub fn new(
+        config: &Config,
+        start: StartId,
+        (earlier, copied): (Vec<StartId>, usize),
+        shares: Shares,
+    ) -> Writer {
         let key = KeyId::of(&config.key.public());
         let known = config.roster.get(config.me).map(KeyId::all_of).unwrap_or_default();
         let seed = blake3::derive_key("tidewatch observed nonces", &config.seed);
@@ -115,9 +126,11 @@ impl Writer {
             tip: Contribution::default(),
             facts: Facts::default(),
             met: BTreeSet::new(),
+            presuming: Presuming::new(start, &earlier, copied),
             heard: earlier,
             forgotten: Buckets::default(),
             turns: BTreeMap::new(),
+            held_receipts: None,
             receipts: 0,
             rates: Rates::default(),
             has_freed: false,
@@ -190,8 +203,11 @@ impl Writer {
 
         self.rates.charge(now, &displaced, roster.members.len(), store);
         self.append(packed, next, has_facts.then_some(forgotten), store);
-        if let Some((entry, (ring, ..))) = entry.zip(receipt.as_ref()) {
+        if let Some((entry, (ring, key, _))) = entry.zip(receipt.as_ref()) {
             self.turns.entry(*ring).and_modify(|turns| turns.rotate_left(1));
+            if let Some(held) = &mut self.held_receipts {
+                held.insert(key.clone(), vec![(entry.request(), place)]);
+            }
             self.receipts += 1;
             store.remember(entry);
         }
@@ -265,6 +281,7 @@ impl Writer {
         open.count += 1;
         open.batches.extend(packed);
         self.heard.clear();
+        self.presuming.unsigned.clear();
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);
             self.review_facts(store);
@@ -274,7 +291,7 @@ impl Writer {
     fn compact(&mut self, store: &mut Store) {
         let step = |it: Contribution| it.fold(Owner::Checked, self.start, &Batch::default().pack());
         if self.tip.needs_compacting()
-            && let Ok(compacted) = self.tip.compacted().and_then(step)
+            && let Ok(compacted) = self.tip.compacted(self.start).and_then(step)
         {
             self.leap(compacted, store);
         }
@@ -414,7 +431,7 @@ fn leaves_a_trace(step: &Step) -> bool {
 }
 
 /// The other members' snapshots that may have a cell for `key`.
-fn sharers<'a>(me: MemberId, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
+pub fn sharers<'a>(me: MemberId, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
     let all = key.starts_with(SHARED).then(|| store.urgent_snapshots());
     all.into_iter().flatten().filter(|it| it.author != me).map(|it| &**it).collect()
 }

@@ -205,7 +205,7 @@ impl Contribution {
     pub(crate) fn join(
         &self,
         other: &Contribution,
-        thin: impl Fn(&mut Vec<Entry>),
+        thin: impl Fn(&str, &mut Vec<Entry>),
     ) -> Result<Contribution, Flaw> {
         let mut joined = self.clone();
         joined.vector.absorb(&other.vector);
@@ -216,7 +216,7 @@ impl Contribution {
         let mut cells = Vec::new();
         for (key, _) in self.packed_cells().chain(theirs) {
             let mut entries = cell::join(&[self, other], key);
-            thin(&mut entries);
+            thin(key, &mut entries);
             let lasts = [(self, other), (other, self)].into_iter().filter_map(|(ours, theirs)| {
                 let last = ours.cell(key)?;
                 Some((!theirs.vector.covers(last.place), last.time, last.place))
@@ -235,7 +235,7 @@ impl Contribution {
     }
 
     /// This, with other keys and packed cells in the place of its own.
-    pub(super) fn holding_only<'a>(
+    pub(crate) fn holding_only<'a>(
         &self,
         entries: impl Iterator<Item = (&'a str, impl AsRef<[u8]>)>,
     ) -> Result<Contribution, Flaw> {

@@ -1,6 +1,7 @@
 //! What a member signs about itself, in keys that no client can name, and what follows from that.
 //!
 //! - Which starts came before each of its own (see `lineage`).
+//! - How much had come of those that ran in other folders (see `presumptions`).
 //! - That it has forgotten some traces. Its *horizon* says what it held then, so an entry that turns up
 //!   later may be one that they had taken, and is in doubt.
 //! - A *receipt* for each batch that had an idempotency key. Two for one request show a *repeat*.
@@ -16,6 +17,7 @@ use super::contribution::Contribution;
 use super::entry::{self, Body, Entry, Total};
 use super::lineage::Lineage;
 use super::pack::{Pack, Unpack};
+use super::presumptions::{MET, PRESUMED, Presumptions};
 use super::vector::{KeyId, Place};
 use crate::format8;
 
@@ -25,6 +27,8 @@ pub const AFTER_HIDDEN: &str = "$";
 pub const STARTS: &str = "#starts";
 pub const HORIZONS: &str = "#horizons";
 pub const REPEATS: &str = "#repeats";
+/// The batches that count in the place of a repeat, though they were sent after it.
+pub const RETRIES: &str = "#retries";
 
 /// An honest member has a few, and one more for each lost disk that came back too late.
 const HORIZONS_MAX: usize = 64;
@@ -195,11 +199,16 @@ pub fn named(branches: &[&Contribution]) -> BTreeMap<StartId, Vec<StartId>> {
 }
 
 impl Contribution {
+    /// Whether all of it was written in format 8.
+    pub(crate) fn is_of_format_8(&self) -> bool {
+        !self.vector.places().is_empty() && self.keys.slot(STARTS).is_none()
+    }
+
     /// Whether, each being alone, the two have the same [`Facts`].
     pub(crate) fn has_the_facts_of(&self, other: &Contribution) -> bool {
         let is_same = |key| self.packed_cell(key) == other.packed_cell(key);
         self.vector.has_the_streams_of(&other.vector)
-            && [STARTS, HORIZONS, REPEATS].into_iter().all(is_same)
+            && [STARTS, HORIZONS, REPEATS, RETRIES, PRESUMED, MET].into_iter().all(is_same)
     }
 }
 
@@ -207,11 +216,14 @@ impl Contribution {
 #[derive(Debug, Default)]
 pub struct Facts {
     pub lineage: Lineage,
+    presumptions: Presumptions,
     horizons: Vec<(Place, Horizon)>,
     /// Each with whether it is known what that added.
     repeats: BTreeMap<Place, bool>,
     /// By the key's digest and the repeat.
     added_again: BTreeMap<(u64, Place), i64>,
+    /// The same for retries.
+    retried: BTreeMap<(u64, Place), i64>,
 }
 
 impl Facts {
@@ -228,18 +240,36 @@ impl Facts {
         horizons.truncate(HORIZONS_MAX);
 
         let seniority = |place: Place| lineage.seniority(place.start);
-        let noted = under(branches, REPEATS).into_iter().filter_map(|it| match it {
-            (by, _, Fact::Repeat(it, adds)) if seniority(it) <= seniority(by) => Some((it, adds)),
-            _ => None,
-        });
+        let noted = |key| {
+            under(branches, key).into_iter().filter_map(|it| match it {
+                (by, _, Fact::Repeat(it, adds)) if seniority(it) <= seniority(by) => {
+                    Some((it, adds))
+                }
+                _ => None,
+            })
+        };
         // Within one branch they were noted as they met.
-        let met = if branches.len() > 1 { repeats(branches, &lineage) } else { Vec::new() };
+        let met =
+            if branches.len() > 1 { repeats(receipts(branches), &lineage) } else { Vec::new() };
         let (mut repeats, mut added_again) = (BTreeMap::new(), BTreeMap::new());
-        for (place, adds) in noted.chain(met) {
+        for (place, adds) in noted(REPEATS).chain(met.into_iter().map(|it| (it.place, it.adds))) {
             *repeats.entry(place).or_default() |= adds.is_some();
             added_again.extend(adds.into_iter().flatten().map(|it| ((it.0, place), it.1)));
         }
-        Facts { lineage, horizons, repeats, added_again }
+        let retried = noted(RETRIES).flat_map(|(place, adds)| {
+            adds.into_iter().flatten().map(move |it| ((it.0, place), it.1))
+        });
+        let (retried, presumptions) = (retried.collect(), Presumptions::of(branches));
+        Facts { lineage, presumptions, horizons, repeats, added_again, retried }
+    }
+
+    /// Whether the batch at `a` is known to have been written before that at `b`.
+    pub fn is_before(&self, a: Place, b: Place) -> bool {
+        self.lineage.is_before(a, b) && !self.presumptions.leave_open(a, b, &self.lineage)
+    }
+
+    pub fn repeats(&self) -> impl Iterator<Item = Place> {
+        self.repeats.keys().copied()
     }
 
     pub fn is_repeat(&self, place: Place) -> bool {
@@ -258,6 +288,22 @@ impl Facts {
         (i128::from(total.amount) - again, self.repeats.range(first..=last).all(|it| *it.1))
     }
 
+    /// Whether a retry counts in one of the `totals` that are left of `key`, though its first try may have been deleted.
+    pub fn may_bring_back(&self, key: &str, totals: &[&Total]) -> bool {
+        if self.retried.is_empty() {
+            return false;
+        }
+        let (key, mut surplus) = (entry::digest(key), BTreeMap::<i64, i64>::new());
+        for total in totals.iter().filter(|it| it.first <= it.through.sequence) {
+            let span =
+                (key, Place { sequence: total.first, ..total.through })..=(key, total.through);
+            for (adds, step) in [(&self.retried, 1), (&self.added_again, -1)] {
+                adds.range(span.clone()).for_each(|it| *surplus.entry(*it.1).or_default() += step);
+            }
+        }
+        surplus.values().any(|&it| it > 0)
+    }
+
     /// Tells of a place whether its member may have taken away what that wrote to `key`, and forgotten.
     pub fn lateness(&self, key: &str) -> impl Fn(Place) -> bool {
         let bucket = if self.horizons.is_empty() { Buckets::default() } else { Buckets::of(key) };
@@ -270,7 +316,7 @@ impl Facts {
         let next = held.get(held.partition_point(|it| *it < place));
         at.start != place.start
             && next.is_none_or(|it| it.start != place.start)
-            && !self.lineage.is_before(at, place)
+            && !self.is_before(at, place)
             && !(horizon.is_of_format_8()
                 && held.iter().all(|&it| self.lineage.is_before(it, place)))
     }
@@ -281,11 +327,24 @@ pub fn requests(branch: &Contribution) -> Vec<(Request, Place)> {
     receipts(&[branch]).into_iter().map(|(place, _, request, _)| (request, place)).collect()
 }
 
-/// Each with where and when it was added. Format 8 kept a fingerprint, as a value in the same keys.
-fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Request, Adds)> {
-    let mut receipts = Vec::new();
-    for (ring, key) in Ring::ALL.into_iter().flat_map(|it| it.keys().map(move |key| (it, key))) {
-        receipts.extend(cell::join(branches, &key).into_iter().filter_map(|it| {
+/// The same, by the key that holds them.
+pub fn requests_by_key(branch: &Contribution) -> BTreeMap<String, Vec<(Request, Place)>> {
+    let requests = |all: Vec<Receipt>| all.into_iter().map(|it| (it.2, it.0)).collect();
+    receipts_by_key(&[branch]).map(|(key, all)| (key, requests(all))).collect()
+}
+
+/// With where and when it was added.
+pub type Receipt = (Place, Timestamp, Request, Adds);
+
+pub fn receipts(branches: &[&Contribution]) -> Vec<Receipt> {
+    receipts_by_key(branches).flat_map(|it| it.1).collect()
+}
+
+/// Format 8 kept a fingerprint, as a value in the same keys.
+fn receipts_by_key(branches: &[&Contribution]) -> impl Iterator<Item = (String, Vec<Receipt>)> {
+    let keys = Ring::ALL.into_iter().flat_map(|it| it.keys().map(move |key| (it, key)));
+    keys.map(|(ring, key)| {
+        let receipts = Vec::from_iter(cell::join(branches, &key).into_iter().filter_map(|it| {
             let (request, adds) = match it.body {
                 Body::Fact(fact) => match *fact {
                     Fact::Receipt(request, adds) => (request, adds),
@@ -298,23 +357,32 @@ fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Request, Adds)
             };
             Some((it.dot.place, it.time, request, adds))
         }));
-    }
-    receipts
+        (key, receipts)
+    })
+}
+
+pub struct Repeat {
+    pub place: Place,
+    pub adds: Adds,
+    /// The batch that counts instead.
+    pub of: Place,
 }
 
 /// Of each request's receipts, all but one. That one ranks first wherever it is met, so never are all
 /// taken for repeats. A later key's ranks first, so a thief's copy takes nothing from it.
-pub fn repeats(branches: &[&Contribution], lineage: &Lineage) -> Vec<(Place, Adds)> {
+pub fn repeats(receipts: Vec<Receipt>, lineage: &Lineage) -> Vec<Repeat> {
     let mut by_request = BTreeMap::<Request, BTreeMap<_, Adds>>::new();
-    for (place, time, request, adds) in receipts(branches) {
+    for (place, time, request, adds) in receipts {
         let rank = (Reverse(lineage.seniority(place.start)), time, Reverse(place));
         by_request.entry(request).or_default().insert(rank, adds);
     }
     let mut repeats = Vec::new();
     for mut same in by_request.into_values() {
         // Only one repeat borrows the first's adds, or a liar could have them copied without end.
-        let mut firsts = same.pop_first().and_then(|it| it.1);
-        repeats.extend(same.into_iter().map(|(it, adds)| (it.2.0, adds.or_else(|| firsts.take()))));
+        let Some(((.., Reverse(of)), mut firsts)) = same.pop_first() else { continue };
+        for ((.., Reverse(place)), adds) in same {
+            repeats.push(Repeat { place, adds: adds.or_else(|| firsts.take()), of });
+        }
     }
     repeats
 }

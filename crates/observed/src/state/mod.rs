@@ -26,6 +26,7 @@ pub mod lineage;
 pub mod pack;
 pub mod page;
 pub mod patch;
+pub(crate) mod presumptions;
 pub mod run;
 pub mod snapshot;
 pub mod source;

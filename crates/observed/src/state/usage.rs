@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, StartId};
 
 use super::Flaw;
 use super::cell;
@@ -17,6 +17,7 @@ use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
 use super::dictionary::{KEYS_MAX, SHARED};
 use super::entry::Body;
 use super::facts;
+use super::pack::Unpack;
 
 /// Any one author could hold the 150,000 keys planned for the whole fleet.
 pub const QUOTA: Usage = Usage { keys: 200_000, bytes: 16 << 20 };
@@ -129,11 +130,18 @@ impl Contribution {
         }
     }
 
-    pub(crate) fn compacted(&self) -> Result<Contribution, Flaw> {
+    /// For the next step of the stream `start`.
+    pub(crate) fn compacted(&self, start: StartId) -> Result<Contribution, Flaw> {
         let drops_shared =
             (self.packed_cells()).any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell));
         let rewound_ms = self.rewound_ms.saturating_add(drops_shared.into());
-        let left = self.packed_cells().filter(|(_, cell)| !cell::is_void(cell));
+        // Nodes with interests are told of an urgent change by the place of its cell, so the last one stays.
+        let urgent = self.urgent_cells().filter_map(|(key, cell)| {
+            Some((self.vector.unpack_place(&mut Unpack(cell)).ok()?, key))
+        });
+        let last = urgent.filter(|it| it.0.start == start).max().map(|it| it.1);
+        let left =
+            self.packed_cells().filter(|&(key, cell)| !cell::is_void(cell) || Some(key) == last);
         Ok(Contribution { rewound_ms, ..self.holding_only(left)? })
     }
 

@@ -146,7 +146,7 @@ impl Standing<'_> {
     fn rank_beside(&self, other: &Standing) -> Ordering {
         let (Facts { lineage, .. }, [a, b]) = (self.facts, [self.entry, other.entry]);
         let rank = |it: &Entry, rival: &Entry| {
-            let (place, is_later) = (it.place(), lineage.is_before(rival.place(), it.place()));
+            let (place, is_later) = (it.place(), self.facts.is_before(rival.place(), it.place()));
             (lineage.seniority(place.start), !self.facts.is_repeat(place), is_later, it.time, place)
         };
         rank(a, b).cmp(&rank(b, a))
@@ -240,12 +240,16 @@ impl Standing<'_> {
 
 fn read_counter(all: &[Standing], reading: &mut Reading) {
     let mut sum = 0;
-    for it in all {
-        if let Body::Total(total) = &it.entry.body {
+    for own in all.chunk_by(|a, b| a.author == b.author) {
+        let mut totals = Vec::new();
+        for it in own {
+            let Body::Total(total) = &it.entry.body else { continue };
             let (amount, is_certain) = it.facts.amount(&reading.key, total);
             sum += amount;
             reading.in_doubt |= it.is_in_doubt || !is_certain;
+            totals.push(total);
         }
+        reading.in_doubt |= own[0].facts.may_bring_back(&reading.key, &totals);
     }
     reading.content = Content::Counter(sum);
 }

@@ -85,7 +85,7 @@ impl<'e, 'a> Rivals<'e, 'a> {
         let subjects = subjects.filter(|_| entry.body.is_content() || entry.body.is_trace());
         let place = entry.place();
         subjects.filter_map(|it| self.latest.get(&it)).flatten().copied().filter(move |rival| {
-            rival.place() != place && !self.facts.lineage.is_before(rival.place(), place)
+            rival.place() != place && !self.facts.is_before(rival.place(), place)
         })
     }
 
@@ -98,7 +98,7 @@ impl<'e, 'a> Rivals<'e, 'a> {
     fn hides(&self, rival: &Entry, entry: &Entry) -> bool {
         let is_repeat =
             !matches!(rival.body, Body::Total(_)) && self.facts.is_repeat(rival.place());
-        self.facts.lineage.is_before(entry.place(), rival.place()) && !is_repeat
+        self.facts.is_before(entry.place(), rival.place()) && !is_repeat
     }
 
     fn is_buried_by_itself(&self, entry: &Entry) -> bool {

@@ -140,6 +140,9 @@ pub struct Network {
     pub keys: BTreeMap<usize, SecretKey>,
     /// Of those that, from their next start, write as another member and with its key.
     pub twins: BTreeMap<usize, usize>,
+    /// Of those whose folders are copies, how many starts came with that.
+    pub copied_starts: BTreeMap<usize, usize>,
+    pub is_refounded: bool,
     /// By idempotency key, the ticket that its client had before its first try.
     tickets: BTreeMap<IdempotencyKey, Ticket>,
     links: Vec<(usize, usize)>,
@@ -164,6 +167,8 @@ impl Network {
             capacities: BTreeMap::new(),
             keys: BTreeMap::new(),
             twins: BTreeMap::new(),
+            copied_starts: BTreeMap::new(),
+            is_refounded: false,
             tickets: BTreeMap::new(),
             links: Vec::new(),
             in_flight: VecDeque::new(),
@@ -502,7 +507,7 @@ impl Network {
             roster: self.roster.clone(),
             // The first node checks every signature itself, so its time is that of a real node.
             crypto: if index == 0 { Crypto::new(self.crypto.fleet()) } else { self.crypto.clone() },
-            former_fleets: Vec::new(),
+            former_fleets: Vec::from_iter(self.is_refounded.then(|| self.crypto.fleet())),
             key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(member)),
             seed: self.rng.random(),
         };
@@ -511,6 +516,7 @@ impl Network {
             newest_segment: disk.history.keys().last().copied(),
             is_copy: std::mem::take(&mut disk.is_copy),
             starts: starts.clone(),
+            copied_starts: self.copied_starts.get(&index).copied().unwrap_or(0),
             ..Recovered::default()
         };
         let replica = Replica::start(config, recovered);

@@ -17,17 +17,22 @@ fn link(network: &mut Network, holder: &[usize]) {
     }
 }
 
+fn start_the_backup(network: &mut Network) {
+    network.twins.insert(TWIN, 0);
+    network.copied_starts.insert(TWIN, network.nodes[0].starts.len());
+    let backup = Disk { is_copy: true, ..network.nodes[0].disk.clone() };
+    network.restart_with(TWIN, backup, network.nodes[0].starts.clone());
+}
+
 fn play(seed: u64) {
     let mut network = Network::new(PEERS.end, Crypto::simulated(Hash::ZERO), seed);
     let (mut rng, mut holder) = (ChaCha8Rng::seed_from_u64(seed), [0; 4]);
     link(&mut network, &holder);
     network.write(0, &[set("p001/r", 0), add("p001/n", 1)]);
     network.run(5.0);
-    network.twins.insert(TWIN, 0);
-    let backup = Disk { is_copy: true, ..network.nodes[0].disk.clone() };
-    network.restart_with(TWIN, backup, network.nodes[0].starts.clone());
+    start_the_backup(&mut network);
 
-    let (turns, fickleness) = (rng.random_range(2..12), rng.random_range(0.0..0.6));
+    let (turns, fickleness) = (rng.random_range(1..12), rng.random_range(0.0..0.6));
     for turn in 1..=turns {
         for machine in if rng.random() { [0, TWIN] } else { [TWIN, 0] } {
             holder.iter_mut().for_each(|it| *it ^= usize::from(rng.random_bool(fickleness)));
@@ -78,4 +83,72 @@ fn a_lost_disk_whose_clock_was_ahead_is_outranked_at_once_and_absorbed_in_an_hou
         assert_eq!(network.shown(1, "p001/r"), sure(register(2)));
         assert_eq!(network.nodes[1].replica.view().roots().count(), branches);
     }
+}
+
+const VESSEL: usize = 2;
+const READER: usize = 3;
+
+/// The original is dark with a vessel when its backup is started, which has `seconds` to catch up.
+fn backup_of_a_dark_original(seconds: f64) -> Network {
+    let mut network = Network::ring(4, &[1, 2]);
+    network.write(0, &[set("p001/r", 1), insert("p001/s", "GAS")]);
+    network.run(10.0);
+    network.link(vec![(0, VESSEL), (TWIN, READER)]);
+    start_the_backup(&mut network);
+    network.run(seconds);
+    network
+}
+
+fn bring_home(network: &mut Network) {
+    network.run(5.0);
+    network.link(vec![(VESSEL, READER), (TWIN, READER)]);
+    network.run(30.0);
+}
+
+#[test]
+fn a_dark_originals_later_write_stays_beside_its_backups_until_that_writes_again() {
+    // Either the clocks show that it is the later, or it comes after the backup has caught up.
+    let tales = [(0.0, 0), (60.0, 3600)].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((catch_up_s, slow_s), restarts) in tales {
+        let mut network = backup_of_a_dark_original(catch_up_s);
+        network.nodes[TWIN].is_isolated = catch_up_s == 0.0;
+        network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "GAS")]);
+        network.run(10.0);
+        restarts.then(|| network.restart(0));
+        network.nodes[0].clock_behind = std::time::Duration::from_secs(slow_s);
+        network.write(0, &[set("p001/r", 90), insert("p001/s", "GAS")]);
+        bring_home(&mut network);
+        let either = if slow_s == 0 { [90, 0] } else { [0, 90] };
+        assert_eq!(network.shown(READER, "p001/r"), Shown::Either(either.map(Value::Int).into()));
+        network.write(TWIN, &[set("p001/r", 2)]);
+        // Before the branch is absorbed, and after.
+        for seconds in [20.0, 3600.0] {
+            network.run(seconds);
+            assert_eq!(network.shown(READER, "p001/r"), sure(register(2)));
+            let gas = Shown::Doubted(elements(&["GAS"]).unwrap(), vec![Value::Text("GAS".into())]);
+            assert_eq!(network.shown(READER, "p001/s"), gas);
+        }
+    }
+}
+
+#[test]
+fn readers_doubt_it_though_the_backup_never_hears_of_it() {
+    let mut network = backup_of_a_dark_original(60.0);
+    network.write(TWIN, &[set("p001/r", 0)]);
+    network.write(0, &[set("p001/r", 90)]);
+    network.run(20.0);
+    network.link(vec![(VESSEL, READER)]);
+    network.run(20.0);
+    assert_eq!(network.shown(READER, "p001/r"), Shown::Either([90, 0].map(Value::Int).into()));
+}
+
+#[test]
+fn a_backup_that_writes_before_it_has_caught_up_outranks_an_original_that_had_stopped() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.nodes[TWIN].is_isolated = true;
+    network.write(0, &[set("p001/r", 90), insert("p001/s", "FOG")]);
+    network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "FOG")]);
+    bring_home(&mut network);
+    assert_eq!(network.shown(READER, "p001/r"), sure(register(0)));
+    assert_eq!(network.shown(READER, "p001/s"), sure(elements(&["GAS"])));
 }

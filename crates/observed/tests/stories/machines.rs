@@ -45,6 +45,8 @@ pub struct Folder {
     /// How many signing keys its member had had before this one.
     pub key: usize,
     pub starts: Vec<StartId>,
+    /// So many of those came with it as it was copied.
+    pub copied_starts: usize,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -105,8 +107,16 @@ impl Fleet {
             seed: rng.random(),
         };
         let (records, starts) = (disk.log.clone(), folder.starts.clone());
-        let replica =
-            Replica::start(config, Recovered { records, starts, is_copy, ..Recovered::default() });
+        let replica = Replica::start(
+            config,
+            Recovered {
+                records,
+                starts,
+                is_copy,
+                copied_starts: folder.copied_starts,
+                ..Recovered::default()
+            },
+        );
         folder.starts.push(replica.start_id());
         let disk = Disk { last: Some(replica.start_id()), ..disk };
         Machine { replica, folder, disk, now: Now { wall, uptime: Duration::ZERO }, is_live: false }

@@ -508,7 +508,7 @@ impl Story {
     }
 
     fn begin_afresh(&mut self, member: usize, key: usize) -> Outcome {
-        let folder = Folder { key, starts: Vec::new() };
+        let folder = Folder { key, ..Folder::default() };
         self.restart(member, Some(Fault::Folder), |it| *it = Backup { folder, ..Backup::default() })
     }
 
@@ -523,6 +523,8 @@ impl Story {
         let Some(mut backup) = backups.choose(&mut self.rng).cloned() else { return Ok(()) };
         if fault == Fault::Data {
             backup.folder = machine.folder.clone();
+        } else if is_copy {
+            backup.folder.copied_starts = backup.folder.starts.len();
         }
         let is_unseen = !is_copy && backup.folder.starts.last() == backup.disk.last.as_ref();
         faults.extend(is_unseen.then_some(Fault::Unseen));

@@ -379,7 +379,7 @@ pub(super) async fn await_disk(
     }
 }
 
-/// History is read from the disk, which is up to a second behind the values that a client has seen.
+/// History is read from the disk, which is up to a second behind what has come.
 async fn await_flush(api: &Api) -> Result<(), Problem> {
     let look = || {
         api.node
@@ -394,6 +394,12 @@ async fn await_flush(api: &Api) -> Result<(), Problem> {
             (_, None) => sleep(LOOK_EVERY / 10).await,
         }
     }
+}
+
+/// They say only which batches are repeats.
+pub(super) async fn flat_eras(api: &Api, query: &history::Query) -> Result<Eras, Problem> {
+    let (view, query) = (api.node.telemetry().with(|it, _, _| it.view()).await?, query.clone());
+    observed::aside(move || Eras::flat(&view, &query)).await
 }
 
 async fn read(
@@ -507,7 +513,8 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
             let records = with_files(&api, move |it| it.carried(&query)).await?;
             telemetry.with(move |replica, _, _| replica.hand_over(&question, records)).await?;
         } else {
-            let own = (history::Query { author: Some(question.author), ..query }, None);
+            let query = history::Query { author: Some(question.author), ..query };
+            let own = (query.clone(), flat_eras(&api, &query).await.ok());
             let Ok(page) = read(&api, own, question.bookmark.clone(), PAGE_BYTES_MAX).await else {
                 continue;
             };

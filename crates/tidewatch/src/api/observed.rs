@@ -57,6 +57,8 @@ impl From<WriteError> for Problem {
             WriteError::TooOften { .. } => (StatusCode::TOO_MANY_REQUESTS, "busy_key"),
             WriteError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             WriteError::Disk(_) => return Problem::unavailable("disk_failed", error),
+            // A bridge drops a batch that gets a 409, and keeps one that gets this.
+            WriteError::NotAMember => return Problem::unavailable("not_a_member", error),
             WriteError::BatchSize(0)
             | WriteError::BadKey(_)
             | WriteError::NotFinite(_)
@@ -67,7 +69,8 @@ impl From<WriteError> for Problem {
     }
 }
 
-/// Writes a batch: in order, and whole or not at all. It is taken in every state, online or not.
+/// Writes a batch: in order, and whole or not at all. It is taken in every state, online or not,
+/// unless the node knows that it is no longer a member: then it answers 503 `not_a_member`.
 ///
 /// The answer comes only once the batch is signed and flushed. A batch that got no answer may yet
 /// have been saved, so give it an `Idempotency-Key` if sending it again would count adds twice.
@@ -152,6 +155,7 @@ pub async fn read(
     let heard = api.sources_heard().await?;
     let keys = key.as_ref().unwrap_or(&prefix).clone();
     let view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
+    keep(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
     let page =
         move || Readings { incomplete, ..page(&view, &heard, key.as_deref(), &prefix, &after) };
@@ -254,11 +258,18 @@ pub(super) async fn await_freshness(
 async fn check_disk(api: &Api, staleness: Staleness, keys: &str) -> Result<(), Problem> {
     let keys = keys.to_owned();
     let look = api.node.telemetry().with(move |it, now, _| it.is_held_up(now.uptime, &keys));
-    if !staleness.stale && look.await? {
-        let detail = "this node's disk has failed or hangs, so it can't keep these keys up to date";
-        return Err(Problem::unavailable("not_current", detail));
-    }
-    Ok(())
+    if !staleness.stale && look.await? { Err(disk_is_stuck()) } else { Ok(()) }
+}
+
+/// Every answer with values passes here, after its view was taken and before it is given.
+async fn keep(api: &Api, staleness: Staleness, keys: &str) -> Result<(), Problem> {
+    let is_kept = api.node.telemetry().keep(keys).await?.is_ok();
+    if is_kept || staleness.stale { Ok(()) } else { Err(disk_is_stuck()) }
+}
+
+fn disk_is_stuck() -> Problem {
+    let detail = "this node's disk has failed or hangs, so it can't keep these keys up to date";
+    Problem::unavailable("not_current", detail)
 }
 
 #[derive(Clone, Deserialize, IntoParams)]
@@ -305,14 +316,14 @@ pub async fn stream(
         sources: None,
         heard: None,
     };
-    let first = changes(&api, &prefix, &mut told).await?;
+    let first = changes(&api, staleness, &prefix, &mut told).await?;
     let rest = stream::unfold(told, move |mut told| {
         let (api, headers, prefix) = (api.clone(), headers.clone(), prefix.clone());
         async move {
             loop {
                 authenticate(&api.tokens, &headers).await.ok()?;
                 check_disk(&api, staleness, &prefix).await.ok()?;
-                let events = changes(&api, &prefix, &mut told).await.ok()?;
+                let events = changes(&api, staleness, &prefix, &mut told).await.ok()?;
                 if !events.is_empty() {
                     return Some((stream::iter(events), told));
                 }
@@ -333,7 +344,12 @@ struct Told {
     heard: Option<(Heard, Instant)>,
 }
 
-async fn changes(api: &Api, prefix: &str, told: &mut Told) -> Result<Vec<Event>, Problem> {
+async fn changes(
+    api: &Api,
+    staleness: Staleness,
+    prefix: &str,
+    told: &mut Told,
+) -> Result<Vec<Event>, Problem> {
     let known = told.heard.take().filter(|(_, asked)| asked.elapsed() < HEARD_EVERY);
     let (cursor, is_due, keys) = (told.cursor, known.is_none(), prefix.to_owned());
     let (heard, _) = told.heard.insert(match known {
@@ -350,8 +366,8 @@ async fn changes(api: &Api, prefix: &str, told: &mut Told) -> Result<Vec<Event>,
         told.cursor = changed.ok().map(|(_, next)| next);
         return Ok(Vec::new());
     };
-    let (heard, prefix, before, digest) =
-        (heard.clone(), prefix.to_owned(), told.sources.take(), told.digest);
+    let (heard, keys, prefix, before, digest) =
+        (heard.clone(), prefix, prefix.to_owned(), told.sources.take(), told.digest);
     let read = move || {
         let sources = Sources::of(&view, &heard, &prefix);
         let turned = match before {
@@ -371,6 +387,9 @@ async fn changes(api: &Api, prefix: &str, told: &mut Told) -> Result<Vec<Event>,
         (told, sources)
     };
     let ((events, next), sources) = aside(read).await?;
+    if !events.is_empty() {
+        keep(api, staleness, keys).await?;
+    }
     (told.cursor, told.digest) = (Some(next), Some(sources.digest()));
     told.sources = Some(sources);
     Ok(events)

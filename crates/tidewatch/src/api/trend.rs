@@ -113,10 +113,15 @@ pub async fn trend(
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
     absences.into_iter().for_each(|gap| found.take(gap));
     let (me, mut gaps, mut bookmark) = (api.node.with(|it, _, _| it.me()).await?, Vec::new(), None);
+    let eras = history::flat_eras(&api, &query).await?;
     loop {
-        let (query, roster) = (query.clone(), roster.clone());
+        let (query, roster, eras) = (query.clone(), roster.clone(), eras.clone());
         let page = history::with_files(&api, move |segments| {
-            segments.unordered_page((me, &roster), &query, (bookmark, PAGE_BYTES_MAX))
+            segments.unordered_page(
+                (me, (&roster, Some(&eras))),
+                &query,
+                (bookmark, PAGE_BYTES_MAX),
+            )
         });
         let page = page.await?.map_err(|error| Problem::unavailable("disk_failed", error))?;
         for item in page.items {

@@ -4,6 +4,7 @@
 //! never waits for it, and the kernel gives it only what that thread leaves of a busy machine.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_observed::{
     Briefing, Chore, Config, Done, Errand, IdempotencyKey, Output, Progress, Question, Receipt,
-    Recovered, Replica, Report, Taken, Ticket, Update, View, WriteError,
+    Recovered, Replica, Report, Showing, Taken, Ticket, Unkept, Update, View, WriteError,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{Mutex, Semaphore, broadcast, oneshot, watch};
@@ -21,6 +22,7 @@ use tracing::{error, warn};
 use super::Stopped;
 use crate::clock::Clock;
 use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Starts, Writer};
+use crate::folder;
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
 const NICENESS: i32 = 10;
@@ -114,6 +116,12 @@ impl Telemetry {
         let (tell, saved) = oneshot::channel();
         let written = self.call(&self.writes, move |worker, now| {
             let (updates, session) = parse()?;
+            if worker
+                .replica
+                .is_shut_out(|| Some(folder::read_key(&worker.next_key).ok()?.public()))
+            {
+                return Err(WriteError::NotAMember.into());
+            }
             let client = tidewatch_observed::Client { name: &token, key, ticket, session };
             let Taken { receipt, is_repeat } =
                 worker.replica.write_for(Some(client), now, &updates, &mut worker.outputs)?;
@@ -132,6 +140,14 @@ impl Telemetry {
         let written = written.await??;
         saved.await.map_err(|_| Stopped)??;
         Ok(written)
+    }
+
+    /// Returns once all that has been read of the `keys` that begin so may be shown, since it would outlast a crash.
+    pub async fn keep(&self, keys: &str) -> Result<Result<(), Unkept>, Stopped> {
+        let (keys, (tell, kept)) = (keys.to_owned(), oneshot::channel());
+        self.call(&self.calls, move |it, _| it.unkept.push((it.replica.showing(&keys), tell)))
+            .await?;
+        kept.await.map_err(|_| Stopped)
     }
 
     /// What other nodes ask about this one's observed history.
@@ -176,6 +192,7 @@ pub(super) struct Disk {
     pub log: Log,
     pub contents: Contents,
     pub starts: Starts,
+    pub next_key: PathBuf,
     pub segments: Segments,
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
@@ -196,7 +213,8 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
-        let Disk { log, contents, starts, segments, shares, on_failure, on_resuming } = disk;
+        let Disk { log, contents, starts, next_key, segments, shares, on_failure, on_resuming } =
+            disk;
         let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
         let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
@@ -205,12 +223,13 @@ impl Thread {
             if let Err(error) = rustix::process::nice(NICENESS) {
                 warn!("telemetry runs at the priority of decisions: {error}");
             }
-            let earlier = starts.read();
+            let earlier = starts.read(contents.suspect);
             let recovered = Recovered {
                 records: contents.records,
                 newest_segment: segments.newest(),
                 is_copy: contents.suspect,
-                starts: earlier.clone(),
+                starts: earlier.starts.clone(),
+                copied_starts: earlier.copied,
                 shares: shares.last().clone(),
             };
             let (mut replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
@@ -228,6 +247,8 @@ impl Thread {
                 errands,
                 glance,
                 unsaved,
+                unkept: Vec::new(),
+                next_key,
             };
             worker.run(clock, &inbox, &report);
         };
@@ -269,6 +290,9 @@ struct Worker {
     glance: watch::Sender<Glance>,
     /// Clients who wait to hear that a batch is saved, the oldest first.
     unsaved: VecDeque<(Receipt, Client)>,
+    /// Those who wait to be shown what they have read.
+    unkept: Vec<(Showing, oneshot::Sender<Result<(), Unkept>>)>,
+    next_key: PathBuf,
 }
 
 impl Worker {
@@ -299,6 +323,7 @@ impl Worker {
                 Message::Stop => break,
             }
             self.publish(now);
+            self.answer_readers(now);
             let outputs = std::mem::take(&mut self.outputs);
             let saves = outputs.iter().any(|it| matches!(it, Output::Disk(Chore::Save(_))));
             outputs.into_iter().for_each(|output| self.carry_out(output));
@@ -309,6 +334,16 @@ impl Worker {
             }
         }
         self.log.finish();
+    }
+
+    fn answer_readers(&mut self, now: Now) {
+        for (mut showing, reader) in std::mem::take(&mut self.unkept) {
+            match self.replica.keep(now, &mut showing, &mut self.outputs) {
+                Some(outcome) => _ = reader.send(outcome),
+                None if reader.is_closed() => {}
+                None => self.unkept.push((showing, reader)),
+            }
+        }
     }
 
     fn publish(&mut self, now: Now) {
@@ -328,6 +363,14 @@ impl Worker {
                 disk_failure: replica.disk_failure().cloned(),
             };
         });
+        for author in replica.take_left_out().iter() {
+            let member = replica.view().roster.get(author).map(|it| it.name.clone());
+            warn!(
+                ?member,
+                "the refounding has left out a member's key, so no node can check what it signed with that. \
+                 Those observed updates are dropped here, and come back if that member's disk does"
+            );
+        }
         if progress.has_twin && !had_twin {
             error!(
                 "another machine is writing observed state with this node's key, and what the two \

@@ -20,7 +20,7 @@ use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::Owner;
 use crate::state::entry::Entry;
-use crate::state::facts::{self, Fact, Facts, REPEATS, STARTS};
+use crate::state::facts::{self, Facts, STARTS};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, STARTS_MAX};
@@ -32,13 +32,13 @@ const RETRY_EVERY: Duration = Duration::from_secs(30);
 /// For a twin to hear of this start, and for its answer to come back. A wrong clock costs only this wait.
 const TWIN_WAIT: Duration = Duration::from_secs(3600);
 
-/// Of two starts that, by their clocks, were writing at once.
+/// Of two starts that may have been writing at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Overlap {
     None,
     Found,
     AwaitedUntil(Duration),
-    /// It was a wrong clock, so in this turn branches are absorbed whatever their times.
+    /// No twin has answered, so in this turn branches are absorbed whatever their times and folders.
     Dismissed,
 }
 
@@ -57,18 +57,25 @@ impl Writer {
             store.remember_receipts(&branch.contribution);
             self.has_twin |= self.is_twin(branch);
             self.hear_of(branch);
+            self.presume(branch, store);
         }
-        let running = branches.extract_if(.., |it| self.may_be_running(it, store)).count();
-        self.overlap = if running > 0 { Overlap::Found } else { self.overlap };
+        let running = Vec::from_iter(branches.extract_if(.., |it| self.may_be_running(it, store)));
+        self.overlap = if running.is_empty() { self.overlap } else { Overlap::Found };
         for branch in branches {
             // A former key's snapshot must go on spreading until the fleet would take ours.
             if self.may_absorb(&branch) && (self.is_key_known || branch.key() == self.key_id()) {
                 self.absorb(&branch, false, time, store);
             }
         }
+        let mut notes = Composer::new(&self.tip, time);
+        for branch in running.iter().filter(|it| self.may_absorb(it)) {
+            self.note_repeats(&branch.contribution, &mut notes, store);
+        }
+        let settles = !notes.is_empty()
+            || !running.is_empty() && self.unsigned_bounds().iter().any(|it| !it.is_empty());
         // Once a former key's branch is under our signature, it needs no vouch.
-        if self.has_begun() || self.base.is_some_and(|it| it.key() != self.key_id()) {
-            self.tidy(Composer::new(&self.tip, time), store);
+        if self.has_begun() || settles || self.base.is_some_and(|it| it.key() != self.key_id()) {
+            self.tidy(notes, store);
             self.commit(store);
         }
         self.review_facts(store);
@@ -108,6 +115,15 @@ impl Writer {
         self.has_begun() && self.tip.vector.covers_all(branch.vector())
     }
 
+    /// Signs for a `branch` that no log holds, and that no run can therefore follow. False if there is no room.
+    pub fn take_over(&mut self, branch: &Snapshot, time: Timestamp, store: &mut Store) -> bool {
+        self.hear_of(branch);
+        self.tidy(Composer::new(&self.tip, time), store);
+        self.has_begun().then(|| self.absorb(branch, true, time, store));
+        self.review_facts(store);
+        self.tip.vector.covers_all(branch.vector())
+    }
+
     /// Our branches that hold something which the tip does not.
     pub(super) fn others(&self, store: &Store) -> Vec<Arc<Snapshot>> {
         let branches = store.holding(self.me).branches().iter();
@@ -115,19 +131,21 @@ impl Writer {
     }
 
     /// Whether it names the running start, which has therefore not ended: another machine has our place.
-    fn is_twin(&self, branch: &Snapshot) -> bool {
+    pub(super) fn is_twin(&self, branch: &Snapshot) -> bool {
         let is_former = |start| self.keys[..self.keys.len() - 1].contains(&KeyId::of_stream(start));
         let mut named = facts::named(&[&branch.contribution]).into_iter();
         named.any(|(by, starts)| !is_former(by) && starts.contains(&self.start))
     }
 
-    /// Whether, by the clocks, its start went on writing after another had said that it had ended.
+    /// Whether its start may have gone on writing after another had said that it had ended: by the clocks, or since it
+    /// ran in another folder.
     fn may_be_running(&self, branch: &Snapshot, store: &Store) -> bool {
         let all = store.snapshots(Some(self.me)).map(|it| &it.contribution).chain([&self.tip]);
         let (all, facts) = (Vec::from_iter(all), OnceCell::new());
+        let is_foreign = self.is_foreign(branch);
         let is_premature = |naming: Entry| {
             let facts = || facts.get_or_init(|| Facts::of(&all, &self.keys));
-            naming.time < branch.contribution.time
+            (naming.time < branch.contribution.time || is_foreign)
                 && !branch.vector().covers(naming.place())
                 && facts().lineage.is_before(branch.seal.place, naming.place())
         };
@@ -137,7 +155,11 @@ impl Writer {
     }
 
     fn may_absorb(&self, branch: &Snapshot) -> bool {
-        self.keys.contains(&branch.key()) && !self.is_twin(branch)
+        let is_left_out =
+            |it: StartId| self.is_key_known && !self.keys.contains(&KeyId::of_stream(it));
+        self.keys.contains(&branch.key())
+            && !branch.vector().starts().any(is_left_out)
+            && !self.is_twin(branch)
     }
 
     /// Even a twin is named, so that what the two write is in no order, and is shown to be in doubt.
@@ -181,30 +203,29 @@ impl Writer {
         if !self.has_begun() && branch.vector().covers_all(&self.tip.vector) {
             if !is_former || leaves_room(&branch.contribution, false) {
                 (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
-                self.turns.clear();
+                (self.turns, self.held_receipts) = Default::default();
             }
             return;
         }
         self.tidy(Composer::new(&self.tip, time), store);
         let facts = Facts::of(&[&self.tip, &branch.contribution], &self.keys);
-        let joined = self.tip.join(&branch.contribution, |entries| {
+        let was_taken = store.old_notes.takings(&self.tip, &branch.contribution);
+        let joined = self.tip.join(&branch.contribution, |key, entries| {
+            entries.retain(|it| !was_taken(key, it));
             let rivals = Rivals::new(self.me, &facts, entries);
             let mut is_hidden =
                 Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
             entries.retain(|_| is_hidden.next() == Some(false));
         });
+        drop(was_taken);
         let Some(joined) = joined.ok().filter(|it| !is_former || leaves_room(it, false)) else {
             return;
         };
-        let (mut notes, noted) = (Composer::new(&joined, time), Facts::of(&[&joined], &self.keys));
-        for (place, adds) in facts::repeats(&[&joined], &facts.lineage) {
-            if !noted.is_repeat(place) {
-                notes.note(REPEATS, Fact::Repeat(place, adds));
-            }
-        }
+        let mut notes = Composer::new(&joined, time);
+        self.note_repeats(&branch.contribution, &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);
-            self.turns.clear();
+            (self.turns, self.held_receipts) = Default::default();
             self.may_have_traces = true;
         }
     }

@@ -36,6 +36,13 @@ impl Writer {
             || used.bytes > QUOTA.bytes / 2
     }
 
+    /// Format 8's notes stand for traces, and are kept as long.
+    pub fn forget_old_notes(&self, time: Timestamp, store: &mut Store) {
+        if self.has_caught_up && time.since(store.old_notes.last_time()) >= TRACES_KEPT_FOR {
+            (store.old_notes.noted, store.old_notes.added) = Default::default();
+        }
+    }
+
     /// Collects the garbage of the next keys after `from`, and gives the last of those.
     pub fn sweep(&mut self, time: Timestamp, from: &str, store: &mut Store) -> Option<String> {
         let (tip, others) = (self.tip.clone(), self.others(store));
@@ -83,11 +90,10 @@ impl Writer {
     /// Adds what a batch must sign beside its writes. False if there is nothing.
     pub(super) fn sign_facts(&self, composer: &mut Composer, store: &Store) -> bool {
         // Format 8 forgot its traces with no word of that. A batch has room for one horizon.
-        let is_upgrade =
-            !self.tip.vector.places().is_empty() && self.tip.keys.slot(STARTS).is_none();
+        let is_upgrade = self.tip.is_of_format_8();
         let forgets_more = is_upgrade && composer.forgotten != Buckets::default();
         let forgotten = if forgets_more { Buckets::ALL } else { composer.forgotten };
-        let mut has_facts = false;
+        let mut has_facts = self.sign_bounds(composer);
         if !self.heard.is_empty() || !self.has_begun() {
             let unnamed = self.unnamed();
             if !unnamed.is_empty() || !self.has_begun() {
@@ -105,25 +111,32 @@ impl Writer {
     /// It replaces the earlier ones that it can stand for, unless they keep some entry in doubt.
     fn sign_horizon(&self, forgotten: Buckets, composer: &mut Composer, store: &Store) {
         let (mut buckets, mut replaced) = (self.forgotten.with(forgotten), Vec::new());
-        let earlier = self.tip.entries_of(HORIZONS);
+        let (earlier, mut others) = (self.tip.entries_of(HORIZONS), self.others(store));
+        let places = || {
+            others.iter().map(|it| it.vector()).chain([&self.tip.vector]).flat_map(|it| it.places())
+        };
         for (entry, at) in earlier.iter().zip(0..) {
             if let Body::Fact(fact) = &entry.body
                 && let Fact::Horizon(old) = &**fact
                 && (buckets.has(old.reach()) || earlier.len() >= HORIZONS_FEW)
-                && !self
-                    .tip
-                    .vector
-                    .places()
-                    .iter()
-                    .any(|&it| self.facts.is_late(it, (entry.place(), old)))
+                && !places().any(|&it| self.facts.is_late(it, (entry.place(), old)))
             {
                 buckets = buckets.with(old.reach());
                 replaced.push(at);
             }
         }
-        // No trace is forgotten of a key that a branch which is left apart has anything in.
+        // No trace is forgotten of a key that a branch which is left apart has anything in. But format 8 left none
+        // for a disk that it had not met.
+        if self.tip.is_of_format_8() {
+            let key = self.base.map(|it| it.key());
+            others.retain(|it| {
+                Some(it.key()) != key
+                    || !it.contribution.is_of_format_8()
+                    || store.old_notes.met.contains(&it.seal.content)
+            });
+        }
         let mut held = self.tip.vector.clone();
-        self.others(store).iter().for_each(|it| held.absorb(it.vector()));
+        others.iter().for_each(|it| held.absorb(it.vector()));
         let mut held = held.places().to_vec();
         held.sort_unstable();
         if !replaced.is_empty() {

@@ -39,7 +39,8 @@ THE RISK
     Account for every crew, by other means, before any turbine is restarted.
  3. Each platform must say again that its turbines are isolated. Whoever holds the lost members'
     keys can FORGE a draft. Approve only one that was made at a survivor before they could reach it.
- 4. Observed state is kept. Proofs are checked with the genesis of the fleet that gave them.";
+ 4. Observed state is kept. What was signed with a key that the new fleet lacks comes back only
+    with its own node's disk. Proofs are checked with the genesis of the fleet that gave them.";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -33,12 +33,12 @@ impl Segments {
     /// The same, with gaps anywhere in it.
     pub fn unordered_page(
         &self,
-        (me, roster): (MemberId, &Arc<Roster>),
+        (me, by): (MemberId, (&Arc<Roster>, Option<&Eras>)),
         query: &Query,
         limits: (Option<Bookmark>, usize),
     ) -> Result<Page, DiskError> {
         self.reading(query.author, query.author == Some(me), |names, read| {
-            history::unordered_page(roster, query, limits, names, read)
+            history::unordered_page(by, query, limits, names, read)
         })
     }
 

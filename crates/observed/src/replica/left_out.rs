@@ -1,0 +1,134 @@
+//! What was signed with a key that a refounding has left out.
+//!
+//! A survivor that was dark may hold it, and no node of the new fleet can check it. So no such stream may stay in the
+//! state. Our own are signed again, as streams of a key that the fleet has. Another member's can be signed again only by
+//! that member, and would then count twice here, so they are dropped, and the operator is told.
+
+use tidewatch_fleet::{MemberSet, Now, StartId};
+
+use super::Replica;
+use super::writer::sharers;
+use crate::state::Flaw;
+use crate::state::cell::Cell;
+use crate::state::contribution::Contribution;
+use crate::state::entry::{Body, Entry};
+use crate::state::facts::Fact;
+use crate::state::snapshot::Snapshot;
+use crate::state::vector::{KeyId, Place, VersionVector};
+use crate::view::rivals::Graves;
+
+#[derive(Debug, Default)]
+pub struct LeftOut {
+    /// Neither can come from a neighbour, so each is looked for once in a start.
+    may_have_own: bool,
+    may_have_others: bool,
+    dropped: MemberSet,
+}
+
+impl LeftOut {
+    pub fn new(is_refounded: bool) -> LeftOut {
+        LeftOut { may_have_own: is_refounded, may_have_others: is_refounded, ..LeftOut::default() }
+    }
+}
+
+impl Replica {
+    /// The members of which something has been dropped since the last call.
+    pub fn take_left_out(&mut self) -> MemberSet {
+        std::mem::take(&mut self.left_out.dropped)
+    }
+
+    pub(super) fn sign_left_out(&mut self, now: Now) {
+        if !self.writer.is_key_known || !std::mem::take(&mut self.left_out.may_have_own) {
+            return;
+        }
+        let known = self.roster.get(self.me).map(KeyId::all_of).unwrap_or_default();
+        for branch in self.store.holding(self.me).branches().to_vec() {
+            if is_under(&branch, &known) {
+                continue;
+            }
+            // The names must be the same if a backup does this again, or its adds would count twice.
+            let keys = self.writer.keys();
+            let is_used =
+                |key: &&KeyId| branch.vector().places().iter().any(|it| it.key() == **key);
+            let key = *keys.iter().rfind(is_used).unwrap_or(&keys[0]);
+            let name = |it: StartId| {
+                if known.contains(&KeyId::of_stream(it)) { it } else { key.stream(it.0) }
+            };
+            let graves = |key: &str| {
+                let sharers = sharers(self.me, &self.store, key).into_iter();
+                Graves::of(&Vec::from_iter(
+                    sharers.map(|it| (it.author, it.contribution.entries_of(key))),
+                ))
+            };
+            let Ok(renamed) = renamed(&branch, &name, graves) else { continue };
+            let start = name(branch.seal.place.start);
+            let renamed = Snapshot::unchecked(self.me, start, renamed, branch.seal.signature);
+            if self.writer.take_over(&renamed, now.wall, &mut self.store) {
+                self.store.discard(now.uptime, self.me, branch.seal.content);
+            }
+        }
+    }
+
+    /// Only a node that is live knows that its roster lacks a key for good.
+    pub(super) fn drop_left_out(&mut self, now: Now) {
+        if self.live_since.is_none() || !std::mem::take(&mut self.left_out.may_have_others) {
+            return;
+        }
+        let is_left_out = |it: &&Snapshot| {
+            let known = self.roster.get(it.author).map(KeyId::all_of).unwrap_or_default();
+            it.author != self.me && !is_under(it, &known)
+        };
+        let left_out = self.store.snapshots(None).filter(is_left_out);
+        for (author, content) in Vec::from_iter(left_out.map(|it| (it.author, it.seal.content))) {
+            self.store.discard(now.uptime, author, content);
+            self.left_out.dropped.insert(author);
+            self.claims.reconsider_useless();
+        }
+    }
+}
+
+fn is_under(branch: &Snapshot, keys: &[KeyId]) -> bool {
+    branch.vector().places().iter().all(|it| keys.contains(&it.key()))
+}
+
+/// A tombstone names the old stream, so what is in the `graves` of a key goes now.
+fn renamed(
+    branch: &Snapshot,
+    name: &impl Fn(StartId) -> StartId,
+    graves: impl Fn(&str) -> Graves,
+) -> Result<Contribution, Flaw> {
+    let old = &branch.contribution;
+    let places = old.vector.places().iter().map(|&it| Place { start: name(it.start), ..it });
+    let new = Contribution { vector: VersionVector::of(places.collect())?, ..old.clone() };
+    let cells = old.packed_cells().filter_map(|(key, packed)| {
+        let (mut cell, graves) = (Cell::unpack(packed, &old.vector).ok()?, graves(key));
+        cell.place.start = name(cell.place.start);
+        cell.entries.retain(|it| {
+            name(it.dot.place.start) == it.dot.place.start || !graves.has(branch.author, it)
+        });
+        cell.entries.iter_mut().for_each(|it| rename(it, name));
+        cell.entries.sort_by_key(Entry::name);
+        let mut packed = Vec::new();
+        cell.pack(&new.vector, &mut packed);
+        Some((key, packed))
+    });
+    new.holding_only(cells)
+}
+
+fn rename(entry: &mut Entry, name: &impl Fn(StartId) -> StartId) {
+    let shift = |it: &mut Place| it.start = name(it.start);
+    shift(&mut entry.dot.place);
+    match &mut entry.body {
+        Body::Total(total) => shift(&mut total.through),
+        Body::Fact(fact) => match &mut **fact {
+            Fact::After(starts) => starts.iter_mut().for_each(|it| *it = name(*it)),
+            Fact::Horizon(horizon) => {
+                horizon.held.iter_mut().for_each(shift);
+                horizon.held.sort_unstable();
+            }
+            Fact::Repeat(place, _) => shift(place),
+            Fact::Receipt(..) => {}
+        },
+        _ => {}
+    }
+}

@@ -1,0 +1,47 @@
+//! A refounding that leaves out a key with which a dark survivor has written.
+
+use tidewatch_fleet::SecretKey;
+use tidewatch_observed::IdempotencyKey;
+
+use super::network::{Network, id, ring};
+use super::rotation::give_a_new_key;
+use super::*;
+
+/// Member 1 saw the change of key, and member 2 never did.
+#[test]
+fn what_was_saved_under_it_is_signed_again_and_counts_once_everywhere() {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.write(0, &[add("p001/n", 1), set("p001/r", 1), set("p001/old", 1)]);
+    network.run(10.0);
+    let mut refounded = (*network.roster).clone();
+    network.cut_off(|it| it == 2);
+    give_a_new_key(&mut network);
+    (0..2).for_each(|node| network.restart(node));
+    let (keyed, key) = ([add("p001/n", 100)], Some(IdempotencyKey::new("plant", "1")));
+    network.try_write_once(0, &keyed, key).unwrap();
+    network.write(
+        0,
+        &[set("p001/r", 2), delete("p001/old"), insert("fleet/s", "GAS"), insert("fleet/s", "FOG")],
+    );
+    network.run(10.0);
+    network.write(1, &[remove("fleet/s", "FOG")]);
+    network.run(10.0);
+
+    let (member, next) = (&mut refounded.members[0], SecretKey::from_seed([77; 32]));
+    member.former_keys.push(std::mem::replace(&mut member.key, next.public()));
+    network.keys.insert(0, next);
+    (network.roster, network.is_refounded) = (refounded.into(), true);
+    let backup = network.nodes[0].disk.clone();
+    network.link(ring(3, &[1]));
+    for round in 0..3 {
+        (round == 2).then(|| network.restore(0, backup.clone()));
+        (0..3).for_each(|node| network.restart(node));
+        network.run(20.0);
+        network.settle(all, 20);
+        assert_eq!(network.nodes[1].replica.take_left_out().contains(id(0)), round == 0);
+        assert!(network.try_write_with(0, &keyed, (key, None)).unwrap().is_repeat);
+        let shown = ["p001/n", "p001/r", "p001/old", "fleet/s"].map(|it| network.shown(2, it));
+        assert_eq!(shown, [counter(101), register(2), None, elements(&["GAS"])].map(sure));
+    }
+}

@@ -1,0 +1,106 @@
+//! What a node has shown outlives its author, and that node's crash.
+
+use std::time::Duration;
+
+use tidewatch_observed::{Interests, Unkept};
+
+use super::network::Network;
+use super::*;
+
+const AUTHOR: usize = 0;
+const RELAY: usize = 1;
+const VESSEL: usize = 2;
+const SHORE: usize = 3;
+const ALARM: &str = "p001/alarm";
+
+/// As the API reads.
+fn show(network: &mut Network, key: &str) -> Result<Option<Content>, Unkept> {
+    let (read, mut showing) =
+        (network.read(VESSEL, key), network.nodes[VESSEL].replica.showing(key));
+    loop {
+        let (now, mut out) = (network.now(), Vec::new());
+        let kept = network.nodes[VESSEL].replica.keep(now, &mut showing, &mut out);
+        network.carry_out(VESSEL, out);
+        match kept {
+            Some(kept) => return kept.map(|()| read),
+            None => network.tick(),
+        }
+    }
+}
+
+fn line(has_interests: bool) -> Network {
+    let mut network = Network::ring(4, &[]);
+    network.link(vec![(AUTHOR, RELAY), (RELAY, VESSEL), (RELAY, SHORE)]);
+    network.write(AUTHOR, &[set(ALARM, 0), set("p001/speed", 0)]);
+    network.run(60.0);
+    let interests = Interests {
+        prefixes: has_interests.then(Vec::new),
+        period: Some(Duration::from_secs(1 << 30)),
+    };
+    network.nodes[VESSEL].replica.set_interests(interests);
+    network.run(5.0);
+    network.cut_off(|it| it == SHORE);
+    network
+}
+
+/// Returns in the tick in which the vessel has it.
+fn raise(network: &mut Network, value: i64) {
+    network.write(AUTHOR, &[set(ALARM, value), set("p001/speed", value)]);
+    let mut ticks = 0..500;
+    while network.read(VESSEL, ALARM) != register(value) {
+        ticks.next().expect("it comes");
+        network.tick();
+    }
+}
+
+#[test]
+fn what_a_vessel_has_shown_in_an_island_reaches_the_fleet_though_it_crashes_at_once() {
+    for has_interests in [false, true] {
+        let mut network = line(has_interests);
+        network.nodes[VESSEL].is_isolated = true;
+        for value in 1..=5 {
+            raise(&mut network, value);
+            assert_eq!(show(&mut network, ALARM), Ok(register(value)));
+        }
+        network.link(vec![(VESSEL, SHORE)]);
+        network.restart(VESSEL);
+        network.run(30.0);
+        assert_eq!(
+            [ALARM, "p001/speed"].map(|it| network.read(SHORE, it)),
+            [register(5), register(5)]
+        );
+    }
+}
+
+#[test]
+fn an_excerpt_that_was_shown_outlasts_crashes_and_segments_though_its_snapshot_never_comes() {
+    let mut network = line(true);
+    for value in 1..=2 {
+        raise(&mut network, value);
+        assert_eq!(show(&mut network, ALARM), Ok(register(value)));
+    }
+    network.link(Vec::new());
+    for segments in 1..=2 {
+        network.restart(VESSEL);
+        assert_eq!(
+            [ALARM, "p001/speed"].map(|it| network.read(VESSEL, it)),
+            [register(2), register(0)]
+        );
+        assert_eq!(network.nodes[VESSEL].disk.history.len(), segments);
+        network.uptime += Duration::from_secs(7 * 3600);
+        network.run(1.0);
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_holds_up_only_what_it_lacks_and_only_for_seconds() {
+    let mut network = line(false);
+    network.write(RELAY, &[set("p002/speed", 1)]);
+    network.run(5.0);
+    network.nodes[VESSEL].disk_is_stuck = true;
+    raise(&mut network, 1);
+    let began = network.uptime;
+    assert_eq!((show(&mut network, "p002/speed"), network.uptime), (Ok(register(1)), began));
+    assert_eq!(show(&mut network, ALARM), Err(Unkept));
+    assert!(network.uptime < began + Duration::from_secs(6));
+}

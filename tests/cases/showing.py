@@ -1,0 +1,88 @@
+"""What a second node has shown of observed state, in the first seconds of a cut and beside the last release.
+
+python3 tests/cases showing
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+import interests
+from edges import until, within
+from leads_cases import ask, islands, reaches, save, shown, twin_of
+from outside import Fleet
+
+Verdict = tuple[bool, str]
+
+
+def alarm_after_a_cut(fleet: Fleet, seconds: float) -> Verdict:
+    """A vessel with interests shows an alarm so long after its farm was cut off, and all three are killed at once."""
+    reader, *others, relay, author, vessel = fleet.found(10, vessels=1, clocks=False)
+    key, speed = f"{author.name}/alarm", f"{author.name}/speed"
+    save(author, {"key": key, "set": False}, {"key": speed, "set": 1})
+    reaches(fleet.nodes, key, False)
+    fleet.block("apart", [([author], [vessel]), ([vessel], [author, reader, *others]), ([reader, *others], [vessel])])
+    interests.configure(vessel, tables='[interests]\nprefixes = ["p001/"]\nperiod_s = 36000\n')
+    until("its period to begin", lambda: "delayed" in shown(vessel, speed) and "delayed" not in shown(vessel, key))
+    islands(fleet, [reader, *others], [relay, author, vessel])
+    time.sleep(seconds)
+    save(author, {"key": key, "set": True}, {"key": speed, "set": 2})
+    reaches([vessel], key, True)
+    for node in author, relay, vessel:
+        node.kill()
+    islands(fleet)
+    fleet.block("apart", [])
+    vessel.start()
+    has_come = within(60, lambda: shown(reader, key)["value"])
+    if not shown(vessel, key)["value"]:
+        return False, "the vessel has forgotten the alarm that it showed"
+    return has_come, f"the vessel still shows the alarm, and p001 has {shown(reader, key)}"
+
+
+def an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet(fleet: Fleet) -> Verdict:
+    """The vessel is still live, but its routes have gone."""
+    return alarm_after_a_cut(fleet, 10)
+
+
+def an_alarm_shown_as_a_cut_begins_reaches_the_fleet(fleet: Fleet) -> Verdict:
+    """leads-13. Nothing has yet told the vessel of the cut, so it has only the excerpt."""
+    return alarm_after_a_cut(fleet, 0)
+
+
+def the_last_release_has_the_same_digest_of_a_backups_doubts(fleet: Fleet) -> Verdict:
+    new, fleet.programs = fleet.programs, Path(os.environ["EARLIER"], "released")
+    old, reader, *others, original, vessel = fleet.found(7, vessels=1, clocks=False)
+    fleet.programs, key = new, f"{original.name}/gas"
+    for node in reader, original:
+        node.restart()
+        fleet.recover()
+    save(original, {"key": key, "set": 1})
+    reaches(fleet.nodes, key, 1)
+    twin = twin_of(original)
+    islands(fleet, [old, reader, *others, twin], [original, vessel])
+    time.sleep(15)
+    twin.start()
+    shown(twin, key)
+    save(twin, {"key": key, "set": 0})
+    save(original, {"key": key, "set": 90})
+    reaches([vessel], key, 90)
+    original.kill()
+    islands(fleet)
+    until("the doubt", lambda: all(shown(it, key).get("in_doubt") for it in (reader, twin)))
+
+    def digests() -> set[str]:
+        return {ask(it, "/v1/status")["observed_digest"] for it in (old, reader, twin, vessel)}
+
+    return within(60, lambda: len(digests()) == 1), f"their digests are {digests()}"
+
+
+STORIES = (
+    an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet,
+    an_alarm_shown_as_a_cut_begins_reaches_the_fleet,
+    the_last_release_has_the_same_digest_of_a_backups_doubts,
+)
+CASES = {it.__name__: it for it in STORIES}
+
+if __name__ == "__main__":
+    sys.exit(int(not interests.main(*sys.argv[1:], cases=CASES)) if len(sys.argv) == 3 else __doc__)
