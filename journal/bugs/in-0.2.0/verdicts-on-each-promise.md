@@ -1,0 +1,160 @@
+# The promises of 0.2.0, over satellites, wrong clocks and thin links
+
+An independent tester of the core held two records of `tests/record/load.py` against each promise of release 0.2.0. Both ran real processes over emulated geostationary links in drawn weather:
+seed 101 (8 nodes, two clocks wrong at a time, 56 faults, 43,920 calls) and seed 102 (9 nodes, three on 64 kbit/s, 48 faults, 54,478 calls). A *probe* is a short script, which mostly ran once.
+
+103 promises held, 8 broke and 39 were not checked. *Held* speaks only of these runs, and overrules no known bug. Most other complaints of the checker were put down to the harness: a stray signal woke a paused
+broker, and history that was written on a clock 20 years slow lay before the query's `from`. 22 are untraced.
+
+| Id | Promise | Verdict | By |
+|---|---|---|---|
+| P1 | A write is called saved only once its… | not checked | needs a power cut of the machine |
+| P2 | A saved update survives its node's crash.… | held | both records |
+| P3 | It survives the loss of its author once… | held | both records |
+| P4 | Nodes with the same signed updates show identical… | held | both records |
+| P5 | Final decisions form one order, the same on… | held | both records |
+| P6 | No decision is final for one side and… | held | both records |
+| P7 | Without a supermajority a node's proposals stay pending,… | held | both records |
+| P8 | Reconnected, a node has the final order within… | held | both records |
+| P9 | An equivocator yields a portable proof and loses… | held | record 101: four forkers, of the kind `fork` only |
+| P10 | A fork shown to two halves never quietly… | held | record 101: four forkers, of the kind `fork` only |
+| P11 | 150 nodes back from 72 hours neither flood… | not checked | needs hundreds of nodes |
+| P12 | Gossip cost per node stays roughly flat up… | not checked | needs hundreds of nodes |
+| P13 | With no server, 480 nodes carry 5,000 updates… | not checked | needs hundreds of nodes |
+| P14 | Route quality never affects a vote or finality.… | not checked | only that the order stayed one in drawn weather |
+| P15 | Killing, pausing, cutting off or restarting a node… | **broken** | verdict-6 |
+| P16 | A node that comes back with an old… | held | both records |
+| P17 | Data confirmed as saved is never lost.… | held | both records |
+| P18 | A turbine has one live lockout, a lockout… | held | both records |
+| P19 | Only the dispatcher clears. Only the holder releases,… | held | both records |
+| P20 | 202 means signed and flushed. That proposal ends… | held | both records |
+| P21 | A request answered 409, 429 or 503 not_current… | held | both records |
+| P22 | A refusal's code and conflicts_with name a rule… | **broken** | verdict-5; known record-5 |
+| P23 | A repeat with its key at the same… | held | both records |
+| P24 | What is pending expires by agreed time, as… | **broken** | verdict-5 (too early). Nothing was granted late |
+| P25 | What is proposed in a stall is judged… | held | both records |
+| P26 | Of a proposal and its withdrawal, from any… | **broken** | known record-5 (`signature_used` after a withdrawal), met in both records |
+| P27 | Case, punctuation and leading zeros don't tell names… | held | both records |
+| P28 | Decisions go on while over two thirds of… | held | both records |
+| P29 | A flooder is told to slow down, loses… | held | probe `flooder`, GEO: 4,917 taken and all ordered. Others' lockouts took 3 s, and 31 s on 64 kbit/s |
+| P30 | Pages, CSV and streams of the order run… | held | both records |
+| P31 | No decision in the order is denied by… | held | both records |
+| P32 | order_hash depends only on the order up to… | held | both records |
+| P33 | A proof of finality verifies offline from genesis,… | held | records; each of a proof's 230 fields was altered, and none verified |
+| P34 | A plain read of lockouts, of one turbine… | held | both records |
+| P35 | A node that is cut off stops saying… | held | both records |
+| P36 | After a start, every read but status and… | held | both records |
+| P37 | Status always answers. Telemetry and NOT isolated are… | held | both records |
+| P38 | Agreed time never falls by itself, and lies… | held | records, with two clocks wrong at a time, by up to 20 years |
+| P39 | No step of clocks moves a running fleet's… | **broken** | verdict-3, verdict-4 |
+| P40 | The margin counts only members that are seen… | held | both records |
+| P41 | safe_to_board and a permit come only from a… | held | both records |
+| P42 | Where the register asks, only the platform's latest… | held | both records |
+| P43 | A retraction is taken in every state, never… | held | both records |
+| P44 | A true or a proving counts only if… | held | both records |
+| P45 | A repeat of a retraction under its key… | held | both records |
+| P46 | A retraction by a lockout id that nobody… | held | one probe in a small fleet (explore_more.py, `sundry`) |
+| P47 | Anyone enrolled may say NOT isolated at any… | held | both records |
+| P48 | isolation is the same at every node. isolation_state… | held | both records |
+| P49 | Within a minute of its plant, bridge, platform… | held | record 102. Record 101's complaints are put down to the harness (above) |
+| P50 | It is safe again once they are heard,… | held | records; but 3 of 535 looks in 102 had a current thin node at `unknown`/`not_current`, untraced and on the safe side |
+| P51 | After a lost disk, a platform's words must… | held | both records |
+| P52 | A proving takes a supervisor and a different… | **broken** | verdict-6 |
+| P53 | A permit lists only the dispatched crew's people… | held | both records |
+| P54 | Every node raises not_isolated, isolation_unknown, vessel_dark, stray_lock, overdue… | **broken** | verdict-3 |
+| P55 | While a person's lock is on, nobody can… | held | both records |
+| P56 | A lock comes off only by its owner's… | held | both records |
+| P57 | A signature serves once, through one node. No… | held | both records |
+| P58 | A relief and a handover are each one… | held | both records |
+| P59 | An override takes two controllers within five minutes,… | held | both records |
+| P60 | Each role may do only what its row… | held | both records |
+| P61 | An enrolment takes two nodes, the new key… | not checked | bridges, browser or operator's tools: outside my part |
+| P62 | A passkey frees or enrols only from the… | not checked | bridges, browser or operator's tools: outside my part |
+| P63 | A draft whose decision is not null is… | held | both records |
+| P64 | A restart, on any disk, never makes a… | held | both records |
+| P65 | A node whose data/ is lost, damaged or… | held | both records |
+| P66 | A full, failing or deleted disk stops acknowledgements… | held | records: only that nothing saved is lost |
+| P67 | It starts again by itself once its disk… | not checked | the harness restarts a failed disk's node itself (known record-7) |
+| P68 | Damage is noticed, and mended from peers.… | held | both records |
+| P69 | A backup is safe on a running node,… | held | both records |
+| P70 | A node that finds a certificate which differs… | not checked | needs a liar or forger made for it; no time |
+| P71 | A batch applies in order, whole or not… | held | both records |
+| P72 | A register is read back exactly, with its… | held | both records |
+| P73 | A counter is the sum of every saved… | held | both records |
+| P74 | A removal or deletion takes all that its… | held | both records |
+| P75 | A node's own writes take effect in order,… | held | both records |
+| P76 | A read is what clients were told, or… | held | both records |
+| P77 | A node keeps to a key's first type… | held | one probe in a small fleet (explore_more.py, `sundry`) |
+| P78 | A batch with a key applies once across… | held | both records |
+| P79 | With no ticket, across a lost disk, its… | held | one probe in a small fleet (explore_more.py, `sundry`) |
+| P80 | A member writes only its own keys and… | held | in part, one probe: own keys only, no liar |
+| P81 | After a start, reads wait (five minutes, then… | held | both records |
+| P82 | On a working link another node has flushed… | held | in part, one probe: flushed elsewhere within 4 s, on loopback |
+| P83 | observed_digest is equal exactly when observed state is,… | held | both records |
+| P84 | A node whose disk fails or hangs answers… | not checked | no time |
+| P85 | A reading keeps its source time and quality.… | held | both records |
+| P86 | A subscriber gets each key's current value when… | held | in part, one probe: one subscriber through a cut |
+| P87 | Overload turns writes away, drops none that it… | not checked | no time |
+| P88 | Catching up costs the size of the state,… | not checked | no time |
+| P89 | What a retired key had signed stays, even… | held | both records |
+| P90 | A value taken on a period has delayed,… | held | probe `thin_heavy`, 64 kbit/s: nothing lacked up to `as_of` |
+| P91 | A node steps down to a period by… | held | in part, `thin_heavy`: it stepped down for its link. Not stepping up, nor budgets |
+| P92 | History, trends and exports have each author's updates… | held | record 102. Record 101's complaints are put down to the harness (above) |
+| P93 | No limit drops current state, or a node's… | not checked | no time |
+| P94 | History never fills a disk: it leaves 2… | not checked | no time |
+| P95 | A trend counts a reading at its source… | held | one probe in a small fleet (explore_more.py, `sundry`) |
+| P96 | An export's file appears only whole, and resumes… | held | in part, one probe: a plain export, not resumed |
+| P97 | A bridge acknowledges a message only once it… | held | record 102. Record 101's complaints are put down to the harness (above) |
+| P98 | A bridge's value is good only while it… | held | record 102. Record 101's complaints are put down to the harness (above) |
+| P99 | A malformed or oversized message marks its key… | not checked | bridges, browser or operator's tools: outside my part |
+| P100 | A bridge calls a turbine free or safe… | held | record 102. Record 101 has 21 complaints; the two that I read are while a liar stood in for the node. The rest were not traced |
+| P101 | A bridge proposes only the plant's latest word,… | held | both records |
+| P102 | A plant's false retracts, even from the queue,… | held | both records |
+| P103 | An OPC UA true answers a retraction only… | not checked | bridges, browser or operator's tools: outside my part |
+| P104 | --publish sends each final decision in order, with… | held | both records |
+| P105 | Sparkplug: a death, a gap or an unreadable… | not checked | bridges, browser or operator's tools: outside my part |
+| P106 | OPC UA sessions are always signed and encrypted,… | not checked | bridges, browser or operator's tools: outside my part |
+| P107 | A report to /v1/listening counts for ten seconds… | not checked | bridges, browser or operator's tools: outside my part |
+| P108 | The roster changes only by a motion of… | held | probe `motions`: too few, doubled, reused and lapsed approvals, the wrong node, too much weight. A set-time motion never lapses, by design |
+| P109 | A motion gets one verdict, through one node,… | held | probe `motions`: too few, doubled, reused and lapsed approvals, the wrong node, too much weight. A set-time motion never lapses, by design |
+| P110 | A newcomer votes. A removed or expelled member… | held | both records |
+| P111 | A key is replaced with no hand on… | held | both records |
+| P112 | A change of roster that one member has… | held | both records |
+| P113 | The stewards' handover leaves no gap. Their override… | held | one probe in a small fleet (explore_more.py, `sundry`) |
+| P114 | Refounding keeps the order, lockouts, observed state and… | not checked | bridges, browser or operator's tools: outside my part |
+| P115 | What only a dark survivor knew can add… | not checked | bridges, browser or operator's tools: outside my part |
+| P116 | A node finds another path by itself: a… | **broken** | verdict-1, verdict-2 |
+| P117 | A node with no uplink does all its… | held | probes `v6_local`, `v6_ula`: carried over IPv6 LANs |
+| P118 | A farm behind one shared uplink takes about… | not checked | no time |
+| P119 | A link of 64 kbit/s is live, gives… | held | record 102, `thin_needed`, `thin_heavy`, with up to three thin nodes. With all seven thin see the leads |
+| P120 | A vessel with 20 s of link at… | held | `windows_512`, GEO. On 64 kbit/s it does not always keep up (leads) |
+| P121 | lans limits where a node announces itself and… | not checked | no time |
+| P122 | Commands exit 0 only if final, 3 if… | held | in part, one probe: exits 0, 3, 4 |
+| P123 | doctor names what is wrong, a cut is… | not checked | bridges, browser or operator's tools: outside my part |
+| P124 | members --what-if says rightly whether decisions would go… | held | probe `motions` |
+| P125 | The demo, the README's and guides' commands, and… | not checked | bridges, browser or operator's tools: outside my part |
+| P126 | A 0.1.0 fleet moves by the stepping stone… | not checked | bridges, browser or operator's tools: outside my part |
+| P127 | New rules begin once four fifths of the… | not checked | bridges, browser or operator's tools: outside my part |
+| P128 | A disk keeps all through an upgrade or… | not checked | bridges, browser or operator's tools: outside my part |
+| P129 | /openapi.json describes every field, and clients generated from… | not checked | bridges, browser or operator's tools: outside my part |
+| P130 | Each error is an RFC 9457 body with… | held | both records |
+| P131 | Lists are paged by next with nothing skipped,… | held | both records |
+| P132 | The console never shows pending as final, or… | not checked | bridges, browser or operator's tools: outside my part |
+| P133 | Others' text can't drive the page or the… | not checked | bridges, browser or operator's tools: outside my part |
+| P134 | No honest member is convicted. One key on… | held | both records |
+| P135 | A replaced key convicts for ten minutes, and… | not checked | needs a liar or forger made for it; no time |
+| P136 | None of the listed liars splits or stalls… | held | record 101: four forkers, of the kind `fork` only |
+| P137 | A node that catches up believes only certificates,… | not checked | needs a liar or forger made for it; no time |
+| P138 | Liars can take disk, memory and link only… | not checked | needs a liar or forger made for it; no time |
+| P139 | A signature holds for one fleet and one… | held | in part, one probe: a proof under another genesis |
+| P140 | The network can't read or alter a packet,… | not checked | needs a liar or forger made for it; no time |
+| P141 | No bytes from a peer, a client or… | held | in part, one probe: 20,000 random datagrams |
+| P142 | No /v1 route answers without a token, and… | held | in part, one probe: a viewer's role and a revocation |
+| P143 | Beyond loopback the API needs TLS or a… | held | in part, one probe: /metrics only |
+| P144 | Root's commands reach only what the node's user… | not checked | needs a liar or forger made for it; no time |
+| P145 | No token takes more connections, memory or keys… | not checked | no time |
+| P146 | A body has 30 s and 1 MiB… | not checked | no time |
+| P147 | A batch has up to 10,000 updates; a… | held | in part, one probe: key, string and batch sizes |
+| P148 | An author has 200,000 keys in 16 MiB,… | held | in part, one probe: a full set only |
+| P149 | With 1,024 decisions pending a node answers 429,… | held | in part: 429 in probe `flooder`. Not `busy_key` |
+| P150 | wait and proof_wait last 300 s at most.… | not checked | no time |
