@@ -176,7 +176,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 ## Bugs
 
 `design/` has the entries above, and `bugs/` those below. There is one for each bug, or for each hunt: how it showed, its cause, its fix, its test and its cost.
-[Known issues](../docs/known-issues.md) lists those that are open.
+[Known issues](../docs/known-issues.md) lists those that are open. The bugs that were found in release 0.2.0 and in its cures are in [a folder of their own](bugs/in-0.2.0).
 
 - [a3: a passkey signs blind](bugs/a3-a-passkey-signs-blind.md)
 - [a5: a liar with a retired key can replace what that key had saved (open)](bugs/a5-a-thief-of-a-retired-key.md)

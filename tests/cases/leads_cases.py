@@ -102,16 +102,7 @@ def removed_node_takes_a_not_isolated_after_a_restart(site, trigger):
     return holds or code not in (0, 4) or "removed" in printed.lower(), detail
 
 
-@on_a_site
-def bridge_that_never_reached_its_node(site, trigger):
-    """leads-1. The bridge was installed with a wrong token, and the plant says NOT isolated. The control's token is
-    right."""
-    site.found(4, register=True)
-    site.end("p001", signal.SIGTERM)
-    config = site.dir / "fleet/p001/config.toml"
-    config.write_text('plants = ["T044"]\n' + config.read_text())
-    site.start("p001")
-    site.await_live("p001")
+def bridge_with_a_wrong_token(site, trigger):
     site.start_broker()
     wrong = {"TIDEWATCH_TOKEN": site.nodes["p002"]["token"]} if trigger else {}
     site.spawn(
@@ -127,6 +118,26 @@ def bridge_that_never_reached_its_node(site, trigger):
         "T044",
         f"the bridge's exit code is {site.running['bridge'].poll()}, and it logged {site.log('bridge')[-200:]!r}",
     )
+
+
+@on_a_site
+def bridge_that_never_reached_its_node(site, trigger):
+    """leads-1. The bridge was installed with a wrong token, and the plant says NOT isolated. The control's token is
+    right."""
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    config = site.dir / "fleet/p001/config.toml"
+    config.write_text('plants = ["T044"]\n' + config.read_text())
+    site.start("p001")
+    site.await_live("p001")
+    return bridge_with_a_wrong_token(site, trigger)
+
+
+@on_a_site
+def plant_that_is_not_declared_and_whose_bridge_never_came(site, trigger):
+    """leads-1, with no `plants` in the node's configuration."""
+    site.found(4, register=True)
+    return bridge_with_a_wrong_token(site, trigger)
 
 
 @on_a_site
