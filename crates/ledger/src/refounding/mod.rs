@@ -111,9 +111,7 @@ impl Refounding {
         if *checkpoint != Ledger::found(old).checkpoint(Height::default()) {
             self.certificate.verify(&crypto, &attesters)?;
         }
-        let next = self.ledger.roster();
-        if !checkpoint.matches(&self.ledger) || next.epoch == attesters.epoch && **next != attesters
-        {
+        if !checkpoint.matches(&self.ledger) {
             return Err(RefoundingError::WrongLedger);
         }
         let (certified, base) = (self.ledger.roster(), self.base()?);

@@ -14,6 +14,13 @@ use super::{Archive, Key};
 const BATCH_ENTRIES: u64 = 1024;
 
 impl Archive {
+    /// Whether this is the roster that its chain gives for that epoch.
+    pub(crate) fn has_had(&self, roster: &tidewatch_fleet::Roster) -> bool {
+        roster.epoch.checked_sub(1).map_or(*roster == self.founders, |before| {
+            self.succession(before).is_some_and(|it| it.certificate.checkpoint.names(roster))
+        })
+    }
+
     /// Whether any hash that is known here shows `order` to be another than this one.
     fn contradicts(&self, order: &Peaks) -> bool {
         order.iter().any(|(peak, hash)| self.hash_of(peak).is_some_and(|ours| ours != hash))

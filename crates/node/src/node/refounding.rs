@@ -224,26 +224,20 @@ impl Node {
         epoch < roster.epoch
             && ours.eq(refounding.successions.iter().map(next_roster))
             && (roster.weight_of(&attesters) >= roster.honest_minimum()
-                || self.comes_from(archive, refounding))
+                || self.comes_from(archive, &refounding.ledger))
             && Approval::suffice(approvals, crypto, &roster.stewards, digest).is_ok()
     }
 
     /// Whether this node's own entries lead from that ledger to its own. Any roster would do for that if
     /// it has been changed since, so it must also be the one of this node's chain.
-    fn comes_from(
-        &self,
-        archive: &Archive,
-        Refounding { ledger, certificate, .. }: &Refounding,
-    ) -> bool {
+    fn comes_from(&self, archive: &Archive, ledger: &Ledger) -> bool {
         let (ours, mut theirs) = (self.ledger(), ledger.clone());
-        let (roster, epoch) = (ledger.roster(), certificate.checkpoint.height.epoch);
-        let closing = self.sync.trust.chain().closing(epoch).map(|it| &it.certificate.checkpoint);
         let mut entries = archive.all_after(ledger.position()).0;
         entries.retain(|it| it.position <= ours.position());
         for head in entries.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
             theirs.replay(&self.agreement.crypto, head[0].agreed_time, head);
         }
-        (roster.epoch == epoch || closing.is_some_and(|it| it.names(roster)))
+        archive.has_had(ledger.roster())
             && theirs.order() == ours.order()
             && theirs.register() == ours.register()
             && theirs.lockouts().eq(ours.lockouts())
