@@ -34,6 +34,8 @@ pub(crate) struct FleetClock {
     pub steady: SteadyClock,
     /// How often the time had been set, when it last looked.
     times_set: u32,
+    /// The agreed time that the last setting fell far below, until the fleet's nears it again.
+    abandoned: Option<Timestamp>,
     was_current: bool,
 }
 
@@ -46,7 +48,8 @@ impl FleetClock {
             let is_unset = now.wall.after(LAG_MAX) < ledger.agreed_time();
             let goes_on = is_unset && self.was_current && is_current;
             let (times_set, unknown_at) = (ledger.times_set(), self.unknown_at);
-            *self = FleetClock { times_set, unknown_at, ..FleetClock::default() };
+            let abandoned = Some(self.agreed).filter(|&it| is_far_after(it, ledger.agreed_time()));
+            *self = FleetClock { times_set, unknown_at, abandoned, ..FleetClock::default() };
             if goes_on {
                 self.see_round((ledger.agreed_time(), ledger.agreed_time()));
             }
@@ -61,7 +64,8 @@ impl FleetClock {
 
     /// To be called with each new proof that the node is current.
     pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
-        let is_known = median < Timestamp::UNKNOWN;
+        // The first rounds after a setting were signed by voters that had yet to see it.
+        let is_known = median < self.abandoned.map_or(Timestamp::UNKNOWN, |it| it.before(LAG_MAX));
         (self.median, self.upper) = if is_known { (median, upper) } else { Default::default() };
     }
 
@@ -70,6 +74,7 @@ impl FleetClock {
             return;
         }
         self.agreed = agreed;
+        self.abandoned = self.abandoned.filter(|&it| is_far_after(it, agreed));
         let reading = self.read(now);
         // One that is far ahead of a proof comes from an uptime that has raced.
         if reading < agreed || is_current && reading > agreed.max(self.upper).after(LAG_MAX) {
@@ -109,8 +114,14 @@ impl FleetClock {
     }
 }
 
+fn is_far_after(time: Timestamp, agreed: Timestamp) -> bool {
+    time > agreed.after(CLOCK_ERROR_MAX)
+}
+
 #[cfg(test)]
 mod tests {
+    use tidewatch_fleet::trial;
+
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
@@ -125,6 +136,20 @@ mod tests {
         clock.see(Duration::ZERO, at(0), true);
         clock.see(SECOND * 10_000, at(5), false);
         assert_eq!(clock.read(SECOND * 10_000), at(9_999));
+    }
+
+    #[test]
+    fn a_round_that_was_signed_before_a_setting_dates_nothing_after_it() {
+        let (mut ledger, wrong) = (Ledger::found(&trial::genesis(&[1])), at(30_000_000));
+        let crypto = tidewatch_fleet::Crypto::new(ledger.fleet());
+        for time in [at(1), Timestamp::UNKNOWN] {
+            ledger.apply(&crypto, time, Vec::<&tidewatch_ledger::Proposal>::new());
+        }
+        let (mut clock, now) = (FleetClock::default(), Now { wall: at(2), uptime: SECOND });
+        clock.see(Duration::ZERO, wrong, true);
+        clock.step(now, &ledger, true);
+        clock.see_round((wrong, wrong));
+        assert_eq!(clock.guess(now, true), at(2));
     }
 
     #[test]
