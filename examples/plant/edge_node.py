@@ -48,4 +48,6 @@ for line in sys.stdin:
         publish("DDEATH", sp.DDeath, device="T042")
     else:
         speed = float(line)
+        # The library announces this at its next connection.
+        turbine.update([metric("RotSpd", sp.DataType.FLOAT, speed, 2)])
         publish("DDATA", sp.DData, [metric(None, sp.DataType.FLOAT, speed, 2)], "T042")

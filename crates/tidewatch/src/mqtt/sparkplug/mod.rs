@@ -158,8 +158,12 @@ impl Group {
                 let numbers = edge.birth_number.zip(birth_number(&payload));
                 if numbers.is_none_or(|(birth, death)| birth == death) {
                     *edge = Edge::default();
-                    changes.push(Change::Gone(keys));
+                } else {
+                    // It may be an old will, or wrongly numbered. A living edge node soon shows which.
+                    edge.born.values_mut().for_each(Metrics::make_stale);
+                    edge.wants_birth = true;
                 }
+                changes.push(Change::Gone(keys));
                 return Ok(changes);
             }
             "NBIRTH" => {

@@ -64,9 +64,11 @@ fn an_alias_is_looked_up_within_its_template_and_one_that_is_unclear_marks_all_t
 }
 
 #[test]
-fn the_death_of_an_earlier_life_is_ignored() {
+fn a_death_of_another_number_makes_values_stale_and_ends_no_life() {
     let mut group = group();
-    assert_eq!(hear(&mut group, "NDEATH/e", 0, &[life(6)]), [""; 0]);
+    assert_eq!(hear(&mut group, "NDEATH/e", 0, &[life(6)]), ["p/wind/e/ gone"]);
+    assert_eq!(group.rebirths(Instant::now()).len(), 1);
+    assert_eq!(hear(&mut group, "NDATA/e", 0, &[by_alias(1, IntValue(1))]), ["p/wind/e/t 1 Good"]);
     assert_eq!(hear(&mut group, "NDEATH/e", 0, &[life(7)]), ["p/wind/e/ gone"]);
     assert_eq!(hear(&mut group, "NDATA/e", 0, &[by_alias(1, IntValue(1))]), ["dropped"]);
 }
