@@ -119,6 +119,11 @@ impl Debt {
         self.repeats.is_some()
     }
 
+    /// The proof that a live node has anyway should have covered a repeat by now.
+    pub fn lacks_proof(&self, now: Duration) -> bool {
+        self.repeats.is_some_and(|(first, _)| now >= first + PROOF_WAIT * 3 / 4)
+    }
+
     pub fn is_refused(&self) -> bool {
         self.receipt == Some(Receipt::Refused)
     }

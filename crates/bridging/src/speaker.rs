@@ -310,7 +310,7 @@ impl Speaker {
         }
 
         let mut asks = Vec::from_iter(self.debt.ask(now).then_some(Ask::Retract));
-        let is_waited_for = is_hurried || self.confirms().is_some();
+        let is_waited_for = is_hurried || self.confirms().is_some() || self.debt.lacks_proof(now);
         if may_be_proved && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
             asks.push(Ask::Prove);
         }

@@ -14,7 +14,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::has_same_readings;
 
 use super::{Backoff, Owed, Reporter, Watch, uptime};
-use crate::api::{Lockouts, OrderPage, Outcome, Record};
+use crate::api::{OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
 
@@ -188,7 +188,7 @@ impl Caller {
                 let fates = ids.into_iter().filter_map(|id| Some((id, self.fate(id)?)));
                 (Answer::Followed(fates.collect()), None)
             }
-            Ask::Prove => (Answer::Proved, self.to.node.get::<Lockouts>("/v1/lockouts").err()),
+            Ask::Prove => (Answer::Proved, self.to.watch.prove(&self.to.node).err()),
         }
     }
 

@@ -101,21 +101,33 @@ pub struct FleetIsolation {
     pub safe_to_board: Vec<String>,
 }
 
+/// A plain read that was answered. A node of 0.2.0 tells of no other proof.
+#[derive(Clone, Copy)]
+struct Proof {
+    asked: Duration,
+    position: u64,
+}
+
 /// The node's latest answer.
 pub struct View {
     asked: Duration,
     answer: Lockouts,
+    proven: Option<Duration>,
     /// The turbines that it says are retracted, by what all spellings of a name share.
     retracted: BTreeMap<Vec<u8>, Vec<String>>,
 }
 
 impl View {
-    fn new(asked: Duration, answer: Lockouts) -> View {
+    fn new(asked: Duration, answer: Lockouts, proof: Option<Proof>) -> View {
+        let proven = match &answer.for_bridges {
+            Some(it) => it.proof_age_ms.and_then(|ms| asked.checked_sub(Duration::from_millis(ms))),
+            None => proof.filter(|it| it.position <= answer.position).map(|it| it.asked),
+        };
         let mut retracted = BTreeMap::<_, Vec<_>>::new();
         for name in answer.for_bridges.iter().flat_map(|it| &it.retracted) {
             retracted.entry(skeleton(name).collect()).or_default().push(name.clone());
         }
-        View { asked, answer, retracted }
+        View { asked, answer, proven, retracted }
     }
 
     fn is_current(&self) -> bool {
@@ -141,12 +153,13 @@ impl View {
 
     pub fn sight(&self, turbine: &str) -> Sight {
         let alike = self.retracted.get(&Vec::from_iter(skeleton(turbine)));
-        let is_retracted = alike.into_iter().flatten().any(|it| is_same_name(it, turbine));
-        let proof_age = self.answer.for_bridges.as_ref().and_then(|it| it.proof_age_ms);
+        // A node of 0.2.0 does not say, and then only a lockout can show that the bar is gone.
+        let is_retracted = self.answer.for_bridges.is_none()
+            || alike.into_iter().flatten().any(|it| is_same_name(it, turbine));
         Sight {
             position: self.answer.position,
             is_current: self.is_current(),
-            proven: proof_age.and_then(|ms| self.asked.checked_sub(Duration::from_millis(ms))),
+            proven: self.proven,
             bar: Bar::of(is_retracted, self.lockouts_on(turbine).iter().map(|it| self.locked(it))),
             lockout: self.lockout_on(turbine).map(|it| self.locked(it)),
         }
@@ -211,6 +224,7 @@ pub struct Watch {
 #[derive(Default)]
 struct Known {
     view: Option<Arc<View>>,
+    proof: Option<Proof>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
     retracted: BTreeMap<String, Option<Duration>>,
 }
@@ -225,14 +239,21 @@ impl Watch {
 
     fn follow(&self, node: &Client) -> Result<Infallible> {
         loop {
-            let asked = uptime();
+            let (asked, proof) = (uptime(), self.known().proof);
             let answer = node.get("/v1/lockouts?stale=true&registered=true")?;
             let mut known = self.known();
-            known.view = Some(Arc::new(View::new(asked, answer)));
+            known.view = Some(Arc::new(View::new(asked, answer, proof)));
             known.retracted.retain(|_, saved| saved.is_none_or(|at| at >= asked));
             drop(known);
             thread::sleep(LOOK_EVERY);
         }
+    }
+
+    pub(super) fn prove(&self, node: &Client) -> Result<(), ClientError> {
+        let asked = uptime();
+        let Lockouts { position, .. } = node.get("/v1/lockouts")?;
+        self.known().proof = Some(Proof { asked, position });
+        Ok(())
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -254,7 +275,7 @@ impl Watch {
     }
 
     pub fn fleet_isolation(&self) -> FleetIsolation {
-        let Known { view, retracted } = &*self.known();
+        let Known { view, retracted, .. } = &*self.known();
         let Some(View { answer, .. }) = view.as_deref().filter(|it| it.is_current()) else {
             return FleetIsolation::default();
         };
