@@ -17,8 +17,6 @@ use crate::bridge::{Change, Writer};
 
 /// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
 const QUIET: Duration = Duration::from_secs(2);
-/// Messages that wait for the node for longer than this are a queue too.
-const HELD_UP_MAX: Duration = Duration::from_secs(30);
 const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
 
 /// A broker that crashed has gone back in its count, and the next number can't be known until a
@@ -27,9 +25,6 @@ const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
 ///
 /// No broker says whether it has lost messages, so each connection is a new session. A plant that
 /// subscribes to the probes learns when to say everything again.
-///
-/// A queue is a session of its own, which ends with it: its readings may be old, or overtaken by some that
-/// were lost.
 pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
@@ -56,14 +51,11 @@ pub fn save_messages(
     laps.reconnect();
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     let mut burst = 0;
-    // The message that will end the queue, and whether any reading has come before it.
-    let (mut queue_end, mut has_queued) = (is_probing.then_some(probe), false);
     loop {
         let messages = session.messages(QUIET);
         laps.hear_answers(&session);
         let messages = messages?;
-        let is_quiet = messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET);
-        if is_quiet {
+        if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
             saved.end_queue();
             // A queue that was full has dropped the first, and the number of the next shows that.
             if !is_probed && last_batch.is_some() && !std::mem::replace(&mut has_probed_again, true)
@@ -82,30 +74,20 @@ pub fn save_messages(
             Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
         let news = due.iter().filter(|(verdict, it)| *verdict == Verdict::New && it.id != 0);
         laps.pass(news.map(|(_, message)| message.id));
-        let is_end =
-            |it: &Message| queue_end.is_some_and(|end| it.payload().is_ok_and(|it| it == end));
-        let end = due.iter().position(|(_, it)| is_end(it));
-        let mut live = due.split_off(end.unwrap_or(queue_end.map_or(0, |_| due.len())));
-        for part in [&mut due, &mut live] {
-            part.retain(|(_, message)| !message.topic.starts_with(&own));
-        }
+        due.retain(|(_, message)| !message.topic.starts_with(&own));
         is_probed |= messages.iter().any(|it| it.payload().is_ok_and(|it| it == probe));
         *probes |= is_probed;
         saved.note_ahead();
-        let began = Instant::now();
-        save(writer, map, &due, &mut doubts);
-        has_queued |= !due.is_empty();
-        if queue_end.take_if(|_| end.is_some() || is_quiet && has_queued).is_some()
-            && std::mem::take(&mut has_queued)
-        {
-            writer.begin_session();
+        for run in due.chunk_by(|one, next| one.0 == next.0) {
+            if run[0].0 == Verdict::New {
+                doubts = Doubts::default();
+            }
+            writer.apply(run.iter().flat_map(|&(verdict, message)| {
+                changes(writer, map, message, (verdict == Verdict::InDoubt).then_some(&mut doubts))
+            }));
         }
-        save(writer, map, &live, &mut doubts);
-        writer.apply([]);
-        if is_probed && began.elapsed() > HELD_UP_MAX {
-            let end = queue_end.insert(rand::random());
-            session.requests.publish(&count, end.to_vec(), Delivery::AtLeastOnce)?;
-            has_queued = true;
+        if due.is_empty() {
+            writer.apply([]);
         }
         saved.note();
         session.acknowledge(&messages)?;
@@ -120,17 +102,6 @@ pub fn save_messages(
             laps.publish(broker, &session)?;
         }
         last_batch = messages.first().map(|_| Instant::now()).or(last_batch);
-    }
-}
-
-fn save(writer: &Writer, map: &[Mapping], due: &[(Verdict, &Message)], doubts: &mut Doubts) {
-    for run in due.chunk_by(|one, next| one.0 == next.0) {
-        if run[0].0 == Verdict::New {
-            *doubts = Doubts::default();
-        }
-        writer.apply(run.iter().flat_map(|&(verdict, message)| {
-            changes(writer, map, message, (verdict == Verdict::InDoubt).then_some(&mut *doubts))
-        }));
     }
 }
 
