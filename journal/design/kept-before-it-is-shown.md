@@ -14,6 +14,17 @@ No cure could change how a batch applies, since a node of 0.2.0 must come to the
 | Flush before showing only while the node is not live | A node is live for 25 s into a cut. |
 | **A read has what it shows flushed, and waits** | Chosen. Only readers pay, and a read of one member's keys waits only for that member's. |
 
+Measured once on five real processes, in debug builds on a shared machine. Four wrote ten times a second each, and the fifth was read for 20 s:
+
+| Reads a second | Flushes a second, in 0.2.0 and now | Median read, in ms |
+|---|---|---|
+| None | 1.0 and 1.0 | |
+| 1 | 1.0 and 1.0 | 2.4 and 4.0 |
+| 10 | 1.0 and 8.7 | 2.3 and 3.3 |
+
+Each flush a second [writes about 0.35 GB a day](what-wears-the-flash.md). An open stream looks ten times a second. At 480 updates come in only five turns a second, which
+should make that 1.4 GB a day more. That was not measured.
+
 A disk that fails or hangs for 5 s makes a plain read `not_current`. `stale=true` still answers, since an alarm is worth seeing even there.
 `observed_digest` waits for no flush: status must answer at once.
 
