@@ -84,9 +84,13 @@ impl Rules {
                 refusal,
                 TooLate { .. } | NotAMember | NotWithdrawable | NotOwner | SignatureUsed
             );
-            let is_done = |proposal| {
+            let is_done = |proposal: tidewatch_ledger::Proposal| {
+                let is_unmodelled = matches!(
+                    proposal.decision(),
+                    Decision::Enrol { .. } | Decision::EndHold { .. }
+                );
                 let step = step(&Entry { proposal, ..entry.clone() }, false, self.time);
-                step.is_none_or(|it| self.lockouts.is_done(&it))
+                is_unmodelled || step.is_some_and(|it| self.lockouts.is_done(&it))
             };
             let has_cause =
                 has_cause || *refusal == DoneOtherwise && enclosed.open().is_some_and(is_done);

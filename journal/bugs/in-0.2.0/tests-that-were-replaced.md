@@ -31,3 +31,8 @@ Nothing was run, so the edits below are untried. Later changes are not covered.
 | `phone.rs`, `console.py`, membership `changes`, the lab's register | As strict: new wording, and cells that must now be filled. |
 | Other unit tests and planted bugs, `RULES_NEWEST`, the runner of cases | As strict: moved or mechanical. Only the new boarding stories waive the audit's rules. |
 | Other lines added to `on_request.txt` | As strict: all are new cases. Those that need `EARLIER` guard nothing in a plain run. |
+
+## What was put back
+
+The check of `retraction_of_a_pending_lockout` stands again, as the open case of [bar-1](bar-1-refused-though-it-bars.md). `a_platform_that_can_save_nothing_…` asserts at its first deadline too.
+The simulator's model excuses only an enrolment and the end of a hold.

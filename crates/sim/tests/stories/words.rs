@@ -149,6 +149,7 @@ fn a_platform_that_can_save_nothing_orders_its_last_repeat_and_few_of_the_rest()
             assert!(!site.is_safe_at(PLATFORM), "its platform calls it safe");
             site.fleet.run(seconds(1))?;
         }
+        assert!((0..4).all(|host| site.retraction_at(host) > Some(position)));
         site.fleet.run(seconds(30))?;
         let last = site.fleet.audit().position();
         assert!(

@@ -79,7 +79,10 @@ impl Record {
 fn explained(refusal: &Refusal, decision: &Decision) -> String {
     match (refusal, decision) {
         (Refusal::NoSuchLockout, Decision::Retraction(Retracted::Lockout(_))) => {
-            format!("{refusal}, so it barred no turbine. Say it again by the turbine's name")
+            format!(
+                "{refusal}, so it barred no turbine, though it will bar a lockout with that id which comes \
+                 later. Say it again by the turbine's name"
+            )
         }
         _ => refusal.to_string(),
     }
