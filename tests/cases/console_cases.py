@@ -185,8 +185,12 @@ class SmallPhone(Phone):
         self.evaluate("window.close = () => (window.isDone = true)")
         self.tap("#agree")
         yield
+        if console in self.get("/window/handles"):
+            self.close_tab()
+            self.post("/window", {"handle": console})
+
+    def close_tab(self):
         request(self.address, "DELETE", f"/session{self.session}/window")
-        self.post("/window", {"handle": console})
 
     def sign(self, person, claims=None):
         with self.signing(person, claims=claims):
@@ -240,6 +244,10 @@ def a_signature_after_a_reload(site):
     phone.begin("More about T4", "Not isolated T4")
     phone.sign("ada")
     phone.says("#outcome", "Final")
+    phone.tap("#dismiss")
+    phone.begin("More about T4", "Not isolated T4")
+    with phone.signing("ada", meanwhile=phone.close_tab):
+        phone.says("body", "NOT sent", never="TypeError")
 
 
 def the_checker_says_only_what_it_checked(site):
@@ -260,7 +268,7 @@ def the_checker_says_only_what_it_checked(site):
         phone.tap("#check")
         phone.says("#outcome", words, never)
 
-    verdict(code, "s ago Only the fleet's signature was checked")
+    verdict(code, " ago Only the fleet's signature was checked")
     bytes_ = base64.b32decode((digits := code.split(":")[1]) + "=" * (-len(digits) % 8))
     verdict("TIDEWATCH-PERMIT:" + base64.b32encode(bytes_ + b"more").decode().rstrip("="), "damaged")
     verdict(f"{code} {earlier}", "more than one")
@@ -491,6 +499,9 @@ def a_trend_shows_its_doubts(site):
     phone.check(f"expected quality and unit in {rows[0]}", lambda: doubted == 5 * ["rpm"], limit=1)
     site.write(reading(0, 10, "good"))
     phone.says("#trend-note", "41 readings")
+    site.kill("p001")
+    phone.fill("#trend-span", "600")
+    phone.says("#trend-note", "The node does not answer")
 
 
 def a_short_outage_is_a_short_gap(site):
@@ -576,6 +587,17 @@ def a_draft_can_end(site):
     phone.check("expected it to expire", lambda: "Expired" in phone.text("#outcome"), "#outcome")
 
 
+def a_handover_at_a_node_whose_clock_is_ahead(site):
+    phone = site.open()
+    site.run("lockout T1 @sam")
+    phone.rewrite("status", "answer.json().then(it => Response.json({ ...it, time: new Date(Date.now() + 3.6e6) }))")
+    site.command("handover T1 sue @sam --wait 0")
+    phone.says("#drafts", "That is the lockout of T1")
+    phone.press("Read and sign")
+    phone.sign("sue")
+    phone.says("#outcome", "Final")
+
+
 CASES = [
     a_persons_word_stands_until_a_supervisor_lifts_it,
     a_signature_after_a_reload,
@@ -593,6 +615,7 @@ CASES = [
     a_short_outage_is_a_short_gap,
     names_are_found_and_forms_are_true,
     a_draft_can_end,
+    a_handover_at_a_node_whose_clock_is_ahead,
 ]
 
 if __name__ == "__main__":

@@ -6,6 +6,6 @@
 
 **Cause.** The guard covered one button, fields had no range, and the node's sentences were shown as they came.
 
-**Fix.** *End this draft*, one guard for all buttons, ranges, names after ids, "two controllers", and a link from the permit to the checker. The report did not say where its TypeError showed. Two places that could show one are mended, and have no test: signing with the console closed, and a trend whose node is gone.
+**Fix.** *End this draft*, one guard for all buttons, ranges, names after ids, "two controllers", and a link from the permit to the checker. The report did not say where its TypeError showed. Signing with the console closed showed one, and now says NOT sent.
 
-**Test.** `a_draft_can_end`, `names_are_found_and_forms_are_true` and `an_open_permit_follows_its_lockout`, in `tests/cases/console_cases.py`.
+**Test.** `a_draft_can_end`, `a_signature_after_a_reload`, `names_are_found_and_forms_are_true` and `an_open_permit_follows_its_lockout`, in `tests/cases/console_cases.py`.

@@ -5,8 +5,8 @@ import { withdraw } from "./forms.js";
 import { complaint, post, read } from "./node.js";
 import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
 import { Declined, signDraft, signDraftHere } from "./passkeys.js";
-import { forget, leaveToDialog, note } from "./requests.js";
-import { LEASE_MS, hasExpired, isOverdue, trust, view } from "./view.js";
+import { forget, keyOfDraft, leaveToDialog, note } from "./requests.js";
+import { LEASE_MS, hasExpired, isOverdue, moment, msSince, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { allOf, headline } from "./words.js";
 
@@ -147,7 +147,7 @@ export function showCaution({ current, state }) {
 
 /** Opens a draft that someone else began, for the next to sign. */
 export function join(draft) {
-  const self = Object.assign(open([]), { words: headline(draft), key: `draft ${draft.id}`, isRetraction: retracts(draft) });
+  const self = Object.assign(open([]), { words: headline(draft), key: keyOfDraft(draft.id), isRetraction: retracts(draft) });
   setText("question", draft.kind === "handover" ? self.words : "Read, then sign");
   setText("dismiss", "Close");
   byId("dismiss").focus();
@@ -194,7 +194,7 @@ function tellUnsaved(self, { message }) {
 
 /** Shows what is to be signed, until the last signer has done so here or on a phone of their own. */
 async function gather(self, draft) {
-  const { key, words, isRetraction } = self;
+  const [{ key, words, isRetraction }, began] = [self, moment()];
   let [isGone, isOutOfTouch, isSignatureInDoubt] = [false, false, false];
   /** Those begun here that have not failed. */
   let signings = 0;
@@ -277,10 +277,13 @@ async function gather(self, draft) {
       if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
     const isInformed = !isForOthers || shown !== null;
-    if (isOpen() && !isRetraction && !isOutOfTouch && !isSignatureInDoubt && hasExpired(draft)) {
+    if (isOpen() && !isRetraction && !isOutOfTouch && !isSignatureInDoubt && hasExpired(draft, msSince(began))) {
       self.offer();
       self.tell(...EXPIRED);
-    } else if (isInformed && !self.work && isOpen()) offerSigning();
+    } else if (isInformed && !self.work && isOpen()) {
+      if (!isOutOfTouch) tellNeeds();
+      offerSigning();
+    }
     await pause();
     await read(`drafts/${draft.id}`, {}, LEASE_MS).then(take, miss);
   }

@@ -3,7 +3,7 @@
 import { button, byId, element, setText, showList, showRows } from "./dom.js";
 import * as forms from "./forms.js";
 import { join, propose } from "./propose.js";
-import { hasExpired, view } from "./view.js";
+import { now, view } from "./view.js";
 import { allOf, count, headline } from "./words.js";
 
 const ACTIONS = {
@@ -15,8 +15,10 @@ const ACTIONS = {
   "Remove a name": forms.removeRow,
 };
 
-export function showRegister() {
-  const [register, drafts] = [view.register, view.drafts.filter((draft) => !hasExpired(draft))];
+export function showRegister({ state }) {
+  const { register } = view;
+  // A node that answers leaves out those that have expired.
+  const drafts = view.drafts.filter(({ expires_at }) => state !== "lost" || now() <= Date.parse(expires_at));
   byId("register-panel").hidden = !register;
   byId("drafts-panel").hidden = drafts.length === 0;
   if (!register) return;

@@ -55,6 +55,9 @@ export function forget(key) {
   store();
 }
 
+/** @param {string} id */
+export const keyOfDraft = (id) => [...notes].find(([, { draft }]) => draft === id)?.[0] ?? `draft ${id}`;
+
 /** @param {typeof keyInDialog} which */
 export const leaveToDialog = (which) => void (keyInDialog = which);
 

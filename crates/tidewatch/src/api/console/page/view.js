@@ -76,8 +76,14 @@ export async function refreshOrder() {
 /** Expiry bounds the agreed time, so a grant caught in a fleet-wide stall can arrive after it. */
 export const isOverdue = ({ status, expires_at }) => status === "final" && now() > Date.parse(expires_at);
 
-/** Whether a draft is past signing, as far as the node's clock can be trusted. */
-export const hasExpired = (draft) => !view.status.clock_alarm && now() > Date.parse(draft.expires_at);
+/**
+ * A draft is dated by the fleet's time, which the node's clock may be ahead of. So the clock alone does not settle it.
+ * One that is signed must have left the node's list, and one that is not must be as old as its life.
+ */
+export function hasExpired({ id, expires_at, signed_by, request }, ageMs = 0) {
+  const end = Date.parse(expires_at);
+  return now() > end && (signed_by.length > 0 ? view.drafts.every((it) => it.id !== id) : ageMs > end - request.consent.at);
+}
 
 /** Whether this token asked for it, at this node. */
 export const isOurs = (record) => record.author === view.status.name && record.operator === view.who.name;
