@@ -524,6 +524,7 @@ def names_are_found_and_forms_are_true(site):
     site.run("lockout T1 @sam")
     phone.press("Release T1")
     site.run("dispatch T1 C3 @sam")
+    phone.shows("#lockouts", "Crew C3")
     phone.says("#caution", "may be started", never="No crew is recorded")
     phone.begin()
     phone.says("#outcome", "(crew C3 on T1)")

@@ -81,11 +81,16 @@ impl Phone {
         passkeys
     }
 
-    /// Aims and presses in one step, since rows come and go. Nothing may cover the button.
     #[track_caller]
     fn tap(&self, label: &str) {
+        self.press(&format!("button[aria-label^='{label}']"));
+    }
+
+    /// Aims and presses in one step, since rows and alarms come and go. Nothing may cover the button.
+    #[track_caller]
+    fn press(&self, selector: &str) {
         let press = format!(
-            "[...document.querySelectorAll(\"button[aria-label^='{label}']\")].some(it => {{
+            "[...document.querySelectorAll({selector:?})].some(it => {{
                 it.scrollIntoView({{ block: 'center' }});
                 const {{ x, y, width, height }} = it.getBoundingClientRect();
                 const isOnTop = document.elementFromPoint(x + width / 2, y + height / 2) === it;
@@ -93,7 +98,7 @@ impl Phone {
                 return isOnTop;
             }})"
         );
-        until(&format!("a button for {label}"), || self.page.evaluate(&press) == true);
+        until(&format!("{selector} to take a touch"), || self.page.evaluate(&press) == true);
         self.fits();
     }
 
@@ -122,7 +127,7 @@ impl Phone {
     #[track_caller]
     fn ends(&self, outcome: &str) {
         self.page.shows("#outcome", outcome);
-        self.page.click("#dismiss");
+        self.press("#dismiss");
     }
 
     #[track_caller]
@@ -199,11 +204,11 @@ fn a_working_day_with_passkeys_on_a_phone() {
     // Lock out. An unknown name is refused, and so is a technician's signature.
     deck.page.fill("#turbine", "T24");
     deck.page.shows("#verdict", "Not in the register");
-    deck.page.click("#lock-out");
+    deck.press("#lock-out");
     deck.page.click("#confirm");
     deck.ends("The nearest are");
     deck.page.fill("#turbine", "t-42");
-    deck.page.click("#lock-out");
+    deck.press("#lock-out");
     deck.page.fill("#reason", "gearbox");
     deck.reads("Lock out T042.");
     deck.sign(ada);
@@ -241,7 +246,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     let checked =
         output_of(&mut command(&fleet, P001, "permit verify scanned --genesis genesis.json"));
     assert!(checked.contains("T042 was locked out, and safe for crew C3"), "{checked}");
-    deck.page.click("#permit-close");
+    deck.press("#permit-close");
 
     deck.tap("More about T042");
     deck.tap("Relieve T042");
@@ -265,7 +270,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.shows("#lockouts", "Locks on: bo");
     desk.tap("More about T042");
     desk.tap("Override T042");
-    desk.page.click("#remove-0");
+    desk.press("#remove-0");
     desk.choose("to", "cy");
     desk.page.fill("#reason", "seen ashore");
     desk.reads("Take OFF the locks of bo.");
@@ -297,7 +302,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.shows("#lockouts", "No turbine is locked out");
 
     // The audit.
-    desk.page.click("#open-record");
+    desk.press("#open-record");
     desk.page.fill("#record [name=turbine]", "t42");
     desk.page.fill("#record [name=person]", "bo");
     desk.page.click("#record-search");
@@ -331,7 +336,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
 
     // A release that a stall holds up is withdrawn.
     desk.page.fill("#turbine", "T099");
-    desk.page.click("#lock-out");
+    desk.press("#lock-out");
     desk.agree("Lock out T099.", sam);
     fleet.kill(V002);
     desk.page.shows("#alarms", "This node is cut off");
@@ -479,7 +484,7 @@ fn a_dead_turbine_is_boarded_on_peoples_word_until_anyone_takes_that_back() {
     let whose = "on the word of sue, countersigned by cat";
     deck.tap("Permit T042");
     deck.page.shows("#permit", whose);
-    deck.page.click("#permit-close");
+    deck.press("#permit-close");
     let permit: Value = fleet.client(P002).get("/v1/lockouts/T042/permit").unwrap();
     let (page, code) = (&desk.page, &permit["code"]);
     until("the phone to know the roster", || {

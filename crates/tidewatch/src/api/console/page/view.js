@@ -79,6 +79,7 @@ export const isOverdue = ({ status, expires_at }) => status === "final" && now()
 /**
  * A draft is dated by the fleet's time, which the node's clock may be ahead of. So the clock alone does not settle it.
  * One that is signed must have left the node's list, and one that is not must be as old as its life.
+ * @param {any} draft
  */
 export function hasExpired({ id, expires_at, signed_by, request }, ageMs = 0) {
   const end = Date.parse(expires_at);
