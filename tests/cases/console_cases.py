@@ -163,15 +163,18 @@ class SmallPhone(Phone):
         self.shows("#node-name", "p001")
 
     @contextlib.contextmanager
-    def signing(self, person, meanwhile=lambda: None, claims=None):
+    def signing(self, person, meanwhile=None, claims=None):
         """Signs what the dialog shows, and stays on the signing page for the block."""
         self.shows("#confirm", "Sign with passkey")
         console, before = self.get("/window"), set(self.get("/window/handles"))
         self.tap("#confirm")
         (page,) = until("the signing page", lambda: set(self.get("/window/handles")) - before)
-        meanwhile()
         self.post("/window", {"handle": page})
         self.shows("#agree", "Sign")
+        if meanwhile:
+            self.post("/window", {"handle": console})
+            meanwhile()
+            self.post("/window", {"handle": page})
         self.devtools("WebAuthn.enable")
         able = dict.fromkeys(["hasResidentKey", "hasUserVerification", "isUserVerified"], True)
         options = {"protocol": "ctap2", "transport": "internal", **able}
