@@ -1,0 +1,10 @@
+# watches-8. A bridge that restarts forgets that a turbine has a plant
+
+**Found by** an independent tester of the watches and the bar.
+
+**How it showed.** T044 is in `plants`. Its plant speaks and then dies, and its bridge, which has no `--turbine`, is restarted. After one word by
+hand, the next lockout is safe with no word. With no restart it is `unknown`. 0.2.0 has no such setting.
+
+**Cause.** `Topic::plant_since` is only in memory. Without it the bridge reports the broker's `quiet_s`, which the node can't tell from a plant's.
+
+**Open.** Shown by `watches_cases.restarted_bridge_forgets_that_there_is_a_plant`.
