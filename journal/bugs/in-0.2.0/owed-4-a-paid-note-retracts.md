@@ -1,0 +1,11 @@
+# owed-4: a note that was paid retracts at the next start
+
+**Found by** an independent tester of the way of a NOT isolated.
+
+**How it showed.** The OPC UA bridge was stopped cleanly beside a running turbine, whose retraction was final. The turbine was isolated, locked out, called isolated by its operator and boarded. When the bridge started it retracted and raised `not_isolated`, though the variable had been true since before the lockout. The guide keeps a `false` only until the node has it.
+
+**Cause.** `Speaker::needs_note` keeps a running plant's note for its repeats, and no stop settles them. A start hears any note as a new `false`, of whatever age.
+
+**Open.**
+
+**Case.** `owed_cases.opcua_bridge_retracts_what_was_paid`.

@@ -1,0 +1,11 @@
+# owed-7: a `false` that was heeded raises `unheeded`
+
+**Found by** an independent tester of the way of a NOT isolated.
+
+**How it showed.** A plant said `false` at `isolated/T042/state` while its platform was cut off. T042 was retracted, and yet other nodes raised `unheeded` and asked for it to be said again.
+
+**Cause.** `Isolations::hear` retracts the turbine that the topic mentions, and also proposes `T042/state` as a stranger. A node that is not live sends that on, and the order refuses it as `unknown_turbine`.
+
+**Open.**
+
+**Case.** `owed_cases.heeded_false_is_called_unheeded`.
