@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use tidewatch_sim::boarding::Act::*;
-use tidewatch_sim::boarding::{Act, Change, Shape, Site, Source, Story};
+use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Shape, Site, Source, Story};
 
 const STORIES: u64 = 200;
 
@@ -30,12 +30,14 @@ fn a_story_replays_exactly() {
 }
 
 fn with_no_register(acts: &[(u64, Act)]) {
-    let sites = vec![Site { source: Source::Mqtt, needs_word: false, is_declared: false }];
-    let story =
-        Story { seed: 1, shape: Shape::Three, has_register: false, sites, acts: acts.into() };
-    let told = story.tell();
-    if let Some(breach) = told.breach {
-        panic!("{}\n{breach}", told.lines.join("\n"));
+    for source in [Source::Mqtt, Source::OpcUa] {
+        let sites = vec![Site { source, needs_word: false, is_declared: false }];
+        let story =
+            Story { seed: 1, shape: Shape::Three, has_register: false, sites, acts: acts.into() };
+        let told = story.tell();
+        if let Some(breach) = told.breach {
+            panic!("{}\n{breach}", told.lines.join("\n"));
+        }
     }
 }
 
@@ -57,17 +59,26 @@ fn a_node_that_starts_again_still_misses_a_dark_platform() {
 }
 
 #[test]
-#[should_panic(expected = "host 1 calls 0 safe, but its platform was last heard")] // A limit: docs/limits.md
 fn so_does_one_that_has_lost_its_disk() {
     with_no_register(&[(40, Cut(0)), (1, LoseDisk(1)), (1, NextJob(0, Change::Unchanged, 0))]);
 }
 
 #[test]
-#[should_panic(expected = "host 0 calls 0 safe, but its plant was last heard")] // A limit: docs/limits.md
 fn a_platform_that_has_lost_its_disk_still_misses_a_plant_that_is_not_declared() {
     with_no_register(&[
         (40, BridgeDies(0)),
         (1, LoseDisk(0)),
         (1, NextJob(0, Change::Unchanged, 0)),
     ]);
+}
+
+#[test]
+fn so_does_one_whose_full_disk_never_saved_its_bridge() {
+    with_no_register(&[(0, FillDisk(0)), (20, BridgeDies(0)), (18, FreeDisk(0))]);
+}
+
+#[test]
+fn a_word_at_another_node_answers_a_false_that_was_repeated() {
+    let word = Give(0, 1, Giver::Operator, 0, Fate::Left);
+    with_no_register(&[(20, PlantRuns(0, 2)), (20, PlantIsolates(0)), (2, word)]);
 }

@@ -192,6 +192,7 @@ impl Node {
             roster: self.latest_roster(),
             linked: self.mesh.responsive(),
             well_linked,
+            informed: self.mesh.informed(),
             signers: self.signers(now, state),
             is_live: state == State::Live,
             is_behind: self.is_behind(),

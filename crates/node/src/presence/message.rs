@@ -31,24 +31,27 @@ impl From<Hash> for Tag {
 }
 
 impl Tag {
-    const CLAIM: u8 = 0xc1;
+    const CLAIM: [u8; 2] = [0xc1, 0xa1];
+    /// Stands for the claims that a sign has no room for.
+    pub(super) const FURTHER_CLAIMS: Tag = Tag([Tag::CLAIM[0], Tag::CLAIM[1], 0, 0, 0, 0, 0, 0]);
 
     /// With no register, a member claims by this a turbine whose plant it listens to. No one form is
     /// shared by just the spellings of one name. So it begins with what they all have, and ends with its own.
     pub(super) fn of_turbine(name: &str) -> Tag {
-        let [a, b, c, d, ..] = Hash::of("claimed turbines", &Vec::from_iter(skeleton(name))).0;
-        let [e, f, g, ..] = Hash::of("claimed turbine", &canonical(name)).0;
-        Tag([Tag::CLAIM, a, b, c, d, e, f, g])
+        let [a, b] = Tag::CLAIM;
+        let [c, d, e, ..] = Hash::of("claimed turbines", &Vec::from_iter(skeleton(name))).0;
+        let [f, g, h, ..] = Hash::of("claimed turbine", &canonical(name)).0;
+        Tag([a, b, c, d, e, f, g, h])
     }
 
     pub(super) fn may_be_a_claim(self) -> bool {
-        self.0[0] == Tag::CLAIM
+        self.0.starts_with(&Tag::CLAIM)
     }
 
     /// The claims that could be of the same turbine.
     pub(super) fn alike(self) -> RangeInclusive<Tag> {
-        let [mark, a, b, c, d, ..] = self.0;
-        let ending = |it| Tag([mark, a, b, c, d, it, it, it]);
+        let [a, b, c, d, e, ..] = self.0;
+        let ending = |it| Tag([a, b, c, d, e, it, it, it]);
         ending(0)..=ending(u8::MAX)
     }
 }

@@ -71,6 +71,8 @@ const WANTS: Pace = Pace { every: Duration::from_secs(1), burst: 1 };
 const LEAN_WANTS: Pace = Pace { every: Duration::from_secs(3), ..WANTS };
 const WANTS_OF_A_NEIGHBOUR: Pace = Pace { burst: 4, ..WANTS };
 const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
+/// So many signs of this length fit one message.
+const SHOWN_WORDS_MAX: usize = 256;
 /// Two hops on a slow link. A sign that is later than this is asked for.
 const DELAY_MAX: Duration = Duration::from_secs(2);
 
@@ -86,6 +88,8 @@ pub(crate) struct World<'a> {
     pub linked: &'a MemberSet,
     /// and those of them that are not lean, unless all are.
     pub well_linked: MemberSet,
+    /// Those who may be told what only members may hear.
+    pub informed: MemberSet,
     /// Those who are seen to sign rounds now.
     pub signers: MemberSet,
     pub is_live: bool,
@@ -185,7 +189,24 @@ impl Presence {
         self.contacts.note(now, heard.union(&unsure));
         let wanted = self.note_silences(world).union(&self.duties.vessels.difference(&heard));
         self.ask_for_missing(world, wanted, rng, &mut out);
+        self.show_claims(world, &mut out);
         out
+    }
+
+    /// A newcomer's own come first, and then those whose authors have been silent longest.
+    fn show_claims(&mut self, world: &World, out: &mut Vec<Output>) {
+        let newcomers = self.signs.claims.newcomers.intersection(world.linked);
+        for peer in newcomers.intersection(&world.informed).iter() {
+            self.signs.claims.newcomers.remove(peer);
+            let mut signs = Vec::from_iter(self.signs.claims.signs().filter(|it| {
+                world.ledger.register().is_none()
+                    && it.body.author != world.me
+                    && it.body.words.len() <= SHOWN_WORDS_MAX
+            }));
+            signs.sort_by_key(|it| (it.body.author != peer, self.signs.came_at(it.body.author)));
+            let signs = Vec::from_iter(signs.into_iter().take(SIGNS_IN_AN_ANSWER_MAX).cloned());
+            out.extend((!signs.is_empty()).then_some(Output::Answer(peer, Message::Signs(signs))));
+        }
     }
 
     /// None if nothing rests on a sign from this node.
@@ -199,7 +220,9 @@ impl Presence {
         if is_unseen && is_watched_as_a_vessel(world, &self.duties, world.me) {
             return Some(VESSEL_SIGNS_EVERY);
         }
-        let must_correct = self.signer.said_list_is_outdated() || self.signer.said_a_doubt();
+        let must_correct = self.signer.said_list_is_outdated()
+            || self.signer.said_a_doubt()
+            || world.ledger.register().is_none() && self.signs.claims.has_ever_claimed(world.me);
         let has_values = || is_missed && !self.watches.sessions(world.now).is_empty();
         let has_news = is_list_outdated || must_correct || self.listing.is_telling(world.now);
         (!self.words.is_empty() || has_news || has_values())
@@ -213,6 +236,7 @@ impl Presence {
         let list_written = self.listing.written;
         let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
         let sign = self.signer.sign(world, say, rng, out);
+        sign.iter().for_each(|it| self.signs.claims.note_own(it));
         out.extend(sign.map(|it| Output::Spread(world.me, it)));
     }
 
@@ -283,18 +307,21 @@ impl Presence {
         }
     }
 
-    /// Says whether it is sound.
+    /// Says whether it is sound, and another's.
     fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign) -> bool {
         let Body { author, beacons, words, .. } = &sign.body;
-        let is_sound = *author != world.me
+        let is_own = *author == world.me;
+        let is_sound = (!is_own || words.iter().any(|it| self.is_forgotten_claim(it.0)))
             && beacons.len() <= LENDERS_MAX + 1
             && words.len() <= WORDS_MAX
             && self.spend(world.now, Spending::Checks(from), CHECKS_OF_A_NEIGHBOUR)
             && sign.verify(world.crypto, world.roster);
-        if is_sound {
-            self.signs.take(world.now, from, sign.clone());
+        match is_sound {
+            true if is_own => self.signs.claims.replace(sign),
+            true => self.signs.take(world.now, from, sign.clone()),
+            false => {}
         }
-        is_sound
+        is_sound && !is_own
     }
 
     fn draw(&mut self) -> ChaCha8Rng {

@@ -51,12 +51,13 @@ impl Signs {
     pub fn take(&mut self, came_at: Duration, from: MemberId, sign: Sign) {
         let author = sign.body.author;
         let Some(date) = self.beacons.date(&sign.body.beacons) else {
+            self.claims.recall(&sign);
             self.early.insert((from, author), (sign, came_at));
             return;
         };
         let rank = (date.head, sign.body.serial);
         if self.held.get(&author).is_none_or(|it| rank > (it.date.head, it.sign.body.serial)) {
-            self.claims.replace(author, sign.body.words.iter().map(|it| it.0));
+            self.claims.replace(&sign);
             self.held.insert(author, Held { sign, date, came_at });
         }
     }

@@ -64,6 +64,8 @@ pub(crate) struct Watches {
     reviewed_at: Option<(u64, bool)>,
     /// Since the last changes were taken, they have learnt what an older record would wrongly deny.
     has_new_doubt: bool,
+    /// The fleet had no register at the last review.
+    is_a_trial: bool,
 }
 
 /// Every change goes through here, so none goes unsaved.
@@ -215,10 +217,10 @@ impl Watches {
             if let Some(age) = line.not_isolated.filter(|&age| age < FALSE_COUNTS_FOR) {
                 let known = self.falses.get(&self.kept.own(&line.turbine)).map(|it| it.0);
                 if known < Some(report.made_after.saturating_sub(age + ROUNDING)) {
-                    self.hear_not_isolated(
-                        &line.turbine,
-                        Some((now + ROUNDING).saturating_sub(age)),
-                    );
+                    // Its bridge owes it. With no register it may be a repeat that is never ordered, and the
+                    // word that answers it another member's.
+                    let why = if self.is_a_trial { Ended::Unheard } else { Ended::Retracted };
+                    self.hear_false(&line.turbine, Some((now + ROUNDING).saturating_sub(age)), why);
                 }
             }
             let listener = Listener { bridge: report.bridge.clone(), turbine: line.turbine };
@@ -237,10 +239,14 @@ impl Watches {
 
     /// `by_plant` is when its plant said it, unless a person did. A plant goes on saying it.
     pub fn hear_not_isolated(&mut self, turbine: &str, by_plant: Option<Duration>) {
+        self.hear_false(turbine, by_plant, Ended::Retracted);
+    }
+
+    fn hear_false(&mut self, turbine: &str, by_plant: Option<Duration>, why: Ended) {
         if turbine.len() > TURBINE_BYTES_MAX || turbine == ANY_TURBINE {
             return;
         }
-        let keys = self.end(turbine, Ended::Retracted);
+        let keys = self.end(turbine, why);
         for key in keys.into_iter().filter(|it| it.pending.is_none()) {
             let known = self.falses.get(&key).map(|it| it.0);
             self.falses.extend(by_plant.map(|at| (key, (at.max(known.unwrap_or(at)), false))));
@@ -350,6 +356,14 @@ impl Watches {
         claimed.map(|(key, _)| key.turbine.clone()).collect()
     }
 
+    /// The turbines that this disk has a record of.
+    pub fn recorded(&self) -> impl Iterator<Item = &String> {
+        let has_record = |it: &Watch| !it.is_lost() && it.ended != Some(Ended::Unrecorded);
+        let all =
+            self.kept.all.iter().filter(move |(key, it)| key.pending.is_none() && has_record(it));
+        all.map(|(key, _)| &key.turbine)
+    }
+
     pub fn has(&self, turbine: &str) -> bool {
         self.kept.alike(turbine).next().is_some()
     }
@@ -365,6 +379,7 @@ impl Watches {
         if std::mem::replace(&mut self.reviewed_at, at) == at && self.kept.changed.is_empty() {
             return;
         }
+        self.is_a_trial = ledger.register().is_none();
         self.make_room(now, ledger, me);
         let before =
             std::mem::replace(&mut self.rows, rows_of(ledger, me).map(String::from).collect());

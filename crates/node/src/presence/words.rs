@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp};
-use tidewatch_ledger::Lockout;
+use tidewatch_ledger::{Lockout, is_same_name};
 
 use super::duties::{Duty, platform_of, rests_on_a_platform};
 use super::message::{Doubt, Tag};
@@ -22,7 +22,7 @@ use super::{DELAY_MAX, Presence, World, source_interval};
 pub(super) const WORDS_MAX: usize = 2048;
 /// A sign may list lockouts that have yet to be final here.
 const WORDS_AHEAD_MAX: usize = 16;
-/// Of turbines with no lockout. Any others are claimed once they have one.
+/// Of turbines with no lockout. One further claim stands for all the others, and so for any name.
 const IDLE_CLAIMS_MAX: usize = 12;
 
 const RETRACTING: Said = Said::Doubt(Doubt::Retracting);
@@ -44,6 +44,7 @@ impl Presence {
         let claimed = if ledger.register().is_none() { watches.claimed() } else { Vec::new() };
         let (busy, idle): (Vec<_>, Vec<_>) =
             claimed.iter().partition(|it| ledger.lockout_on(it).is_some());
+        let has_further = idle.len() > IDLE_CLAIMS_MAX;
         let busy = busy.into_iter().filter_map(|it| ledger.lockout_on(it));
         let claims = (busy.map(|it| (Some(it.id), &it.turbine)))
             .chain(idle.into_iter().take(IDLE_CLAIMS_MAX).map(|it| (None, it)))
@@ -55,7 +56,8 @@ impl Presence {
 
         // A member that is out can take nothing back, so it stands by nothing.
         let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
-        let mut words = BTreeMap::new();
+        let mut words =
+            BTreeMap::from_iter((has_further && most > 0).then_some((Tag::FURTHER_CLAIMS, Ok(0))));
         for (tag, lockout, turbine, needs_a_word) in duties.chain(listed).chain(claims) {
             let is_pending = lockout.is_some_and(|id| retracted.contains(&id));
             let quiet = match needs_a_word {
@@ -68,7 +70,35 @@ impl Presence {
                 |it: Duration| it.as_millis().div_ceil(1000).try_into().unwrap_or(u8::MAX);
             words.insert(tag, quiet.map(seconds));
         }
+        let forgotten = self.forgotten_claims(world, &claimed).into_iter();
+        for tag in forgotten.take(most.saturating_sub(words.len())) {
+            words.entry(tag).or_insert(Err(Doubt::DiskLost));
+        }
         self.words = words.into_iter().collect();
+    }
+
+    pub(super) fn is_forgotten_claim(&self, tag: Tag) -> bool {
+        tag.may_be_a_claim() && self.words.binary_search_by_key(&tag, |it| it.0).is_err()
+    }
+
+    /// What this member once claimed, and this disk knows nothing of. It goes on claiming each, and every
+    /// lockout that could be of it, until a bridge names that turbine or it has had a word here.
+    fn forgotten_claims(&self, world: &World, claimed: &[String]) -> BTreeSet<Tag> {
+        let mut tags = BTreeSet::from_iter(self.signs.claims.of(world.me));
+        if tags.is_empty() || world.ledger.register().is_some() {
+            return BTreeSet::new();
+        }
+        let known = Vec::from_iter(claimed.iter().chain(self.watches.recorded()));
+        known.iter().for_each(|it| _ = tags.remove(&Tag::of_turbine(it)));
+        tags.retain(|it| *it != Tag::FURTHER_CLAIMS || claimed.is_empty());
+        let locked = world.ledger.lockouts().map(|it| &it.turbine).take_while(|_| !tags.is_empty());
+        let alike = locked.filter(|it| {
+            tags.contains(&Tag::FURTHER_CLAIMS)
+                || tags.range(Tag::of_turbine(it).alike()).next().is_some()
+        });
+        let unknown = alike.filter(|name| !known.iter().any(|it| is_same_name(it, name)));
+        let idle = tags.iter().copied().take(IDLE_CLAIMS_MAX);
+        unknown.map(|it| Tag::of_turbine(it)).chain(idle).collect()
     }
 
     /// A longer sign is not passed on.
@@ -93,7 +123,10 @@ impl Presence {
         if may_be_claimed && world.ledger.register().is_none() && rests_on_a_platform(lockout) {
             let tag = Tag::of_turbine(&lockout.turbine);
             let own = self.words.binary_search_by_key(&tag, |it| it.0).map(|_| (tag, world.me));
-            let claims = self.signs.claims.like(tag).chain(own);
+            let is_bridged = lockout.isolation.as_ref().is_some_and(|it| it.source.is_some());
+            let further = self.signs.claims.like(Tag::FURTHER_CLAIMS).filter(|_| !is_bridged);
+            let claims =
+                self.signs.claims.like(tag).chain(further).filter(|it| it.1 != world.me).chain(own);
             let claims =
                 claims.filter(|&(_, by)| Some(by) != platform && world.roster.active(by).is_some());
             // One that is heard claims a lockout by that one's own spelling, if it is of its turbine.

@@ -168,7 +168,8 @@ impl Case<'_> {
 
     fn bars(&self, denial: &Denial, sources: &[usize]) -> bool {
         let grant = denial.id.and_then(|id| self.truth.granted.get(&id));
-        let is_at_a_source = sources.contains(&denial.host) && self.is_old(denial.heard_at);
+        let is_at_a_source =
+            sources.contains(&denial.host) && denial.told_at.is_some_and(|at| self.is_old(at));
         let is_due = match (grant, denial.node_forgot.filter(|_| !denial.is_with_a_bridge)) {
             (Some(grant), _) => self.is_old(grant.at) || self.answer.asked_at > Some(grant.at),
             _ if denial.is_void => false,

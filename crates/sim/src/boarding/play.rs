@@ -376,6 +376,8 @@ impl Play<'_> {
             }
             Act::SlowDisk(host) => nodes.fleet.hosts[host].disk_lag = SLOW_FLUSH,
             Act::NewNodeKey(host) if self.rotation.is_none() => {
+                // A disk that was never used is then taken for a new machine's.
+                self.needs_a_person |= nodes.fleet.hosts[host].back_up().records.len() <= 1;
                 let (_, stewards) = self.rotation.insert((host, Stewards::default()));
                 let (act, via) =
                     (stewards.rotation(host, SecretKey::from_seed([7; 32])), nodes.count() - 1);

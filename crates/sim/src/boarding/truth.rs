@@ -87,6 +87,8 @@ pub struct Denial {
     pub since: Duration,
     pub said_at: Duration,
     pub heard_at: Duration,
+    /// When its node had it. A plant's waits for its bridge to be let in.
+    pub told_at: Option<Duration>,
     /// The proposal that carries it.
     pub id: Option<Hash>,
     /// When its node lost all that it had of it. That matters only until it is granted, like the next two.
@@ -135,6 +137,7 @@ impl Denial {
             since: now,
             said_at: now,
             heard_at: now,
+            told_at: by.map(|_| now),
             id: None,
             node_forgot: None,
             is_with_a_bridge: by.is_none(),
@@ -259,6 +262,7 @@ impl Record {
     }
 
     pub fn bridge_reports(&mut self, now: Duration, host: usize, is_connected: bool) {
+        self.denials.iter_mut().for_each(|it| _ = it.told_at.get_or_insert(now));
         let ear = &mut self.ears[host];
         ear.bridge.hear(now);
         if is_connected {
