@@ -15,6 +15,7 @@ The first two were seen by reading, and mended before they were played. The thir
 
 **Fix.** `presence/claims.rs`. A claim begins with what all spellings share, and a dark claimant is missed for any lockout that could be of its turbine.
 Readers keep the signs that have claims, and show them to each new neighbour. A platform that is shown its own, and has no record of that turbine, goes on claiming it as `disk_lost`.
+At first a shown sign also passed for a sign of life at a node that had just started, which then believed a dead member's values. Seed 2015 of `no_value_is_good_on_silence_under_drawn_faults` showed that.
 
 **Tests.** Five in `sim/tests/boarding.rs`, from `a_dark_platforms_turbine_is_unknown_under_every_spelling` on.
 

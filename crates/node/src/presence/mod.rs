@@ -263,7 +263,10 @@ impl Presence {
             Message::Sign(sign) => self.take_pushed(world, from, sign, &mut out),
             Message::Signs(signs) => {
                 for sign in signs.into_iter().take(SIGNS_IN_AN_ANSWER_MAX) {
-                    self.take_sign(world, from, &sign);
+                    // Only a live node asks. So this one is shown for its claims, and may be of any age.
+                    let is_shown =
+                        !world.is_live && sign.body.words.iter().any(|it| it.0.may_be_a_claim());
+                    self.take_sign(world, from, &sign, is_shown);
                 }
             }
             Message::WantSigns(_) | Message::WantBeacon
@@ -295,7 +298,7 @@ impl Presence {
     fn take_pushed(&mut self, world: &World, from: MemberId, sign: Sign, out: &mut Vec<Output>) {
         let (Body { author, is_remote, .. }, is_held) =
             (sign.body.clone(), self.signs.holds(&sign));
-        let is_new = !is_held && self.take_sign(world, from, &sign);
+        let is_new = !is_held && self.take_sign(world, from, &sign, false);
         out.extend((is_new && self.signs.holds(&sign)).then(|| Output::Heard(sign.clone())));
         // The author's own copy is the one that is passed on, so another that came first must not hide it.
         if (is_held || is_new)
@@ -308,7 +311,7 @@ impl Presence {
     }
 
     /// Says whether it is sound, and another's.
-    fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign) -> bool {
+    fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign, is_shown: bool) -> bool {
         let Body { author, beacons, words, .. } = &sign.body;
         let is_own = *author == world.me;
         let is_sound = (!is_own || words.iter().any(|it| self.is_forgotten_claim(it.0)))
@@ -318,6 +321,7 @@ impl Presence {
             && sign.verify(world.crypto, world.roster);
         match is_sound {
             true if is_own => self.signs.claims.replace(sign),
+            true if is_shown => self.signs.claims.recall(sign),
             true => self.signs.take(world.now, from, sign.clone()),
             false => {}
         }
