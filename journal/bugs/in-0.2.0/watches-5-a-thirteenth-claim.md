@@ -1,10 +1,13 @@
-# watches-5. A bridge's thirteenth turbine is not claimed
+# watches-5. With no register, a bridge's thirteenth turbine was not claimed
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of the watches.
 
-**How it showed.** With no register, a bridge names 13 turbines and its node goes dark. The last is then locked out, and is safe while its plant says
-NOT isolated. 0.2.0 has it too.
+**How it showed.** Its platform went dark, the turbine was then locked out, and other nodes called it safe.
 
-**Cause.** A sign has `IDLE_CLAIMS_MAX` claims at most, and does not say that it left any out.
+**Cause.** A sign claims twelve turbines that have no lockout, and said nothing of the rest.
 
-**Open.** Shown by `watches_cases.thirteenth_turbine_is_not_claimed`.
+**Fix.** One further claim stands for all the rest, and so for any name. Longer signs would have let a liar's be relayed too.
+
+**Test.** `thirteenth_turbine_is_not_claimed`.
+
+**Cost.** In a trial fleet, while such a platform is dark, every lockout that has no plant's word is unknown.

@@ -7,4 +7,6 @@ once there, and elsewhere at that node's next sign. In this story 0.2.0 never sa
 
 **Cause.** Claims come only from the disk's watches, and readers take a sign that lacks one for its end.
 
-**Open.** Shown by `watches_cases.lost_disk_forgets_its_claim`.
+**Fix.** That of [oracle-1](oracle-1-a-trial-fleet-forgets-a-claim.md), which is the same fault.
+
+**Test.** `watches_cases.lost_disk_forgets_its_claim`.

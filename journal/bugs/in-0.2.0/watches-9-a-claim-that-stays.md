@@ -1,10 +1,13 @@
-# watches-9. A node that missed the end of a claim keeps it
+# watches-9. With no register, a node that missed the end of a claim kept it for good
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of the watches, before any release.
 
-**How it showed.** With no register, a word by hand retires a bridge while p003 is cut off. At the next lockout p003 alone says `platform_silent` of a
-live node, raises an alarm and gives no permit. It is new since 0.2.0.
+**How it showed.** It said `platform_silent` of a live node, and raised the alarm.
 
-**Cause.** A held sign's claims count however old it is, and a member with nothing to list makes no further sign.
+**Cause.** A claim stands until its author's next sign, and a node with nothing to say made none.
 
-**Open.** Shown by `watches_cases.node_that_missed_the_end_of_a_claim_keeps_it`.
+**Fix.** A member of a trial fleet that has ever made a claim goes on signing, across starts too.
+
+**Test.** `node_that_missed_the_end_of_a_claim_keeps_it`.
+
+**Cost.** One short sign every few seconds from such a member.
