@@ -64,7 +64,7 @@ impl Word {
 )]
 pub async fn isolation(
     State(api): State<Api>,
-    _: Reporter,
+    reporter: Result<Reporter, Problem>,
     Extension(Bearer { name, role }): Extension<Bearer>,
     Path(turbine): Path<String>,
     uri: Uri,
@@ -74,6 +74,9 @@ pub async fn isolation(
     let query = Query::<Vec<(String, String)>>::try_from_uri(&uri).map(|it| it.0);
     let named = query.unwrap_or_default().into_iter().find(|(key, _)| key == "turbine");
     let (turbine, word) = (named.map_or(turbine, |it| it.1), Word::read(&body));
+    if word.isolated || role != Role::Person {
+        reporter?;
+    }
     // A bridge with an operator's token is still a bridge, though its connection be null.
     let is_a_bridges =
         || serde_json::from_slice(&body).is_ok_and(|it: Value| it.get("connection").is_some());

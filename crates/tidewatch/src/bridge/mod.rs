@@ -52,7 +52,8 @@ pub fn wait_for(node: &Client, will_write: bool) -> Result<Status> {
         }
     };
     let Identity { role, .. } = node.get("/v1/whoami")?;
-    ensure!(!will_write || role != Role::Viewer, "this needs a token that may write telemetry");
+    let may_write = matches!(role, Role::Telemetry | Role::Operator);
+    ensure!(!will_write || may_write, "this needs a token that may write telemetry");
     Ok(status)
 }
 

@@ -100,7 +100,20 @@ impl Sheet {
         for row in self.heading.iter().chain(&self.rows) {
             self.rule_out_open_quote::<T>(row).with_context(|| place(row))?;
         }
+        let titles = &self.heading[..self.heading.len() - 1];
+        if let Some(row) = titles.iter().find(|row| self.could_be_a_row::<T>(row)) {
+            bail!(
+                "{} looks like a row, and is above the names of the columns. Move it below, or delete it",
+                place(row)
+            );
+        }
         self.rows.iter().map(|row| self.parse(row).with_context(|| place(row))).collect()
+    }
+
+    /// As after a sort that took in the header. Any title would pass for a name alone.
+    fn could_be_a_row<T: DeserializeOwned>(&self, title: &StringRecord) -> bool {
+        title.iter().filter(|cell| !cell.trim().is_empty()).count() > 1
+            && self.parse::<T>(title).is_ok()
     }
 
     /// A quote that is left open takes the rows after it into one cell, which may be ignored.
