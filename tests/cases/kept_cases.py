@@ -46,7 +46,11 @@ def row(site, table, name):
 
 
 def half_signed_override(site, node):
-    return re.search(r"tidewatch sign (\w+)", site.command(*OVERRIDE, *keys("cat"), node=node)[1])[1]
+    until("Bo's lock", lambda: site.get("/v1/lockouts/T043", node)["lockout"]["locks"])
+    printed = site.command(*OVERRIDE, *keys("cat"), node=node)[1]
+    if not (draft := re.search(r"tidewatch sign (\w+)", printed)):
+        raise Unplayable(printed)
+    return draft[1]
 
 
 @on_a_site
@@ -72,7 +76,8 @@ def blank_crew_at_a_node_that_is_cut_off(site, trigger):
         cut("-d", f"{site.block}.4"), cut("-s", f"{site.block}.4")
     change(site, "move", {"people.csv": "name,full_name,role,crew\nada,Ada,technician,C4\n"})
     until("the move", lambda: row(site, "people", "ada")["crew"] == "C4")
-    time.sleep(2)
+    if not trigger:
+        until("p004 to have it", lambda: site.call("GET", "/v1/lockouts", node="p004")[0] == 200)
     promotion = {"people.csv": "name,full_name,role\nada,Ada,supervisor\n"}
     code, _ = change(site, "promotion", promotion, "--wait", 2, node="p004")
     if trigger:
