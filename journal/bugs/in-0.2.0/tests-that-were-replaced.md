@@ -14,7 +14,7 @@ Nothing was run, so the edits below are untried. Later changes are not covered.
 | observed `stories` | Doubtful: a folder put back as a copy now always knows it. | Play the seeds also without the `else if is_copy` arm. |
 | `presence/bridges.rs`, unit tests | WEAKER: two have no full heir in `watches/tests.rs`. | Port `a_word_by_hand_counts_before_a_lost_disk_has_caught_up` and `a_report_that_is_too_large_changes_nothing` (too many sessions). |
 | sim `rules.rs`, withdrawals | WEAKER: `DoneOtherwise` is excused for every decision that the model has no step for. | `step.is_some_and` for `step.is_none_or`. Excuse only `Enrol` and `EndHold`, by name. |
-| planted `bridge_takes_an_old_word_for_a_new_lockout` | WEAKER: the test with a real bridge need no longer catch it. | Add `only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout` to `caught_by` again. |
+| planted `bridge_takes_an_old_word_for_a_new_lockout` | WEAKER: the test with a real bridge need no longer catch it. | Add `only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout` to `caught_by` again. Done, and its plant now repeats that word. The planted run was not repeated. |
 | `on_request.txt` | Doubtful: `clients_cases.withdrawal_is_final_though_the_lock_is_off` and `stress_cases.old_reading_on_a_failed_disk` are left out as races, but are not in `open.txt`, so should always hold. | Delete those two lines. |
 
 ## The rest

@@ -484,6 +484,11 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
     bridge.prints("subscribed");
     thread::sleep(Duration::from_secs(1));
     say(id, true);
+    // It must come from a living plant too, so that only its lockout speaks against it.
+    for _ in 0..3 {
+        plant.publish("isolated/T1", &json!({"lockout": id, "isolated": true}).to_string());
+        thread::sleep(Duration::from_secs(3));
+    }
     // Each count shows that the bridge has listened again, so by the second it has judged the word.
     for count in [1, 2] {
         plant.publish("isolated/T2", "true");
