@@ -11,8 +11,11 @@ pub fn may_be_false(payload: &[u8]) -> bool {
     // Without their NULs, UTF-16 and UTF-32 have the same letters.
     let bytes = Vec::from_iter(payload.iter().filter(|it| **it != 0).map(u8::to_ascii_lowercase));
     let is_binary = bytes.iter().any(|it| it.is_ascii_control() && !it.is_ascii_whitespace());
-    // How CBOR and MessagePack end "isolated": false.
-    let is_packed = bytes.windows(4).any(|it| matches!(it, b"ted\xf4" | b"ted\xc2"));
+    // How CBOR and MessagePack begin, and how they end "isolated": false.
+    let is_packed = matches!(bytes[..], [0x80..0xfe, ..])
+        && !bytes.starts_with(b"\xef\xbb\xbf")
+        && str::from_utf8(&bytes).is_err()
+        || bytes.windows(4).any(|it| matches!(it, b"ted\xf4" | b"ted\xc2"));
     let text = String::from_utf8_lossy(&bytes);
     let parts = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '.');
     let words =

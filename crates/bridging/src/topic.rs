@@ -109,6 +109,9 @@ impl Topic {
                 let named = live.filter(|it| (it.id, it.retraction) == (lockout, after));
                 let by_name = self.date_by_name(now, message, named.and_then(|it| it.named_at));
                 let date = self.date_by_beat(now, message).or(by_name);
+                if let Some(beat) = self.beat.as_mut().filter(|_| !is_retained) {
+                    beat.is_live |= by_name.is_some() && by_name == probed;
+                }
                 let date = date.filter(|&it| now < it + WORD_LIFE);
                 self.counted = date.map(|_| (said, now)).or(self.counted);
                 let heard = date.map(|said_after| Heard::True { lockout, after, said_after });

@@ -20,6 +20,9 @@ use crate::trust;
 /// How many messages the broker is asked to send ahead of their acknowledgements.
 pub const IN_FLIGHT_MAX: usize = 256;
 
+/// Brokers send at least so many at once, unless they are set not to.
+const WINDOW_MIN: usize = 10;
+
 /// Sending an acknowledgement must never block, since the thread that sends it on may itself be
 /// waiting to hand over a message. Mosquitto sends a whole backlog whatever it was asked, so there
 /// is room for one for each packet id, and to spare.
@@ -134,7 +137,14 @@ impl Broker {
                 }
             }
         });
-        let session = Session { requests, packets, answers: Cell::new(0), _in_use: in_use };
+        let session = Session {
+            requests,
+            packets,
+            answers: Cell::new(0),
+            is_subscribed: Cell::new(false),
+            queued: Cell::new(0),
+            _in_use: in_use,
+        };
         ensure!(matches!(session.next()?, Packet::Welcome), "the broker sent no welcome");
         Ok(session)
     }
@@ -158,6 +168,9 @@ pub struct Message {
     pub is_retained: bool,
     /// The broker says that it has sent it before.
     pub is_resent: bool,
+    /// It came before the subscription was granted, or behind a queue that may have been longer than the
+    /// broker sends at once.
+    pub may_be_queued: bool,
     /// Zero for one that takes no acknowledgement.
     pub id: u16,
 }
@@ -165,7 +178,7 @@ pub struct Message {
 impl Message {
     pub fn new(topic: String, payload: Bytes, is_retained: bool, id: u16) -> Message {
         let payload = (payload.len() <= PAYLOAD_BYTES_MAX).then_some(payload);
-        Message { topic, payload, is_retained, is_resent: false, id }
+        Message { topic, payload, is_retained, is_resent: false, may_be_queued: false, id }
     }
 
     pub fn resent(self, is_resent: bool) -> Message {
@@ -200,6 +213,9 @@ pub struct Session {
     pub requests: Box<dyn Requests>,
     packets: Receiver<Result<Packet>>,
     answers: Cell<usize>,
+    is_subscribed: Cell<bool>,
+    /// How many messages came before that.
+    queued: Cell<usize>,
     _in_use: Arc<()>,
 }
 
@@ -229,9 +245,16 @@ impl Session {
         let mut messages = Vec::new();
         for packet in [first].into_iter().chain(self.packets.try_iter()).take(IN_FLIGHT_MAX) {
             match packet {
-                Ok(Packet::Message(message)) => messages.push(message),
+                Ok(Packet::Message(message)) => {
+                    let is_early = !self.is_subscribed.get();
+                    self.queued.update(|it| it + usize::from(is_early));
+                    let may_be_queued =
+                        message.id != 0 && (is_early || self.queued.get() >= WINDOW_MIN);
+                    messages.push(Message { may_be_queued, ..message });
+                }
                 Ok(Packet::Subscribed { at_least_once }) => {
                     ensure!(at_least_once, "the broker does not grant every subscription at QoS 1");
+                    self.is_subscribed.set(true);
                     tracing::info!("subscribed");
                 }
                 Ok(Packet::Published { .. }) => self.answers.update(|it| it + 1),

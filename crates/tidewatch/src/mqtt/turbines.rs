@@ -239,10 +239,12 @@ impl<'a> Isolations<'a> {
 
     fn hear(&mut self, message: &Message, prefix: &str, view: Option<&View>) -> Result<()> {
         let named = message.topic.strip_prefix(prefix).unwrap_or_default();
-        let (is_retained, probed) = (message.is_retained, self.probes.published_after);
-        let message_of = |said| bridging::Message { said, is_retained, probed };
         let read = words::read(message.payload().ok(), jiff::Timestamp::now());
         let is_false = matches!(read, Ok(Said::False));
+        // A `false` from the queue is never taken for an old one.
+        let is_retained = message.is_retained && !(is_false && message.may_be_queued);
+        let probed = self.probes.published_after;
+        let message_of = |said| bridging::Message { said, is_retained, probed };
         let mut meant = self.ours.meant_by(named);
         if meant.is_empty() && !view.is_some_and(|it| it.is_registered(named)) {
             let said = if is_false { Said::False } else { Said::Aside };

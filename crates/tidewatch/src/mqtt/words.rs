@@ -96,6 +96,9 @@ mod tests {
             b"\xa1\x68isolated\xf4",
             b"\x81\xa8isolated\xc2",
             b"\x1f\x8b\x08",
+            b"\x81\xa8isolated\0",
+            b"\xa1\x65value\xf4",
+            b"\xc2",
             &wide,
         ];
         for payload in payloads {
