@@ -22,8 +22,9 @@ pub fn may_be_false(payload: &[u8]) -> bool {
         Vec::from_iter(parts.map(|it| it.trim_end_matches('.')).filter(|it| !it.is_empty()));
     let after = |at: usize| words.get(at.wrapping_sub(1)).copied();
     let is_its_name = |word: &str| word.contains("isolat");
-    let says_true =
-        (0..words.len()).any(|at| words[at] == "true" && after(at).is_some_and(is_its_name));
+    let says =
+        |it| (0..words.len()).any(|at| words[at] == it && after(at).is_some_and(is_its_name));
+    let (says_true, says_null) = (says("true"), says("null"));
     let says_false = |(at, word): (usize, &&str)| {
         let is_false = FALSE.contains(word) || word.parse::<f64>().is_ok_and(|it| it == 0.0);
         match after(at) {
@@ -33,7 +34,7 @@ pub fn may_be_false(payload: &[u8]) -> bool {
             Some("not" | "de" | "un") => is_its_name(word),
             Some(name) if is_its_name(name) => is_false,
             Some(name) if says_true || OF_THE_LINK.contains(&name) => false,
-            Some(name) if !VALUE.contains(&name) => *word == "false",
+            Some(name) if says_null && !VALUE.contains(&name) => *word == "false",
             _ => is_false,
         }
     };

@@ -47,8 +47,10 @@ pub fn read(payload: Option<&[u8]>, now: jiff::Timestamp) -> Result<Said> {
         ensure!(is_now, "its `timestamp` is not within {} s of now", WORD_LIFE.as_secs());
         return Ok(Said::True { lockout, after });
     }
-    // A controller that is switched off reads as false. But to OPC UA, 0 is good.
-    let is_bad = quality.is_some_and(|it| *it != 0 && payload::quality(it) == Quality::Bad);
+    // A controller that is switched off reads as false. But to some makers, 0 to 3 are good.
+    let is_bad = quality.is_some_and(|it| {
+        it.as_u64().is_none_or(|code| code > 3) && payload::quality(it) == Quality::Bad
+    });
     ensure!(!is_bad, "its `quality` is bad");
     if !may_be_false(payload) {
         exact?;
