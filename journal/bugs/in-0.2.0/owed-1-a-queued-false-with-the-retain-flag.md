@@ -6,6 +6,6 @@
 
 **Cause.** `subscribe_as_published` keeps the flag on queued messages. `Topic::hear` takes a flagged message before the first probe for the subscription's retained one, unless another follows. So it is an `OldFalse`, which the next `true` cancels.
 
-**Open.**
+**Fix.** A flagged `false` is live if it comes before the subscription is granted, or if ten messages did. A broker that is set to send fewer at once, or that grants before it sends its queue, can still hide one. The whole cure is to fetch what is retained only behind the queue.
 
 **Case.** `owed_cases.queued_false_with_the_retain_flag`.

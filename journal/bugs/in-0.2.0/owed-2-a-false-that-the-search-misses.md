@@ -6,6 +6,6 @@
 
 **Cause.** `may_be_false` drops NULs before it looks for control bytes, and takes no byte above 127 for binary. In text, `0` and `off` count only first, or straight after a name that it knows.
 
-**Open.**
+**Fix.** What begins with a high byte and is not UTF-8 is binary. A 0, `no` or `off` counts anywhere, unless `isolated` is `true` or null. So a will that has one retracts.
 
 **Case.** `owed_cases.packed_false_with_no_control_byte`, `owed_cases.false_that_does_not_follow_its_name`.

@@ -6,6 +6,6 @@
 
 **Cause.** `words::read` drops a `false` of bad quality, and reads 1 to 63 as OPC Classic's bad codes, as the guide allows. It excepts 0 as ambiguous, but not 1.
 
-**Open.**
+**Fix.** A quality of 0 to 3 does not silence a `false`.
 
 **Case.** `owed_cases.false_with_a_quality_of_1`.

@@ -6,6 +6,6 @@
 
 **Cause.** `date_by_beat` takes words under 50 ms apart for a backlog for 60 s, and `date_by_name` covers only the first 50 s.
 
-**Open.**
+**Fix.** An unretained word within 20 s of what it names shows that its beat is live. Later, or after a gap, so fast a plant still waits a minute.
 
 **Case.** `owed_cases.plant_that_speaks_in_every_cycle`.
