@@ -6,6 +6,6 @@
 
 **Cause.** `Sheet::read` takes every line above the header for a title, even one that parses as a whole row.
 
-**Open.**
+**Fix.** A sheet is refused if a line above its header has several cells and could be read as a row.
 
 **Test.** `kept_cases.rows_that_were_sorted_above_the_header`.

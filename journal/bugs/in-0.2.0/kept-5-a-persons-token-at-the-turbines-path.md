@@ -6,6 +6,6 @@
 
 **Cause.** The handler in `api/isolation.rs` still takes `Reporter`, which lacks the new role.
 
-**Open.**
+**Fix.** That route takes a `false` from a `person` token.
 
 **Test.** `kept_cases.person_says_not_isolated_at_the_turbines_path`.

@@ -6,6 +6,6 @@
 
 **Cause.** `bridge/mod.rs` refuses only `Role::Viewer`.
 
-**Open.**
+**Fix.** A bridge that will write starts only on a `telemetry` or an `operator` token.
 
 **Test.** `kept_cases.bridge_with_a_persons_token`.
