@@ -4,6 +4,7 @@ All go into one build, each behind an environment variable. A test counts only i
 build with no bug turned on. Exits 0 if every bug was caught by every test named for it.
 
 With --search, the simulator's adversary is set on each bug instead, and must find it by itself.
+With --stories, so must the drawn stories of `boarding`.
 """
 
 import argparse
@@ -116,6 +117,24 @@ def search(bugs, seed, plans):
     return missed
 
 
+def tell_stories(program, bugs, seed, count):
+    """Gives the bugs that no story found. A story counts only if it holds with no bug turned on."""
+
+    def play(bug, *arguments):
+        environment = os.environ | {"TIDEWATCH_PLANTED": bug}
+        ran = subprocess.run([program, *arguments, "--shrink=0"], env=environment, capture_output=True, text=True)
+        return sorted((int(at), why) for at, why in re.findall(r"^seed (\d+): (.*)", ran.stdout, re.MULTILINE))
+
+    missed = []
+    for bug in bugs:
+        breaches = play(bug, str(seed), f"--count={count}", "--breaches=1")
+        found = next((f"seed {at}: {why}" for at, why in breaches if not play("", str(at))), None)
+        print(f"{'caught' if found else 'MISSED':12} {bug}: {found or ''}", flush=True)
+        if not found:
+            missed.append(bug)
+    return missed
+
+
 def check_anchors(bugs):
     sources = b"".join(text for name, text in planted(bugs).items() if name.endswith(".rs")).decode()
     words = set(re.findall(r"\w+", sources))
@@ -128,6 +147,7 @@ def main():
     parser.add_argument("bugs", nargs="*", help="only these, though tests are built with all")
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--search", type=int, metavar="PLANS", help="how many the adversary may play against each")
+    parser.add_argument("--stories", type=int, help="how many `boarding` may play against each")
     parser.add_argument("--seed", type=int, default=0, help="of that search")
     parser.add_argument("--anchors", action="store_true", help="only check that each bug's code and tests are there")
     options = parser.parse_args()
@@ -138,6 +158,12 @@ def main():
         mirror(planted({name: bugs[name] for name in options.bugs or bugs}))
         missed = search(options.bugs or bugs, options.seed, options.search)
         sys.exit(f"the adversary missed: {', '.join(missed)}" if missed else 0)
+    if options.stories is not None:
+        names = options.bugs or [name for name, bug in bugs.items() if "drawn_stories_hold" in bug["caught_by"]]
+        mirror(planted({name: bugs[name] for name in names}))
+        cargo("build", "--profile=swarm", "--package=tidewatch-sim", "--bin=boarding")
+        missed = tell_stories(TARGET / "swarm/boarding", names, options.seed, options.stories)
+        sys.exit(f"the stories missed: {', '.join(missed)}" if missed else 0)
     mirror(planted(bugs))
     tests = build()
     pairs = [(bug, test) for bug in options.bugs or bugs for test in bugs[bug]["caught_by"]]

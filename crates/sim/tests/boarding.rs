@@ -5,11 +5,14 @@ use tidewatch_sim::boarding::Act::*;
 use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Shape, Site, Source, Story};
 
 const STORIES: u64 = 200;
+/// Each is the first to find one of the planted bugs.
+const FURTHER: &[u64] = &[282, 354, 654, 713, 993, 1622];
 
 #[test]
 fn drawn_stories_hold() {
-    let outcomes: Vec<_> = (0..STORIES).into_par_iter().map(|it| Story::drawn(it).play()).collect();
-    for (seed, outcome) in (0..).zip(&outcomes) {
+    let seeds = Vec::from_iter((0..STORIES).chain(FURTHER.iter().copied()));
+    let outcomes: Vec<_> = seeds.par_iter().map(|&it| Story::drawn(it).play()).collect();
+    for (seed, outcome) in seeds.into_iter().zip(&outcomes) {
         if let Some(breach) = &outcome.breach {
             let short = Story::drawn(seed).shrunk(breach.rule).written();
             panic!("seed {seed}: {breach}\n{short}\n`boarding {seed}` tells it");
