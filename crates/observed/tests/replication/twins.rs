@@ -17,22 +17,24 @@ fn link(network: &mut Network, holder: &[usize]) {
     }
 }
 
-fn start_the_backup(network: &mut Network) {
+/// An image of a whole disk has the very folder, so that is not `seen` to be a copy.
+fn start_the_backup(network: &mut Network, is_seen: bool) {
     network.twins.insert(TWIN, 0);
-    network.copied_starts.insert(TWIN, network.nodes[0].starts.len());
+    network.copied_starts.extend(is_seen.then_some((TWIN, network.nodes[0].starts.len())));
     let backup = Disk { is_copy: true, ..network.nodes[0].disk.clone() };
     network.restart_with(TWIN, backup, network.nodes[0].starts.clone());
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, is_seen: bool) {
     let mut network = Network::new(PEERS.end, Crypto::simulated(Hash::ZERO), seed);
     let (mut rng, mut holder) = (ChaCha8Rng::seed_from_u64(seed), [0; 4]);
     link(&mut network, &holder);
     network.write(0, &[set("p001/r", 0), add("p001/n", 1)]);
     network.run(5.0);
-    start_the_backup(&mut network);
+    start_the_backup(&mut network, is_seen);
 
-    let (turns, fickleness) = (rng.random_range(1..12), rng.random_range(0.0..0.6));
+    let fewest = if is_seen { 1 } else { 2 };
+    let (turns, fickleness) = (rng.random_range(fewest..12), rng.random_range(0.0..0.6));
     for turn in 1..=turns {
         for machine in if rng.random() { [0, TWIN] } else { [TWIN, 0] } {
             holder.iter_mut().for_each(|it| *it ^= usize::from(rng.random_bool(fickleness)));
@@ -66,7 +68,17 @@ fn play(seed: u64) {
 
 #[test]
 fn twins_that_take_each_others_links_leave_both_values_in_doubt_until_one_stops() {
-    let failed = seeds(0..100).filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err());
+    play_all(true);
+}
+
+#[test]
+fn so_do_twins_whose_folder_is_not_seen_to_be_a_copy() {
+    play_all(false);
+}
+
+fn play_all(is_seen: bool) {
+    let failed =
+        seeds(0..100).filter(|&seed| std::panic::catch_unwind(|| play(seed, is_seen)).is_err());
     assert_eq!(Vec::from_iter(failed), [0; 0]);
 }
 
@@ -94,7 +106,7 @@ fn backup_of_a_dark_original(seconds: f64) -> Network {
     network.write(0, &[set("p001/r", 1), insert("p001/s", "GAS")]);
     network.run(10.0);
     network.link(vec![(0, VESSEL), (TWIN, READER)]);
-    start_the_backup(&mut network);
+    start_the_backup(&mut network, true);
     network.run(seconds);
     network
 }

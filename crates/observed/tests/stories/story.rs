@@ -107,6 +107,7 @@ struct Request {
 pub struct Story {
     rng: ChaCha8Rng,
     is_aloud: bool,
+    sees_copies: bool,
     oracle: Oracle,
     /// Where each of the oracle's writes is in its member's stream.
     places: Vec<Place>,
@@ -124,8 +125,16 @@ pub struct Story {
     serials: BTreeMap<String, u32>,
 }
 
+/// One in which a copy of a folder is put back is told again, with a folder that can see that it is a copy.
 pub fn tell(seed: u64, is_aloud: bool) -> Outcome<Tally> {
-    let mut story = Story::new(seed, is_aloud);
+    let tally = play(Story::new(seed, is_aloud))?;
+    if tally.contains_key("event: restore the folder") {
+        play(Story { sees_copies: true, ..Story::new(seed, is_aloud) })?;
+    }
+    Ok(tally)
+}
+
+fn play(mut story: Story) -> Outcome<Tally> {
     (0..MEMBERS).try_for_each(|member| story.rest(member))?;
     for _ in 0..story.pick(&[15, 30, 60, 90]) {
         story.now_s += 1;
@@ -167,6 +176,7 @@ impl Story {
         Story {
             rng,
             is_aloud,
+            sees_copies: false,
             oracle: Oracle::default(),
             places: Vec::new(),
             tally: Tally::new(),
@@ -523,7 +533,7 @@ impl Story {
         let Some(mut backup) = backups.choose(&mut self.rng).cloned() else { return Ok(()) };
         if fault == Fault::Data {
             backup.folder = machine.folder.clone();
-        } else if is_copy {
+        } else if is_copy && self.sees_copies {
             backup.folder.copied_starts = backup.folder.starts.len();
         }
         let is_unseen = !is_copy && backup.folder.starts.last() == backup.disk.last.as_ref();
