@@ -1,0 +1,9 @@
+# core-2
+
+Found by an independent tester of rounds and keys.
+
+**How it showed.** A new key for the platform through which the rest are linked halts the fleet.
+
+**Cause**, from reading the code of 0.2.0. `node/src/node/deciding.rs:43` hangs up on the old key when the closing head is ordered, before there is a certificate (only a *removal* waits for it). The others' attestations can then not meet, so nobody has a succession to give p1. And `tidewatch/src/run/rotation.rs:61` switches keys only after a fetch from another platform, even if the node's own chain names the key. `keeps_platform` (`ledger/src/membership.rs:294`) counts a platform that is dark. Simulator seed 170109040162 with `--liars false-hint` ends the same way.
+
+**Open.** `core_cases.new_key_for_the_only_platform_that_is_up`, `core_cases.new_key_for_the_platform_that_joins_the_rest`.

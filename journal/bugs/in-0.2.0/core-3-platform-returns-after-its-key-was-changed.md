@@ -1,0 +1,9 @@
+# core-3
+
+Found by an independent tester of rounds and keys.
+
+**How it showed.** A platform that was dark during a change of key can't learn of it from vessels, so a supermajority stays halted.
+
+**Cause**, from reading the code of 0.2.0. Successions are fetched only by the end that dials (`node/src/node/syncing.rs:70`, `tidewatch/src/run/rotation.rs:61`), and nobody dials a vessel. In (b) p2 refuses keys that it does not know (`node/src/node/mod.rs:168`). In (a) the vessels, who are ahead, only *ask* p2 for successions.
+
+**Open.** `core_cases.platform_returns_after_its_key_was_changed`, `core_cases.platform_returns_after_the_vessels_keys_were_changed`.

@@ -1,0 +1,9 @@
+# leads-25
+
+Found by an independent tester of suspected faults.
+
+**How it showed.** After a snapshot is put back, an old repeat of a lockout is granted again.
+
+**Cause**, from reading the code of 0.2.0. `node/src/node/proposing.rs:190` signs `searched: u64::MAX`, so `Repeats::may_have_forgotten` never holds.
+
+**Open.** `leads_cases.old_repeat_is_granted_again_after_a_snapshot`.

@@ -1,0 +1,9 @@
+# leads-27
+
+Found by an independent tester of suspected faults.
+
+**How it showed.** A snapshot that is put back in a stall has an honest member expelled.
+
+**Cause**, from reading the code of 0.2.0. `tidewatch/src/disk/identity.rs` can't see it, so `node/src/node/signing.rs:72` clears it by roll call.
+
+**Open.** `leads_cases.snapshot_in_a_stall_has_an_honest_member_expelled`.

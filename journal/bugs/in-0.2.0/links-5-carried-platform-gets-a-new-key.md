@@ -1,0 +1,10 @@
+# links-5
+
+Found by an independent tester of paths.
+
+**How it showed.** A node takes up its new key only if a fresh socket can dial another platform by the sky, so a carried platform never returns, and a fleet with one public platform halts.
+
+**Cause**, from reading the code of 0.2.0. only a successful `chain::fetch` leads to the switch (`tidewatch/src/run/rotation.rs:45`), even if the node's own chain names the key already.
+That dials only `best_path`, which is never on a LAN (`rotation.rs:67`, `mesh/src/paths/calls.rs:111`), with LANs turned off and from another port (`chain.rs:40,48`), for which no NAT has a hole. It leaves out the `default-route` standby too (`chain.rs:54`). Calls that come in are answered with the old key.
+
+**Open.** `links_cases.carried_platform_gets_a_new_key`, `links_cases.only_public_platform_gets_a_new_key`, `links_cases.platform_on_its_default_route_gets_a_new_key`.

@@ -1,0 +1,10 @@
+# links-6
+
+Found by an independent tester of paths.
+
+**How it showed.** A dark platform is never carried by a vessel whose key is newer than the platform's roster.
+
+**Cause**, from reading the code of 0.2.0. p001 drops the vessel's announcement, which its old roster can't verify (`tidewatch/src/transport/mdns.rs:124`), so it never dials. It ends the vessel's calls as "not a member" (`transport/mod.rs:362`).
+Only its own dial, answered under another key, starts the fetch of successions (`node/src/sync/bootstrap.rs`). By reading, a vessel that was admitted meanwhile fares the same.
+
+**Open.** `links_cases.vessel_with_a_new_key_comes_alongside`.

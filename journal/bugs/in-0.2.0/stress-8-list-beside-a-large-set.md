@@ -1,0 +1,9 @@
+# stress-8
+
+Found by an independent tester of overload and limits.
+
+**How it showed.** `observed list` pads every row to its widest value, and runs out of memory beside one large set.
+
+**Cause**, from reading the code of 0.2.0. cli/print.rs:31 builds the whole padded table.
+
+**Open.** `stress_cases.list_beside_a_large_set`.
