@@ -3,8 +3,8 @@
 //! It has a *link* for each bridge that has listened to the turbine, which says through which
 //! connection. It holds only while every link is borne out by a present report. It has two parts:
 //!
-//! - The *word* is for one lockout. A plant's rests on the connection that brought it. Nothing tells
-//!   which bridge would contradict a word by hand, so that rests on all that report, deaf ones too.
+//! - The *word* is for one lockout. Nothing tells which bridge would contradict it, so it rests on all,
+//!   deaf ones too. A plant's fresh `true` answers their gaps, but not their silence.
 //! - The *lasting* links are for lockouts that need no word. A gap in any of them ends that, until the
 //!   plant says "isolated" through that bridge. Only a word by hand retires a bridge that has gone.
 
@@ -52,7 +52,6 @@ pub(super) enum Ended {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Word {
     lockout: Hash,
-    is_by_hand: bool,
     links: Links,
 }
 
@@ -128,9 +127,9 @@ impl Watch {
         match (self.ended, self.word.as_ref().filter(|it| Some(it.lockout) == lockout)) {
             (Some(Ended::Lost(_) | Ended::Unrecorded), _) => Err(Doubt::DiskLost),
             (Some(Ended::Retracted), _) => Err(Doubt::PlantSilent),
+            _ if self.misses_a_bridge => Err(Doubt::BridgeSilent),
             (_, Some(word)) => vouch(&word.links, reports),
             _ if needs_a_word => Err(Doubt::DiskLost),
-            _ if self.misses_a_bridge => Err(Doubt::BridgeSilent),
             (Some(Ended::Unheard), _) if self.is_reported(reports) => Err(Doubt::PlantSilent),
             (Some(Ended::Unheard), _) => Err(Doubt::BridgeSilent),
             (None, None) => vouch(&self.lasting, reports),
@@ -155,8 +154,9 @@ impl Watch {
         if is_new && is_for_any && self.listeners().any(|it| it.bridge == listener.bridge) {
             return false;
         }
-        let by_hand = self.word.as_mut().filter(|it| it.is_by_hand);
-        by_hand.map(|it| it.links.entry(listener.clone()).or_insert(Link::Deaf));
+        if let Some(word) = &mut self.word {
+            word.links.entry(listener.clone()).or_insert(Link::Deaf);
+        }
         self.lasting.entry(listener.clone()).or_insert(Link::Awaited(now + REPORT_COUNTS_FOR));
         let any = Listener { bridge: listener.bridge.clone(), turbine: ANY_TURBINE.into() };
         for links in self.word.iter_mut().map(|it| &mut it.links).chain([&mut self.lasting]) {
@@ -184,17 +184,40 @@ impl Watch {
         let lasting =
             there().map(|(it, by)| (it, by.connection.map_or(Link::Broken, Link::Through)));
         let links = there().map(|(it, by)| (it, Link::Deaf.follow(Duration::ZERO, by))).collect();
-        let word = Some(Word { lockout, is_by_hand: true, links });
+        let word = Some(Word { lockout, links });
         Watch { ended: None, lasting: lasting.collect(), misses_a_bridge: false, word }
     }
 
     /// The plant has said "isolated" through this connection.
-    pub fn said_by_plant(&self, lockout: Hash, listener: &Listener, connection: u32) -> Watch {
+    pub fn said_by_plant(
+        &self,
+        lockout: Hash,
+        (listener, connection): (&Listener, u32),
+        reports: &impl Reports,
+    ) -> Watch {
         let (mut next, link) = (self.clone(), (listener.clone(), Link::Through(connection)));
         next.ended.take_if(|it| *it <= Ended::Retracted);
-        next.lasting.remove(&Listener { turbine: ANY_TURBINE.into(), ..listener.clone() });
+        next.lasting.retain(|it, _| {
+            it.bridge != listener.bridge || it.turbine != ANY_TURBINE && reports(it).is_some()
+        });
         next.lasting.extend([link.clone()]);
-        Watch { word: Some(Word { lockout, is_by_hand: false, links: [link].into() }), ..next }
+        let afresh = |it: &Listener| match reports(it).and_then(Hearing::heard_through) {
+            Some(connection) => Link::Through(connection),
+            None => {
+                let word = self.word.as_ref().filter(|word| word.lockout == lockout);
+                word.and_then(|word| word.links.get(it).copied()).unwrap_or(Link::Deaf)
+            }
+        };
+        let links = next.listeners().map(|it| (it.clone(), afresh(it))).chain([link]).collect();
+        Watch { word: Some(Word { lockout, links }), ..next }
+    }
+
+    /// A deaf bridge has no connection to show that it has been away.
+    pub fn note_return(&mut self, listener: &Listener) {
+        let link = self.word.as_mut().and_then(|it| it.links.get_mut(listener));
+        if let Some(link @ Link::Deaf) = link {
+            *link = Link::Broken;
+        }
     }
 
     /// Takes the word of a plant that is saying "isolated" for this lockout now.
@@ -206,13 +229,8 @@ impl Watch {
             let hearing = reports(it).filter(|it| it.isolated == Some(lockout))?;
             Some((it.clone(), hearing.heard_through()?))
         };
-        let mut all = Vec::from_iter(self.naming().filter_map(confirms));
-        // The word stays with the one that it rests on.
-        all.sort_by_key(|(it, _)| {
-            self.word.as_ref().is_some_and(|word| word.links.contains_key(it))
-        });
-        for (listener, connection) in all {
-            *self = self.said_by_plant(lockout, &listener, connection);
+        for (listener, connection) in Vec::from_iter(self.naming().filter_map(confirms)) {
+            *self = self.said_by_plant(lockout, (&listener, connection), reports);
         }
     }
 

@@ -190,7 +190,8 @@ impl Watches {
     }
 
     fn miss_unheard_plant(&mut self, key: &Key) {
-        if self.has_a_plant(key) && self.kept.all[key].listeners().next().is_none() {
+        let watch = &self.kept.all[key];
+        if self.has_a_plant(key) && (!watch.has_a_word() || watch.listeners().next().is_none()) {
             self.kept.change(key, |it| it.end(Ended::Unheard));
         }
     }
@@ -207,6 +208,7 @@ impl Watches {
         now: Duration,
         mut report: Report,
     ) -> Result<bool, ReportTooLarge> {
+        let before = self.bridges.turbines_of(now, &report.bridge);
         if !self.bridges.take(now, &report)? {
             return Ok(false);
         }
@@ -226,6 +228,9 @@ impl Watches {
             let listener = Listener { bridge: report.bridge.clone(), turbine: line.turbine };
             let reports = |it: &Listener| self.bridges.hearing(now, it);
             for key in self.kept.touched_by(&listener.turbine) {
+                if !before.contains(&listener.turbine) {
+                    self.kept.change(&key, |it| it.note_return(&listener));
+                }
                 is_new |= self.kept.change(&key, |it| it.follow(now, &listener, &reports));
             }
         }
@@ -310,7 +315,7 @@ impl Watches {
                 else {
                     return;
                 };
-                present.said_by_plant(lockout, listener, connection)
+                present.said_by_plant(lockout, (listener, connection), &reports)
             }
         };
         let key = Key { pending: Some(proposal), ..own };

@@ -198,7 +198,7 @@ fn a_word_by_hand_rests_on_a_deaf_bridge_too() {
 }
 
 #[test]
-fn a_word_that_no_plant_confirms_rests_on_every_bridge() {
+fn a_word_rests_on_every_bridge_whoever_gave_it() {
     for survivor in ["a", "c"] {
         let mut platform = Platform::hearing(Some(7));
         platform.report(survivor, [line("T042", Some(8))]);
@@ -207,7 +207,31 @@ fn a_word_that_no_plant_confirms_rests_on_every_bridge() {
         platform.report(survivor, [line("T042", Some(8))]);
         assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
         platform.report(survivor, [confirming(8, LOCKOUT)]);
-        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None, BRIDGE_SILENT]);
+        platform.say(Some(8));
+        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
+        platform.hear(Some(9));
+        assert_eq!(platform.doubt(), None);
+    }
+}
+
+#[test]
+fn a_deaf_bridge_that_has_been_away_has_had_a_gap() {
+    for (seconds, doubt) in [(9, None), (10, PLANT_SILENT)] {
+        let mut platform = Platform::hearing(None);
+        platform.say(None);
+        platform.now += seconds;
+        platform.hear(Some(7));
+        assert_eq!(platform.doubt(), doubt);
+    }
+}
+
+#[test]
+fn a_plant_that_is_declared_beside_a_bridge_needs_its_first_word() {
+    let mut platform = Platform::hearing(Some(7));
+    for doubt in [PLANT_SILENT, None] {
+        platform.watches.declare_plants(&["T042".into()]);
+        assert_eq!(platform.doubt_of_next("T042"), doubt);
+        platform.say(Some(7));
     }
 }
 
