@@ -11,7 +11,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::MemberId;
 use tidewatch_ledger::{Decision, Lockout, Request, Retracted};
-use tidewatch_node::presence::{Listened, Report};
+use tidewatch_node::Isolation;
+use tidewatch_node::presence::{Doubt, Listened, Report, Silence};
 
 use crate::{Fleet, Host, PROMISED, Sessions, Violation};
 
@@ -134,7 +135,8 @@ impl Isolations {
         self.sessions.as_mut().map_or(Ok(()), |it| it.look(fleet))
     }
 
-    /// With the fleet healed, every plant comes back and says "isolated". That alone must be enough.
+    /// With the fleet healed, every plant comes back and says "isolated". That alone must be enough,
+    /// but for an operator's word after a lost disk.
     pub fn mend(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
         self.is_mended = true;
         for site in &mut self.sites {
@@ -236,10 +238,24 @@ impl Site {
         if live.isolation.is_some() && live.dispatch.is_none() {
             return Some(Decision::Dispatch { lockout, crew: self.turbine.clone() });
         }
+        let is_lost = matches!(
+            host.node()?.isolation(clock)(&live),
+            Isolation::Unknown { why: Silence::Doubt(Doubt::DiskLost), .. }
+        );
         let source = match &self.bridge {
             _ if !self.is_isolated || self.owes_retraction => return None,
             None if self.stands(&live) && self.disks_lost == host.disks_lost => return None,
             None => None,
+            // No plant answers for what a person may have said to the lost disk.
+            Some(it)
+                if is_lost
+                    && self.stands(&live)
+                    && it.is_running
+                    && it.is_plant_there
+                    && it.heard.1 =>
+            {
+                None
+            }
             Some(it) if self.stands(&live) || !it.is_running || !it.heard.1 => return None,
             Some(it) => {
                 Some(host.node_mut()?.take_plants_word(clock, &self.turbine, it.connection)?)

@@ -234,10 +234,10 @@ impl Watch {
         }
     }
 
-    /// Takes the turbine's lockout in a ledger that is current. People speak only where there is a register.
-    pub fn review(&mut self, live: Option<Hash>, has_people: bool) {
+    /// Takes the turbine's lockout in a ledger that is current.
+    pub fn review(&mut self, live: Option<Hash>) {
         if let Some(Ended::Lost(under)) = self.ended {
-            let under = live.filter(|_| has_people && under.is_none_or(|it| live == Some(it)));
+            let under = live.filter(|_| under.is_none_or(|it| live == Some(it)));
             self.ended = Some(under.map_or(Ended::Unrecorded, |it| Ended::Lost(Some(it))));
         }
     }

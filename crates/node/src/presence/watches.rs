@@ -400,7 +400,7 @@ impl Watches {
             self.kept.all.iter().filter(|(key, it)| key.pending.is_some() || it.is_lost());
         for key in Vec::from_iter(unsettled.map(|it| it.0.clone())) {
             let live = ledger.lockout_on(&key.turbine).filter(|_| !key.is_any()).map(|it| it.id);
-            self.kept.change(&key, |watch| watch.review(live, ledger.register().is_some()));
+            self.kept.change(&key, |watch| watch.review(live));
             if key.pending.is_some_and(|it| !is_open(&it)) {
                 self.kept.remove(&key);
             }

@@ -328,7 +328,7 @@ fn a_word_answers_a_false_under_another_spelling_for_its_own_turbine_alone() {
 fn after_a_lost_disk_every_word_must_be_said_afresh() {
     let review = |platform: &mut Platform, live| {
         let key = platform.watches.kept.own("T042");
-        platform.watches.kept.change(&key, |it| it.review(Some(live), true));
+        platform.watches.kept.change(&key, |it| it.review(Some(live)));
     };
     let lost = || {
         let mut platform = Platform::new();
