@@ -1,11 +1,11 @@
-# watches-1. One bridge's `true` hides the death of another
+# watches-1. One bridge's `true` hid the death of another
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of [the watches](../../design/safe-needs-a-watch.md), before their release.
 
-**How it showed.** Two bridges listen to a turbine, and one brings its plant's `true`. The other dies. After 65 s the turbine is still safe, with a
-permit and no alarm. 0.2.0 has it too.
+**How it showed.** The turbine was safe 65 s after the second bridge died.
 
-**Cause.** `Watch::said_by_plant` makes a word with one link, and `vouch` then passes over the lasting links. `renew` also puts such a word in the
-place of one by hand, which rested on both.
+**Cause.** A plant's word rested on its own connection alone, and took the place of a word by hand.
 
-**Open.** Shown by `watches_cases.plants_word_hides_a_second_bridge` and `watches_cases.plants_word_unties_a_word_by_hand`.
+**Fix.** Every word rests on every bridge. So one that is gone or renamed takes an operator's word, even beside a plant's.
+
+**Test.** In `tests/cases/watches.py`, `plants_word_hides_a_second_bridge` and `plants_word_unties_a_word_by_hand`.

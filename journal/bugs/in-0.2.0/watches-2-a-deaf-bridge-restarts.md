@@ -1,10 +1,11 @@
-# watches-2. A restart of a deaf bridge ends `bridge_silent`
+# watches-2. A deaf bridge's restart ended `bridge_silent`
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of [the watches](../../design/safe-needs-a-watch.md), before their release.
 
-**How it showed.** The operator gives the word while the broker is down. The bridge dies, the turbine turns `bridge_silent`, and a NOT isolated is
-missed. Once the bridge is started it is safe, with no word. In this story 0.2.0 never says `unknown` at all.
+**How it showed.** It had no connection at a word by hand, died, missed a `false`, and came back. The turbine was safe again.
 
-**Cause.** `Link::Deaf` follows into any later connection, however long its bridge was dead.
+**Cause.** Its link took any later connection for the first.
 
-**Open.** Shown by `watches_cases.restart_of_a_deaf_bridge_ends_bridge_silent`.
+**Fix.** That link breaks when its bridge returns from a silence, or its node starts again.
+
+**Test.** In `tests/cases/watches.py`, `restart_of_a_deaf_bridge_ends_bridge_silent`.

@@ -1,10 +1,11 @@
-# watches-3. `plants` does nothing once any bridge has listed the turbine
+# watches-3. `plants` did nothing once another bridge had run
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of [the watches](../../design/safe-needs-a-watch.md), before their release.
 
-**How it showed.** A bridge with no `--turbine` has run. Then T044 is put in `plants`, and its own bridge never reaches the node. It is safe with no
-word. 0.2.0 has no such setting.
+**How it showed.** A declared turbine was safe though it had never had a word.
 
-**Cause.** `miss_unheard_plant` acts only on a watch with no listeners, and such a bridge lists every row, whether or not it has heard a plant.
+**Cause.** Any listener passed for its plant, and a default bridge lists every row.
 
-**Open.** Shown by `watches_cases.plant_that_is_declared_beside_a_bridge_is_not_missed`.
+**Fix.** It needs a first word, whoever listens.
+
+**Test.** In `tests/cases/watches.py`, `plant_that_is_declared_beside_a_bridge_is_not_missed`.

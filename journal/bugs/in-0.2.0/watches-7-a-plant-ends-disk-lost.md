@@ -1,10 +1,11 @@
-# watches-7. With no register, a plant ends `disk_lost` under a live lockout
+# watches-7. With no register, a plant ended `disk_lost`
 
-**Found by** an independent tester of the watches and the bar.
+Found by an independent tester of [the watches](../../design/safe-needs-a-watch.md), before their release.
 
-**How it showed.** An operator's NOT isolated is pending in a cut, and the disk is lost. The plant's unchanged `true` makes the turbine safe again.
-0.2.0 has it too.
+**How it showed.** An operator's NOT isolated was lost with the disk, and the plant's `true` made the turbine safe.
 
-**Cause.** `Watch::review` takes it that people speak only where there is a register. Under rules 7 an operator is a person everywhere.
+**Cause.** Only a fleet with a register was taken to have people.
 
-**Open.** Shown by `watches_cases.plant_answers_for_a_lost_disk_with_no_register`.
+**Fix.** A lockout that outlives a disk takes a word by hand in every fleet.
+
+**Test.** In `tests/cases/watches.py`, `plant_answers_for_a_lost_disk_with_no_register`.
