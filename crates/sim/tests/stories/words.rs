@@ -245,6 +245,8 @@ fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     site.retract()?;
     site.settle()?;
     diary.sightings.iter().for_each(|&(after, _)| _ = site.isolate(after));
+    site.settle()?;
+    assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction for a moment");
     site.await_sign()?;
     assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction");
     site.isolate(site.retraction_at(PLATFORM)).unwrap();

@@ -370,6 +370,23 @@ fn a_plants_false_contradicts_for_half_a_minute_or_until_a_later_word_is_granted
 }
 
 #[test]
+fn a_word_by_hand_counts_before_a_lost_disk_has_caught_up() {
+    let mut platform = Platform::new();
+    platform.watches.lose_all();
+    platform.say(None);
+    assert_eq!(platform.doubt(), None);
+}
+
+#[test]
+fn a_report_that_is_too_large_changes_nothing() {
+    let report = |sessions| Report { bridge: "b".into(), sessions, ..Report::default() };
+    let mut watches = Watches::default();
+    watches.take_report(at(0), report([7].into())).unwrap();
+    assert_eq!(watches.take_report(at(1), report((0..=256).collect())), Err(ReportTooLarge));
+    assert_eq!(watches.sessions(at(1)), [7].into());
+}
+
+#[test]
 fn no_flood_of_names_makes_a_dead_bridge_forgotten() {
     let ledger = Ledger::found(&tidewatch_fleet::trial::genesis(&[1]));
     let mut platform = Platform::hearing(Some(7));
