@@ -36,6 +36,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 ## The ledger
 
+- [One bar for each turbine](design/one-bar-for-each-turbine.md)
+- [Safe needs a watch](design/safe-needs-a-watch.md)
+- [One door for NOT isolated](design/one-door-for-not-isolated.md)
 - [Judging each proposal once, in bounded memory](design/judging-each-proposal-once.md)
 - [One verdict, and nothing unverified](design/one-verdict.md)
 - [Second halves, old keys and short deadlines](design/second-halves.md)
@@ -89,6 +92,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 ## Observed state
 
+- [Kept before it is shown, and ended only as far as it is known](design/kept-before-it-is-shown.md)
 - [Every signature is a snapshot](design/every-signature-is-a-snapshot.md)
 - [A mark has a rank](design/a-mark-has-a-rank.md). *Superseded* by [entries](design/observed-state-records-facts.md).
 - [Send only the keys that changed](design/send-only-the-keys-that-changed.md). *Partly superseded.* Patches stand. Deputies gave way to [a cursor, and no queue](design/a-cursor-and-no-queue.md).
@@ -125,6 +129,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 ## The program
 
+- [What a bridge owes](design/what-a-bridge-owes.md)
+- [A blank takes nothing away](design/a-blank-takes-nothing-away.md)
+- [What the console may say](design/what-the-console-may-say.md)
 - [A plain log for decisions, and SQLite for the archive](design/a-plain-log-and-sqlite.md)
 - [An API that keeps no copies](design/an-api-that-keeps-no-copies.md)
 - [Three versions](design/three-versions.md)
@@ -145,6 +152,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 ## Checking
 
+- [An oracle for "safe to board"](design/an-oracle-for-boarding.md)
 - [Model-checking a rule that spans a dozen rounds](design/checking-the-rule.md)
 - [A simulator that steps in windows, and what it found](design/a-simulator-that-steps-in-windows.md)
 - [Why the seeds did not settle](design/why-the-seeds-did-not-settle.md)
