@@ -7,7 +7,7 @@ Nothing was run, so the edits below are untried. Later changes are not covered.
 
 | Test | Verdict | What would restore it |
 |---|---|---|
-| `outside.retraction_of_a_pending_lockout` | WEAKER in one respect: a refusal now passes though the node held the lockout. It, and the ledger's `retracted_ids.rs`, accept "refused, yet it bars", against issue 48's "never REFUSED if it counted". Its checks of the bar are new. | Put back `is_heard or` in `wrongly`. If the refusal is to stay, assert that its answer tells the speaker that the lockout will be barred. |
+| `outside.retraction_of_a_pending_lockout` | WEAKER in one respect: a refusal now passes though the node held the lockout. It, and the ledger's `retracted_ids.rs`, accept "refused, yet it bars", though one that counts should never be refused. Its checks of the bar are new. | Put back `is_heard or` in `wrongly`. If the refusal is to stay, assert that its answer tells the speaker that the lockout will be barred. |
 | sim `words::a_platform_that_can_save_nothing_…` | WEAKER in timing: three hosts have 30 s more. The old count of one entry was itself wrong (boarding-7). | Before the added `run(seconds(30))`, assert for all four hosts `site.retraction_at(host) > Some(position)`. |
 | sim `words::drawn_day` | WEAKER: "an old word undid a retraction" is looked at 2 s later, so a brief "safe" passes. The wait before "safe" is an accepted cost. | Assert unsafe after `settle()`, and again after `await_sign()`. Done. |
 | observed `twins::play` | WEAKER: `1..12` for `2..12` changes what the seeds draw, and a twin that does not know its folder to be a copy is no longer played. | Play each seed both ways: as now, and with `2..12` and no `copied_starts`. Done. |
