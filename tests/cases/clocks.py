@@ -72,6 +72,8 @@ def the_stewards_set_the_time_after_a_start_a_year_ahead(site):
     restores.start_with_clock(site, *site.nodes)
     site.await_live(*site.nodes)
     restores.set_clocks(site, site.nodes, 0)
+    # libfaketime reads its file again only after a second or two.
+    streams.until("every clock to be put right", lambda: all(site.status(it)["clock_alarm"] for it in site.nodes))
     lockout = "lockout", "T042", "--key", "fleet/people/sam.key"
     before = site.command(*lockout, node="p001")[0]
     site.must("motion", "draft", "time.json", "set-time", node="p001")

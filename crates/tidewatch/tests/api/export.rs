@@ -49,7 +49,8 @@ fn an_export_has_each_authors_updates_fills_what_it_can_and_lists_the_rest_as_ga
     let mut listed = Vec::from_iter(listed.map(|it| format!("{} {}", &it[2], &it[5])));
     // So soon after a start, what an author may have written since its last known write is a gap too.
     listed.retain(|it| it != " ");
-    assert!(listed.into_iter().eq(expected.into_iter().flatten()));
+    let (count, gaps) = (listed.len(), Vec::from_iter(all.iter().filter(|it| &it[3] == "gap")));
+    assert!(listed.into_iter().eq(expected.into_iter().flatten()), "{count} rows, and {gaps:?}");
     let (shared, _) = export(&fleet, "fleet/", "shared.csv");
     assert_eq!(shared.iter().filter(|it| &it[3] == "add").count(), 60);
     assert!(run(&fleet, "observed export p00 all.csv").exits(1).contains("exists"));
