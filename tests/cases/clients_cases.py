@@ -415,6 +415,9 @@ def filter_story(site, ends_first):
     made = {"clear": clear, "withdrawal": leave_pending(site, "withdraw", clear, *SAM, node="p003")}
     if ends_first:
         site.must("relieve", "C3", "C4", *SAM, node="p002")
+    else:
+        # Or a clear that is ordered before its withdrawal would itself end the dispatch.
+        site.must("lock-on", "T043", *edges.ADA, node="p002")
     heal()
     listed = lambda query: {it["id"] for it in site.get(f"/v1/order?{query}")["entries"]}
     until("both verdicts", lambda: listed("after=0") >= set(made.values()))

@@ -9,3 +9,5 @@ Found by an independent tester of the clients and connectors.
 **Open.** The filter could take turbine and crew from the signed consent, or from the cited grant's entry.
 
 **Case.** `clients_cases.record_lacks_what_cites_an_ended_dispatch`.
+
+Its control once showed the bug too. By the code, its clear had been ordered before the withdrawal, and so ended the dispatch. A lock now keeps that dispatch live.
