@@ -28,7 +28,6 @@ JOBS = min(96, 3 * len(os.sched_getaffinity(0)))
 SECONDS = HERE / "seconds.txt"
 LONG_SECONDS_MIN = 75
 CASE_SECONDS_MAX = 900
-OPEN_TRIES_MAX = 3
 CASE_ON_REQUEST_SECONDS_MAX = 1800
 
 
@@ -100,14 +99,6 @@ def play(case, programs, seconds_max):
     return Outcome(case, verdict_of(name, code, printed), printed, time.monotonic() - began)
 
 
-def play_until_it_shows(case, programs, seconds_max, is_open):
-    """An open bug may turn on a race, so one run that holds does not show that it is mended. No failure is replayed."""
-    for _ in range(OPEN_TRIES_MAX if is_open else 1):
-        if (outcome := play(case, programs, seconds_max)).verdict != "held":
-            break
-    return outcome
-
-
 def verdict_of(name, code, printed):
     """A script says how a case ended in one line and in its exit code. A traceback exits 1 too, so both must agree."""
     said = re.search(rf"^(ok|held|holds|BROKEN) +{name}\b", printed, re.MULTILINE)
@@ -166,8 +157,7 @@ def main():
     limit = lambda case: CASE_ON_REQUEST_SECONDS_MAX if case in on_request else CASE_SECONDS_MAX
     for group in [it for it in cases if it not in delicate], [it for it in cases if it in delicate]:
         with ThreadPoolExecutor(chosen.jobs) as pool:
-            start = lambda it: pool.submit(play_until_it_shows, it, chosen.programs.resolve(), limit(it), it in marks)
-            for played in as_completed(list(map(start, group))):
+            for played in as_completed([pool.submit(play, it, chosen.programs.resolve(), limit(it)) for it in group]):
                 outcomes.append(outcome := played.result())
                 is_expected, words = judge(outcome, marks.get(outcome.case, []))
                 print(f"{'ok    ' if is_expected else 'FAILED'} {outcome.case} ({outcome.seconds:.0f} s): {words}")
