@@ -249,6 +249,7 @@ impl Site {
             // No plant answers for what a person may have said to the lost disk.
             Some(it)
                 if is_lost
+                    && host.disks_lost > 0
                     && self.stands(&live)
                     && it.is_running
                     && it.is_plant_there
