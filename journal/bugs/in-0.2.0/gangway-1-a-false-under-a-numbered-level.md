@@ -1,0 +1,13 @@
+# gangway-1: a `false` under a numbered level is dropped
+
+**Found by** an independent tester of the clients and connectors.
+
+**Promise.** `docs/mqtt.md`: a `false` is found under any topic that has the turbine's name for a level.
+
+**How it showed.** T042's plant said `false` at `isolated/T042/1` for 65 s, beside a `true` at `isolated/T042`. T042 stayed safe to board, with a permit and no alarm. It takes a T421 in the register, at another platform.
+
+**Cause.** Names ignore punctuation, so `T042/1` is T421. `Isolations::hear` in `mqtt/turbines.rs` looks at the levels only if the whole topic names no registered turbine.
+
+**Open.**
+
+**Test.** `gangway_cases.false_of_a_numbered_isolator`.
