@@ -1,0 +1,13 @@
+# yard-8: readings from before a key that is left out
+
+**Found by** an independent tester of the operator's tools.
+
+**The promise.** A write survives its author once another honest node holds it. A refounding drops only what was signed with a key that it leaves out.
+
+**How it showed.** p2 saved an alarm and an add under the key that the new fleet has, and p3 showed both. p2 then took a new key, was given no further write, and was lost. Once p3 had adopted late, no node showed either. p3 logs a warning.
+
+**Cause.** `drop_left_out` in `observed/src/replica/left_out.rs` discards a whole branch if any of its streams is under a key that the roster lacks. By then the new key's branch has taken in the old one's.
+
+**Open.**
+
+**Test.** `yard_cases.readings_from_before_a_key_that_is_left_out`.
