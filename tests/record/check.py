@@ -1,4 +1,4 @@
-"""Holds a record of load.py against the promises.
+"""Holds a record of load.py against the promises, by rules 7.
 
 check.py FOLDER [EXAMPLES]
 """
@@ -12,9 +12,9 @@ import sys
 from datetime import datetime
 
 N = collections.defaultdict(list)
-for line in open(sys.argv[1] + "/record.jsonl"):
+for number, line in enumerate(open(sys.argv[1] + "/record.jsonl")):
     if line.endswith("\n"):
-        N[(it := json.loads(line))["what"]].append(it)
+        N[(it := json.loads(line))["what"]].append(it | {"line": number})
 FLEET, LOOKED, BROKEN = N["fleet"][0], collections.Counter(), collections.defaultdict(list)
 TURBINES, CALLS, END = FLEET["turbines"], N["call"], N["call"][-1]["at"]
 OK = [it for it in CALLS if it["status"] == 200 and it["method"] == "GET" and "unreadable" not in it["answer"]]
@@ -33,7 +33,7 @@ def spans(who):
     found, since = [], None
     for it in sorted(
         (it for kind in ("start", "end", "pause", "resume") for it in N[kind] if it["who"] == who),
-        key=lambda it: it["at"],
+        key=lambda it: it["line"],
     ):
         if it["what"] in ("end", "pause"):
             since = it["at"]
@@ -65,6 +65,13 @@ BAD = {
 is_bad = lambda it: any(a < it["at"] and it["sent"] < b + 30 for a, b in BAD[it["node"]])
 covers = lambda all, a, b: any(x <= a and b <= y for x, y in all)
 spoilt = lambda node, a, b=math.inf: [it for it in N["spoil"] if it["node"] == node and a <= it["at"] <= b]
+
+
+def leads(node, a, b):
+    """By how much its clock was ahead in that span."""
+    steps = [{"at": -math.inf, "ahead": 0}] + [it for it in N["clock"] if it["node"] == node and it["at"] <= b]
+    return [it["ahead"] for it in steps[sum(it["at"] <= a for it in steps) - 1 :]]
+
 
 # The order
 
@@ -196,7 +203,7 @@ for e in ORDER:
             else it
             and TURBINES[turbine][0] == e["author"]
             and it["retraction"] in (None, e.get("after"))
-            and (by or turbine not in REPORTED)
+            and (max(map(rank, by)) > 0 if by else turbine not in REPORTED)
         ),
         "withdraw": lambda: (
             BY_ID.get(e["decision"], {}).get("position") == e["position"] + 1
@@ -237,7 +244,8 @@ for e in ORDER:
             dispatch=None,
             locks={},
             word=None,
-            retraction=None,
+            retraction=e["position"] if turbine in REPORTED else None,
+            reported=REPORTED.get(turbine),
             proved=None,
             needs=TURBINES[turbine][1] or turbine in RETRACTED or TURBINES[turbine][0] in OUT,
             since=e["position"],
@@ -262,11 +270,12 @@ for e in ORDER:
         it["proved"] = clock(e["until"])
         if it["word"] and not it["word"]["isolated"]:
             it["word"], it["needs"] = None, True
-        REPORTED.pop(turbine, None)
     elif kind == "isolation":
         (RETRACTED.discard if e["isolated"] else RETRACTED.add)(turbine)
-        REPORTED.pop(turbine, None) if e["isolated"] else REPORTED.update({turbine: who for who in by})
+        speakers = by or [f"{e['operator']} at {e['author']}"] * e.get("by_hand", False)
+        REPORTED.pop(turbine, None) if e["isolated"] else REPORTED.update({turbine: who for who in speakers})
         if it := LIVE.get(turbine):
+            it["reported"] = REPORTED.get(turbine)
             it["word"] = {k: e[k] for k in ("isolated", "position", "operator")}
             if not e["isolated"]:
                 it["retraction"], it["proved"] = e["position"], None
@@ -321,7 +330,7 @@ for (node, key), tries in TRIES.items():
                 "NOT isolated is taken",
                 it["id"]
                 or it["status"] in (None, 404)
-                or it["code"] in ("stopping", "not_a_member", "unauthorized")
+                or it["code"] in ("stopping", "not_a_member", "unauthorized", "sent_unsaved")
                 or it["code"] == "disk_failed"
                 and is_bad(it),
                 it,
@@ -397,6 +406,14 @@ def boarding(turbine, node, sent, at, position, how):
         *where,
         it,
     )
+    if it and it["proved"] and not proved:
+        check(
+            "a proving that has lapsed takes a later word",
+            it["word"] and clock(ENTRIES[it["word"]["position"]]["agreed_time"]) > it["proved"],
+            *where,
+            it,
+        )
+    check("no plant overrules a person", not it or proved or not it["reported"], *where, it)
     for r in RETRACTIONS[turbine]:
         ordered = BY_ID.get(r["renewal"] or r["id"], {})
         if (
@@ -429,6 +446,15 @@ def boarding(turbine, node, sent, at, position, how):
             s,
             it["word"],
         )
+    for s in spoilt(platform, first_seen(it["since"]), sent - 60):
+        if s["how"] not in ("damage", "liar"):
+            words = (e for e in ORDER[top(s["at"]) : position] if e.get("turbine") == turbine and e.get("isolated"))
+            check(
+                "no plant answers for a disk that was lost under its lockout",
+                any(e["status"] == "final" and e["operator"] != "bridge" for e in words),
+                *where,
+                s,
+            )
     if platform in FLEET["sites"]:
         recent = [isolated for said, acked, isolated in SAID[turbine] if acked > sent - 60 and said < at]
         deaf = covers(DOWN["bridge-" + platform] + DOWN["broker-" + platform], sent - 60, at)
@@ -483,11 +509,20 @@ for it in reads("/v1/status") + reads("/v1/lockouts"):
             {k["id"]: k["person"] for k in x["locks"]},
             x["isolation"] and x["isolation"]["isolated"],
             x["retraction"],
+            x.get("reported_by"),
         ]
         for x in a["lockouts"]
     }
     wanted = {
-        name: [x["id"], x["holder"], x["dispatch"], x["locks"], x["word"] and x["word"]["isolated"], x["retraction"]]
+        name: [
+            x["id"],
+            x["holder"],
+            x["dispatch"],
+            x["locks"],
+            x["word"] and x["word"]["isolated"],
+            x["retraction"],
+            x["reported"],
+        ]
         for name, x in STATES[a["position"]].items()
     }
     check(
@@ -512,6 +547,8 @@ for it in reads("/v1/status") + reads("/v1/lockouts"):
             trouble = (
                 DOWN[platform]
                 + DOWN[node]
+                + BAD[platform]
+                + BAD[node]
                 + DOWN["bridge-" + platform]
                 + DOWN["broker-" + platform]
                 + [c[:2] for c in CUTS]
@@ -522,7 +559,8 @@ for it in reads("/v1/status") + reads("/v1/lockouts"):
                 len(recent) > 8
                 and all(recent)
                 and not any(x < it["at"] and y > sent - 45 for x, y in trouble)
-                and state["why"] != "retracting"
+                and state["why"] not in ("retracting", "lapsed")
+                and not (state["why"] == "disk_lost" and (spoilt(platform, 0, sent) or BAD[platform][0][0] < sent))
             ):
                 check(
                     "safe again once heard",
@@ -621,10 +659,7 @@ def may_be_lost(batch):
     """No other node that kept its disk is known to have shown it before its author lost the disk."""
     for s in spoilt(batch["node"], batch["sent"])[:1]:
         return not any(
-            batch["n"] <= n
-            and at < s["at"]
-            and not spoilt(node, at, s["at"] + 100)
-            and not any(at < a < at + 2 for a, _ in DOWN[node])
+            batch["n"] <= n and at < s["at"] and not spoilt(node, at, s["at"] + 100)
             for at, node, n in SHOWN[batch["node"]]
         )
 
@@ -772,7 +807,9 @@ for it in N["history"]:
     check("history answers", it["updates"] is not None, it["node"], it["key"])
     got = [n for n, _ in it["updates"] or [] if n is not None]
     in_gap = lambda a, b: any(
-        clock(g["from"]) - 0.1 <= b and (not g.get("to") or g.get("open") or a <= clock(g["to"]) + 0.1) for g in gaps
+        clock(g["from"]) - 0.1 <= b + ahead and (not g.get("to") or g.get("open") or a + ahead <= clock(g["to"]) + 0.1)
+        for g in gaps
+        for ahead in leads(author, a - 2, b)
     )
     have = set(got)
     if it["key"].endswith("/a"):
@@ -813,6 +850,14 @@ for it in N["history"]:
             and not spoilt(author, r["at"], r["at"] + 130)
         ]
         check("a bridge loses no message", not missing, it["node"], it["key"], len(missing), missing[:3])
+for it in N["recent"]:
+    author, have = it["key"].split("/")[0], set(it["updates"])
+    if not (it["gaps"] or it["absent"] or it["incomplete"] or N["clock"]):
+        due = (b for b in BATCHES[author] if b["sure"] and it["since"] < b["sent"] and b["n"] <= it["shown"])
+        missing = [b["n"] for b in due if b["n"] not in have]
+        check("history has what its node shows, or a gap", not missing, {**it, "updates": len(have)}, missing)
+for it in N["mirror"]:
+    check("a subscriber ends with its node's values", it["streamed"] == it["read"], it)
 for it in N["back"] + N["switched"]:
     trouble = max([b for a, b, s, r, _ in CUTS if a < it["at"] and b < it["at"]] + [it["began"]])
     check(

@@ -2,6 +2,9 @@
 
 unshare -nmpf --kill-child --mount-proc sh -c \\
     'ip link set lo up; PYTHON load.py BIN_DIR FOLDER SEED SECONDS [NODES [FAULT...]]'
+
+In the environment, GEO=1 adds satellite links and weather, THIN=64 narrows three of them to so many kbit/s,
+CLOCKS=1 sets clocks wrong, and SMALL=400m gives each node a disk of that size, which faults then fill.
 """
 
 import collections
@@ -41,7 +44,7 @@ CREWS = [f"C{k}" for k in range(1, 21)]
 TECHS, BOSSES, CONTROLLERS = [f"tech{k}" for k in "abcdef"], ["sam", "sue", "sid"], ["cat", "cy", "col"]
 CREW_OF = {name: CREWS[k] for k, name in enumerate(TECHS)}
 NODES, RUNNING, KEYS, ROOTS, STATE = {}, {}, {}, collections.deque(maxlen=300), {}
-GEO, CLOCKS, THIN = (os.environ.get(it) for it in ("GEO", "CLOCKS", "THIN"))
+GEO, CLOCKS, THIN, SMALL = (os.environ.get(it) for it in ("GEO", "CLOCKS", "THIN", "SMALL"))
 LINKS = None
 now = lambda: round(time.monotonic() - T0, 3)
 
@@ -328,7 +331,8 @@ def words(chance):
     turbine = chance.choice(list(TURBINES))
     platform, draw = TURBINES[turbine][0], chance.random()
     if draw < 0.12:
-        return propose(platform, {"kind": "isolation", "isolated": False, "turbine": turbine}, None)
+        whose = chance.choice([{}, {"bridge": "script"}])
+        return propose(platform, {"kind": "isolation", "isolated": False, "turbine": turbine, **whose}, None)
     if draw < 0.18:
         return propose(
             some_node(chance),
@@ -470,6 +474,57 @@ def follower(chance, node, last=collections.Counter()):
         pass
     connection.close()
     time.sleep(1)
+
+
+MIRRORS = {}
+
+
+def values_at(node):
+    page = get(node, "/v1/observed?prefix=", keep=False)
+    return {it["key"]: it["value"] for it in page["values"]} if page else None
+
+
+def subscriber(node):
+    """Keeps a copy of the node's values by its stream, and reads them afresh only when it is told to."""
+    last = None
+    while not time.sleep(1):
+        connection = http.client.HTTPConnection(NODES[node]["api"], timeout=40)
+        headers = {"Authorization": "Bearer " + NODES[node]["token"], **({"Last-Event-ID": last} if last else {})}
+        try:
+            connection.request("GET", "/v1/observed/stream", None, headers)
+            response, event = connection.getresponse(), {}
+            while response.status == 200 and (line := response.readline()).endswith(b"\n"):
+                name, _, text = line.decode().strip().partition(":")
+                event[name] = text.strip()
+                if line.strip():
+                    continue
+                if event.get("event") in ("begun", "lagged"):
+                    if (values := values_at(node)) is None:
+                        break
+                    MIRRORS[node] = values
+                elif event.get("event") == "deleted":
+                    MIRRORS[node].pop(json.loads(event["data"])["key"], None)
+                elif "data" in event:
+                    value = json.loads(event["data"])
+                    MIRRORS[node][value["key"]] = value["value"]
+                last, event = event.get("id", last), {}
+        except (OSError, http.client.HTTPException):
+            pass
+        connection.close()
+
+
+def historian(chance, number):
+    """Reads a value, and then the last minute of its history, most often at a node that is under a fault."""
+    rest(chance, 1)
+    node = chance.choice([some_node(chance), *(it for it in BUSY.copy() if it != "n099")])
+    key, since = f"{some_node(chance)}/a", now() - 60
+    span = time.strftime("from=%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 61))
+    if values := get(node, f"/v1/observed?key={key}", keep=False).get("values"):
+        page = get(node, f"/v1/observed/history?key={key}&{span}", keep=False)
+        if page and page["next"] is None:
+            updates = [it["update"].get("set") for it in page["updates"]]
+            excuses = {it: page.get(it) for it in ("gaps", "absent", "incomplete")}
+            note("recent", node=node, key=key, since=since, shown=values[0]["value"], updates=updates, **excuses)
 
 
 def plant(chance, site):
@@ -796,8 +851,39 @@ def bad_disk(chance, node):
         ]
     )
     span(chance), tracer.terminate(), tracer.wait(), note("sound_disk", node=node)
-    if "EIO" in how:
-        time.sleep(10), end(node), start(node)
+
+
+def full_disk(chance, node):
+    """Fills it to the last byte. The node may crash meanwhile, and start with no room."""
+    if not os.path.ismount(f"fleet/{node}"):
+        return
+    note("bad_disk", node=node, how="full")
+    filler = Path(f"fleet/{node}/filler")
+    subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1M"], capture_output=True)
+    span(chance)
+    if chance.random() < 0.5:
+        end(node), start(node), span(chance)
+    filler.unlink(), note("sound_disk", node=node)
+
+
+def ailing(chance, node):
+    """A disk fails in a cut, which may end first. A crash may follow."""
+    heal = threading.Timer(chance.choice([5, 15, 30, 60]), cut([node], others(node)))
+    heal.start(), time.sleep(chance.uniform(0, 8))
+    chance.choice([bad_disk, *[full_disk] * bool(SMALL)])(chance, node)
+    if chance.random() < 0.5:
+        time.sleep(chance.uniform(0, 6)), end(node), start(node)
+    heal.join()
+
+
+def all_ail(chance, nodes):
+    """Most disks fail at once, as when one log fills them all."""
+    fault = chance.choice([bad_disk, *[full_disk] * 2 * bool(SMALL)])
+    threads = [
+        threading.Thread(target=fault, args=(random.Random(chance.random()), it))
+        for it in chance.sample(nodes, chance.randint(len(nodes) // 2, len(nodes)))
+    ]
+    [it.start() for it in threads], [it.join() for it in threads]
 
 
 def forker(chance, node):
@@ -868,9 +954,13 @@ LOCAL = [
     damage,
     bad_disk,
     bad_disk,
+    ailing,
+    ailing,
     forker,
 ]
-WHOLE = [cold_start, split, island, island]
+if SMALL:  # A folder that is a mount point can't be removed.
+    LOCAL = [it for it in LOCAL if it not in (backup, new_machine)] + [full_disk]
+WHOLE = [cold_start, split, island, island, all_ail]
 LOCAL, WHOLE = ([it for it in kinds if not ONLY or it.__name__ in ONLY] for kinds in (LOCAL, WHOLE))
 SLOTS, PICK = threading.Semaphore((COUNT - 1) // 3), threading.Lock()
 
@@ -1010,6 +1100,13 @@ def main():
         }
     )
     founders = list(NODES)
+    for it in founders * bool(SMALL):
+        subprocess.run(
+            f"mv {it} was && mkdir {it} && mount -t tmpfs -o size={SMALL} tmpfs {it} && cp -a was/. {it} && rm -r was",
+            shell=True,
+            check=True,
+            cwd="fleet",
+        )
     [start(it) for it in founders], await_voting(*founders)
     NODES["n099"] = at[-1] if GEO else {"peer": "127.3.0.99:7400", "api": "127.4.0.99:7401"}
     BUSY.add("n099")
@@ -1029,6 +1126,8 @@ def main():
         [*(worker(crews, k) for k in range(4)), worker(words), worker(repeats), *(worker(plant, it) for it in SITES)]
     )
     [worker(follower, it) for it in ("p001", "v001")]
+    THREADS.extend(worker(historian, k) for k in range(2))
+    [threading.Thread(target=subscriber, args=(it,), daemon=True).start() for it in ("p002", "p004", "v002")]
     time.sleep(20)
     [command("backup", "--dir", f"fleet/{it}", f"backups/{it}-{int(now()):05}") for it in founders]
     THREADS.extend([*(worker(faults, k) for k in range((COUNT - 1) // 3)), *(worker(site_faults, it) for it in SITES)])
@@ -1061,9 +1160,11 @@ def main():
             values=pages(node, "/v1/observed?prefix=", "values"),
             pending=get(node, "/v1/pending").get("pending"),
         )
+    for node, streamed in MIRRORS.copy().items():
+        note("mirror", node=node, streamed=streamed, read=values_at(node))
     for node in random.Random(SEED).sample(members, 3):
         for key in [f"{it}/a" for it in members] + [f"{it}/m/n" for it in SITES]:
-            found = pages(node, f"/v1/observed/history?key={key}&from=2020-01-01T00:00:00Z", "updates") or {
+            found = pages(node, f"/v1/observed/history?key={key}&from=1990-01-01T00:00:00Z", "updates") or {
                 "updates": None
             }
             note(
