@@ -3,12 +3,34 @@
 An independent tester of the core held two records of `tests/record/load.py` against each promise of release 0.2.0. Both ran real processes over emulated geostationary links in drawn weather:
 seed 101 (8 nodes, two clocks wrong at a time, 56 faults, 43,920 calls) and seed 102 (9 nodes, three on 64 kbit/s, 48 faults, 54,478 calls). A *probe* is a short script, which mostly ran once.
 
-103 promises held, 8 broke and 39 were not checked. *Held* speaks only of these runs, and overrules no known bug. Most other complaints of the checker were put down to the harness: a stray signal woke a paused
+With the audit below, 112 promises held, 11 broke and 27 were not checked. *Held* speaks only of these runs, and overrules no known bug. Most other complaints of the checker were put down to the harness: a stray signal woke a paused
 broker, and history that was written on a clock 20 years slow lay before the query's `from`. 22 are untraced.
+
+## The audit of rules 7
+
+A second tester made four more records, on rules 7 and over the same links. Disks failed during cuts, before crashes, and at most nodes at once. In the table, *audit* is one of that tester's probes,
+which ran once, and *both records* are 101 and 102. The earlier probes were not run again, so a bug that is named there may have been mended.
+
+| Seed | Nodes | Seconds | Faults | Calls | Also | The checker's complaints |
+|---|---|---|---|---|---|---|
+| 201 | 7 | 548 | 33 | 31,412 | Wrong clocks, full disks | None |
+| 202 | 7 | 535 | 47 | 30,164 | Lost and damaged disks, a forker | None |
+| 203 | 7 | 978 | 63 | 63,914 | Full, lost and old disks | 3 |
+| 204 | 8 | 867 | 40 | 51,602 | Wrong clocks, full disks, three on 64 kbit/s | 8 |
+
+None of those is a loss, or a turbine that was wrongly safe:
+
+- Four batches got `outcome_unknown` after a kill on a full disk, though no disk was lost. A short story did not repeat that.
+- A repeated NOT isolated twice got another id than its first, just after a start on an old disk. Later its key named the first.
+- Five looks showed `unknown` while the plant was speaking. They are untraced.
+
+No node ran for over 17 minutes.
+
+## Each promise
 
 | Id | Promise | Verdict | By |
 |---|---|---|---|
-| P1 | A write is called saved only once its… | not checked | needs a power cut of the machine |
+| P1 | A write is called saved only once its… | held | in part, audit: with each flush held for 1.5 s, no answer came sooner. No power cut |
 | P2 | A saved update survives its node's crash.… | held | both records |
 | P3 | It survives the loss of its author once… | held | both records |
 | P4 | Nodes with the same signed updates show identical… | held | both records |
@@ -22,8 +44,8 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P12 | Gossip cost per node stays roughly flat up… | not checked | needs hundreds of nodes |
 | P13 | With no server, 480 nodes carry 5,000 updates… | not checked | needs hundreds of nodes |
 | P14 | Route quality never affects a vote or finality.… | not checked | only that the order stayed one in drawn weather |
-| P15 | Killing, pausing, cutting off or restarting a node… | **broken** | verdict-6 |
-| P16 | A node that comes back with an old… | held | both records |
+| P15 | Killing, pausing, cutting off or restarting a node… | **broken** | verdict-6, audit-1 |
+| P16 | A node that comes back with an old… | **broken** | audit-1 |
 | P17 | Data confirmed as saved is never lost.… | held | both records |
 | P18 | A turbine has one live lockout, a lockout… | held | both records |
 | P19 | Only the dispatcher clears. Only the holder releases,… | held | both records |
@@ -43,7 +65,7 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P33 | A proof of finality verifies offline from genesis,… | held | records; each of a proof's 230 fields was altered, and none verified |
 | P34 | A plain read of lockouts, of one turbine… | held | both records |
 | P35 | A node that is cut off stops saying… | held | both records |
-| P36 | After a start, every read but status and… | held | both records |
+| P36 | After a start, every read but status and… | **broken** | audit-6 |
 | P37 | Status always answers. Telemetry and NOT isolated are… | held | both records |
 | P38 | Agreed time never falls by itself, and lies… | held | records, with two clocks wrong at a time, by up to 20 years |
 | P39 | No step of clocks moves a running fleet's… | **broken** | verdict-3, verdict-4 |
@@ -61,20 +83,20 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P51 | After a lost disk, a platform's words must… | held | both records |
 | P52 | A proving takes a supervisor and a different… | **broken** | verdict-6 |
 | P53 | A permit lists only the dispatched crew's people… | held | both records |
-| P54 | Every node raises not_isolated, isolation_unknown, vessel_dark, stray_lock, overdue… | **broken** | verdict-3 |
+| P54 | Every node raises not_isolated, isolation_unknown, vessel_dark, stray_lock, overdue… | **broken** | verdict-3; audit-1 to audit-4 |
 | P55 | While a person's lock is on, nobody can… | held | both records |
 | P56 | A lock comes off only by its owner's… | held | both records |
 | P57 | A signature serves once, through one node. No… | held | both records |
 | P58 | A relief and a handover are each one… | held | both records |
 | P59 | An override takes two controllers within five minutes,… | held | both records |
 | P60 | Each role may do only what its row… | held | both records |
-| P61 | An enrolment takes two nodes, the new key… | not checked | bridges, browser or operator's tools: outside my part |
+| P61 | An enrolment takes two nodes, the new key… | held | audit: the same node, one controller, no new key and a revoked key all failed, and the lock stayed on |
 | P62 | A passkey frees or enrols only from the… | not checked | bridges, browser or operator's tools: outside my part |
 | P63 | A draft whose decision is not null is… | held | both records |
 | P64 | A restart, on any disk, never makes a… | held | both records |
 | P65 | A node whose data/ is lost, damaged or… | held | both records |
-| P66 | A full, failing or deleted disk stops acknowledgements… | held | records: only that nothing saved is lost |
-| P67 | It starts again by itself once its disk… | not checked | the harness restarts a failed disk's node itself (known record-7) |
+| P66 | A full, failing or deleted disk stops acknowledgements… | held | records 201 to 204: nothing saved was lost, and NOT isolated was taken |
+| P67 | It starts again by itself once its disk… | held | records 201 to 204, after EIO and after disks filled to the last byte. Not a start on one that hangs |
 | P68 | Damage is noticed, and mended from peers.… | held | both records |
 | P69 | A backup is safe on a running node,… | held | both records |
 | P70 | A node that finds a certificate which differs… | not checked | needs a liar or forger made for it; no time |
@@ -91,11 +113,11 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P81 | After a start, reads wait (five minutes, then… | held | both records |
 | P82 | On a working link another node has flushed… | held | in part, one probe: flushed elsewhere within 4 s, on loopback |
 | P83 | observed_digest is equal exactly when observed state is,… | held | both records |
-| P84 | A node whose disk fails or hangs answers… | not checked | no time |
+| P84 | A node whose disk fails or hangs answers… | held | audit: EIO and a hang, for values and streams. For history see audit-6 |
 | P85 | A reading keeps its source time and quality.… | held | both records |
-| P86 | A subscriber gets each key's current value when… | held | in part, one probe: one subscriber through a cut |
-| P87 | Overload turns writes away, drops none that it… | not checked | no time |
-| P88 | Catching up costs the size of the state,… | not checked | no time |
+| P86 | A subscriber gets each key's current value when… | held | records 203 and 204: subscribers ended with the values of their nodes |
+| P87 | Overload turns writes away, drops none that it… | held | in part, audit: 1,720 batches of 2,001 updates all counted, and lockouts took 1.3 s at most. None was turned away |
+| P88 | Catching up costs the size of the state,… | held | audit: 79 kB and 1.3 s, after 3.4 million updates of 2,001 keys |
 | P89 | What a retired key had signed stays, even… | held | both records |
 | P90 | A value taken on a period has delayed,… | held | probe `thin_heavy`, 64 kbit/s: nothing lacked up to `as_of` |
 | P91 | A node steps down to a period by… | held | in part, `thin_heavy`: it stepped down for its link. Not stepping up, nor budgets |
@@ -106,7 +128,7 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P96 | An export's file appears only whole, and resumes… | held | in part, one probe: a plain export, not resumed |
 | P97 | A bridge acknowledges a message only once it… | held | record 102. Record 101's complaints are put down to the harness (above) |
 | P98 | A bridge's value is good only while it… | held | record 102. Record 101's complaints are put down to the harness (above) |
-| P99 | A malformed or oversized message marks its key… | not checked | bridges, browser or operator's tools: outside my part |
+| P99 | A malformed or oversized message marks its key… | held | in part, audit, MQTT only: bad UTF-8, 300 kB, broken JSON and a long unit |
 | P100 | A bridge calls a turbine free or safe… | held | record 102. Record 101 has 21 complaints; the two that I read are while a liar stood in for the node. The rest were not traced |
 | P101 | A bridge proposes only the plant's latest word,… | held | both records |
 | P102 | A plant's false retracts, even from the queue,… | held | both records |
@@ -114,7 +136,7 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P104 | --publish sends each final decision in order, with… | held | both records |
 | P105 | Sparkplug: a death, a gap or an unreadable… | not checked | bridges, browser or operator's tools: outside my part |
 | P106 | OPC UA sessions are always signed and encrypted,… | not checked | bridges, browser or operator's tools: outside my part |
-| P107 | A report to /v1/listening counts for ten seconds… | not checked | bridges, browser or operator's tools: outside my part |
+| P107 | A report to /v1/listening counts for ten seconds… | held | audit: an old ticket, another connection, and a report that lapsed |
 | P108 | The roster changes only by a motion of… | held | probe `motions`: too few, doubled, reused and lapsed approvals, the wrong node, too much weight. A set-time motion never lapses, by design |
 | P109 | A motion gets one verdict, through one node,… | held | probe `motions`: too few, doubled, reused and lapsed approvals, the wrong node, too much weight. A set-time motion never lapses, by design |
 | P110 | A newcomer votes. A removed or expelled member… | held | both records |
@@ -129,14 +151,14 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P119 | A link of 64 kbit/s is live, gives… | held | record 102, `thin_needed`, `thin_heavy`, with up to three thin nodes. With all seven thin see the leads |
 | P120 | A vessel with 20 s of link at… | held | `windows_512`, GEO. On 64 kbit/s it does not always keep up (leads) |
 | P121 | lans limits where a node announces itself and… | not checked | no time |
-| P122 | Commands exit 0 only if final, 3 if… | held | in part, one probe: exits 0, 3, 4 |
+| P122 | Commands exit 0 only if final, 3 if… | **broken** | audit-5 |
 | P123 | doctor names what is wrong, a cut is… | not checked | bridges, browser or operator's tools: outside my part |
 | P124 | members --what-if says rightly whether decisions would go… | held | probe `motions` |
 | P125 | The demo, the README's and guides' commands, and… | not checked | bridges, browser or operator's tools: outside my part |
 | P126 | A 0.1.0 fleet moves by the stepping stone… | not checked | bridges, browser or operator's tools: outside my part |
 | P127 | New rules begin once four fifths of the… | not checked | bridges, browser or operator's tools: outside my part |
 | P128 | A disk keeps all through an upgrade or… | not checked | bridges, browser or operator's tools: outside my part |
-| P129 | /openapi.json describes every field, and clients generated from… | not checked | bridges, browser or operator's tools: outside my part |
+| P129 | /openapi.json describes every field, and clients generated from… | held | in part, audit: 58,816 answers against the schemas. The fields inside `request` and `act` are not described. No generated client |
 | P130 | Each error is an RFC 9457 body with… | held | both records |
 | P131 | Lists are paged by next with nothing skipped,… | held | both records |
 | P132 | The console never shows pending as final, or… | not checked | bridges, browser or operator's tools: outside my part |
@@ -152,9 +174,9 @@ broker, and history that was written on a clock 20 years slow lay before the que
 | P142 | No /v1 route answers without a token, and… | held | in part, one probe: a viewer's role and a revocation |
 | P143 | Beyond loopback the API needs TLS or a… | held | in part, one probe: /metrics only |
 | P144 | Root's commands reach only what the node's user… | not checked | needs a liar or forger made for it; no time |
-| P145 | No token takes more connections, memory or keys… | not checked | no time |
-| P146 | A body has 30 s and 1 MiB… | not checked | no time |
+| P145 | No token takes more connections, memory or keys… | held | in part, audit: streams only. Status, NOT isolated and a second token were still served |
+| P146 | A body has 30 s and 1 MiB… | held | in part, audit: 408 at 30 s, 413, and closed at 120 s. Not an unread answer |
 | P147 | A batch has up to 10,000 updates; a… | held | in part, one probe: key, string and batch sizes |
 | P148 | An author has 200,000 keys in 16 MiB,… | held | in part, one probe: a full set only |
 | P149 | With 1,024 decisions pending a node answers 429,… | held | in part: 429 in probe `flooder`. Not `busy_key` |
-| P150 | wait and proof_wait last 300 s at most.… | not checked | no time |
+| P150 | wait and proof_wait last 300 s at most.… | held | in part, audit: the forms of a register. Not the 300 s, nor an empty file |

@@ -1,0 +1,13 @@
+# audit-2: setting the time ends an alarm
+
+**Found by** an independent tester of the core.
+
+**Promise.** `unheeded` stands until it is said again and counts, or for 12 hours.
+
+**How it showed.** A fleet started on unset clocks after a blackout of 13 hours, and then refused a NOT isolated. The stewards set the time, as the guide says. The alarm, some seconds old, was gone.
+
+**Cause.** Its age goes by agreed time, and the step forward counts as time that has passed.
+
+**Open.**
+
+**Test.** `audit_cases.setting_the_time_ends_an_unheeded_alarm`.

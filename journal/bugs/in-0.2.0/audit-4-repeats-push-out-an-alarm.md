@@ -1,0 +1,13 @@
+# audit-4: repeats push out an alarm
+
+**Found by** an independent tester of the core.
+
+**Promise.** `unheeded` stands until it is said again and counts, or for 12 hours.
+
+**How it showed.** An operator's NOT isolated was refused. A plant's script at that node then repeated a `false` under another wrong id sixteen times. The operator's alarm was gone.
+
+**Cause.** `MISSES_MAX` in `api/unheeded.rs` keeps each member's last sixteen, and each repeat takes a place. The table of alarms states no such limit.
+
+**Open.**
+
+**Test.** `audit_cases.repeats_push_out_an_unheeded_alarm`.
