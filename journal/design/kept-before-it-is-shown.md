@@ -35,10 +35,12 @@ A disk that fails or hangs for 5 s makes a plain read `not_current`. `stale=true
 | Fetch the whole snapshot after every urgent change | It would undo interests. |
 | Take everything live while the node is not live | A vessel whose link comes and goes would never be on its period. |
 | Pass excerpts on for an author that is out of reach | Most come under an aggregate signature, which can't be split. No digest covers them, 0.2.0 would not show them, and nobody vouches for them when the lost author is removed. So equal digests would hide unequal states. |
-| **Log an excerpt when it is read, and fetch its whole in a cut** | Chosen. |
+| Log an excerpt when it is read, and fetch its whole in a cut | Built first. No node knows of a cut at once. |
+| **The same, and fetch the whole of whatever is read** | Chosen. |
 
 At first a cut meant "not live", which left 25 s open. It now also means that routes by neighbours that answer reach less than a quorum.
-That leaves the seconds until neighbours are missed. The relay has the whole then, so it takes the loss of both author and relay. The third option is the only one that closes it.
+That left the seconds until neighbours are missed, and a tester's alarm fell in them. So a read now fetches the whole in any weather. With no bound, an open stream among 480 that change 200 urgent keys a second
+would cost more than taking everything live. Readers therefore have an allowance, of five patches a second and an eighth of the downlink. At 500 bytes each that is at most 6.5 GB a month, by arithmetic.
 
 ## Backups
 

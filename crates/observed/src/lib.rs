@@ -26,7 +26,7 @@ mod view;
 
 pub use changes::{Cursor, Lagged};
 pub use idempotency::{BadTicket, IdempotencyKey, Ticket};
-pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
+pub use port::{Briefing, Envelope, Notice, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::errands::{Done, Errand};

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
+use crate::state::dictionary::SHARED;
 use crate::{Action, Content, Replica, Update, Value, View};
 
 /// After the node's name.
@@ -28,6 +29,12 @@ pub struct Heard {
 pub fn listing(node: &str, sessions: &BTreeSet<u32>) -> Update {
     let list = Vec::from_iter(sessions.iter().map(u32::to_string)).join(" ");
     Update { key: format!("{node}{SESSIONS_KEY}"), action: Action::Set(Value::Text(list)) }
+}
+
+/// Whether it would pass for a node's own word of which sources it hears. A deletion only makes the node say that again.
+pub fn forges_a_list(update: &Update) -> bool {
+    let owner = update.key.strip_suffix(SESSIONS_KEY).filter(|_| !update.key.starts_with(SHARED));
+    owner.is_some_and(|it| !it.contains('/')) && update.action != Action::Delete
 }
 
 pub fn listed(view: &View, node: &str) -> List {

@@ -109,8 +109,8 @@ pub enum WriteError {
     #[error("the disk is behind with earlier writes; try again shortly")]
     Overloaded,
     #[error(
-        "this node has been removed or expelled, or its key has been replaced, so no other node would take \
-         what it writes. Nothing was written now. Write at another node"
+        "this node has been removed or expelled, or its key replaced, or that is being decided. No other node \
+         would take what it writes. Nothing was written now. Write at another node"
     )]
     NotAMember,
     #[error("{0}")]

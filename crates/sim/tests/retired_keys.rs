@@ -422,3 +422,19 @@ fn a_node_that_is_far_behind_on_a_removed_member_skips_to_what_was_vouched_for()
     fleet.start(away);
     fleet.settle(PROMISED).map(drop)
 }
+
+#[test]
+fn all_that_a_linked_member_would_confirm_up_to_its_removal_reaches_the_fleet() -> Outcome {
+    let mut fleet = fleet()?;
+    assert!(Stewards::default().propose(&mut fleet, 2, removal()));
+    let (add, mut saved) = ([Update { key: "p001/n".into(), action: Action::Add(1) }], 0);
+    while !fleet.hosts[AUTHOR].replica().expect("the host is running").is_shut_out(|| None) {
+        saved += i128::from(fleet.write_uncounted(AUTHOR, &add));
+        fleet.step()?;
+        assert!(saved < 10_000, "it is never removed");
+    }
+    fleet.run(WHILE * 2)?;
+    assert!(saved > 0);
+    assert_eq!(counts(&fleet, "n"), BTreeSet::from([saved]));
+    Ok(())
+}

@@ -4,8 +4,12 @@
 
 **How it showed.** A platform saved adds while the stewards removed it. No link or disk failed. The last few that it confirmed as a member never reached the fleet, though it ran on.
 
-**Cause.** Not traced. It refuses writes only once it knows of its removal. Those that it has saved but not yet passed on then seem to be under a retired key, with nobody to vouch for them.
+**Cause.** It refused writes only once its removal was final. Its neighbours stop taking its updates at that same moment, so what was on its way was shut out.
 
-**Open.**
+**Fix.** A node refuses from the moment that it holds a sound proposal to remove it or replace its key, or a proof against itself, and it sends its last updates at once. They travel while the fleet votes. A neighbour also judges mail by the roster that it had when the mail came, though its telemetry thread reads that later.
 
-**Test.** `kept_cases.adds_that_were_saved_just_before_a_removal`.
+**Test.** The case `kept_cases.adds_that_were_saved_just_before_a_removal`, and `all_that_a_linked_member_would_confirm_up_to_its_removal_reaches_the_fleet` in the simulator.
+
+**Cost.** No telemetry is taken while that proposal is pending, which in a stall may be long.
+
+**What is left** is a limit. A node that is removed without having heard of the proposal, as in a cut, goes on confirming. What it then offers has the same bytes as what a thief of its key would sign afterwards. It stays on its disk, and comes in if the member is readmitted.

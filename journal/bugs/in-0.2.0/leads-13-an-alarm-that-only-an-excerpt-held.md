@@ -6,10 +6,10 @@ Found by an independent tester of the earlier testers' leads.
 
 **Cause.** The vessel had only an excerpt, which was neither logged nor passed on.
 
-**Fix.** An excerpt is flushed before it is shown. In a cut the vessel fetches the whole snapshot at once, and the read waits for that. See [the design](../../design/kept-before-it-is-shown.md).
+**Fix.** An excerpt is flushed before it is shown, and a read that shows something of one has the whole snapshot fetched and waits for that. In a known cut the vessel fetches it unasked. At first it did so only then, which lost an alarm that came before the routes showed the cut. See [the design](../../design/kept-before-it-is-shown.md).
 
-**Test.** The cases `leads_cases.alarm_that_a_vessel_with_interests_showed_is_lost` and `showing.an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet`, and `replication/showing.rs`.
+**Test.** The cases `leads_cases.alarm_that_a_vessel_with_interests_showed_is_lost`, `showing.an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet` and `an_alarm_shown_as_a_cut_begins_reaches_the_fleet`, and `replication/showing.rs`.
 
-**Cost.** In a cut or a stall, a patch for each urgent change, and up to 3 s on its reads. One more kind of record.
+**Cost.** A patch and a round trip for each urgent change that is read, up to five a second. In a cut or a stall, for each that comes. One more kind of record.
 
-**What is left.** If the alarm comes in the seconds before the routes show the cut, and its author and every relay are lost in those seconds too, the vessel keeps it and the fleet does not get it. `showing.an_alarm_shown_as_a_cut_begins_reaches_the_fleet` is expected to fail.
+**What is left.** An alarm is shown without its whole if that takes over 3 s, or if readers have used up their allowance. It is then lost if its author and every relay are lost before they have sent it. To hide the alarm would be worse.

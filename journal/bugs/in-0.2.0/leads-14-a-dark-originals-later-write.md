@@ -12,4 +12,6 @@ Found by an independent tester of the earlier testers' leads.
 
 **Cost.** After a true restore too, keys that both machines wrote are in doubt if the original's part comes late. Its branch stays apart for an hour.
 
-**What is left.** A write that reaches the backup while that is catching up, and is the earlier by the clocks, is presumed to be so. History does not say `unordered` for these.
+**Later.** A write that reaches the backup while that is catching up, and is the earlier by the clocks, is presumed to be so. After an hour it was dropped, so an original that came back later than that could not put it in doubt. Now only a write to that key drops it: `an_original_that_was_presumed_to_have_stopped_has_its_write_back_however_late_it_returns`. Until then it takes room. [kept-9](kept-9-a-lost-disk-ends-a-backups-doubt.md) narrowed the presumption too.
+
+**What is left** is a limit. If that original never returns, [two histories are signed alike](../../design/kept-before-it-is-shown.md#backups). History does not say `unordered` for these.

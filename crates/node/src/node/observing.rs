@@ -30,6 +30,7 @@ impl Node {
         if self.port.is_due(now.uptime) {
             let fleet = (self.latest_roster().clone(), self.ledger().vouches().snapshots().clone());
             let routes = self.routes(now);
+            self.port.notices = self.notices(now);
             out.push(Effect::Brief(self.port.brief(now.uptime, fleet, routes).into()));
         }
     }

@@ -4,14 +4,16 @@
 //! Nearly every node holds the same last snapshot, so each waits its turn and stays quiet if another
 //! has spoken. Once the say is had, a snapshot that nobody vouched for can only have come after
 //! the retirement, to a disk that had forgotten it. No other node would take it, so it is dropped.
+//!
+//! Nobody can vouch for what never left its author. So the replica has notice of a retirement while that is pending.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Now};
-use tidewatch_ledger::{Decision, Proposal, VOUCHED_SNAPSHOTS_MAX, Vouch};
-use tidewatch_observed::Report;
+use tidewatch_fleet::{Hash, MemberId, Now};
+use tidewatch_ledger::{Act, Decision, Proposal, VOUCHED_SNAPSHOTS_MAX, Vouch};
 use tidewatch_observed::state::holding::BRANCHES_MAX;
+use tidewatch_observed::{Notice, Report};
 
 use super::Node;
 use crate::Effect;
@@ -28,9 +30,39 @@ pub(super) struct Vouching {
     look_at: Duration,
     /// When to speak, for each member of which something unvouched is held.
     turns: BTreeMap<MemberId, Duration>,
+    /// Of the pending motions that would retire this node's key, whether each is sound. A liar's is checked once.
+    screened: BTreeMap<Hash, bool>,
 }
 
 impl Node {
+    pub(super) fn notices(&mut self, now: Now) -> Vec<Notice> {
+        let ledger = self.ledger();
+        let Some(me) = ledger.roster().active(self.me).filter(|it| it.key == self.key.public())
+        else {
+            return Vec::new();
+        };
+        let is_accused = self.witness.accused().contains(self.me);
+        let mut notices = Vec::from_iter(is_accused.then_some(Notice::Removal));
+        let mut screened = BTreeMap::new();
+        for it in self.pending() {
+            let Decision::Motion(approved) = it.decision() else { continue };
+            let notice = match &approved.motion.act {
+                Act::Remove { member } if *member == me.name => Notice::Removal,
+                Act::Rotate { member, keys, .. } if *member == me.name => {
+                    Notice::ReplacementBy(keys.key)
+                }
+                _ => continue,
+            };
+            let screen = || ledger.screen(it.author(), it.request(), it.made(), [].into_iter());
+            let is_sound = self.vouching.screened.get(&it.id()).copied();
+            let is_sound = is_sound.unwrap_or_else(|| screen().is_ok());
+            screened.insert(it.id(), is_sound);
+            notices.extend((is_sound && !it.has_expired(now.wall)).then_some(notice));
+        }
+        self.vouching.screened = screened;
+        notices
+    }
+
     /// `report` must be as of the present roster and vouches.
     pub(super) fn vouch(&mut self, now: Now, report: Report, out: &mut Vec<Effect>) {
         if now.uptime < self.vouching.look_at || !self.may_vouch() {

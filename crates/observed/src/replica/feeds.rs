@@ -33,6 +33,8 @@ struct Feed {
     pushed_at: Option<Duration>,
     /// When the author last moved on here, by any means.
     admitted_at: Duration,
+    /// How often it has been fetched since its period began, or since it went dark.
+    fetches: u32,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -71,8 +73,17 @@ impl Feeds {
         self.by_author.get(author.index()).map_or(Duration::ZERO, |it| it.admitted_at)
     }
 
+    pub fn fetches(&self, author: MemberId) -> u32 {
+        self.by_author.get(author.index()).map_or(0, |it| it.fetches)
+    }
+
+    pub fn count_afresh(&mut self, author: MemberId) {
+        self.of(author).fetches = 0;
+    }
+
     pub fn refresh(&mut self, author: MemberId) {
         self.of(author).wants_refresh = true;
+        self.count_afresh(author);
     }
 
     pub fn admitted(&mut self, now: Duration, author: MemberId, was_pushed: bool) {
@@ -80,7 +91,7 @@ impl Feeds {
         feed.admitted_at = now;
         match was_pushed {
             true => feed.pushed_at = Some(now),
-            false => feed.is_out_of_step = true,
+            false => (feed.is_out_of_step, feed.fetches) = (true, feed.fetches.saturating_add(1)),
         }
     }
 

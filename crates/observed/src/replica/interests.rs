@@ -4,6 +4,9 @@
 //! another's, whatever its neighbours want, and a relay keeps the runs that show up a fork. It also takes live
 //! any author that is not plain: one with several branches, or none, or a retired key. All the rules for lost
 //! disks and liars therefore go on as they are. Urgent keys come live in any case, as `bulletins`.
+//!
+//! No feed leads to an author that has gone dark, so nobody would relay it. Every node therefore fetches its last
+//! writes at once, and has them for a neighbour whose period is shorter.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -29,6 +32,9 @@ const THRIFT_TIMES: u32 = 4;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// An author whose history is asked for is taken live for so long.
 const ATTENTION: Duration = Duration::from_secs(60);
+/// Between two refreshes. Each may come from a neighbour that is itself behind, but without a bound an author whose
+/// clock is slow would be fetched at every probe.
+const EARLY_FETCHES_MAX: u32 = 3;
 
 /// What a node's operator wants of others' telemetry.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -63,6 +69,8 @@ pub struct Tiers {
     review_at: Duration,
     /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
     waking: BTreeMap<MemberId, Option<Duration>>,
+    /// Those on a period to which there is no route, though this node is live, and since when.
+    dark_since: BTreeMap<MemberId, Duration>,
 }
 
 impl Tiers {
@@ -173,6 +181,14 @@ impl Replica {
             tiers.refreshed_at.remove(&author);
             tiers.waking.insert(author, Some(now));
         }
+        let is_linked = routes.is_live && !routes.ready.is_empty();
+        let dark = tiers.periodic.iter().filter(|&it| is_linked && routes.feed(it).is_none());
+        tiers.dark_since =
+            dark.map(|it| (it, *tiers.dark_since.get(&it).unwrap_or(&now))).collect();
+        let newly_dark = tiers.dark_since.iter().filter(|it| *it.1 == now).map(|it| *it.0);
+        for author in tiers.periodic.difference(&before).iter().chain(newly_dark) {
+            self.feeds.count_afresh(author);
+        }
         tiers.waking.retain(|&author, since| {
             if routes.feed(author).is_none() && self.roster.active(author).is_some() {
                 *since = Some(now);
@@ -233,14 +249,14 @@ impl Replica {
         }
     }
 
-    /// A period has passed with nothing whole of it, or its feed gave something older than that. What was
-    /// fetched is not judged by the clock, or an author whose own is slow would be fetched at every probe.
+    /// A period has passed with nothing whole of it, or what came is older than that, or it has gone dark.
     pub(super) fn is_overdue(&self, now: Now, author: MemberId) -> bool {
         let wait = self.tiers.period + self.cadence.quiet;
-        let admitted_at = self.feeds.admitted_at(author);
         let is_old = |it: &Snapshot| now.wall.since(it.contribution.time) > wait;
-        now.uptime > admitted_at + wait
-            || self.feeds.pushed_at(author) == Some(admitted_at)
-                && self.store.snapshots(Some(author)).all(is_old)
+        let is_dark = |&since: &Duration| now.uptime > since + self.cadence.patience();
+        now.uptime > self.feeds.admitted_at(author) + wait
+            || self.feeds.fetches(author) < EARLY_FETCHES_MAX
+                && (self.tiers.dark_since.get(&author).is_some_and(is_dark)
+                    || self.store.snapshots(Some(author)).all(is_old))
     }
 }

@@ -3,6 +3,9 @@
 //! A snapshot under such a key is taken only if the order lists it as *vouched* for. Nodes learn of
 //! a retirement at different times, and hold different snapshots when they do. But each then vouches
 //! for its own, so in the end all take the same ones, and none that an honest node held is lost.
+//!
+//! What has not left its author by then reaches nobody. So a node stops confirming writes as soon as it has *notice*
+//! that its key is to be retired, and sends the last of them at once, while the fleet is still voting on that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +14,7 @@ use std::time::Duration;
 use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, PublicKey, Roster};
 
 use super::Replica;
+use crate::port::Notice;
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::snapshot::Seal;
 use crate::state::vector::KeyId;
@@ -28,13 +32,14 @@ pub struct Retired {
     /// By author, the uptimes at which one of its keys was retired, and at which something came late.
     pub retired_at: BTreeMap<MemberId, Duration>,
     late_at: BTreeMap<MemberId, Duration>,
+    notices: Vec<Notice>,
 }
 
 impl Retired {
     pub fn new(roster: &Roster) -> Retired {
         let unchecked = roster.iter().filter(|(_, it)| it.retired_keys() > 0).map(|(id, _)| id);
-        let (vouched, retired_at, late_at) = Default::default();
-        Retired { vouched, unchecked: unchecked.collect(), retired_at, late_at }
+        let (vouched, retired_at, late_at, notices) = Default::default();
+        Retired { vouched, unchecked: unchecked.collect(), retired_at, late_at, notices }
     }
 
     pub fn follow(&mut self, now: Duration, old: &Roster, new: &Roster) {
@@ -103,12 +108,24 @@ impl Replica {
         self.retired.late_at.iter().filter(|it| now < *it.1 + LATE_FOR).map(|it| *it.0).collect()
     }
 
-    /// Whether it knows that no other node would take what it writes, which must then not be confirmed. A next key that
-    /// the fleet has taken will sign for what this one writes meanwhile.
-    pub fn is_shut_out(&self, next_key: impl FnOnce() -> Option<PublicKey>) -> bool {
+    pub(super) fn take_notices(&mut self, now: Duration, notices: Vec<Notice>) {
+        if !notices.is_empty() {
+            self.subscribers.release_own(now);
+        }
+        self.retired.notices = notices;
+    }
+
+    /// Whether what it writes might be taken by no other node, and so must not be confirmed. A next key that the fleet
+    /// takes will sign for what this one writes meanwhile.
+    pub fn is_shut_out(&self, next_key: impl Fn() -> Option<PublicKey>) -> bool {
         let Some(member) = self.roster.active(self.me) else { return true };
         let own = KeyId::of_stream(self.writer.start);
-        member.former_keys.iter().any(|it| KeyId::of(it) == own) && next_key() != Some(member.key)
+        let is_replaced = member.former_keys.iter().any(|it| KeyId::of(it) == own);
+        let past = is_replaced.then_some(Notice::ReplacementBy(member.key));
+        self.retired.notices.iter().chain(&past).any(|it| match it {
+            Notice::Removal => true,
+            Notice::ReplacementBy(key) => KeyId::of(key) != own && next_key() != Some(*key),
+        })
     }
 
     pub fn is_fetching(&self, author: MemberId) -> bool {

@@ -3,24 +3,52 @@
 //! In an island this node may be the only other one to have an update. So an answer that shows one waits until it is
 //! flushed, and has that flush made at once. What nobody reads still waits for a flush to share.
 //!
-//! An excerpt is flushed like the rest, but only a whole snapshot can be passed on. That goes to the fleet by itself,
-//! unless there is a cut. Then the node asks for it as soon as it has the excerpt, and answers wait for that too.
+//! An excerpt is flushed like the rest, but only a whole snapshot can be passed on, and a cut may have begun that
+//! nothing has yet told of. So an answer that shows something of an excerpt has its whole fetched, and waits for that
+//! too. Keys that chatter under an open stream would undo the node's interests, so that has an allowance. In a known
+//! cut there is none, and each whole is asked for as soon as its excerpt has come.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Now};
 
+use super::cadence::AUTHOR_BYTES;
 use super::{FLUSH_WAIT, Output, Replica};
 use crate::port::Routes;
 use crate::state::vector::Place;
 
 /// No alarm waits longer for the readings that were written with it.
 const WHOLE_WAIT: Duration = Duration::from_secs(3);
+/// Readers may have one whole fetched so often, in at most one part in so many of the downlink, and be so far ahead.
+const WHOLE_EVERY: Duration = Duration::from_millis(200);
+const WHOLES_ONE_IN: u32 = 8;
+const WHOLES_AHEAD: Duration = Duration::from_secs(60);
 
-/// By author, the whole snapshots that are being asked for.
 #[derive(Debug, Default)]
-pub struct Wholes(BTreeMap<MemberId, Whole>);
+pub struct Wholes {
+    /// By author.
+    asked: BTreeMap<MemberId, Whole>,
+    /// Until when readers have used up their allowance.
+    spent_until: Duration,
+    is_cut_off: bool,
+}
+
+impl Wholes {
+    /// Since when the author's whole has been asked for. None if the allowance can't bear its `cost`.
+    fn want(
+        &mut self,
+        now: Duration,
+        (author, place): (MemberId, Place),
+        cost: Duration,
+    ) -> Option<Duration> {
+        if !self.is_cut_off && !self.asked.contains_key(&author) {
+            (self.spent_until <= now + WHOLES_AHEAD).then_some(())?;
+            self.spent_until = self.spent_until.max(now) + cost;
+        }
+        Some(self.asked.entry(author).or_insert(Whole { place, since: now, ask_at: now }).since)
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 struct Whole {
@@ -35,7 +63,8 @@ struct Whole {
 pub struct Showing {
     /// The one author that it shows, unless it may show any.
     owner: Option<MemberId>,
-    wholes: Vec<(MemberId, Whole)>,
+    /// The excerpts that it shows something of.
+    wholes: Vec<(MemberId, Place)>,
     /// The count of flushes by which it is all on disk.
     flushes: Option<u64>,
 }
@@ -50,9 +79,12 @@ impl Replica {
         let owner = self.owner_of(keys);
         let shown =
             self.store.excerpts_ahead().filter(|it| owner.is_none_or(|owner| owner == it.author));
-        let wholes = shown.filter_map(|it| {
-            Some((it.author, Whole { place: it.seal.place, ..*self.wholes.0.get(&it.author)? }))
+        let shown = shown.filter(|it| {
+            let whole = self.store.sole_branch(it.author).map(|it| &it.contribution);
+            let mut cells = it.contribution.urgent_cells().filter(|it| it.0.starts_with(keys));
+            cells.any(|(key, cell)| whole.is_none_or(|it| it.packed_cell(key) != cell))
         });
+        let wholes = shown.map(|it| (it.author, it.seal.place));
         Showing { owner, wholes: wholes.collect(), flushes: None }
     }
 
@@ -63,8 +95,13 @@ impl Replica {
         Showing { owner, wholes, flushes }: &mut Showing,
         out: &mut Vec<Output>,
     ) -> Option<Result<(), Unkept>> {
-        wholes.retain(|(author, it)| {
-            now.uptime < it.since + WHOLE_WAIT && !self.store.holding(*author).covers(it.place)
+        self.forget_met_wholes();
+        let cost = WHOLE_EVERY.max(self.cadence.time_for(AUTHOR_BYTES) * WHOLES_ONE_IN);
+        wholes.retain(|&(author, place)| {
+            !self.store.holding(author).covers(place)
+                && self.feeds.feed(author).is_some()
+                && (self.wholes.want(now.uptime, (author, place), cost.min(WHOLE_WAIT)))
+                    .is_some_and(|since| now.uptime < since + WHOLE_WAIT)
         });
         wholes.is_empty().then_some(())?;
         let flushes = *flushes.get_or_insert_with(|| self.store.secure(*owner));
@@ -79,29 +116,31 @@ impl Replica {
         self.disk_failure.is_some() || self.store.saving_for(now) >= FLUSH_WAIT
     }
 
+    fn forget_met_wholes(&mut self) {
+        self.wholes.asked.retain(|&author, it| !self.store.holding(author).covers(it.place));
+    }
+
     /// A relay may have an excerpt before its snapshot, or never get that. So it is asked again, ever more rarely.
     pub(super) fn ask_for_wholes(&mut self, now: Duration, routes: &Routes) {
-        let earlier = std::mem::take(&mut self.wholes.0);
+        self.forget_met_wholes();
+        let ahead = self.store.excerpts_ahead().map(|it| (it.author, it.seal.place));
+        let ahead = BTreeMap::from_iter(ahead);
+        self.wholes.asked.retain(|author, _| ahead.contains_key(author));
         let is_in_reach = |&it: &MemberId| {
             it == self.me || routes.feed(it).is_some_and(|by| routes.ready.contains(by))
         };
         let in_reach = || self.roster.iter().map(|it| it.0).filter(is_in_reach).collect();
         // Routes tell of a cut within seconds, but are hearsay. Being live is proved, but outlasts a cut by 25 s.
-        if self.store.excerpts_ahead().next().is_none()
-            || routes.is_live && self.roster.weight_of(&in_reach()) >= self.roster.quorum()
-        {
-            return;
+        self.wholes.is_cut_off = !ahead.is_empty()
+            && (!routes.is_live || self.roster.weight_of(&in_reach()) < self.roster.quorum());
+        if self.wholes.is_cut_off {
+            ahead.into_iter().for_each(|it| _ = self.wholes.want(now, it, Duration::ZERO));
         }
-        for excerpt in self.store.excerpts_ahead() {
-            let (author, place) = (excerpt.author, excerpt.seal.place);
-            let unmet =
-                earlier.get(&author).filter(|it| !self.store.holding(author).covers(it.place));
-            let mut whole = unmet.copied().unwrap_or(Whole { place, since: now, ask_at: now });
+        for (&author, whole) in &mut self.wholes.asked {
             if now >= whole.ask_at && self.feeds.feed(author).is_some() {
                 whole.ask_at = now + self.cadence.settle.max(now - whole.since);
                 self.feeds.refresh(author);
             }
-            self.wholes.0.insert(author, whole);
         }
     }
 }

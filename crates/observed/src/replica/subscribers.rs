@@ -202,6 +202,13 @@ impl Subscribers {
         }
     }
 
+    /// Our own updates wait no longer for more to go with them.
+    pub fn release_own(&mut self, now: Duration) {
+        for it in self.by_peer.values_mut() {
+            it.pending.entry(self.me).and_modify(|due| *due = now.min(*due));
+        }
+    }
+
     /// Those for which a burst is ready or anything is due.
     pub fn due(&self, now: Duration) -> MemberSet {
         let is_due = |it: &Subscriber| {

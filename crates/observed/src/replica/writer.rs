@@ -281,7 +281,7 @@ impl Writer {
         open.count += 1;
         open.batches.extend(packed);
         self.heard.clear();
-        self.presuming.unsigned.clear();
+        self.presuming.signed(self.has_caught_up);
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);
             self.review_facts(store);

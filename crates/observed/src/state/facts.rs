@@ -268,6 +268,11 @@ impl Facts {
         self.lineage.is_before(a, b) && !self.presumptions.leave_open(a, b, &self.lineage)
     }
 
+    /// Whether that is no mere presumption, which the machine that wrote `a` could yet overturn.
+    pub fn is_surely_before(&self, a: Place, b: Place) -> bool {
+        self.lineage.is_before(a, b) && !self.presumptions.leave_unproven(a, b, &self.lineage)
+    }
+
     pub fn repeats(&self) -> impl Iterator<Item = Place> {
         self.repeats.keys().copied()
     }

@@ -19,7 +19,7 @@ use super::{Action, Author};
 use crate::state::batch::{Op, Same, Trace};
 use crate::state::cell;
 use crate::state::dictionary::SHARED;
-use crate::state::entry::{Body, Entry, Kind, Subject, Takes};
+use crate::state::entry::{Body, Entry, Subject, Takes};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
@@ -118,7 +118,7 @@ impl<'a> Context<'a> {
     pub fn ops(&mut self, action: &'a Action) -> Option<Vec<Op>> {
         let (mut ops, mut tombstones) = (Vec::new(), BTreeMap::new());
         if !self.is_written {
-            ops.extend(self.garbage(action.kind()));
+            ops.extend(self.garbage(Some(action)));
         }
         let op = match action {
             Action::Set(value) => Op::plain(value.clone()),
@@ -244,8 +244,9 @@ impl<'a> Context<'a> {
         })
     }
 
-    /// Drops what nobody needs any more of our cell, before a write of some `kind`.
-    pub fn garbage(&mut self, kind: Option<Kind>) -> Option<Op> {
+    /// Drops what nobody needs any more of our cell, in a sweep or before a `write`.
+    pub fn garbage(&mut self, write: Option<&Action>) -> Option<Op> {
+        let (is_for_a_write, kind) = (write.is_some(), write.and_then(Action::kind));
         let (me, own) = (self.author.me, &self.members[0].1);
         let rivals = Rivals::new(me, self.author.facts, own);
         let has_value = own.iter().any(|it| matches!(it.body, Body::Value(_)));
@@ -268,7 +269,8 @@ impl<'a> Context<'a> {
                     self.is_spent((tag, *takes), entry.time, &mut writes)
                 }
                 Body::Total(_) if is_forgettable => true,
-                _ => rivals.is_hidden(entry),
+                _ if is_for_a_write => rivals.is_hidden(entry),
+                _ => rivals.is_hidden_for_good(entry),
             };
             if is_gone {
                 gone.push(at);

@@ -94,6 +94,13 @@ impl<'e, 'a> Rivals<'e, 'a> {
         self.of(entry).any(|rival| self.hides(rival, entry)) || self.is_buried_by_itself(entry)
     }
 
+    /// Whether no fact that is yet to come can bring it back, so that it may be dropped unasked.
+    pub fn is_hidden_for_good(&self, entry: &Entry<'a>) -> bool {
+        let is_sure = |rival: &Entry| self.facts.is_surely_before(entry.place(), rival.place());
+        self.of(entry).any(|rival| self.hides(rival, entry) && is_sure(rival))
+            || self.is_buried_by_itself(entry)
+    }
+
     /// A repeat may have come after what its first came before.
     fn hides(&self, rival: &Entry, entry: &Entry) -> bool {
         let is_repeat =

@@ -357,3 +357,40 @@ fn a_retired_keys_alarm_that_nobody_vouches_for_is_given_up_and_said_to_be() {
     assert_current_or_delayed(&mut network, &keys, 200);
     assert_eq!(keys.map(|key| network.read(READER, key)), [register(0), register(0)]);
 }
+
+#[test]
+fn a_dark_authors_last_write_passes_through_hosts_with_far_longer_periods() {
+    for reader_period_s in [None, Some(30.0)] {
+        let mut network = Network::ring(6, &[1, 2]);
+        network.write(0, &[set(SPEED, 0)]);
+        network.run(20.0);
+        [4, 5].into_iter().for_each(|host| take_only(&mut network, host, &[], 1e9));
+        reader_period_s.inspect(|&it| take_only(&mut network, READER, &[], it));
+        network.link(vec![(0, 1), (0, 2), (2, 5), (5, 4)]);
+        network.run(5.0);
+        network.link(vec![(0, 1), (0, 2), (2, 5)]);
+        network.run(5.0);
+        network.write(0, &[set(SPEED, 90)]);
+        network.run(5.0);
+        assert_eq!(network.read(5, SPEED), register(0));
+        network.link(vec![(2, 5), (5, 4), (4, READER)]);
+        network.run(30.0);
+        assert_eq!(network.read(READER, SPEED), register(90));
+    }
+}
+
+#[test]
+fn an_old_snapshot_from_a_neighbour_on_a_period_does_not_put_off_the_latest() {
+    let mut network = diamond();
+    (1..4).for_each(|node| network.nodes[node].is_isolated = true);
+    for (value, holder) in [(1, 1), (2, 2)] {
+        network.link(vec![(0, holder)]);
+        network.write(0, &[set(SPEED, value)]);
+        network.run(PERIOD_S);
+    }
+    for (value, holder) in [(1, 1), (2, 2)] {
+        network.link(vec![(holder, READER)]);
+        network.run(20.0);
+        assert_eq!(network.read(READER, SPEED), register(value));
+    }
+}

@@ -977,8 +977,15 @@ fn a_liars_answer_about_its_history_does_not_panic_a_trend() {
     let mail = vec![(id(1), (&Message::Question(question.clone())).into())];
     let (roster, vouched) = (network.roster.clone(), network.vouched.clone());
     let (routes, unlinked, discards) = Default::default();
-    let briefing =
-        tidewatch_observed::Briefing { roster, vouched, routes, unlinked, mail, discards };
+    let briefing = tidewatch_observed::Briefing {
+        roster,
+        vouched,
+        routes,
+        unlinked,
+        mail,
+        discards,
+        notices: Vec::new(),
+    };
     let now = network.now();
     network.nodes[0].replica.turn(now, briefing, &mut Vec::new());
     network.nodes[0].replica.answer(&question, &Page { items, next: None });

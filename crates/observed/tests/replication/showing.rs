@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_observed::{Interests, Unkept};
+use tidewatch_observed::{Interests, Message, Unkept};
 
 use super::network::Network;
 use super::*;
@@ -75,6 +75,11 @@ fn what_a_vessel_has_shown_in_an_island_reaches_the_fleet_though_it_crashes_at_o
 #[test]
 fn an_excerpt_that_was_shown_outlasts_crashes_and_segments_though_its_snapshot_never_comes() {
     let mut network = line(true);
+    network.nodes[RELAY].tampers = |it| {
+        if let Message::Push { deltas, .. } = it {
+            deltas.clear();
+        }
+    };
     for value in 1..=2 {
         raise(&mut network, value);
         assert_eq!(show(&mut network, ALARM), Ok(register(value)));
@@ -103,4 +108,26 @@ fn a_disk_that_hangs_holds_up_only_what_it_lacks_and_only_for_seconds() {
     assert_eq!((show(&mut network, "p002/speed"), network.uptime), (Ok(register(1)), began));
     assert_eq!(show(&mut network, ALARM), Err(Unkept));
     assert!(network.uptime < began + Duration::from_secs(6));
+}
+
+#[test]
+fn what_a_vessel_shows_before_anything_has_told_it_of_a_cut_reaches_the_fleet() {
+    let mut network = line(true);
+    for value in 1..=400 {
+        raise(&mut network, value);
+        assert_eq!(show(&mut network, ALARM), Ok(register(value)));
+    }
+    network.link(vec![(VESSEL, SHORE)]);
+    network.restart(VESSEL);
+    network.run(30.0);
+    assert_eq!(network.read(SHORE, ALARM), register(400));
+}
+
+#[test]
+fn a_read_that_shows_nothing_of_an_excerpt_leaves_its_author_on_its_period() {
+    let mut network = line(true);
+    raise(&mut network, 1);
+    assert_eq!(show(&mut network, "p001/speed"), Ok(register(0)));
+    network.run(10.0);
+    assert_eq!(network.read(VESSEL, "p001/speed"), register(0));
 }

@@ -164,3 +164,56 @@ fn a_backup_that_writes_before_it_has_caught_up_outranks_an_original_that_had_st
     assert_eq!(network.shown(READER, "p001/r"), sure(register(0)));
     assert_eq!(network.shown(READER, "p001/s"), sure(elements(&["GAS"])));
 }
+
+#[test]
+fn so_it_does_though_it_restarts_before_it_has_caught_up() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.link(vec![(0, VESSEL)]);
+    network.write(0, &[set("p001/r", 90)]);
+    network.write(TWIN, &[set("p001/r", 0)]);
+    network.restart(TWIN);
+    network.nodes[TWIN].is_isolated = true;
+    bring_home(&mut network);
+    assert_eq!(network.shown(READER, "p001/r"), sure(register(0)));
+}
+
+#[test]
+fn no_later_start_of_the_backups_ends_the_doubt_whatever_it_has_lost_and_meets_first() {
+    let tales = [(0.0, 0), (60.0, 0), (60.0, 3600)];
+    for ((catch_up_s, slow_s), loses_its_disk) in
+        tales.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut network = backup_of_a_dark_original(catch_up_s);
+        network.write(TWIN, &[set("p001/r", 0)]);
+        network.run(10.0);
+        network.nodes[0].clock_behind = std::time::Duration::from_secs(slow_s);
+        network.write(0, &[set("p001/r", 90)]);
+        network.run(5.0);
+        network.link(vec![(TWIN, VESSEL)]);
+        let disk = if loses_its_disk { Disk::default() } else { network.nodes[TWIN].disk.clone() };
+        network.restart_on(TWIN, disk);
+        network.nodes[TWIN].is_isolated = true;
+        bring_home(&mut network);
+        network.write(TWIN, &[set("p001/other", 1)]);
+        network.run(10.0);
+        let either = if slow_s == 0 { [90, 0] } else { [0, 90] };
+        assert_eq!(network.shown(READER, "p001/r"), Shown::Either(either.map(Value::Int).into()));
+    }
+}
+
+#[test]
+fn an_original_that_was_presumed_to_have_stopped_has_its_write_back_however_late_it_returns() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.nodes[TWIN].is_isolated = true;
+    network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "GAS")]);
+    network.nodes[0].clock_behind = std::time::Duration::from_secs(5);
+    network.write(0, &[set("p001/r", 90), insert("p001/s", "GAS")]);
+    bring_home(&mut network);
+    network.nodes[TWIN].is_isolated = false;
+    network.run(4000.0);
+    assert_eq!(network.nodes[READER].replica.view().roots().count(), 1);
+    network.link(vec![(0, VESSEL), (VESSEL, READER)]);
+    network.run(30.0);
+    assert_eq!(network.shown(READER, "p001/r"), Shown::Either([0, 90].map(Value::Int).into()));
+    assert_eq!(network.read(READER, "p001/s"), elements(&["GAS"]));
+}

@@ -213,6 +213,7 @@ impl Machine {
             ..Routes::default()
         };
         let briefing = Briefing {
+            notices: Vec::new(),
             roster: fleet.roster.clone(),
             vouched: fleet.vouched.clone(),
             routes,

@@ -104,7 +104,11 @@ pub async fn write(
     let written = api.node.telemetry().write(Sender { token: client, key, ticket }, move || {
         let Json(Batch { updates, session }) = Json::parse(&body)?;
         let updates = updates.into_iter().map(TryInto::try_into);
-        Ok::<_, Problem>((updates.collect::<Result<_, _>>()?, session))
+        let updates = updates.collect::<Result<Vec<_>, _>>()?;
+        match updates.iter().find(|it| tidewatch_observed::sessions::forges_a_list(it)) {
+            Some(it) => Err(Problem::invalid(format!("only the node itself writes {:?}", it.key))),
+            None => Ok((updates, session)),
+        }
     });
     let Written { updates, is_repeat, ticket } = written.await?;
     let (memory, ticket) = (Some(memory(ticket)), Some(ticket.to_string()));

@@ -18,6 +18,7 @@ mod outcomes;
 mod patience;
 mod pauses;
 mod root;
+mod sessions;
 #[path = "../support/mod.rs"]
 mod support;
 mod working_day;

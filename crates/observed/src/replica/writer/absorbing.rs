@@ -214,7 +214,7 @@ impl Writer {
             entries.retain(|it| !was_taken(key, it));
             let rivals = Rivals::new(self.me, &facts, entries);
             let mut is_hidden =
-                Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
+                Vec::from_iter(entries.iter().map(|it| rivals.is_hidden_for_good(it))).into_iter();
             entries.retain(|_| is_hidden.next() == Some(false));
         });
         drop(was_taken);

@@ -2,17 +2,20 @@
 //!
 //! A backup takes writes before it has fetched what its original wrote since, and those must take effect in order. So
 //! what comes while it catches up is presumed to be the earlier, unless the clocks deny that. Nothing later is.
+//!
+//! Its next start may still be catching up, and then speaks for it, if it can see when that one began. So the first
+//! write after catching up signs that nothing more is to be presumed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::{StartId, Timestamp};
 
 use super::Writer;
 use crate::replica::store::Store;
 use crate::state::batch::Op;
 use crate::state::entry::{Body, Entry};
 use crate::state::facts::{self, Fact, STARTS};
-use crate::state::presumptions::{self, MET, PRESUMED, Presumptions};
+use crate::state::presumptions::{self, MET, PRESUMED, Presumptions, SPOKEN_FOR};
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::Place;
 use crate::update::Composer;
@@ -25,7 +28,11 @@ pub struct Presuming {
     /// The starts that this very folder has listed, and the running one.
     own: BTreeSet<StartId>,
     /// Of other starts, how much has come since the last batch, and whether that is presumed to be the earlier.
-    pub unsigned: BTreeMap<StartId, (u64, bool)>,
+    unsigned: BTreeMap<StartId, (u64, bool)>,
+    /// The last write that is presumed so, by its own clock.
+    latest: Timestamp,
+    /// This start has written since it caught up.
+    is_over: bool,
 }
 
 impl Presuming {
@@ -34,7 +41,14 @@ impl Presuming {
         Presuming {
             own: listed.iter().copied().skip(copied).chain([start]).collect(),
             unsigned: listed.iter().take(copied).map(|&it| (it, (0, true))).collect(),
+            latest: Timestamp::default(),
+            is_over: false,
         }
+    }
+
+    pub fn signed(&mut self, has_caught_up: bool) {
+        self.unsigned.clear();
+        self.is_over |= has_caught_up;
     }
 }
 
@@ -50,7 +64,8 @@ impl Writer {
         if !self.is_foreign(branch) {
             return;
         }
-        let (is_twin, Presuming { own, unsigned }) = (self.is_twin(branch), &mut self.presuming);
+        let (is_twin, Presuming { own, unsigned, latest, .. }) =
+            (self.is_twin(branch), &mut self.presuming);
         let began_before = |it: Entry| {
             own.contains(&it.place().start)
                 && !branch.vector().covers(it.place())
@@ -59,6 +74,9 @@ impl Writer {
         let all = store.snapshots(Some(self.me)).map(|it| &it.contribution).chain([&self.tip]);
         let is_earlier =
             !self.has_caught_up && !all.flat_map(|it| it.entries_of(STARTS)).any(began_before);
+        if is_earlier {
+            *latest = branch.contribution.time.max(*latest);
+        }
         for start in
             facts::named(&[&branch.contribution]).into_keys().filter(|it| !own.contains(it))
         {
@@ -89,9 +107,22 @@ impl Writer {
 
     /// False if there are none.
     pub(super) fn sign_bounds(&self, composer: &mut Composer) -> bool {
-        let [presumed, mut met] = self.unsigned_bounds();
+        let [mut presumed, mut met] = self.unsigned_bounds();
+        if self.has_caught_up && !self.presuming.is_over {
+            met.extend(Presumptions::of(&[&self.tip]).unmet().chain(presumed.iter().copied()));
+            met.retain(|it| it.key() == self.key_id());
+        }
         let has_any = !presumed.is_empty() || !met.is_empty();
         if !presumed.is_empty() {
+            let mut spoken_for = BTreeMap::new();
+            for it in self.tip.entries_of(STARTS) {
+                let is_own = self.presuming.own.contains(&it.place().start);
+                *spoken_for.entry(it.place().start).or_insert(is_own) &=
+                    it.time >= self.presuming.latest;
+            }
+            let spoken_for = spoken_for.into_iter().filter(|it| it.1 && it.0 != self.start);
+            presumed.extend(spoken_for.map(|(start, _)| Place { start, sequence: SPOKEN_FOR }));
+            presumed.sort_unstable();
             composer.note(PRESUMED, presumptions::fact(presumed));
         }
         if !met.is_empty() {
@@ -106,9 +137,9 @@ impl Writer {
                         met.extend(old.held);
                     }
                 }
-                met.sort_unstable();
-                met = met.chunk_by(|a, b| a.start == b.start).map(|it| it[it.len() - 1]).collect();
             }
+            met.sort_unstable();
+            met = met.chunk_by(|a, b| a.start == b.start).map(|it| it[it.len() - 1]).collect();
             composer.note(MET, presumptions::fact(met));
         }
         has_any
