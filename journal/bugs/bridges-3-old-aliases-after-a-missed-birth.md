@@ -12,3 +12,5 @@ so one oversized device does not silence the others.
 **Cost.** Data between a gap and the next birth is dropped and counted, but for devices that are born after the gap (window-3). An edge node that answers no rebirth stays stale.
 
 **What is left.** A lost birth leaves no gap if the next `seq` happens to be the one that was due, as when two births come in a row. Data says nothing else of its life, so no host can tell. The case `sparkplug_lost_birth_that_leaves_no_gap` shows it.
+
+It is now bounded. An edge node whose data comes by alias is asked for a birth every hour, at any gap in its group, and when an alias comes with another type. To confirm each datum by a birth would not end the doubt, since the same loss may follow that birth.

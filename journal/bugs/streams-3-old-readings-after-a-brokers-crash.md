@@ -26,8 +26,8 @@ put a mark of its own in the queue, since it was away. So it does what is safe i
 Any other reading is saved as `uncertain`, and then the later value again, as `uncertain` too. A `remove` of what the set held is dropped and counted, and an `insert` is saved.
 Doubt ends with the first message that is unlike a saved one, or when the broker's queue has run dry.
 
-**Still open, and no fix is possible:** a set has no quality to say that it is in doubt, so the bridge errs towards the alarm. An old `insert` can raise one again
-(`old_alarm_that_queued_while_the_bridge_was_away`, which is expected to fail), and in the second history above the alarm stays.
+**A set shows the doubt.** The bridge errs towards the alarm. An old `insert` can raise one again, and in the second history above the alarm stays.
+But the set is then [stale until the plant says it whole](../design/an-unbroken-dated-chain.md) (`old_alarm_that_queued_while_the_bridge_was_away`).
 The proof holds for it with `insert` and `remove` exchanged: to skip that `insert` would lose a live alarm in the twin history. A [milestone](plant-3-an-old-queue-saved-as-news.md) does not help.
 It tells how far the broker went back, which is the same in both, and not what was queued after the bridge had left. Nor does what MQTT 5 adds, by argument. A subscription's identifier is the one that the broker had when it wrote its queue down, in both. A second session, or a later acknowledgement, changes
 nothing that was written while the bridge was away. The broker's count of what it has been sent since its start is made equal by one message on another topic. And only a publisher can give a message an expiry, whose remainder would date it.

@@ -1414,7 +1414,7 @@ def control_a_lap_later_the_same_words_are_news(site):
     scada(site, "brake", "released")
     site.start_bridge(*MAP)
     mark(site, 3)
-    return shown(site, "p001/brake") == ("released", None), f"the plant said 'released' last, and the node shows {shown(site, 'p001/brake')}"
+    return shown(site, "p001/brake") == ("released", "stale"), f"the plant said 'released' last, and the node shows {shown(site, 'p001/brake')}"
 
 
 @case

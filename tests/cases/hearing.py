@@ -186,9 +186,12 @@ def values_of_a_bridge_that_dies_and_starts_again(site):
     keys = mapped_values(site)
     site.end("bridge")
     site.publish("scada/plain", b"14.5", "-q", "1")
+    has_queue = lambda: reading(site, "p001/plain", "p002")["value"] == 14.5
     return all_hold(
         lambda: turn(site, True, keys, "after the bridge died"),
-        lambda: site.start_bridge(*MAP) or turn(site, False, keys[:1], "the plant has said one again. Then"),
+        lambda: site.start_bridge(*MAP) or (bool(within(60, has_queue)), "the reading from the queue must be saved"),
+        lambda: turn(site, True, keys[:1], "one has come from the broker's queue. Then", 1),
+        lambda: scada(site, "plain", 14.5) or turn(site, False, keys[:1], "the plant has said one again. Then"),
         lambda: turn(site, True, keys[1:], "it has not said the others. Then", 1),
     )
 

@@ -5,8 +5,9 @@
 //! lives:
 //!
 //! - It keeps the plant's *beat*. A backlog comes all at once, and a living plant goes on. So after a
-//!   silence only a word that comes some seconds after the first counts. Retained messages have no part in
-//!   that, since a broker sends them again whenever its link returns.
+//!   silence only a word that comes some seconds after the first counts. A long backlog comes in parts, so a
+//!   pause shows nothing after many words at once. Retained messages have no part in the beat, since a broker
+//!   sends them again whenever its link returns.
 //! - What it names is new. Nobody can name a lockout or a retraction before that is ordered.
 //!
 //! A `false` needs no date. Only one that was retained before the subscription may be overtaken.
@@ -19,6 +20,8 @@ use crate::{Heard, Locked, SILENCE, WORD_LIFE};
 
 /// Longer than a round trip between two brokers, for which a backlog may stop.
 const PAUSE: Duration = Duration::from_secs(2);
+/// A plant may say each word so often at once, as by a pair of controllers. A broker sends more ahead.
+const TOGETHER_MAX: u32 = 4;
 /// Words that come with no pause, and faster than one in this long, are taken for a backlog,
 const BACKLOG_PACE: Duration = Duration::from_millis(50);
 /// until they have gone on for this long.
@@ -124,7 +127,10 @@ impl Topic {
     fn date_by_beat(&mut self, now: Duration, message: Message) -> Option<Duration> {
         let probed = message.probed.filter(|&it| !message.is_retained && now <= it + SILENCE)?;
         let first = Beat { first: now, last: now, words: 0, is_live: false };
-        let beat = self.beat.filter(|it| now <= it.last + SILENCE).unwrap_or(first);
+        let was_a_part =
+            |it: &Beat| !it.is_live && it.words > TOGETHER_MAX && probed >= it.last + PAUSE;
+        let beat =
+            self.beat.filter(|it| now <= it.last + SILENCE && !was_a_part(it)).unwrap_or(first);
         let backlog = (PAUSE + BACKLOG_PACE * beat.words).min(BACKLOG_MAX);
         let is_live = beat.is_live || probed >= (beat.last + PAUSE).min(beat.first + backlog);
         self.beat = Some(Beat { last: now, words: beat.words.saturating_add(1), is_live, ..beat });

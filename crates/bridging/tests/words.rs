@@ -255,6 +255,10 @@ fn a_backlog_from_another_broker_is_no_word_and_a_living_plants_next_is() {
         (0..25).for_each(|_| _ = rig.say(TRUE));
         assert!(!rig.wait(1).is_vouched_for());
     }
+    for words in [20, 20, 20, 1] {
+        rig.wait(4);
+        (0..words).for_each(|_| assert!(!rig.say(TRUE).is_vouched_for()));
+    }
     assert!(rig.wait(4).say(TRUE).is_vouched_for());
 }
 

@@ -37,7 +37,12 @@ pub fn run(input: &[u8]) {
                 Change::Gone(prefix) | Change::Down(prefix) | Change::Spoilt(prefix) => {
                     assert!(prefix.starts_with("p001/wind/"))
                 }
+                Change::Backfill { past, present } => {
+                    assert!(present.key.starts_with("p001/wind/") && present.set.is_some());
+                    assert!(past.iter().all(|it| it.key == present.key && it.set.is_some()));
+                }
                 Change::Dropped { .. } => {}
+                other => panic!("{other:?} is not for Sparkplug"),
             }
         }
         assert!(group.rebirths(Instant::now()).iter().all(|it| rumqttc::valid_topic(&it.0)));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::Timestamp;
+use tidewatch_fleet::{MemberId, Timestamp};
 
 use crate::history::Item;
 use crate::state::source::{Quality, Source};
@@ -44,6 +44,29 @@ pub struct Trend {
     lateness_ms: u64,
     /// By bucket, and for the time after the last, the earliest gap that begins in it.
     gaps_from: BTreeMap<usize, Timestamp>,
+    recent: BTreeMap<MemberId, Recent>,
+}
+
+/// A reading's source time, the bits of its number, and whether it is uncertain.
+type Measurement = (Timestamp, u64, bool);
+
+/// A source may give its present reading again, as after a backfill or in a new session. It was measured once.
+#[derive(Debug, Default)]
+struct Recent {
+    written: Timestamp,
+    /// Those of an author's last batch, and the one that stood before that.
+    known: BTreeSet<Measurement>,
+    last: Option<Measurement>,
+}
+
+impl Recent {
+    fn is_new(&mut self, written: Timestamp, measurement: Measurement) -> bool {
+        if std::mem::replace(&mut self.written, written) != written {
+            self.known = BTreeSet::from_iter(self.last);
+        }
+        self.last = Some(measurement);
+        self.known.insert(measurement)
+    }
 }
 
 impl Trend {
@@ -57,6 +80,7 @@ impl Trend {
             units: BTreeSet::new(),
             lateness_ms: 0,
             gaps_from: BTreeMap::new(),
+            recent: BTreeMap::new(),
         }
     }
 
@@ -83,6 +107,7 @@ impl Trend {
     }
 
     pub fn take(&mut self, item: Item) {
+        let author = item.author();
         let (written, value, source) = match item {
             Item::Gap(gap) => {
                 let (first, last) = (self.index(gap.from).unwrap_or(0), self.index(gap.to));
@@ -109,8 +134,15 @@ impl Trend {
         if matches!(source.quality, Some(Quality::Bad | Quality::Stale)) {
             bucket.bad += 1;
         } else if let Some(number) = number(&value) {
+            let is_uncertain = source.quality == Some(Quality::Uncertain);
+            if let Some((author, time)) = author.zip(source.time)
+                && let recent = self.recent.entry(author).or_default()
+                && !recent.is_new(written, (time, number.to_bits(), is_uncertain))
+            {
+                return;
+            }
             bucket.summary = Some(Summary::with(bucket.summary, number));
-            bucket.uncertain += u64::from(source.quality == Some(Quality::Uncertain));
+            bucket.uncertain += u64::from(is_uncertain);
             let has_room = self.units.len() < UNITS_MAX;
             self.units.extend(has_room.then(|| source.unit.unwrap_or_default()));
         }
@@ -148,8 +180,6 @@ fn number(value: &Value) -> Option<f64> {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::MemberId;
-
     use super::*;
     use crate::history::Query;
 
@@ -201,6 +231,16 @@ mod tests {
         assert_eq!(found[0].summary, Some(Summary { count: 2, min: 1.0, mean: 2.5, max: 4.0 }));
         assert_eq!(found[1], Bucket { summary: None, bad: 1, uncertain: 0, has_gap: false });
         assert_eq!(found[2].summary.map(|it| (it.count, it.mean)), Some((2, 0.0)));
+    }
+
+    #[test]
+    fn a_present_reading_that_is_written_again_after_a_backfill_counts_once() {
+        let timed = |written, value, time| {
+            reading(written, value, Source { time: Some(Timestamp(time)), ..Source::default() })
+        };
+        let (live, past) = (|at| timed(at, 90.0, 109), |at, time| timed(at, 0.0, time));
+        let found = buckets([live(110), past(111, 101), live(111), past(112, 102), live(112)]);
+        assert_eq!(found[0].summary.map(|it| (it.count, it.mean)), Some((3, 30.0)));
     }
 
     #[test]

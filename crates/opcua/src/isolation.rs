@@ -99,6 +99,13 @@ impl<'a> Follower<'a> {
     }
 }
 
+pub async fn until_stopping(to: &Outlets) -> Result<Infallible> {
+    loop {
+        ensure!(!to.owed.is_stopping(), "the bridge is stopping");
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
 /// For a turbine that an earlier start owed a retraction, and that is no source's now.
 pub fn retract_former(turbine: &str, to: &Outlets) {
     let mut word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), to);

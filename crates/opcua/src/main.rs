@@ -13,6 +13,7 @@ mod config;
 mod connection;
 mod identity;
 mod isolation;
+mod pulse;
 mod readings;
 mod server;
 mod session;
@@ -83,6 +84,7 @@ fn run(args: &Args) -> Result<()> {
     let speaking = sources.iter().filter(|it| it.isolated.is_some());
     let speaking = Vec::from_iter(speaking.map(|it| it.name.clone()));
     let owed = Owed::open(pki.join("owed.json"), &speaking);
+    owed.settle_before_stopping()?;
     let to =
         &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
 
@@ -110,8 +112,13 @@ fn run(args: &Args) -> Result<()> {
             let Some(variable) = &source.isolated else { continue };
             let mut word = isolation::Follower::new(to, &source.name, variable);
             let run = move || {
-                let failure =
-                    block_on(session::run(source, identity, async |it| word.follow(it).await));
+                let failure = block_on(async {
+                    tokio::select! {
+                        biased;
+                        failure = isolation::until_stopping(to) => failure,
+                        failure = session::run(source, identity, async |it| word.follow(it).await) => failure,
+                    }
+                });
                 word.lose_source();
                 failure
             };

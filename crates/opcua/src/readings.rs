@@ -27,6 +27,7 @@ use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
 use crate::config::Source;
 use crate::identity::Identity;
+use crate::pulse::Pulse;
 use crate::undecodable::Undecodable;
 use crate::{session, status};
 
@@ -63,12 +64,12 @@ pub async fn follow(
         let _heard = writer.hear_source();
         let (ended, ending) = mpsc::channel();
         let saver = Saver::new(variables, keys, writer.clone(), Clock::of(session), ended);
-        subscribe(session, variables, &saver).await?;
+        let pulses = subscribe(session, variables, &saver).await?;
         tracing::info!(source = source.name, variables = variables.len(), "subscribed");
         has_subscribed = true;
         tokio::select! {
             biased;
-            failure = watch_over(session, &ending, shut, writer) => failure,
+            failure = watch_over(session, (&ending, &pulses), shut, writer) => failure,
             failure = audit.run(session, (&namespaces, &found), &saver) => failure,
         }
     };
@@ -98,10 +99,12 @@ async fn until_held_up() -> Result<Infallible> {
     }
 }
 
-async fn subscribe(session: &Session, variables: &[Variable], saver: &Saver) -> Result<()> {
-    let mut left = Vec::from_iter(variables.iter().zip(1..));
+async fn subscribe(session: &Session, variables: &[Variable], saver: &Saver) -> Result<Vec<Pulse>> {
+    let (mut left, mut pulses) = (Vec::from_iter(variables.iter().zip(1..)), Vec::new());
     while !left.is_empty() {
-        let statuses = monitor(session, saver.clone(), &left).await?;
+        let pulse = Pulse::default();
+        pulses.push(pulse.clone());
+        let statuses = monitor(session, Saver { pulse, ..saver.clone() }, &left).await?;
         // Those that one subscription has no room for get another.
         let may_take_more = statuses.iter().any(StatusCode::is_good);
         for (item, status) in std::mem::take(&mut left).into_iter().zip(statuses) {
@@ -112,7 +115,7 @@ async fn subscribe(session: &Session, variables: &[Variable], saver: &Saver) -> 
             }
         }
     }
-    Ok(())
+    Ok(pulses)
 }
 
 /// Makes one subscription, and gives what became of each variable.
@@ -121,6 +124,7 @@ async fn monitor(
     saver: Saver,
     variables: &[(&Variable, u32)],
 ) -> Result<Vec<StatusCode>> {
+    let pulse = saver.pulse.clone();
     let made = session.create_subscription(
         PUBLISH_EVERY,
         LIFETIME_COUNT,
@@ -137,6 +141,10 @@ async fn monitor(
         }
         made => made?,
     };
+    // The source may have granted less than it was asked for.
+    if let Some(it) = session.subscription_state().lock().get(subscription) {
+        pulse.expect_every(it.publishing_interval().saturating_mul(it.max_keep_alive_count()));
+    }
     let add = async |some: &[(&Variable, u32)]| {
         let requests = some.iter().map(|(it, handle)| request(&it.id, *handle)).collect();
         session.create_monitored_items(subscription, TimestampsToReturn::Source, requests).await
@@ -148,7 +156,7 @@ async fn monitor(
 /// A source whose values are steady says nothing, so it is asked whether it is there.
 async fn watch_over(
     session: &Session,
-    ending: &Receiver<StatusCode>,
+    (ending, pulses): (&Receiver<StatusCode>, &[Pulse]),
     shut: &[NodeId],
     writer: &Writer,
 ) -> Result<Infallible> {
@@ -156,6 +164,7 @@ async fn watch_over(
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
         ensure!(browse::is_running(session).await?, NOT_RUNNING);
+        pulses.iter().try_for_each(|it| it.check(PUBLISH_EVERY))?;
         writer.apply([]);
         ensure!(!writer.take_loss(), "the node has lost values, which takes a new session");
         if let Ok(status) = ending.try_recv() {
@@ -189,6 +198,8 @@ pub struct Saver {
     clock: Clock,
     /// Is told if the source ends a subscription.
     ended: Sender<StatusCode>,
+    /// Of one subscription.
+    pulse: Pulse,
 }
 
 #[derive(Default)]
@@ -213,7 +224,13 @@ impl Saver {
             ..Update::default()
         };
         let items = variables.iter().map(|it| Item { last: blank(it), differs_since: None });
-        Saver { writer, items: Arc::new(Mutex::new((1..).zip(items).collect())), clock, ended }
+        Saver {
+            writer,
+            items: Arc::new(Mutex::new((1..).zip(items).collect())),
+            clock,
+            ended,
+            pulse: Pulse::default(),
+        }
     }
 
     /// If it was for want of room, no new session would do better.
@@ -255,7 +272,11 @@ impl Item {
 
 impl OnSubscriptionNotificationCore for Saver {
     fn on_subscription_notification(&mut self, message: NotificationMessage, _: MonitoredItemMap) {
-        let (mut changes, skew) = (Vec::new(), self.clock.skew());
+        let (mut missed, mut changes, skew) = (Vec::new(), Vec::new(), self.clock.skew());
+        if !self.pulse.hear(&message) {
+            changes.push(Change::Break);
+            let _ = self.ended.send(StatusCode::BadSequenceNumberInvalid);
+        }
         let mut items = self.items.lock();
         for part in message.notification_data.iter().flatten() {
             if let Some(change) = part.inner_as::<StatusChangeNotification>() {
@@ -275,6 +296,8 @@ impl OnSubscriptionNotificationCore for Saver {
                     }
                     Some(Item { last, differs_since }) => {
                         *differs_since = None;
+                        let has_overflowed = item.value.status().overflow();
+                        missed.extend(has_overflowed.then(|| Change::Missed(last.key.clone())));
                         take(last, &item.value, skew, &mut changes);
                     }
                     None => {
@@ -282,6 +305,9 @@ impl OnSubscriptionNotificationCore for Saver {
                     }
                 }
             }
+        }
+        if !missed.is_empty() {
+            self.writer.apply(missed);
         }
         self.writer.apply(changes);
     }

@@ -6,6 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** Queued messages count as said again.
 
-**Open.** One cure was built, in the commit "End a broker's queue with its own session", and taken out again. It ended the session at the connection's probe, and after 30 s of waiting for the node. The three cases below then held. But `bridges.control_a_lap_later_the_same_words_are_news` broke, since it wants a queued reading to be good. That control must change with the cure, and someone else must check the change.
+**Fix.** Only what follows the connection's probe has a date. The queue is saved under a session that is never reported. See [the design](../../design/an-unbroken-dated-chain.md). An earlier cure ended the session at the probe, so the queue was good until then. It was taken out again.
 
-**Cases.** `connectors_cases.queue_of_a_crashed_broker`, `old_reading_from_the_queue` and `old_reading_after_the_node_was_down`.
+**Test.** `connectors_cases.queue_of_a_crashed_broker` and `numbered.quick_faults`. Two cases that wanted a queued reading to be good now want it stale.
+
+**Cost.** After each reconnection, a reading that queued is stale until it is said again.

@@ -6,6 +6,8 @@
 
 **Cause.** `Speaker::needs_note` keeps a running plant's note for its repeats, and no stop settles them. A start hears any note as a new `false`, of whatever age.
 
-**Open.**
+**Fix.** A bridge that is told to stop hears no more, asks its node for a proof, and drops each note that this covers.
 
-**Case.** `owed_cases.opcua_bridge_retracts_what_was_paid`.
+**Test.** `owed_cases.opcua_bridge_retracts_what_was_paid`.
+
+**Cost.** A stop beside a running turbine takes a proof, and at most 30 s. A bridge that is killed still retracts at its next start. Its last `false` may have followed a proving, and the same note is left either way.

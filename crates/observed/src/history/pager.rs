@@ -15,6 +15,8 @@ pub struct Pager {
     pub given: u32,
     /// Gaps are given with no ends.
     pub is_adrift: bool,
+    /// Where the page has its last gap that nobody can fill.
+    last_unfillable: Option<usize>,
 }
 
 impl Pager {
@@ -38,6 +40,25 @@ impl Pager {
     pub fn offer(&mut self, item: Item) -> bool {
         let is_taken = !self.is_full() && (self.given < self.skip || self.take(item));
         self.given += u32::from(is_taken);
+        is_taken
+    }
+
+    /// The same for an update that follows a gap which nobody can fill. That goes with it, and ends no page.
+    pub fn offer_behind(&mut self, gap: Option<Query>, update: Item) -> bool {
+        let at = self.page.items.len();
+        let is_taken = self.offer(update);
+        if let Some(gap) = gap.filter(|_| self.page.items.len() > at) {
+            match self.last_unfillable.and_then(|it| self.page.items.get_mut(it)) {
+                Some(Item::Gap(last)) if last.author == gap.author && gap.from <= last.to => {
+                    (last.from, last.to) = (last.from.min(gap.from), last.to.max(gap.to));
+                }
+                _ => {
+                    self.room_bytes = self.room_bytes.saturating_sub(codec::encoded_len(&gap));
+                    self.page.items.insert(at, Item::Gap(gap));
+                    self.last_unfillable = Some(at);
+                }
+            }
+        }
         is_taken
     }
 

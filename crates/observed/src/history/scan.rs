@@ -284,8 +284,14 @@ impl<'a> Scan<'a> {
             let roster = self.turns.roster.filter(|_| !key.starts_with(SHARED))?;
             updates::left_by_former_keys(run, base, key, roster, own)
         };
-        let past =
-            |(place, time, slot, action)| Past { place, time, slot, action, is_inherited: false };
+        let past = |(place, time, slot, action)| Past {
+            place,
+            time,
+            slot,
+            action,
+            is_inherited: false,
+            unheard_since: None,
+        };
         format8::actions(run, ends, |it| wanted.has(it), kept).into_iter().map(past).collect()
     }
 
@@ -391,7 +397,7 @@ impl Author {
                 && (after + 1..=through).contains(&it.place.sequence)
         };
         let mut last = (run.end(), 0);
-        for Past { place, time, slot, action, is_inherited } in
+        for Past { place, time, slot, action, is_inherited, unheard_since } in
             updates.into_iter().filter(is_wanted)
         {
             last = (place, if last.0 == place { last.1 + 1 } else { 1 });
@@ -399,7 +405,18 @@ impl Author {
                 continue;
             }
             let (author, rest) = (run.author, keys.key(slot)[query.key.len()..].into());
-            let is_taken = pager.offer(Item::Update { author, rest, time, action, is_inherited });
+            let gap = unheard_since.map(|since| Query {
+                author: Some(author),
+                // Its clock may have been set back meanwhile.
+                from: since.min(time).max(query.from),
+                to: since.max(time).min(query.to),
+                after: None,
+                through: None,
+                begun: Vec::new(),
+                ..query.clone()
+            });
+            let is_taken =
+                pager.offer_behind(gap, Item::Update { author, rest, time, action, is_inherited });
             if pager.is_full() {
                 self.accounted.extend(&[Place { sequence: place.sequence - 1, ..place }]);
                 self.begun.insert(place, last.1 - u32::from(!is_taken));

@@ -15,7 +15,7 @@ use crate::state::entry::Body;
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::run::Run;
-use crate::state::source::Source;
+use crate::state::source::{Quality, Source};
 use crate::state::vector::{KeyId, Place};
 use crate::update::Action;
 use crate::view::View;
@@ -27,6 +27,48 @@ pub struct Past {
     pub action: Action,
     /// Its unit was given in another start, or by another member.
     pub is_inherited: bool,
+    /// The key's session has ended since then, so its source may have said what nobody saved.
+    pub unheard_since: Option<Timestamp>,
+}
+
+/// How a key that a bridge wrote last stands with its source, and since when.
+#[derive(Clone, Copy)]
+enum Tie {
+    Heard(u32, Timestamp),
+    /// It was marked `stale` there.
+    Lost(Place, Timestamp),
+}
+
+impl Tie {
+    fn before(base: &Contribution, key: &str) -> Option<Tie> {
+        let entries = base.entries_of(key);
+        let tied = entries.iter().filter_map(|entry| match &entry.body {
+            Body::Value(measured) => Some((entry.time, measured.session?)),
+            Body::Set(session) => Some((entry.time, (*session)?)),
+            _ => None,
+        });
+        let (time, session) = tied.max()?;
+        let mut marks =
+            entries.iter().filter(|it| matches!(it.body, Body::Mark(Quality::Stale, _)));
+        let mark = marks.find(|it| it.time >= time);
+        Some(mark.map_or(Tie::Heard(session, time), |it| Tie::Lost(it.place(), it.time)))
+    }
+
+    /// Gives [`Past::unheard_since`] of the key's next op.
+    fn step(
+        last: &mut Option<Tie>,
+        op: &Op,
+        (place, time, session): (Place, Timestamp, Option<u32>),
+    ) -> Option<Timestamp> {
+        if let (Op::Mark(Quality::Stale, _), Some(Tie::Heard(..))) = (op, *last) {
+            *last = Some(Tie::Lost(place, time));
+        }
+        matches!(op, Op::Set(..) | Op::Insert(_) | Op::Remove(..)).then_some(())?;
+        match last.replace(Tie::Heard(session?, time))? {
+            Tie::Heard(earlier, since) => (session != Some(earlier)).then_some(since),
+            Tie::Lost(at, since) => (at != place).then_some(since),
+        }
+    }
 }
 
 /// The unit and age limit that `base` holds for a key, and those of them that the start of `run` gave.
@@ -55,7 +97,7 @@ pub fn of(
 ) -> Vec<Past> {
     let before = |key| {
         let (held, given) = words_before(run, base, key);
-        (kept(key, &held).unwrap_or(held), given)
+        (kept(key, &held).unwrap_or(held), given, Tie::before(base, key))
     };
     let (mut by_slot, mut found) = (BTreeMap::new(), Vec::new());
     let mut place = Place { start: run.start, sequence: base.vector.reached(run.start) };
@@ -63,12 +105,18 @@ pub fn of(
         (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
     while let Ok((batch, _)) = Batch::unpack(&mut rest) {
         (time, place.sequence) = (batch.time(time), place.sequence + 1);
+        let mut session = None;
         for step in batch.steps {
+            if let Step::Tie(id) = step {
+                session = Some(id);
+            }
             let Step::Apply(slot, op) = step else { continue };
             if !is_wanted(slot) {
                 continue;
             }
-            let (kept, given) = by_slot.entry(slot).or_insert_with(|| before(end.keys.key(slot)));
+            let (kept, given, tie) =
+                by_slot.entry(slot).or_insert_with(|| before(end.keys.key(slot)));
+            let unheard_since = Tie::step(tie, &op, (place, time, session));
             let mut is_inherited = false;
             let action = match op {
                 Op::Set(value, source, same) => {
@@ -97,7 +145,7 @@ pub fn of(
                 Op::Mark(quality, _) => Action::Mark(quality),
                 _ => continue,
             };
-            found.push(Past { place, time, slot, action, is_inherited });
+            found.push(Past { place, time, slot, action, is_inherited, unheard_since });
         }
     }
     found

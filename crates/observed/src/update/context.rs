@@ -188,6 +188,8 @@ impl<'a> Context<'a> {
     fn bury(&mut self, action: &'a Action, tombstones: &mut BTreeMap<Tag, Takes>) {
         let mut subjects = match action {
             Action::Set(_) | Action::Measure(..) => vec![Subject::Value, Subject::Mark],
+            // Each member's mark of a set speaks of its own part.
+            Action::Mark(_) if self.others(Subject::Set).next().is_some() => Vec::new(),
             Action::Mark(_) => vec![Subject::Mark],
             Action::Remove(element) => vec![Subject::Element(element)],
             Action::Add(_) | Action::Insert(_) | Action::Delete => Vec::new(),
@@ -249,7 +251,11 @@ impl<'a> Context<'a> {
         let (is_for_a_write, kind) = (write.is_some(), write.and_then(Action::kind));
         let (me, own) = (self.author.me, &self.members[0].1);
         let rivals = Rivals::new(me, self.author.facts, own);
-        let has_value = own.iter().any(|it| matches!(it.body, Body::Value(_)));
+        let is_marked = |it: &Entry| match it.body {
+            Body::Set(_) => kind.is_none(),
+            _ => matches!(it.body, Body::Value(_)),
+        };
+        let has_value = own.iter().any(is_marked);
         let is_buried = |it: &Entry| self.graves.has(me, it);
         let is_in_the_way =
             |it: &Entry| kind.zip(it.body.kind()).is_some_and(|(ours, theirs)| ours != theirs);

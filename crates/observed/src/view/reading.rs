@@ -64,8 +64,10 @@ impl Reading {
     /// When it turns stale, if it ever does. A backlog may be stale when it arrives.
     pub fn stale_at(&self) -> Option<Timestamp> {
         let since = self.source.measured(self.time);
+        let is_a_bad_set =
+            matches!(self.content, Content::Set(_)) && self.source.quality == Some(Quality::Bad);
         match self.source.stale_after_s {
-            _ if self.source.quality == Some(Quality::Stale) => Some(since),
+            _ if is_a_bad_set || self.source.quality == Some(Quality::Stale) => Some(since),
             Some(0) => None,
             Some(seconds) => Some(since.after(Duration::from_secs(seconds.into()))),
             None => self.source.time.map(|_| since.after(STALE_AFTER)),
@@ -221,6 +223,19 @@ impl Standing<'_> {
             (Content::Register(value), source, session);
     }
 
+    /// A mark holds until its author changes the set again, or if that has no part in it, until anyone does.
+    fn marks_set(&self, last: &Standing, all: &[Standing]) -> bool {
+        let from = &all[all.partition_point(|it| it.author < self.author)..];
+        let own = from.iter().take_while(|it| it.author == self.author);
+        let mut changes = own.filter(|it| matches!(it.entry.body, Body::Set(_))).peekable();
+        match changes.peek() {
+            Some(_) => {
+                !changes.any(|it| self.facts.is_before(self.entry.place(), it.entry.place()))
+            }
+            None => self.entry.time >= last.entry.time,
+        }
+    }
+
     fn read_set(&self, all: &[Standing], reading: &mut Reading) {
         let (mut elements, mut doubted) = (BTreeSet::new(), BTreeSet::new());
         for it in all {
@@ -232,6 +247,11 @@ impl Standing<'_> {
         if let Body::Set(session) = self.entry.body {
             reading.session = session;
         }
+        let marks = all.iter().filter_map(|it| match it.entry.body {
+            Body::Mark(quality, _) if it.marks_set(self, all) => Some(quality),
+            _ => None,
+        });
+        reading.source.quality = marks.max_by_key(|&it| it == Quality::Bad);
         reading.in_doubt = !doubted.is_empty();
         reading.others = doubted.into_iter().map(|it| Value::Text(it.into())).collect();
         reading.content = Content::Set(elements.into_iter().map(String::from).collect());

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use super::chain::Write;
 use super::writer::texts;
 use crate::api::{Quality, Update};
 
@@ -14,7 +15,7 @@ const BYTES_MAX: usize = 32 << 20;
 #[derive(Default)]
 pub struct Aside {
     /// Oldest first.
-    updates: VecDeque<Update>,
+    updates: VecDeque<Write>,
     /// How many each key has.
     keys: BTreeMap<String, usize>,
     /// Those of which the node has a value that it does not know to be overtaken.
@@ -44,21 +45,21 @@ impl Aside {
         self.next_try = Some(Instant::now() + span);
     }
 
-    pub fn extend(&mut self, updates: &[Update]) {
-        for update in updates {
+    pub fn extend(&mut self, writes: &[Write]) {
+        for write @ Write { update, .. } in writes {
             self.bytes += bytes(update);
             self.unmarked.extend((!self.has(&update.key)).then(|| update.key.clone()));
             *self.keys.entry(update.key.clone()).or_default() += 1;
-            self.updates.push_back(update.clone());
+            self.updates.push_back(write.clone());
         }
     }
 
-    pub fn oldest(&self, count: usize) -> Vec<Update> {
+    pub fn oldest(&self, count: usize) -> Vec<Write> {
         self.updates.iter().take(count).cloned().collect()
     }
 
     pub fn remove(&mut self, count: usize) {
-        for update in self.updates.drain(..count) {
+        for Write { update, .. } in self.updates.drain(..count) {
             self.bytes -= bytes(&update);
             match self.keys.get_mut(&update.key) {
                 Some(left @ 2..) => {
@@ -86,12 +87,13 @@ impl Aside {
     }
 
     /// The last reading of each key under a prefix, made stale, unless it is so already.
-    pub fn as_stale(&self, prefix: &str) -> Vec<Update> {
-        let under = self.updates.iter().filter(|it| it.key.starts_with(prefix));
+    pub fn as_stale(&self, prefix: &str) -> Vec<Write> {
+        let under =
+            self.updates.iter().map(|it| &it.update).filter(|it| it.key.starts_with(prefix));
         let last: BTreeMap<_, _> = under.map(|it| (&it.key, it)).collect();
         let quality = Some(Quality::Stale);
         let fresh = last.into_values().filter(|it| it.set.is_some() && it.quality != quality);
-        fresh.map(|it| Update { quality, ..it.clone() }).collect()
+        fresh.map(|it| Write::undated(Update { quality, ..it.clone() })).collect()
     }
 }
 

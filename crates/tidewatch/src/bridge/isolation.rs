@@ -118,6 +118,9 @@ impl IsolationWord {
                 let isolated = matches!(answer, Answer::Isolated(_));
                 tracing::info!(turbine, isolated, "proposed the plant's word");
             }
+            if matches!(answer, Answer::Retracted(it) if !matches!(it, Receipt::Saved(_))) {
+                self.caller.to.owed.note_failure();
+            }
             let is_refusal = answer == Answer::Retracted(Receipt::Refused);
             self.speaker.answer(uptime(), answer);
             if is_refusal && self.speaker.is_a_strangers() {
@@ -131,6 +134,9 @@ impl IsolationWord {
 
     pub fn ask(&mut self, sight: Option<&Sight>) {
         let Caller { to, turbine, .. } = &self.caller;
+        if to.owed.is_stopping() {
+            self.speaker.hurry();
+        }
         for ask in self.speaker.step(uptime(), sight, to.reporter.told(turbine)) {
             let (caller, answers) = (self.caller.clone(), self.answers.0.clone());
             (self.asking, self.asked_at) = (self.asking + 1, uptime());

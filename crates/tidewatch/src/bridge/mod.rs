@@ -4,8 +4,9 @@
 //! sends can stall or stop a voter, and a telemetry token is all the power it has.
 
 mod aside;
+mod chain;
+mod elements;
 mod isolation;
-mod overflow;
 mod owed;
 mod reports;
 mod session;
@@ -19,8 +20,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+pub use self::chain::Date;
+pub use self::elements::{Elements, Sets};
 pub use self::isolation::{IsolationWord, Outlets};
-pub use self::overflow::Overflow;
 pub use self::owed::Owed;
 pub use self::reports::Reporter;
 pub use self::turbines::{FleetIsolation, LOOK_EVERY, State, TurbineState, View, Watch, turbines};

@@ -6,12 +6,16 @@
 //! sent again from memory, since others may have written since.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Reporter;
+use super::chain::Chain;
 
-#[derive(Default)]
 pub struct Session {
     id: Option<u32>,
+    /// One that is never reported, for what the chain does not vouch for.
+    pub void_id: u32,
+    pub chain: Chain,
     /// The node has lost values of the one before, and the source has yet to be asked again.
     pub follows_a_loss: bool,
     /// The keys that were written in it, for a source that can lose a part of itself.
@@ -19,13 +23,26 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn new(stale_after_s: u32) -> Session {
+        Session {
+            id: None,
+            void_id: rand::random(),
+            chain: Chain::new(Duration::from_secs(stale_after_s.into())),
+            follows_a_loss: false,
+            written: BTreeSet::new(),
+        }
+    }
+
     pub fn begin(&mut self, reporter: &Reporter) {
         self.end(reporter);
         self.id = Some(reporter.begin_session());
     }
 
     pub fn end(&mut self, reporter: &Reporter) {
-        std::mem::take(self).id.inspect(|&id| reporter.end_session(id));
+        self.id.take().inspect(|&id| reporter.end_session(id));
+        (self.void_id, self.follows_a_loss) = (rand::random(), false);
+        self.written.clear();
+        self.chain.break_all();
     }
 
     /// The node's values can't be trusted, though the source is heard.

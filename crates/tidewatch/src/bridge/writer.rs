@@ -1,5 +1,10 @@
 //! Saving what a plant reports, in order. Whatever is not saved is logged and counted.
+//!
+//! The [chain](super::chain) says which of it is vouched for.
 
+mod sets;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -13,8 +18,9 @@ use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
 use super::aside::Aside;
+use super::chain::{Date, Write};
 use super::session::Session;
-use super::{Backoff, LOOK_EVERY, Overflow, RETRY, Reporter};
+use super::{Backoff, LOOK_EVERY, RETRY, Reporter, Sets, uptime};
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
@@ -33,7 +39,26 @@ const LOGGED_CHARS_MAX: usize = 256;
 
 #[derive(Debug)]
 pub enum Change {
+    /// Its source gives it as the present value.
     Update(Update),
+    /// Its source does not say whether it has given a later one.
+    Said(Update),
+    /// Readings of one key that are only for history, and the value that stands.
+    Backfill {
+        past: Vec<Update>,
+        present: Update,
+    },
+    /// All that the source has in a set.
+    Whole {
+        key: String,
+        elements: BTreeSet<String>,
+    },
+    /// A message that should have had this key came without it.
+    Absent(String),
+    /// Some readings of this key were lost here, so history is to have a gap before its next.
+    Missed(String),
+    /// Anything may have been missed here.
+    Break,
     /// The part of the source whose keys have this prefix has gone, so their last values are stale.
     Gone(String),
     /// The source of this key has no value just now, so its last one is bad.
@@ -73,7 +98,7 @@ pub(super) fn texts(
 #[derive(Clone)]
 enum WhenFull {
     GiveUp,
-    Wait(Arc<Mutex<Overflow>>),
+    Wait(Arc<Mutex<Sets>>),
     SetAside(Arc<Mutex<Aside>>),
 }
 
@@ -122,29 +147,47 @@ impl Writer {
         dropped_key: String,
         stale_after_s: Option<u32>,
     ) -> Writer {
+        // A sensor can fall silent behind a source that is heard.
+        let stale_after_s = stale_after_s.unwrap_or(STALE_AFTER.as_secs() as u32);
         Writer {
             node: node.clone(),
             dropped_key,
             uncounted: Arc::default(),
             when_full: WhenFull::GiveUp,
             reporter: reporter.clone(),
-            session: Arc::default(),
+            session: Arc::new(Mutex::new(Session::new(stale_after_s))),
             ticket: Arc::default(),
-            // A sensor can fall silent behind a source that is heard.
-            stale_after_s: stale_after_s.unwrap_or(STALE_AFTER.as_secs() as u32),
+            stale_after_s,
         }
     }
 
     /// For a source that keeps what is not yet saved.
-    pub fn waiting_for_room(&self, overflow: Overflow) -> Writer {
-        let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
-        Writer { when_full, session: Arc::default(), ..self.clone() }
+    pub fn waiting_for_room(&self, sets: Sets) -> Writer {
+        self.for_a_source(WhenFull::Wait(Arc::new(Mutex::new(sets))))
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
     pub fn setting_aside(&self) -> Writer {
-        let when_full = WhenFull::SetAside(Arc::default());
-        Writer { when_full, session: Arc::default(), ..self.clone() }
+        self.for_a_source(WhenFull::SetAside(Arc::default()))
+    }
+
+    fn for_a_source(&self, when_full: WhenFull) -> Writer {
+        let session = Arc::new(Mutex::new(Session::new(self.stale_after_s)));
+        Writer { when_full, session, ..self.clone() }
+    }
+
+    fn node_name(&self) -> &str {
+        self.dropped_key.split('/').next().unwrap_or_default()
+    }
+
+    /// The source that is now heard was never followed before.
+    pub fn start_chain(&self) {
+        self.session().chain.start();
+    }
+
+    /// By how much a date may be too early, at no cost.
+    pub fn slack(&self) -> Duration {
+        self.session().chain.slack()
     }
 
     /// Call [`Writer::apply`] every two seconds meanwhile, if only with nothing.
@@ -152,7 +195,7 @@ impl Writer {
         self.begin_session();
         // Values that came before the node's list would be stale for a moment.
         let (began, id) = (Instant::now(), self.session().id(&self.reporter).unwrap_or_default());
-        let node = self.dropped_key.split('/').next().unwrap_or_default();
+        let node = self.node_name();
         let is_listed =
             |it: &Reading| it.value.as_str().is_some_and(|it| it.contains(&id.to_string()));
         while began.elapsed() < LISTING_WAIT
@@ -164,7 +207,7 @@ impl Writer {
     }
 
     /// Something of the source may have been missed, so its values are stale until it gives them again.
-    pub fn begin_session(&self) {
+    fn begin_session(&self) {
         if let Some(mut aside) = self.aside() {
             let unsaved = aside.as_stale("");
             aside.extend(&unsaved);
@@ -192,24 +235,6 @@ impl Writer {
         Some(aside.lock().expect("no holder panics"))
     }
 
-    fn overflow(&self) -> Option<MutexGuard<'_, Overflow>> {
-        let WhenFull::Wait(overflow) = &self.when_full else { return None };
-        Some(overflow.lock().expect("no holder panics"))
-    }
-
-    pub fn keeps_insert(&self, key: &str, text: &str) -> bool {
-        self.overflow().is_some_and(|overflow| overflow.has(key, text))
-    }
-
-    /// Saves the inserts that now have room, and flushes the rest.
-    fn tend(&self, overflow: &mut Overflow) {
-        overflow.offer(|insert| self.giving_up().post(&[insert]).is_ok());
-        let mut backoff = Backoff::of("keeping inserts");
-        while let Err(error) = overflow.flush() {
-            backoff.back_off(error);
-        }
-    }
-
     fn giving_up(&self) -> Writer {
         Writer { when_full: WhenFull::GiveUp, ..self.clone() }
     }
@@ -219,14 +244,17 @@ impl Writer {
         let Some(mut aside) = self.aside() else { return };
         let (mut dropped, mut step) = (0, 1);
         while aside.is_due() {
-            let oldest = aside.oldest(step);
+            let mut oldest = aside.oldest(step);
+            if self.part(&oldest).is_some() {
+                oldest.truncate(1);
+            }
             step = match (self.post(&oldest), &oldest[..]) {
                 (Ok(()), _) => {
                     aside.remove(oldest.len());
                     (step * 2).min(ASIDE_UPDATES_MAX)
                 }
-                (Err(Unsaved::Refused(why) | Unsaved::SetIsFull(why)), [update]) => {
-                    dropped += self.drop_update(update, &why);
+                (Err(Unsaved::Refused(why) | Unsaved::SetIsFull(why)), [write]) => {
+                    dropped += self.drop_update(&write.update, &why);
                     aside.remove(1);
                     1
                 }
@@ -253,24 +281,37 @@ impl Writer {
         self.giving_up().post(&[marked(key.into(), Quality::Stale)]).is_ok()
     }
 
-    /// Returns once each change is saved, set aside or dropped, however long the node is away.
+    /// For changes that the source has only just made.
     pub fn apply(&self, changes: impl IntoIterator<Item = Change>) {
+        let date = Some(uptime());
+        self.apply_dated(changes.into_iter().map(|change| (change, date)));
+    }
+
+    /// Returns once each change is saved, set aside or dropped, however long the node is away.
+    pub fn apply_dated(&self, changes: impl IntoIterator<Item = (Change, Date)>) {
         let (mut batch, mut dropped) = (Batch::default(), 0);
-        for change in changes {
+        for (change, date) in changes {
             match change {
-                Change::Update(mut update) => {
-                    // The empty one takes away an earlier unit, which may be another.
-                    if let Some(unit) = update.unit.as_mut().filter(|it| it.len() > UNIT_BYTES_MAX)
-                    {
-                        let why = format!("its unit is over {UNIT_BYTES_MAX} bytes: {unit}");
-                        dropped += log_drop(&update.key, &why);
-                        unit.clear();
-                    }
-                    update.stale_after_s = update.set.as_ref().map(|_| self.stale_after_s);
-                    dropped += self.add(&mut batch, update);
+                Change::Update(update) => dropped += self.add(&mut batch, Write { update, date }),
+                Change::Said(update) => dropped += self.add(&mut batch, self.hear(update, date)),
+                Change::Backfill { past, present } => {
+                    dropped += self.backfill(&mut batch, past, &Write { update: present, date });
+                }
+                Change::Whole { key, elements } => {
+                    dropped += self.flush(&mut batch);
+                    let writes = self.make_whole(&key, &elements, date);
+                    dropped += writes.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
+                }
+                Change::Absent(key) => _ = batch.absent.insert(key),
+                Change::Missed(key) => dropped += self.add(&mut batch, marked(key, Quality::Stale)),
+                Change::Break => {
+                    // First, or what came just before the loss would be good for a moment.
+                    self.session().end(&self.reporter);
+                    dropped += self.flush(&mut batch);
+                    self.begin_session();
                 }
                 Change::Gone(prefix) => {
-                    dropped += self.save(&std::mem::take(&mut batch).updates);
+                    dropped += self.flush(&mut batch);
                     let is_under = |key: &String| key.starts_with(&prefix);
                     let keys = Vec::from_iter(self.session().written.extract_if(.., is_under));
                     let mut marks =
@@ -279,17 +320,21 @@ impl Writer {
                     marks.extend(self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix)));
                     dropped += marks.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
-                Change::Down(key) => dropped += self.add(&mut batch, marked(key, Quality::Bad)),
+                Change::Down(key) => {
+                    self.session().chain.break_key(&key);
+                    dropped += self.add(&mut batch, marked(key, Quality::Bad));
+                }
                 Change::Spoilt(key) => {
-                    dropped += self.save(&std::mem::take(&mut batch).updates);
+                    dropped += self.flush(&mut batch);
                     self.spoil(&key);
                 }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
-        dropped += self.save(&batch.updates);
+        dropped += self.flush(&mut batch);
         self.look_for_room();
-        self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
+        self.sets().into_iter().for_each(|mut sets| self.tend(&mut sets));
+        self.mark_due();
         let session = self.session().id(&self.reporter);
         // Otherwise an old value would pass for the present one.
         if let Some(id) = session.filter(|_| self.aside().is_none_or(|it| it.is_all_marked())) {
@@ -298,20 +343,62 @@ impl Writer {
         self.count(dropped);
     }
 
+    fn hear(&self, update: Update, date: Date) -> Write {
+        let (mut write, clock) = (Write { update, date }, jiff::Timestamp::now());
+        let is_needed = self.session().chain.needs_earlier(&write, clock);
+        let earlier = is_needed.then(|| self.value(&write.update.key)).flatten();
+        let own = earlier.filter(|it| it.author == self.node_name());
+        self.session().chain.hear(&mut write, own.as_ref(), clock);
+        write
+    }
+
+    /// History is made of writes, and the last write stands. So each batch ends with the present value.
+    fn backfill(&self, batch: &mut Batch, past: Vec<Update>, present: &Write) -> i64 {
+        let (mut dropped, mut past) = (0, past.into_iter().peekable());
+        while let Some(update) = past.next() {
+            dropped += self.push(batch, Write::undated(update));
+            if batch.is_full() || past.peek().is_none() {
+                dropped += self.add(batch, present.clone());
+            }
+        }
+        dropped
+    }
+
+    /// It comes before the session is reported again, which a wait for the node has stopped.
+    fn mark_due(&self) {
+        let mut due = self.session().chain.take_due(uptime());
+        due.retain(|(key, vouched)| {
+            self.value(key).is_some_and(|it| vouched.is_shown_by(&it, self.node_name()))
+        });
+        let marks = Vec::from_iter(due.into_iter().map(|(key, _)| marked(key, Quality::Stale)));
+        marks.chunks(BATCH_UPDATES_MAX).for_each(|marks| self.mark_or_abandon(marks));
+    }
+
     /// Rubbish must take no room, so a key is marked only if it has a value, or may turn out to have one.
     fn spoil(&self, key: &str) {
-        if (self.has_value(key) || !self.has_caught_up())
-            && let Err(Unsaved::NoRoom(_)) =
-                self.giving_up().post(&[marked(key.into(), Quality::Bad)])
-        {
-            self.session().abandon(&self.reporter);
+        self.session().chain.break_key(key);
+        if self.has_value(key) || !self.has_caught_up() {
+            self.mark_or_abandon(&[marked(key.into(), Quality::Bad)]);
+        }
+    }
+
+    fn mark_or_abandon(&self, marks: &[Write]) {
+        match (self.giving_up().post(marks), marks) {
+            // A key that no node takes has no value.
+            (Ok(()), _) | (Err(Unsaved::Refused(_)), [_]) => {}
+            _ => self.session().abandon(&self.reporter),
         }
     }
 
     fn has_value(&self, key: &str) -> bool {
+        self.value(key).is_some_and(|it| it.kind != Kind::Counter)
+    }
+
+    /// Whether or not the node is current.
+    fn value(&self, key: &str) -> Option<Reading> {
         persist(|| match self.pages(&[("key", key), ("stale", "true")]) {
-            Err(ClientError::Problem(it)) if UPDATE_AT_FAULT.contains(&it.status) => Ok(false),
-            values => Ok(values?.iter().any(|it| it.kind == Kind::Register)),
+            Err(ClientError::Problem(it)) if UPDATE_AT_FAULT.contains(&it.status) => Ok(None),
+            values => Ok(values?.pop()),
         })
     }
 
@@ -347,7 +434,7 @@ impl Writer {
         let due = dropped + self.uncounted.swap(0, Ordering::Relaxed);
         let count = Update { key: self.dropped_key.clone(), add: Some(due), ..Update::default() };
         if due > 0
-            && let Err(why) = self.giving_up().post(&[count]).map_err(Unsaved::why)
+            && let Err(why) = self.giving_up().post(&[Write::undated(count)]).map_err(Unsaved::why)
         {
             self.uncounted.fetch_add(due, Ordering::Relaxed);
             if dropped > 0 {
@@ -383,20 +470,56 @@ impl Writer {
     }
 
     /// Saves the batch once it is full. Returns how many updates were dropped.
-    fn add(&self, batch: &mut Batch, update: Update) -> i64 {
-        if let Err(why) = check_texts(&update) {
-            let earlier = self.save(&std::mem::take(batch).updates);
-            return earlier + self.drop_update(&update, &why.to_string());
+    fn add(&self, batch: &mut Batch, write: Write) -> i64 {
+        let dropped = self.push(batch, write);
+        dropped + if batch.is_full() { self.flush(batch) } else { 0 }
+    }
+
+    fn push(&self, batch: &mut Batch, mut write: Write) -> i64 {
+        let (update, mut dropped) = (&mut write.update, 0);
+        // The empty one takes away an earlier unit, which may be another.
+        if let Some(unit) = update.unit.as_mut().filter(|it| it.len() > UNIT_BYTES_MAX) {
+            let why = format!("its unit is over {UNIT_BYTES_MAX} bytes: {unit}");
+            dropped += log_drop(&update.key, &why);
+            unit.clear();
         }
-        batch.bytes += texts(&update).map(String::len).sum::<usize>();
-        batch.updates.push(update);
-        let is_full = batch.updates.len() >= BATCH_UPDATES_MAX || batch.bytes >= BATCH_BYTES_MAX;
-        if is_full { self.save(&std::mem::take(batch).updates) } else { 0 }
+        update.stale_after_s = update.set.as_ref().map(|_| self.stale_after_s);
+        if let Err(why) = check_texts(update) {
+            return dropped + self.flush(batch) + self.drop_update(update, &why.to_string());
+        }
+        batch.absent.remove(&update.key);
+        batch.bytes += texts(update).map(String::len).sum::<usize>();
+        batch.writes.push(write);
+        dropped
+    }
+
+    fn flush(&self, batch: &mut Batch) -> i64 {
+        let Batch { writes, absent, .. } = std::mem::take(batch);
+        let dropped = self.save(&writes);
+        absent.iter().for_each(|key| self.session().chain.miss(key, uptime()));
+        dropped
+    }
+
+    /// Whether the chain vouches for what these leave in each of their keys.
+    fn verdicts<'a>(&self, writes: &'a [Write]) -> BTreeMap<&'a str, bool> {
+        let session = self.session();
+        let verdict = |it: &'a Write| Some((&*it.update.key, session.chain.vouches_for(it)?));
+        let mut last = BTreeMap::new();
+        last.extend(writes.iter().filter_map(verdict));
+        last
+    }
+
+    /// A batch has one session. So one that leaves values of both kinds is cut in two, by its keys.
+    fn part(&self, writes: &[Write]) -> Option<(Vec<Write>, Vec<Write>)> {
+        let verdicts = self.verdicts(writes);
+        let has = |verdict| verdicts.values().any(|&it| it == verdict);
+        let is_first = |it: &Write| verdicts.get(&*it.update.key) != Some(&true);
+        (has(true) && has(false)).then(|| writes.iter().cloned().partition(is_first))
     }
 
     /// A batch is saved whole or not at all, so this halves it until the culprits stand alone.
     /// Returns how many those were.
-    fn save(&self, batch: &[Update]) -> i64 {
+    fn save(&self, batch: &[Write]) -> i64 {
         // None may overtake an earlier one of its key.
         if batch.iter().any(|it| self.is_aside(it)) {
             let (behind, rest): (Vec<_>, Vec<_>) =
@@ -408,33 +531,23 @@ impl Writer {
         if batch.is_empty() {
             return 0;
         }
-        for Update { key, remove, .. } in batch {
-            if let Some((text, mut overflow)) = remove.as_ref().zip(self.overflow()) {
-                overflow.remove(key, text);
-            }
+        if let Some((unvouched, vouched)) = self.part(batch) {
+            return self.save(&unvouched) + self.save(&vouched);
         }
+        self.note_elements(batch);
         match (self.post(batch), batch) {
             (Ok(()), _) => 0,
-            (Err(Unsaved::NoRoom(why)), [update]) if let Some(mut aside) = self.aside() => {
+            (Err(Unsaved::NoRoom(why)), [Write { update, .. }])
+                if let Some(mut aside) = self.aside() =>
+            {
                 if aside.is_empty() {
                     tracing::warn!(key = ?update.key, why, "readings are set aside until there is room");
                 }
                 aside.extend(batch);
                 0
             }
-            (Err(Unsaved::SetIsFull(why)), [Update { key, insert: Some(text), .. }])
-                if let Some(mut overflow) = self.overflow() =>
-            {
-                // It is counted too, since nothing else tells the fleet that the set lacks it.
-                tracing::warn!(?key, why, "an insert is kept until its set has room");
-                overflow.insert(key, text);
-                while overflow.is_full() {
-                    thread::sleep(RETRY);
-                    self.tend(&mut overflow);
-                }
-                1
-            }
-            (Err(unsaved), [update]) => self.drop_update(update, &unsaved.why()),
+            (Err(Unsaved::SetIsFull(why)), [write]) if self.keep_insert(&write.update, &why) => 1,
+            (Err(unsaved), [write]) => self.drop_update(&write.update, &unsaved.why()),
             (Err(_), _) => {
                 let (earlier, later) = batch.split_at(batch.len() / 2);
                 self.save(earlier) + self.save(later)
@@ -442,8 +555,8 @@ impl Writer {
         }
     }
 
-    fn is_aside(&self, update: &Update) -> bool {
-        self.aside().is_some_and(|aside| aside.has(&update.key))
+    fn is_aside(&self, write: &Write) -> bool {
+        self.aside().is_some_and(|aside| aside.has(&write.update.key))
     }
 
     /// The ticket for a first try.
@@ -468,35 +581,39 @@ impl Writer {
     }
 
     /// A batch that a lost disk may have had is sent anew. Only a count of drops can be the higher for that.
-    fn post(&self, updates: &[Update]) -> Result<(), Unsaved> {
+    fn post(&self, writes: &[Write]) -> Result<(), Unsaved> {
         loop {
-            let Some(saved) = self.post_once(updates)? else {
+            let Some(saved) = self.post_once(writes)? else {
                 *self.ticket() = None;
                 continue;
             };
             if let Some((ticket, memory)) = saved.ticket.zip(saved.memory) {
                 self.note_answer(ticket, memory);
             }
+            let (mut session, now) = (self.session(), uptime());
+            writes.iter().for_each(|write| session.chain.note_saved(write, now));
             return Ok(());
         }
     }
 
     /// It may be a later one than they were heard in, and the loss of their source must find them there.
-    fn session_for(&self, updates: &[Update]) -> Option<u32> {
+    fn session_for(&self, writes: &[Write]) -> u32 {
+        let id = self.session().id(&self.reporter);
+        let is_vouched_for = self.verdicts(writes).values().all(|&it| it);
         let mut session = self.session();
-        let id = session.id(&self.reporter);
         if matches!(self.when_full, WhenFull::SetAside(_)) {
-            let readings = updates.iter().filter(|it| it.set.is_some());
-            session.written.extend(readings.map(|it| it.key.clone()));
+            let readings = writes.iter().filter(|it| it.update.set.is_some());
+            session.written.extend(readings.map(|it| it.update.key.clone()));
         }
-        id
+        id.filter(|_| is_vouched_for).unwrap_or(session.void_id)
     }
 
     /// `None` if the node can't tell whether an attempt was saved.
-    fn post_once(&self, updates: &[Update]) -> Result<Option<Saved>, Unsaved> {
+    fn post_once(&self, writes: &[Write]) -> Result<Option<Saved>, Unsaved> {
+        let updates = &Vec::from_iter(writes.iter().map(|it| &it.update));
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (ticket, key) = (self.await_ticket(), hex::encode(rand::random::<[u8; 16]>()));
-        let batch = json!({"updates": updates, "session": self.session_for(updates)});
+        let batch = json!({"updates": updates, "session": self.session_for(writes)});
         let mut is_marked = false;
         persist(|| match self.node.write(&batch, &key, Some(&ticket)) {
             Err(ClientError::Problem(problem)) if problem.code == "outcome_unknown" => Ok(Ok(None)),
@@ -521,7 +638,7 @@ impl Writer {
     }
 }
 
-fn is_for_a_full_set(updates: &[Update], problem: &Problem) -> bool {
+fn is_for_a_full_set(updates: &[&Update], problem: &Problem) -> bool {
     let [Update { key, .. }] = updates else { return false };
     let set_is_full = WriteError::Full(Flaw::CellFull(key.clone()));
     problem.code == "full" && problem.detail == set_is_full.to_string()
@@ -529,8 +646,16 @@ fn is_for_a_full_set(updates: &[Update], problem: &Problem) -> bool {
 
 #[derive(Default)]
 struct Batch {
-    updates: Vec<Update>,
+    writes: Vec<Write>,
     bytes: usize,
+    /// The keys that were left out of a message after their last write.
+    absent: BTreeSet<String>,
+}
+
+impl Batch {
+    fn is_full(&self) -> bool {
+        self.writes.len() >= BATCH_UPDATES_MAX || self.bytes >= BATCH_BYTES_MAX
+    }
 }
 
 fn persist<T>(mut attempt: impl FnMut() -> Result<T, ClientError>) -> T {
@@ -549,6 +674,6 @@ fn log_drop(source: &str, why: &str) -> i64 {
     1
 }
 
-fn marked(key: String, quality: Quality) -> Update {
-    Update { key, mark: Some(quality), ..Update::default() }
+fn marked(key: String, quality: Quality) -> Write {
+    Write::undated(Update { key, mark: Some(quality), ..Update::default() })
 }

@@ -3,8 +3,9 @@
 
 use std::cell::Cell;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use rumqttc::Transport;
 use tidewatch_fleet::Hash;
 
 use super::{v3, v5};
+use crate::bridge::{LOOK_SOON, uptime};
 use crate::cli::print;
 use crate::trust;
 
@@ -34,6 +36,11 @@ pub const PACKET_BYTES_MAX: u32 = 1 << 28;
 
 /// Room for a Sparkplug birth of ten thousand metrics.
 pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+
+/// Of messages that were read and not yet taken. A broker drops those at QoS 0 for a client that stops reading.
+const BACKLOG_BYTES_MAX: usize = 32 << 20;
+/// A broker has sent what it had kept for such a client once that has read for this long.
+const DRAINED_AFTER: Duration = Duration::from_secs(2);
 
 /// The broker sends a silent connection's will after one and a half of these.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(5);
@@ -121,9 +128,9 @@ impl Broker {
             Version::V5 => v5::connect(self, id, on_disconnect),
             Version::V3 => v3::connect(self, id, on_disconnect),
         };
-        let (sender, packets) = mpsc::sync_channel(IN_FLIGHT_MAX);
-        let in_use = Arc::new(());
-        let user = Arc::downgrade(&in_use);
+        let (sender, packets) = mpsc::channel();
+        let backlog = Arc::<Backlog>::default();
+        let user = Arc::downgrade(&backlog);
         // On its own thread the connection stays alive while its user waits for the node. It ends
         // with no goodbye, which would cancel the will.
         thread::spawn(move || {
@@ -131,54 +138,147 @@ impl Broker {
                 let Some(packet) = event.context("no connection to the broker").transpose() else {
                     continue;
                 };
+                user.upgrade().inspect(|it| it.is_heard.store(true, Ordering::Relaxed));
+                if matches!(packet, Ok(Packet::Alive)) {
+                    continue;
+                }
+                Backlog::admit(&user, &packet);
                 let failed = packet.is_err();
                 if sender.send(packet).is_err() || failed {
                     return;
                 }
             }
         });
-        let session = Session {
+        let mut session = Session {
             requests,
             packets,
+            backlog,
+            welcome: Welcome::default(),
             answers: Cell::new(0),
             is_subscribed: Cell::new(false),
             queued: Cell::new(0),
-            _in_use: in_use,
+            fetch_id: Cell::new(None),
+            keeps_flags: Cell::new(false),
+            silence: Cell::default(),
+            ready_after_answers: Cell::new(Some(0)),
         };
-        ensure!(matches!(session.next()?, Packet::Welcome), "the broker sent no welcome");
+        let Packet::Welcome(welcome) = session.next()? else { bail!("the broker sent no welcome") };
+        session.welcome = welcome;
         Ok(session)
     }
 }
 
-/// All that happens on a connection. `None` is something that needs no attention, such as a ping.
+/// What a connection's thread has read, and its user has yet to take.
+#[derive(Default)]
+struct Backlog {
+    bytes: AtomicUsize,
+    /// When it last had no room.
+    full_at: Mutex<Option<Duration>>,
+    /// The broker has sent something since its user last looked.
+    is_heard: AtomicBool,
+}
+
+impl Backlog {
+    /// Waits for room, for as long as it has a user.
+    fn admit(backlog: &Weak<Backlog>, packet: &Result<Packet>) {
+        while let Some(Backlog { bytes, full_at, .. }) = backlog.upgrade().as_deref() {
+            if bytes.load(Ordering::Relaxed) < BACKLOG_BYTES_MAX {
+                bytes.fetch_add(Backlog::size(packet), Ordering::Relaxed);
+                return;
+            }
+            *full_at.lock().expect("no holder panics") = Some(uptime());
+            thread::sleep(LOOK_SOON);
+        }
+    }
+
+    fn release(&self, packet: &Result<Packet>) {
+        self.bytes.fetch_sub(Backlog::size(packet), Ordering::Relaxed);
+    }
+
+    fn size(packet: &Result<Packet>) -> usize {
+        let Ok(Packet::Message(it)) = packet else { return size_of::<Packet>() };
+        size_of::<Packet>() + it.topic.len() + it.payload.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// All that happens on a connection. `None` is something that needs no attention.
 pub type Events = Box<dyn Iterator<Item = Result<Option<Packet>>> + Send>;
 
+#[derive(Clone, Copy, Default)]
+pub struct Welcome {
+    /// The broker has kept the subscriptions of an earlier connection.
+    pub is_resumed: bool,
+    /// It speaks MQTT 5.
+    pub may_keep_flags: bool,
+    /// It can say which subscription a message is for.
+    pub has_subscription_ids: bool,
+}
+
 pub enum Packet {
-    Welcome,
-    Subscribed { at_least_once: bool },
-    Published { refusal: Option<String> },
+    Welcome(Welcome),
+    /// It says nothing else.
+    Alive,
+    Subscribed {
+        at_least_once: bool,
+    },
+    Published {
+        refusal: Option<String>,
+    },
     Message(Message),
+}
+
+/// What is known of whether a message was retained.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Retention {
+    Unretained,
+    /// The broker clears the flag of whatever it passes on as it comes.
+    Untold,
+    /// Its publisher asked for that, and it came as any other does.
+    Published,
+    /// The subscription brought it, or may have. It may be days old.
+    Stored,
+}
+
+impl Retention {
+    pub fn of_flag(is_set: bool) -> Retention {
+        if is_set { Retention::Stored } else { Retention::Untold }
+    }
+
+    pub fn is_flagged(self) -> bool {
+        matches!(self, Retention::Published | Retention::Stored)
+    }
 }
 
 pub struct Message {
     pub topic: String,
     payload: Option<Bytes>,
-    /// It was published before this subscription, perhaps days before. But see
-    /// [`Requests::subscribe_as_published`].
-    pub is_retained: bool,
+    pub retention: Retention,
+    /// Of the subscription that it is for.
+    pub subscription_id: Option<usize>,
+    /// When it was read from the connection.
+    pub received: Duration,
     /// The broker says that it has sent it before.
     pub is_resent: bool,
-    /// It came before the subscription was granted, or behind a queue that may have been longer than the
-    /// broker sends at once.
+    /// Though it has the retain flag. With no subscription ids, that goes for one that came before the
+    /// subscription was granted, or behind a queue that may have been longer than the broker sends at once.
     pub may_be_queued: bool,
     /// Zero for one that takes no acknowledgement.
     pub id: u16,
 }
 
 impl Message {
-    pub fn new(topic: String, payload: Bytes, is_retained: bool, id: u16) -> Message {
+    pub fn new(topic: String, payload: Bytes, retention: Retention, id: u16) -> Message {
         let payload = (payload.len() <= PAYLOAD_BYTES_MAX).then_some(payload);
-        Message { topic, payload, is_retained, is_resent: false, may_be_queued: false, id }
+        Message {
+            topic,
+            payload,
+            retention,
+            subscription_id: None,
+            received: uptime(),
+            is_resent: false,
+            may_be_queued: false,
+            id,
+        }
     }
 
     pub fn resent(self, is_resent: bool) -> Message {
@@ -199,29 +299,101 @@ pub enum Delivery {
     Retained(u32),
 }
 
+/// What MQTT 5 lets a subscription ask for.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// It brings what is retained.
+    pub fetches: bool,
+    /// A message has the retain flag if its publisher set it.
+    pub keeps_flags: bool,
+    pub id: Option<usize>,
+}
+
 pub trait Requests {
-    fn subscribe(&self, filters: Vec<String>) -> Result<()>;
-    /// Where the protocol can, a message then has the retain flag if its publisher set it.
-    fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
-        self.subscribe(filters)
+    fn subscribe(&self, filters: Vec<String>) -> Result<()> {
+        self.subscribe_on(filters, Terms { fetches: true, keeps_flags: false, id: None })
     }
+    fn subscribe_on(&self, filters: Vec<String>, terms: Terms) -> Result<()>;
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()>;
     fn acknowledge(&self, id: u16) -> Result<()>;
+    /// Asks something that changes nothing, if the connection's own pings may be too rare.
+    fn ping(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 pub struct Session {
     pub requests: Box<dyn Requests>,
     packets: Receiver<Result<Packet>>,
+    backlog: Arc<Backlog>,
+    pub welcome: Welcome,
     answers: Cell<usize>,
     is_subscribed: Cell<bool>,
     /// How many messages came before that.
     queued: Cell<usize>,
-    _in_use: Arc<()>,
+    /// Of the subscription that brings what is retained, if the one that stays keeps flags.
+    fetch_id: Cell<Option<usize>>,
+    /// The broker has been seen to.
+    keeps_flags: Cell<bool>,
+    /// How long its user has waited with no sign of the broker, and whether that has been pinged.
+    silence: Cell<(Duration, bool)>,
+    /// Until it has logged that it is subscribed.
+    ready_after_answers: Cell<Option<usize>>,
 }
 
 impl Session {
     fn next(&self) -> Result<Packet> {
-        self.packets.recv().context("no connection to the broker")?
+        let packet = self.packets.recv().context("no connection to the broker")?;
+        self.backlog.release(&packet);
+        packet
+    }
+
+    /// Where the protocol can, a message then has the retain flag if its publisher set it, in the queue too.
+    /// So what was retained before is fetched under an id, by a subscription that is replaced at once.
+    pub fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
+        let fetches = !self.welcome.has_subscription_ids;
+        let lasting = Terms { fetches, keeps_flags: true, id: None };
+        if !fetches {
+            // Some brokers keep the terms that a subscription had first.
+            self.requests.subscribe_on(filters.clone(), lasting)?;
+            let id = Some(rand::random_range(1..1 << 28));
+            self.fetch_id.set(id);
+            let fetching = Terms { fetches: true, keeps_flags: false, id };
+            self.requests.subscribe_on(filters.clone(), fetching)?;
+        }
+        self.requests.subscribe_on(filters, lasting)
+    }
+
+    /// Whoever waits for the log's word may count on that first message being ahead of theirs.
+    pub fn be_ready_once_answered(&self) {
+        self.ready_after_answers.set(Some(1));
+    }
+
+    /// Says once that the connection had to stop reading, when all that the broker kept meanwhile is among the
+    /// messages up to this one, or there are none.
+    pub fn take_overflow(&self, last: Option<&Message>) -> bool {
+        let reached = last.map_or_else(uptime, |it| it.received);
+        let mut full_at = self.backlog.full_at.lock().expect("no holder panics");
+        full_at.take_if(|at| reached >= *at + DRAINED_AFTER).is_some()
+    }
+
+    fn place(&self, message: Message) -> Message {
+        let is_early = !self.is_subscribed.get();
+        self.queued.update(|it| it + usize::from(is_early));
+        let may_be_queued = message.id != 0 && (is_early || self.queued.get() >= WINDOW_MIN);
+        let Some(id) = self.fetch_id.get() else {
+            let has_flagged_queue = self.welcome.is_resumed && self.welcome.may_keep_flags;
+            return Message { may_be_queued: may_be_queued || has_flagged_queue, ..message };
+        };
+        let retention = match message.retention {
+            fetched if message.subscription_id == Some(id) => fetched,
+            Retention::Stored => Retention::Published,
+            // Some brokers keep the terms that a session's subscription had first, which an earlier release made.
+            _ if self.keeps_flags.get() || !self.welcome.is_resumed => Retention::Unretained,
+            untold => untold,
+        };
+        self.keeps_flags.update(|it| it || retention == Retention::Published);
+        Message { retention, may_be_queued: retention == Retention::Published, ..message }
     }
 
     /// Returns once the broker has accepted it. It is for a session with no subscription.
@@ -239,32 +411,48 @@ impl Session {
     /// Waits up to `patience` for a packet, and takes those that have come with it.
     pub fn messages(&self, patience: Duration) -> Result<Vec<Message>> {
         let first = match self.packets.recv_timeout(patience) {
-            Err(RecvTimeoutError::Timeout) => return Ok(Vec::new()),
+            Err(RecvTimeoutError::Timeout) => {
+                return self.hear_nothing(patience).map(|()| Vec::new());
+            }
             first => first.context("no connection to the broker")?,
         };
         let mut messages = Vec::new();
         for packet in [first].into_iter().chain(self.packets.try_iter()).take(IN_FLIGHT_MAX) {
+            self.backlog.release(&packet);
             match packet {
-                Ok(Packet::Message(message)) => {
-                    let is_early = !self.is_subscribed.get();
-                    self.queued.update(|it| it + usize::from(is_early));
-                    let may_be_queued =
-                        message.id != 0 && (is_early || self.queued.get() >= WINDOW_MIN);
-                    messages.push(Message { may_be_queued, ..message });
-                }
+                Ok(Packet::Message(message)) => messages.push(self.place(message)),
                 Ok(Packet::Subscribed { at_least_once }) => {
                     ensure!(at_least_once, "the broker does not grant every subscription at QoS 1");
                     self.is_subscribed.set(true);
-                    tracing::info!("subscribed");
                 }
                 Ok(Packet::Published { .. }) => self.answers.update(|it| it + 1),
-                Ok(Packet::Welcome) => {}
+                Ok(Packet::Welcome(_) | Packet::Alive) => {}
                 Err(error) if messages.is_empty() => return Err(error),
                 // Those sent at QoS 0 won't come again. The next call finds the connection gone.
                 Err(_) => {}
             }
         }
+        let is_ready = |answers| self.is_subscribed.get() && self.answers() >= answers;
+        if self.ready_after_answers.get().is_some_and(is_ready) {
+            self.ready_after_answers.set(None);
+            tracing::info!("subscribed");
+        }
         Ok(messages)
+    }
+
+    /// In MQTT 5 a broker may set a far longer keep-alive than it was asked for.
+    fn hear_nothing(&self, waited: Duration) -> Result<()> {
+        let is_heard = self.backlog.is_heard.swap(false, Ordering::Relaxed);
+        let (before, was_pinged) = self.silence.take();
+        if !is_heard {
+            let silence = before + waited;
+            ensure!(silence < KEEP_ALIVE * 4, "the broker does not answer");
+            self.silence.set((silence, silence >= KEEP_ALIVE * 2));
+            if self.silence.get().1 && !was_pinged {
+                self.requests.ping()?;
+            }
+        }
+        Ok(())
     }
 
     /// How many of its own messages the broker has answered, as far as [`Session::messages`] has read.

@@ -2,10 +2,11 @@
 //!
 //! Nothing tells the two apart, so it takes nothing back. A reading goes into the history, and the
 //! later value stands, with the quality `uncertain`. An alarm may be raised by it, and is not cleared.
+//! None of that is vouched for, so its set is stale until the plant has said it whole.
 //!
 //! Another node may have a later value of a shared key, so no reading of one is written at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -78,6 +79,11 @@ impl Doubts {
 /// An old null must not mark what another node has written since.
 pub fn weigh_null(Null { key, is_timed }: Null) -> Option<Change> {
     (!is_timed).then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
+}
+
+pub fn weigh_whole(key: &str, elements: BTreeSet<String>) -> Vec<Change> {
+    let insert = |text| Update { key: key.into(), insert: Some(text), ..Update::default() };
+    elements.into_iter().map(insert).map(Change::Update).collect()
 }
 
 pub fn is_shared(key: &str) -> bool {

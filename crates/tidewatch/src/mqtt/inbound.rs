@@ -5,130 +5,179 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use super::broker::{Broker, Delivery, Message, OnDisconnect};
-use super::doubts::{Doubts, is_shared, weigh_null};
+use super::broker::{Broker, Delivery, Message, OnDisconnect, Retention};
+use super::copies::Copies;
+use super::doubts::{Doubts, is_shared, weigh_null, weigh_whole};
 use super::laps::Laps;
+use super::level::{Level, QUIET};
 use super::mapping::{self, Mapping, Said};
-use super::replays::{RUN_MIN, Saved, Verdict};
+use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
-use crate::bridge::{Change, Writer};
+use crate::bridge::{Change, Date, Writer, uptime};
 
-/// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
-const QUIET: Duration = Duration::from_secs(2);
 const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
+/// How long a connection that sends no probes is kept, if none of its messages can be dated.
+const UNDATED_MAX: Duration = Duration::from_secs(30);
+
+/// What `--map` carries from one connection to the next.
+pub struct Notes {
+    saved: Saved,
+    laps: Laps,
+    copies: Copies,
+    may_probe: bool,
+    has_subscribed: bool,
+}
+
+impl Notes {
+    pub fn new(saved: Saved, laps: Laps) -> Notes {
+        let has_subscribed = !saved.is_blank();
+        Notes { saved, laps, copies: Copies::default(), may_probe: true, has_subscribed }
+    }
+}
+
+/// What is to be made of the next of a connection's messages.
+enum Due<'a> {
+    /// With its date, and with the one that it has if it gives no time of its own.
+    New(&'a Message, [Date; 2]),
+    InDoubt(&'a Message),
+    /// The broker has dropped some here.
+    Break,
+}
 
 /// A broker that crashed has gone back in its count, and the next number can't be known until a
-/// message has come. So each connection begins with a *probe* from the bridge to itself. A broker may
+/// message has come. So each connection begins with a [probe](super::level). A broker may
 /// hang up on that, so one that never came back is not followed by another at once.
 ///
-/// No broker says whether it has lost messages, so each connection is a new session. A plant that
-/// subscribes to the probes learns when to say everything again.
+/// No broker says whether it has lost messages, so each connection is a new session.
 pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
-    (saved, laps): (&mut Saved, &mut Laps),
-    probes: &mut bool,
+    Notes { saved, laps, copies, may_probe, has_subscribed }: &mut Notes,
 ) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
-    let (own, probe) = (broker.own_topic(), rand::random::<[u8; 16]>());
-    let is_probing = std::mem::replace(probes, !*probes);
-    let mut filters = mapping::filters(map);
-    // Not where plants listen: all that they said again would be another burst.
-    let count = format!("{own}/count");
-    filters.extend([own.clone(), count.clone()].into_iter().filter(|_| is_probing));
-    session.requests.subscribe(filters)?;
+    let (own, connected) = (broker.own_topic(), uptime());
+    let is_probing = std::mem::replace(may_probe, !*may_probe);
+    let mut level = Level::new(broker, is_probing, writer.slack());
+    let filters = mapping::filters(map).into_iter().chain(level.filters()).collect();
+    match session.welcome.has_subscription_ids {
+        true => session.subscribe_as_published(filters)?,
+        false => session.requests.subscribe(filters)?,
+    }
+    level.cue(&session)?;
+    if is_probing {
+        session.be_ready_once_answered();
+    }
     let _heard = writer.hear_source();
-    let send_probe = || match is_probing {
-        true => session.requests.publish(&own, probe.into(), Delivery::AtLeastOnce),
-        false => Ok(()),
-    };
-    send_probe()?;
+    if !std::mem::replace(has_subscribed, true) && !session.welcome.is_resumed {
+        writer.start_chain();
+    }
     saved.reconnect();
-    let (mut is_probed, mut has_probed_again) = (false, false);
     laps.reconnect();
-    let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
-    let mut burst = 0;
+    copies.break_all();
+    let (mut doubts, mut has_unnumbered) = (Doubts::default(), false);
     loop {
-        let messages = session.messages(QUIET);
+        let (began, messages) = (uptime(), session.messages(QUIET));
         laps.hear_answers(&session);
         let messages = messages?;
-        if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
+        if messages.is_empty() && level.hear_nothing(&session, began)? {
             saved.end_queue();
-            // A queue that was full has dropped the first, and the number of the next shows that.
-            if !is_probed && last_batch.is_some() && !std::mem::replace(&mut has_probed_again, true)
-            {
-                send_probe()?;
-            }
-            // The end of a burst may have been dropped too, and only a later message's number shows that.
-            if is_probed && std::mem::take(&mut burst) >= RUN_MIN {
-                session.requests.publish(&count, probe.into(), Delivery::AtLeastOnce)?;
-            }
         }
-        burst += messages.iter().filter(|it| it.id != 0).count();
-        let judged = messages.iter().map(|it| (saved.judge(it, || laps.has_gone_back(broker)), it));
-        // Saving a retained message would make it look new.
-        let mut due =
-            Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
-        let news = due.iter().filter(|(verdict, it)| *verdict == Verdict::New && it.id != 0);
-        laps.pass(news.map(|(_, message)| message.id));
-        due.retain(|(_, message)| !message.topic.starts_with(&own));
-        is_probed |= messages.iter().any(|it| it.payload().is_ok_and(|it| it == probe));
-        *probes |= is_probed;
+        let (mut due, mut news) = (Vec::new(), Vec::new());
+        for message in &messages {
+            let verdict = saved.judge(message, || laps.has_gone_back(broker));
+            if saved.take_skip() {
+                copies.break_all();
+                due.push(Due::Break);
+            }
+            level.hear(message);
+            news.extend((verdict == Verdict::New && message.id != 0).then_some(message.id));
+            if message.topic.starts_with(&own) {
+                continue;
+            }
+            let dates = [level.date, copies.date(message, level.date)];
+            has_unnumbered |= message.id == 0;
+            due.extend(match verdict {
+                // Saving it would put it after later ones.
+                _ if message.retention == Retention::Stored => None,
+                Verdict::New => Some(Due::New(message, dates)),
+                Verdict::InDoubt => Some(Due::InDoubt(message)),
+                Verdict::Old => None,
+            });
+        }
+        if session.take_overflow(messages.last()) && has_unnumbered {
+            copies.break_all();
+            due.push(Due::Break);
+        }
+        laps.pass(news.into_iter());
+        *may_probe |= level.is_probed;
         saved.note_ahead();
-        for run in due.chunk_by(|one, next| one.0 == next.0) {
-            if run[0].0 == Verdict::New {
-                doubts = Doubts::default();
-            }
-            writer.apply(run.iter().flat_map(|&(verdict, message)| {
-                changes(writer, map, message, (verdict == Verdict::InDoubt).then_some(&mut doubts))
-            }));
-        }
-        if due.is_empty() {
-            writer.apply([]);
-        }
+        writer.apply_dated(due.iter().flat_map(|due| changes(writer, map, due, &mut doubts)));
         saved.note();
         session.acknowledge(&messages)?;
-        if saved.take_skip() {
-            writer.begin_session();
-            send_probe()?;
-        } else if writer.take_loss() {
-            send_probe()?;
+        let is_broken = due.iter().any(|it| matches!(it, Due::Break));
+        if is_broken {
+            tracing::warn!(
+                "the broker may have dropped messages. Values are stale until said again"
+            );
+        }
+        if writer.take_loss() || is_broken {
+            level.cue(&session)?;
         }
         // Its probe came behind the queue, and shows that the broker lets it publish there.
-        if is_probed {
-            laps.publish(broker, &session)?;
+        if level.is_probed {
+            laps.publish(broker, &session, level.probes_sent)?;
         }
-        last_batch = messages.first().map(|_| Instant::now()).or(last_batch);
+        if !messages.is_empty() {
+            level.go_on(&session)?;
+        }
+        let may_be_dated = is_probing || level.date.is_some() || began < connected + UNDATED_MAX;
+        ensure!(may_be_dated, "it takes a probe to tell that its messages are not old");
     }
 }
 
 fn changes(
     writer: &Writer,
     map: &[Mapping],
-    message: &Message,
-    mut doubts: Option<&mut Doubts>,
-) -> Vec<Change> {
+    due: &Due,
+    doubts: &mut Doubts,
+) -> Vec<(Change, Date)> {
+    let (message, is_in_doubt, [date, untimed]) = match *due {
+        Due::New(message, dates) => (message, false, dates),
+        Due::InDoubt(message) => (message, true, [None; 2]),
+        Due::Break => return vec![(Change::Break, None)],
+    };
+    if !is_in_doubt {
+        *doubts = Doubts::default();
+    }
     let topic = &message.topic;
     let said = match message.payload().and_then(|it| mapping::read(map, topic, it)) {
         Ok(said) => said,
         Err(why) => {
             // An old message must not mark what another node has written since.
             let mut keys = mapping::keys(map, topic);
-            keys.retain(|key| doubts.is_none() || !is_shared(key));
+            keys.retain(|key| !is_in_doubt || !is_shared(key));
             let spoilt = keys.into_iter().map(Change::Spoilt);
-            return [Change::dropped(topic, why)].into_iter().chain(spoilt).collect();
+            let all = [Change::dropped(topic, why)].into_iter().chain(spoilt);
+            return all.map(|change| (change, None)).collect();
         }
     };
-    let change = |said| match (said, &mut doubts) {
-        (Said::Update(update), None) => vec![Change::Update(update)],
-        (Said::Update(update), Some(doubts)) => doubts.weigh(writer, update),
-        (Said::Null(null), None) => vec![Change::Down(null.key)],
-        (Said::Null(null), Some(_)) => Vec::from_iter(weigh_null(null)),
+    let change = |said| match said {
+        Said::Update(update) if is_in_doubt => doubts.weigh(writer, update),
+        Said::Update(update) => vec![Change::Said(update)],
+        Said::Null(null) if is_in_doubt => Vec::from_iter(weigh_null(null)),
+        Said::Null(null) => vec![Change::Down(null.key)],
+        Said::Whole { key, elements } if is_in_doubt => weigh_whole(&key, elements),
+        Said::Whole { key, elements } => vec![Change::Whole { key, elements }],
+        Said::Absent(key) => vec![Change::Absent(key)],
     };
-    said.into_iter().flat_map(change).collect()
+    let dated = |change| match &change {
+        Change::Said(update) if update.source_time.is_some() => (change, date),
+        _ => (change, untimed),
+    };
+    said.into_iter().flat_map(change).map(dated).collect()
 }
 
 /// Sparkplug is sent at QoS 0 and only when a value changes, so nothing is known of the time between
@@ -155,9 +204,15 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
         let messages = session.messages(Duration::from_secs(1))?;
         let hear = |message: &Message| {
             let changes = group.hear(&message.topic, message.payload());
-            changes.unwrap_or_else(|why| vec![Change::dropped(&message.topic, why)])
+            let changes = changes.unwrap_or_else(|why| vec![Change::dropped(&message.topic, why)]);
+            let (broken, date) = (group.take_break().then_some(Change::Break), message.received);
+            broken.into_iter().chain(changes).map(move |change| (change, Some(date)))
         };
-        writer.apply(messages.iter().filter(|message| !message.is_retained).flat_map(hear));
+        writer.apply_dated(messages.iter().filter(|it| !it.retention.is_flagged()).flat_map(hear));
+        if session.take_overflow(messages.last()) {
+            group.doubt_all();
+            writer.apply([Change::Break]);
+        }
         session.acknowledge(&messages)?;
     }
 }

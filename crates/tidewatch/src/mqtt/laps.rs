@@ -27,6 +27,8 @@ pub struct Laps {
     is_barred: bool,
     /// Once one has been published, whether the broker has answered.
     is_answered: Option<bool>,
+    /// So many of its answers are to the probes before the first.
+    probes_before: usize,
 }
 
 impl Laps {
@@ -38,6 +40,7 @@ impl Laps {
             is_published: false,
             is_barred: false,
             is_answered: None,
+            probes_before: 0,
         }
     }
 
@@ -48,9 +51,8 @@ impl Laps {
         }
     }
 
-    /// The broker's first answer is to the probe.
     pub fn hear_answers(&mut self, session: &Session) {
-        self.is_answered = self.is_answered.map(|_| session.answers() > 1);
+        self.is_answered = self.is_answered.map(|_| session.answers() > self.probes_before);
     }
 
     /// With the numbers of the messages that are news, before they are acknowledged.
@@ -70,10 +72,12 @@ impl Laps {
     }
 
     /// Once those are acknowledged.
-    pub fn publish(&mut self, broker: &Broker, session: &Session) -> Result<()> {
+    pub fn publish(&mut self, broker: &Broker, session: &Session, probes: usize) -> Result<()> {
         let is_due = !std::mem::replace(&mut self.is_published, true) && !self.is_barred;
         self.milestone.clone().filter(|_| is_due).map_or(Ok(()), |it| {
-            self.is_answered.get_or_insert(false);
+            if self.is_answered.is_none() {
+                (self.is_answered, self.probes_before) = (Some(false), probes);
+            }
             session.requests.publish(&topic(broker), it.into(), Delivery::Retained(RETAINED_S))
         })
     }

@@ -21,6 +21,13 @@ pub enum Said {
     Update(Update),
     /// Its source has no value just now.
     Null(Null),
+    /// All that its source has in a set.
+    Whole {
+        key: String,
+        elements: BTreeSet<String>,
+    },
+    /// The message has other fields, and not this one.
+    Absent(String),
 }
 
 #[derive(Debug)]
@@ -41,6 +48,8 @@ pub struct Mapping {
     time: String,
     quality: String,
     unit: String,
+    /// The plant leaves out the fields that have not changed.
+    is_by_exception: bool,
 }
 
 impl FromStr for Mapping {
@@ -62,6 +71,7 @@ impl FromStr for Mapping {
             time: "/timestamp".into(),
             quality: "/quality".into(),
             unit: "/unit".into(),
+            is_by_exception: false,
         };
         for part in parts {
             match part.filter(|(_, pointer)| pointer.starts_with('/')) {
@@ -70,9 +80,10 @@ impl FromStr for Mapping {
                 Some(("time", pointer)) => mapping.time = pointer.into(),
                 Some(("quality", pointer)) => mapping.quality = pointer.into(),
                 Some(("unit", pointer)) => mapping.unit = pointer.into(),
+                _ if part == Some(("absent", "unchanged")) => mapping.is_by_exception = true,
                 _ => {
                     return Err(
-                        "after a ; give value, field, time, quality or unit, as in time=/ts",
+                        "after a ; give value, field, time, quality or unit, as in time=/ts, or absent=unchanged",
                     );
                 }
             }
@@ -108,7 +119,7 @@ impl Mapping {
         let source_time = at(&self.time).map(time).transpose()?;
         let quality = at(&self.quality).map(quality);
         let unit = at(&self.unit).and_then(Value::as_str);
-        let mut said = Vec::new();
+        let (mut said, mut absent) = (Vec::new(), Vec::new());
         for (pointer, key) in self.picks(key) {
             if is_null(object, pointer) {
                 said.push(Said::Null(Null { key, is_timed: source_time.is_some() }));
@@ -117,9 +128,12 @@ impl Mapping {
                 let unit = unit.filter(|_| *pointer == self.value).map(String::from);
                 let reading = Update { key, set: Some(set), unit, ..Update::default() };
                 said.push(Said::Update(Update { source_time, quality, ..reading }));
+            } else if !self.is_by_exception {
+                absent.push(Said::Absent(key));
             }
         }
         ensure!(!said.is_empty(), "the payload has none of the fields that its mapping picks");
+        said.append(&mut absent);
         Ok(said)
     }
 }
@@ -148,11 +162,12 @@ pub fn keys(mappings: &[Mapping], topic: &str) -> Vec<String> {
 pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Said>> {
     let (mapping, key) = find(mappings, topic)?;
     let value = parse(payload)?;
-    let only = |verb| {
-        let object = value.as_object().filter(|object| object.len() == 1)?;
-        object.get(verb)?.as_str().map(String::from)
-    };
-    let update = match (only("insert"), only("remove")) {
+    let only = |verb| value.as_object().filter(|object| object.len() == 1)?.get(verb);
+    if let Some(Ok(elements)) = only("elements").map(BTreeSet::deserialize) {
+        return Ok(vec![Said::Whole { key, elements }]);
+    }
+    let text = |verb| only(verb)?.as_str().map(String::from);
+    let update = match (text("insert"), text("remove")) {
         (None, None) if value.is_object() || value.is_array() || is_no_value(&value) => {
             return mapping.pick(&key, &value);
         }
@@ -195,10 +210,18 @@ mod tests {
         let mappings =
             ["scada/shared/=fleet/", "scada/=p001/", picking].map(|text| text.parse().unwrap());
         let shown = |said| match said {
-            Said::Update(update) => json!(update),
-            Said::Null(it) => json!({"null": it.key}),
+            Said::Update(update) => Some(json!(update)),
+            Said::Null(it) => Some(json!({"null": it.key})),
+            Said::Whole { key, elements } => Some(json!({"key": key, "elements": elements})),
+            Said::Absent(_) => None,
         };
-        Some(read(&mappings, topic, payload.as_bytes()).ok()?.into_iter().map(shown).collect())
+        Some(
+            read(&mappings, topic, payload.as_bytes())
+                .ok()?
+                .into_iter()
+                .filter_map(shown)
+                .collect(),
+        )
     }
 
     fn mapped(topic: &str, payload: &str) -> Option<Value> {
@@ -261,6 +284,23 @@ mod tests {
         ]);
         assert_eq!(all_mapped("wtg/T1", payload), Some(readings));
         assert_eq!(mapped("wtg/T1", r#"{"kw": 900, "ts": "yesterday"}"#), None);
+    }
+
+    #[test]
+    fn a_field_that_is_left_out_is_absent_unless_the_mapping_says_that_it_is_unchanged() {
+        let is_absent = |more: &str| {
+            let mapping = format!("a/=p/;field=/gas;field=/kw{more}").parse().unwrap();
+            let said = read(&[mapping], "a/t", br#"{"kw": 1}"#).unwrap();
+            said.iter().any(|it| matches!(it, Said::Absent(key) if key == "p/t/gas"))
+        };
+        assert_eq!(["", ";absent=unchanged"].map(is_absent), [true, false]);
+    }
+
+    #[test]
+    fn a_set_is_said_whole_only_by_a_list_of_texts() {
+        let whole = json!({"key": "p001/x", "elements": ["GAS", "OIL"]});
+        assert_eq!(mapped("scada/x", r#"{"elements": ["OIL", "GAS"]}"#), Some(whole));
+        assert_eq!(mapped("scada/x", r#"{"elements": ["OIL", 7]}"#), None);
     }
 
     #[test]

@@ -5,9 +5,11 @@
 //! are built for that. Each job has its own thread and connection, so none waits behind another.
 
 mod broker;
+mod copies;
 mod doubts;
 mod inbound;
 mod laps;
+mod level;
 pub mod mapping;
 pub mod outbound;
 pub mod payload;
@@ -30,12 +32,13 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::Hash;
 
+use self::inbound::Notes;
 use self::laps::Laps;
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Outlets, Overflow, Owed, Reporter, Watch, Writer, for_ever};
+use crate::bridge::{self, Elements, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -128,13 +131,15 @@ fn note_file(folder: &Path, fleet: Hash, bridge: &str, kind: &str) -> PathBuf {
 }
 
 /// Without notes, a power cut that took bridge and broker would put old readings over new ones.
-fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Laps, Overflow)> {
+fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Notes, Sets)> {
     let file = |kind| note_file(folder, fleet, bridge, kind);
     let open = || -> Result<_> {
         fs::create_dir_all(folder)?;
         files::flush_folder_of(folder)?;
         let (saved, laps) = (Saved::open(&file("saved")), Laps::open(&file("milestone")));
-        Ok((saved, laps, Overflow::open(&file("inserts"))?))
+        let (overflow, raised) =
+            (Elements::open(&file("inserts"))?, Elements::open(&file("raised"))?);
+        Ok((Notes::new(saved, laps), Sets { overflow, raised }))
     };
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }
@@ -176,11 +181,6 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             ensure!(!mapping.covers(own), "{own} is not for readings, and --map covers it");
         }
     }
-    if !args.map.is_empty() {
-        tracing::warn!(
-            "a broker that crashes can raise a cleared alarm again, as an `insert` has no time"
-        );
-    }
     if !args.sparkplug.is_empty() {
         tracing::warn!(
             "keep aliases fixed: if a birth that moves one is lost, values go to wrong keys"
@@ -205,20 +205,18 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let ours = &Ours::new(turbines, &args.turbine);
     let writer = || Writer::new(node, reporter, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
+    let open_owed =
+        |_| Owed::open(note_file(&folder, served.first_fleet, &bridge, "owed"), turbines);
+    let owed = args.isolation.as_ref().map(open_owed);
+    owed.iter().try_for_each(Owed::settle_before_stopping)?;
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
             let run = move || {
-                let ((mut saved, mut laps, overflow), mut probes) = (notes()?, true);
-                let writer = writer.waiting_for_room(overflow);
+                let (mut notes, sets) = notes()?;
+                let writer = writer.waiting_for_room(sets);
                 for_ever("saving messages", || {
-                    inbound::save_messages(
-                        &writer,
-                        broker,
-                        &args.map,
-                        (&mut saved, &mut laps),
-                        &mut probes,
-                    )
+                    inbound::save_messages(&writer, broker, &args.map, &mut notes)
                 })
             };
             threads.spawn(move || for_ever("saving messages", run));
@@ -254,9 +252,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             };
             threads.spawn(move || for_ever("following the register", run));
         }
-        if let Some(prefix) = &args.isolation {
-            let owed =
-                Owed::open(note_file(&folder, served.first_fleet, &bridge, "owed"), turbines);
+        if let Some((prefix, owed)) = args.isolation.as_ref().zip(owed) {
             let (node, watch, reporter) = (node.clone(), watch.clone(), reporter.clone());
             let mut isolations =
                 Isolations::of(ours, broker, Outlets { node, watch, reporter, owed });

@@ -18,10 +18,28 @@ const WAIT_MIN: Duration = Duration::from_secs(2);
 const WAIT_MAX: Duration = Duration::from_secs(300);
 const MISSED_AFTER: Duration = Duration::from_secs(30);
 
+/// Tells one connection's probes from all other messages.
+pub struct Stamp([u8; 8]);
+
+impl Stamp {
+    pub fn new() -> Stamp {
+        Stamp(rand::random())
+    }
+
+    pub fn of(&self, now: Duration) -> Vec<u8> {
+        [self.0, (now.as_millis() as u64).to_be_bytes()].concat()
+    }
+
+    /// When it was sent, if it is such a probe.
+    pub fn read(&self, message: &Message) -> Option<Duration> {
+        let ms = message.payload().ok()?.strip_prefix(&self.0)?.try_into().ok()?;
+        Some(Duration::from_millis(u64::from_be_bytes(ms))).filter(|it| *it <= uptime())
+    }
+}
+
 pub struct Probes {
     pub topic: String,
-    /// Tells its probes from those of an earlier connection.
-    mark: [u8; 8],
+    stamp: Stamp,
     wait: Duration,
     next_at: Duration,
     first_sent: Option<Duration>,
@@ -34,7 +52,7 @@ impl Probes {
     pub fn at(topic: String) -> Probes {
         Probes {
             topic,
-            mark: rand::random(),
+            stamp: Stamp::new(),
             wait: Duration::ZERO,
             next_at: Duration::ZERO,
             first_sent: None,
@@ -52,7 +70,7 @@ impl Probes {
         };
         *self = Probes { wait, next_at: uptime() + wait, ..Probes::at(self.topic.clone()) };
         let own = wait.is_zero().then(|| self.topic.clone());
-        session.requests.subscribe_as_published([filter].into_iter().chain(own).collect())
+        session.subscribe_as_published([filter].into_iter().chain(own).collect())
     }
 
     pub fn send_if_due(&mut self, session: &Session) -> Result<()> {
@@ -70,13 +88,10 @@ impl Probes {
             tracing::warn!("no `true` counts until the broker passes on what is sent to {topic}");
         }
         self.next_at = now + PROBE_EVERY;
-        let probe = [self.mark, (now.as_millis() as u64).to_be_bytes()].concat();
-        session.requests.publish(&self.topic, probe, Delivery::AtLeastOnce)
+        session.requests.publish(&self.topic, self.stamp.of(now), Delivery::AtLeastOnce)
     }
 
     pub fn hear(&mut self, probe: &Message) {
-        let sent = probe.payload().ok().and_then(|it| it.strip_prefix(&self.mark)?.try_into().ok());
-        let sent = sent.map(|ms| Duration::from_millis(u64::from_be_bytes(ms)));
-        self.published_after = self.published_after.max(sent.filter(|it| *it <= uptime()));
+        self.published_after = self.published_after.max(self.stamp.read(probe));
     }
 }

@@ -47,6 +47,8 @@ pub struct Saved {
     last_id: u16,
     /// How many of the latest have each had the next number.
     run: usize,
+    /// It has had such a run, and has not fallen back to a free number since.
+    counts: bool,
     /// The count has gone far back, or as far on, with no long run since.
     has_leapt: bool,
     /// The broker has skipped numbers, so it has dropped messages.
@@ -165,6 +167,11 @@ impl Saved {
         }
     }
 
+    /// No message has been noted yet.
+    pub fn is_blank(&self) -> bool {
+        self.prints.is_empty()
+    }
+
     pub fn reconnect(&mut self) {
         (self.place, self.is_past_queue) = (Place::Start, false);
     }
@@ -241,8 +248,8 @@ impl Saved {
             self.prints.pop_front();
         }
         self.prints.push_back(print);
-        self.has_skipped |=
-            self.place == Place::News && !falls_back && !follows && self.run >= RUN_MIN;
+        self.counts = !falls_back && (self.counts || self.run >= RUN_MIN);
+        self.has_skipped |= self.place == Place::News && !follows && self.counts;
         self.run = if follows { self.run + 1 } else { 0 };
         (self.place, self.last_id, self.has_doubts) = (Place::News, message.id, false);
         Verdict::New
@@ -258,6 +265,7 @@ fn print(message: &Message) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::mqtt::broker::Retention;
 
     /// Which of one connection's messages are saved. Each is a number and a word, and `'` if resent.
     /// A `|` is the end of the broker's queue, and one in doubt gains a `?`. A broker that begins
@@ -272,8 +280,12 @@ mod tests {
                 return None;
             }
             let (id, word) = text.trim_end_matches('\'').split_once(':').unwrap();
-            let message =
-                Message::new("t".into(), word.to_owned().into(), false, id.parse().unwrap());
+            let message = Message::new(
+                "t".into(),
+                word.to_owned().into(),
+                Retention::Untold,
+                id.parse().unwrap(),
+            );
             match saved.judge(&message.resent(text.ends_with('\'')), || has_gone_back) {
                 Verdict::New => Some(text.to_owned()),
                 Verdict::InDoubt => Some(format!("{text}?")),
@@ -365,6 +377,16 @@ mod tests {
         connection(saved, &Vec::from_iter((1..=u16::MAX).map(|id| format!("{id}:{id}"))).join(" "));
         let due = connection(saved, "<1:1' 2:2' 3:3'");
         assert!(due.split_whitespace().all(|it| it.ends_with('?')), "the old queue is saved again");
+    }
+
+    #[test]
+    fn a_skip_is_seen_however_soon_it_follows_another() {
+        let saved = &mut Saved::default();
+        let run = Vec::from_iter((1..=9).map(|id| format!("{id}:on"))).join(" ");
+        connection(saved, &format!("{run} 20:on"));
+        assert!(saved.take_skip());
+        connection(saved, "21:on 30:on");
+        assert!(saved.take_skip());
     }
 
     #[test]

@@ -27,6 +27,8 @@ const LEVELS_MAX: usize = 8;
 /// A sound disk has flushed a note well within this.
 const NOTE_WAIT: Duration = Duration::from_secs(1);
 
+const STOPPING: &str = "the bridge is stopping";
+
 /// The turbines that the bridge speaks for.
 pub struct Ours {
     /// They come from the node's register, which may be old.
@@ -207,11 +209,13 @@ impl<'a> Isolations<'a> {
 
     /// The broker's queue brings the retractions that were made while the bridge was away.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
+        ensure!(!self.to.owed.is_stopping(), STOPPING);
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
         self.probes.subscribe(&session, format!("{prefix}#"))?;
         (self.broker.connection, self.broker.said_after) = (Some(rand::random()), uptime());
         let (mut unacknowledged, mut withheld_since) = (Vec::new(), None);
         loop {
+            ensure!(!self.to.owed.is_stopping(), STOPPING);
             if unacknowledged.is_empty() {
                 self.probes.send_if_due(&session)?;
             }
@@ -242,7 +246,7 @@ impl<'a> Isolations<'a> {
         let read = words::read(message.payload().ok(), jiff::Timestamp::now());
         let is_false = matches!(read, Ok(Said::False));
         // A `false` from the queue is never taken for an old one.
-        let is_retained = message.is_retained && !(is_false && message.may_be_queued);
+        let is_retained = message.retention.is_flagged() && !(is_false && message.may_be_queued);
         let probed = self.probes.published_after;
         let message_of = |said| bridging::Message { said, is_retained, probed };
         let mut meant = self.ours.meant_by(named);

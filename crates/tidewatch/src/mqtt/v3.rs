@@ -5,7 +5,7 @@ use rumqttc::{Client, Event, Incoming, LastWill, MqttOptions, Publish, QoS, Subs
 
 use super::broker::{
     Broker, Delivery, Events, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX, Packet,
-    REQUESTS_MAX, Requests,
+    REQUESTS_MAX, Requests, Retention, Terms, Welcome,
 };
 
 pub fn connect(
@@ -38,7 +38,9 @@ pub fn connect(
 fn packet(event: Event) -> Option<Packet> {
     let Event::Incoming(packet) = event else { return None };
     Some(match packet {
-        Incoming::ConnAck(_) => Packet::Welcome,
+        Incoming::ConnAck(answer) => {
+            Packet::Welcome(Welcome { is_resumed: answer.session_present, ..Welcome::default() })
+        }
         Incoming::SubAck(answer) => {
             let granted = rumqttc::SubscribeReasonCode::Success(QoS::AtLeastOnce);
             Packet::Subscribed {
@@ -46,15 +48,15 @@ fn packet(event: Event) -> Option<Packet> {
             }
         }
         Incoming::PubAck(_) => Packet::Published { refusal: None },
-        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, .. }) => {
-            Packet::Message(Message::new(topic, payload, retain, pkid).resent(dup))
-        }
-        _ => return None,
+        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, .. }) => Packet::Message(
+            Message::new(topic, payload, Retention::of_flag(retain), pkid).resent(dup),
+        ),
+        _ => Packet::Alive,
     })
 }
 
 impl Requests for Client {
-    fn subscribe(&self, filters: Vec<String>) -> Result<()> {
+    fn subscribe_on(&self, filters: Vec<String>, _: Terms) -> Result<()> {
         let filters = filters.into_iter().map(|it| SubscribeFilter::new(it, QoS::AtLeastOnce));
         Ok(self.subscribe_many(filters)?)
     }

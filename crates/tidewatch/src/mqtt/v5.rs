@@ -3,13 +3,14 @@
 use anyhow::Result;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
-    Filter, LastWill, PubAckReason, Publish, PublishProperties, SubscribeReasonCode,
+    Filter, LastWill, PubAckReason, Publish, PublishProperties, RetainForwardRule,
+    SubscribeProperties, SubscribeReasonCode,
 };
 use rumqttc::v5::{Client, Event, Incoming, MqttOptions};
 
 use super::broker::{
     Broker, Delivery, Events, IN_FLIGHT_MAX, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX,
-    Packet, REQUESTS_MAX, Requests,
+    Packet, REQUESTS_MAX, Requests, Retention, Terms, Welcome,
 };
 
 pub fn connect(
@@ -41,14 +42,26 @@ pub fn connect(
         }
     };
     let (client, mut connection) = Client::new(options, REQUESTS_MAX);
-    let events = std::iter::from_fn(move || connection.recv().ok());
+    let events = std::iter::from_fn(move || {
+        // A broker may turn the keep-alive off, and the library would then give it no time to answer.
+        if connection.eventloop.options.keep_alive().is_zero() {
+            connection.eventloop.options.set_keep_alive(KEEP_ALIVE);
+        }
+        connection.recv().ok()
+    });
     (Box::new(client), Box::new(events.map(|event| Ok(packet(event?)))))
 }
 
 fn packet(event: Event) -> Option<Packet> {
     let Event::Incoming(packet) = event else { return None };
     Some(match packet {
-        Incoming::ConnAck(_) => Packet::Welcome,
+        Incoming::ConnAck(answer) => Packet::Welcome(Welcome {
+            is_resumed: answer.session_present,
+            may_keep_flags: true,
+            has_subscription_ids: answer
+                .properties
+                .is_none_or(|it| it.subscription_identifiers_available != Some(0)),
+        }),
         Incoming::SubAck(answer) => {
             let granted = SubscribeReasonCode::Success(QoS::AtLeastOnce);
             Packet::Subscribed {
@@ -61,22 +74,29 @@ fn packet(event: Event) -> Option<Packet> {
                 reason => Some(format!("{reason:?}")),
             },
         },
-        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, .. }) => {
+        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, properties, .. }) => {
             let topic = String::from_utf8_lossy(&topic).into_owned();
-            Packet::Message(Message::new(topic, payload, retain, pkid).resent(dup))
+            let mut message = Message::new(topic, payload, Retention::of_flag(retain), pkid);
+            message.subscription_id =
+                properties.and_then(|mut it| it.subscription_identifiers.pop());
+            Packet::Message(message.resent(dup))
         }
-        _ => return None,
+        _ => Packet::Alive,
     })
 }
 
 impl Requests for Client {
-    fn subscribe(&self, filters: Vec<String>) -> Result<()> {
-        Ok(self.subscribe_many(filters.into_iter().map(|it| Filter::new(it, QoS::AtLeastOnce)))?)
-    }
-
-    fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
-        let filter = |it| Filter { preserve_retain: true, ..Filter::new(it, QoS::AtLeastOnce) };
-        Ok(self.subscribe_many(filters.into_iter().map(filter))?)
+    fn subscribe_on(&self, filters: Vec<String>, terms: Terms) -> Result<()> {
+        let filter = |it| Filter {
+            preserve_retain: terms.keeps_flags,
+            retain_forward_rule: match terms.fetches {
+                true => RetainForwardRule::OnEverySubscribe,
+                false => RetainForwardRule::Never,
+            },
+            ..Filter::new(it, QoS::AtLeastOnce)
+        };
+        let properties = SubscribeProperties { id: terms.id, user_properties: Vec::new() };
+        Ok(self.subscribe_many_with_properties(filters.into_iter().map(filter), properties)?)
     }
 
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
@@ -88,6 +108,10 @@ impl Requests for Client {
         let properties =
             PublishProperties { message_expiry_interval: life_s, ..Default::default() };
         Ok(self.publish_with_properties(topic, qos, life_s.is_some(), payload, properties)?)
+    }
+
+    fn ping(&self) -> Result<()> {
+        Ok(self.unsubscribe("tidewatch-probe/none")?)
     }
 
     fn acknowledge(&self, pkid: u16) -> Result<()> {

@@ -21,6 +21,8 @@ pub struct Metrics {
     declared: BTreeMap<String, Declared>,
     /// The names that have each alias, by the template that they are members of. Instances may share one.
     aliases: BTreeMap<(u64, String), BTreeSet<String>>,
+    /// Some data has come with no name.
+    relies_on_aliases: bool,
 }
 
 struct Declared {
@@ -36,8 +38,8 @@ struct Pass<'a> {
     is_birth: bool,
     changes: &'a mut Vec<Change>,
     all_declared: bool,
-    /// The metrics whose last write was historical, and that write.
-    overwritten: BTreeMap<String, Update>,
+    /// Each metric's historical values since its last live one.
+    past: BTreeMap<String, Vec<Update>>,
     /// The aliases that could have meant several metrics.
     unclear: BTreeSet<(u64, String)>,
 }
@@ -68,7 +70,8 @@ impl Terms {
 
 impl Metrics {
     pub fn born(keys: String, birth: &Payload, changes: &mut Vec<Change>) -> Metrics {
-        let mut metrics = Metrics { keys, declared: BTreeMap::new(), aliases: BTreeMap::new() };
+        let (declared, aliases) = Default::default();
+        let mut metrics = Metrics { keys, declared, aliases, relies_on_aliases: false };
         metrics.take(birth, true, changes);
         metrics
     }
@@ -85,6 +88,10 @@ impl Metrics {
         }
     }
 
+    pub fn relies_on_aliases(&self) -> bool {
+        self.relies_on_aliases
+    }
+
     pub fn len(&self) -> usize {
         self.declared.len()
     }
@@ -95,20 +102,17 @@ impl Metrics {
     }
 
     fn take(&mut self, payload: &Payload, is_birth: bool, changes: &mut Vec<Change>) -> bool {
-        let (time, overwritten) = (payload.timestamp, BTreeMap::new());
+        let (time, past) = (payload.timestamp, BTreeMap::new());
         let mut pass =
-            Pass { is_birth, changes, all_declared: true, overwritten, unclear: BTreeSet::new() };
+            Pass { is_birth, changes, all_declared: true, past, unclear: BTreeSet::new() };
         let terms = Terms { time, is_historical: false, is_null: false, quality: Quality::Good };
         self.take_all("", &payload.metrics, terms, &mut pass);
-        // History is made of writes, and the last write stands. So the live value is put back, and
-        // where there is none the old one is marked as no present reading.
-        let live = pass.overwritten.into_iter().map(|(name, old)| {
-            self.declared[&name]
-                .live
-                .clone()
-                .unwrap_or(Update { quality: Some(Quality::Bad), ..old })
-        });
-        pass.changes.extend(live.map(Change::Update));
+        for (name, past) in pass.past {
+            // With no live value, the old one is marked as no present reading.
+            let old = || Some(Update { quality: Some(Quality::Bad), ..past.last()?.clone() });
+            let present = self.declared[&name].live.clone().or_else(old);
+            pass.changes.extend(present.map(|present| Change::Backfill { past, present }));
+        }
         pass.all_declared
     }
 
@@ -117,6 +121,7 @@ impl Metrics {
             let named = metric.name.as_ref().filter(|name| !name.is_empty());
             let name = named.map(|name| format!("{folder}{name}"));
             let alias = metric.alias.filter(|_| name.is_none());
+            self.relies_on_aliases |= alias.is_some();
             let meant = alias.into_iter().flat_map(|it| self.meant_by(it, folder)).take(2);
             let mut meant = Vec::from_iter(meant.cloned());
             if let Some(alias) = alias.filter(|_| meant.len() > 1) {
@@ -215,6 +220,14 @@ impl Metrics {
             pass.all_declared = false;
             bail!("its birth did not declare it");
         };
+        // A birth that moved its alias may have been lost.
+        if metric.name().is_empty()
+            && ![0, declared.datatype as u32].contains(&metric.datatype())
+            && declared.datatype != DataType::Unknown
+        {
+            pass.all_declared = false;
+            bail!("its birth gave that alias another type");
+        }
         let given = match property(metric, "engUnit") {
             Some(property_value::Value::StringValue(unit)) => Some(unit),
             _ => None,
@@ -246,12 +259,14 @@ impl Metrics {
         let update = Update { key, set, source_time, quality, unit, ..Update::default() };
         check_texts(&update)?;
         if terms.is_historical {
-            pass.overwritten.insert(name.into(), update.clone());
-        } else {
-            pass.overwritten.remove(name);
-            declared.live = Some(update.clone());
+            pass.past.entry(name.into()).or_default().push(update);
+            return Ok(());
         }
-        pass.changes.push(Change::Update(update));
+        declared.live = Some(update.clone());
+        pass.changes.push(match pass.past.remove(name) {
+            Some(past) => Change::Backfill { past, present: update },
+            None => Change::Update(update),
+        });
         Ok(())
     }
 }

@@ -4,6 +4,9 @@
 //! Data then comes only when a value changes. So whenever something may have been missed, the edge
 //! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
 //! only the data of a device that was born since is read until then.
+//!
+//! All edge nodes share the bridge's connection. A broker that has dropped one's messages may have dropped a
+//! quiet one's last too, which no number shows. So a gap is a break for the whole group.
 
 mod compressed;
 mod metrics;
@@ -25,6 +28,11 @@ const NAMESPACE: &str = "spBv1.0";
 /// A birth is large, and may be on its way.
 const REBIRTH_EVERY: Duration = Duration::from_secs(5);
 
+/// A birth that was asked for may be dropped too. It is asked for again after this, and then after twice as long.
+const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// Data does not name its birth, so one that was lost with no gap in the numbers shows only by the next.
+const ALIASES_LIFE: Duration = Duration::from_secs(3600);
+
 /// Far more than a platform has. They bound what rubbish can make a bridge remember.
 const EDGES_MAX: usize = 1000;
 const DEVICES_MAX: usize = 1000;
@@ -37,6 +45,7 @@ pub struct Group {
     /// The prefix of its keys, which go on with the edge node, the device if any, and the metric.
     pub keys: String,
     edges: BTreeMap<String, Edge>,
+    is_broken: bool,
 }
 
 #[derive(Default)]
@@ -51,13 +60,25 @@ struct Edge {
     /// Its own metrics from before a gap. They serve only to place its devices' keys.
     former: Option<Metrics>,
     wants_birth: bool,
+    /// How long the birth that was asked for is given.
+    answer_wait: Option<Duration>,
+    /// When its aliases were first found to be relied on.
+    aliased_since: Option<Instant>,
+    lasting: Lasting,
+}
+
+/// What outlasts an edge node's life.
+#[derive(Default, Clone, Copy)]
+struct Lasting {
     last_asked: Option<Instant>,
+    /// The numbers around its last gap. One that each life has is the birth of a device that may not be read.
+    gap: Option<(Option<u8>, Option<u8>)>,
 }
 
 impl Edge {
     /// Forgets its life, and asks for another.
     fn lose_track(&mut self, keys: String) -> Change {
-        *self = Edge { wants_birth: true, last_asked: self.last_asked, ..Edge::default() };
+        *self = Edge { wants_birth: true, lasting: self.lasting, ..Edge::default() };
         Change::Gone(keys)
     }
 
@@ -74,6 +95,15 @@ impl Edge {
             None => Some(self.lose_track(keys)),
             Some(_) => self.born.remove(device).map(|_| Change::Gone(keys)),
         }
+    }
+
+    fn is_due(&mut self, now: Instant) -> bool {
+        if self.aliased_since.is_none() && self.born.values().any(Metrics::relies_on_aliases) {
+            self.aliased_since = Some(now);
+        }
+        self.wants_birth |= self.aliased_since.take_if(|at| now >= *at + ALIASES_LIFE).is_some();
+        let wait = if self.wants_birth { Some(REBIRTH_EVERY) } else { self.answer_wait };
+        wait.is_some_and(|wait| self.lasting.last_asked.is_none_or(|at| now >= at + wait))
     }
 
     fn own(&self) -> Option<&Metrics> {
@@ -93,7 +123,7 @@ impl Edge {
 impl Group {
     pub fn new(node: &str, id: &str) -> Group {
         let (topics, keys) = (format!("{NAMESPACE}/{id}/"), format!("{node}/{id}/"));
-        Group { topics, keys, edges: BTreeMap::new() }
+        Group { topics, keys, edges: BTreeMap::new(), is_broken: false }
     }
 
     pub fn filter(&self) -> String {
@@ -110,6 +140,18 @@ impl Group {
         self.edges.values_mut().for_each(|edge| edge.wants_birth = true);
     }
 
+    /// Any edge node's messages may have been dropped.
+    pub fn doubt_all(&mut self) {
+        let all = self.edges.values_mut().flat_map(|edge| edge.born.values_mut());
+        all.for_each(Metrics::make_stale);
+        self.want_all_births();
+    }
+
+    /// Says once that the last message showed as much.
+    pub fn take_break(&mut self) -> bool {
+        std::mem::take(&mut self.is_broken)
+    }
+
     fn edge(&mut self, name: &str) -> Result<&mut Edge> {
         ensure!(!name.is_empty() && !name.contains(['+', '#']), "that is no edge node's name");
         if self.edges.len() >= EDGES_MAX && !self.edges.contains_key(name) {
@@ -121,13 +163,16 @@ impl Group {
 
     /// The commands that are due, with their topics.
     pub fn rebirths(&mut self, now: Instant) -> Vec<(String, Vec<u8>)> {
-        let is_due = |edge: &Edge| edge.last_asked.is_none_or(|at| now >= at + REBIRTH_EVERY);
-        let due = self.edges.iter_mut().filter(|(_, edge)| edge.wants_birth && is_due(edge));
-        due.map(|(name, edge)| {
-            (edge.wants_birth, edge.last_asked) = (false, Some(now));
-            (format!("{}NCMD/{name}", self.topics), rebirth())
-        })
-        .collect()
+        let mut commands = Vec::new();
+        for (name, edge) in &mut self.edges {
+            if edge.is_due(now) {
+                let longer = edge.answer_wait.filter(|_| !edge.wants_birth).map(|it| it * 2);
+                edge.answer_wait = Some(longer.unwrap_or(ANSWER_WAIT).min(ALIASES_LIFE));
+                (edge.wants_birth, edge.lasting.last_asked) = (false, Some(now));
+                commands.push((format!("{}NCMD/{name}", self.topics), rebirth()));
+            }
+        }
+        commands
     }
 
     pub fn hear(&mut self, topic: &str, payload: Result<&[u8]>) -> Result<Vec<Change>> {
@@ -141,7 +186,7 @@ impl Group {
         };
         let payload = payload.and_then(|it| self.decode(kind, it));
         let edge_keys = format!("{}{name}/", self.keys);
-        let (edge, device) = (self.edge(name)?, device.map(String::from));
+        let (mut edge, device) = (self.edge(name)?, device.map(String::from));
         let keys =
             edge_keys.clone() + &device.as_ref().map_or(String::new(), |it| edge.folder_of(it));
         let mut changes = Vec::new();
@@ -167,14 +212,20 @@ impl Group {
                 return Ok(changes);
             }
             "NBIRTH" => {
-                let (birth_number, last_asked) = (birth_number(&payload), edge.last_asked);
-                *edge = Edge { birth_number, last_asked, ..Edge::default() };
+                let (birth_number, lasting) = (birth_number(&payload), edge.lasting);
+                *edge = Edge { birth_number, lasting, ..Edge::default() };
             }
             _ => edge.wants_birth |= !edge.born.contains_key(&None),
         }
         let seq = payload.seq.map(|seq| seq as u8);
         let missed = edge.next_seq.zip(seq).map_or(0, |(expected, seq)| seq.wrapping_sub(expected));
         if missed > edge.unread {
+            let gap = (edge.next_seq, seq);
+            if edge.lasting.gap.replace(gap) != Some(gap) {
+                self.doubt_all();
+                self.is_broken = true;
+                edge = self.edge(name)?;
+            }
             let former = edge.born.remove(&None).or(edge.former.take());
             changes.push(Change::dropped(topic, "messages before this one never came"));
             changes.push(edge.lose_track(edge_keys));

@@ -27,8 +27,16 @@ fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<St
         Change::Down(key) | Change::Spoilt(key) => format!("{key} down"),
         Change::Gone(prefix) => format!("{prefix} gone"),
         Change::Dropped { .. } => "dropped".into(),
+        other => panic!("{other:?} is not for Sparkplug"),
     };
-    changes.map_or(vec!["dropped".into()], |changes| changes.into_iter().map(told).collect())
+    let parts = |change| match change {
+        Change::Backfill { past, present } => {
+            past.into_iter().chain([present]).map(Change::Update).collect()
+        }
+        change => vec![change],
+    };
+    changes
+        .map_or(vec!["dropped".into()], |all| all.into_iter().flat_map(parts).map(told).collect())
 }
 
 /// A group whose edge node `e` is in its seventh life, and has a metric `t`.
@@ -82,6 +90,37 @@ fn whatever_was_missed_is_counted_and_a_birth_is_asked_for_now_and_then() {
         hear(&mut group, levels, seq, &data);
         assert_eq!([now, now + REBIRTH_EVERY].map(|at| group.rebirths(at).len()), [0, 1]);
     }
+}
+
+#[test]
+fn a_gap_breaks_the_whole_group_unless_each_life_has_it() {
+    let (mut group, now, birth) = (group(), Instant::now(), [life(1)]);
+    for (turn, is_new) in [(0, true), (1, false)] {
+        hear(&mut group, "NBIRTH/e", 0, &birth);
+        hear(&mut group, "NBIRTH/busy", 0, &birth);
+        hear(&mut group, "DBIRTH/busy/d", 2, &[]);
+        assert_eq!(group.take_break(), is_new);
+        assert_eq!(group.rebirths(now + REBIRTH_EVERY * turn).len(), 1 + usize::from(is_new));
+    }
+}
+
+#[test]
+fn a_birth_is_asked_for_until_it_comes_and_aliases_are_not_trusted_for_ever() {
+    let (mut group, now) = (group(), Instant::now());
+    let asked = |group: &mut Group, s| group.rebirths(now + Duration::from_secs(s)).len();
+    hear(&mut group, "NDATA/e", 0, &[by_alias(1, IntValue(1))]);
+    let times = [0, 3599, 3600, 3619, 3620, 3659, 3660];
+    assert_eq!(times.map(|s| asked(&mut group, s)), [0, 0, 1, 0, 1, 0, 1]);
+    hear(&mut group, "NBIRTH/e", 0, &[life(7)]);
+    assert_eq!([4000, 9000].map(|s| asked(&mut group, s)), [0, 0]);
+}
+
+#[test]
+fn data_of_another_type_than_its_alias_has_is_not_saved_and_asks_for_a_birth() {
+    let moved = Metric { name: None, ..declare("", 1, DataType::Double, DoubleValue(0.5)) };
+    let mut group = group();
+    assert_eq!(hear(&mut group, "NDATA/e", 0, &[moved]), ["dropped", "p/wind/e/t 5 Bad"]);
+    assert_eq!(group.rebirths(Instant::now()).len(), 1);
 }
 
 #[test]

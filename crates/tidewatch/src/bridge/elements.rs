@@ -1,6 +1,4 @@
-//! Inserts that wait on the bridge's disk for room in their sets.
-//!
-//! They can't wait in the broker, since the removals that would make room are behind them.
+//! What a bridge keeps on its disk of its plant's sets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -15,7 +13,15 @@ use crate::files;
 /// The file is written whole. This is thirty-two full sets.
 const BYTES_MAX: usize = 8 << 20;
 
-pub struct Overflow {
+pub struct Sets {
+    /// Inserts that wait for room in their sets. They can't wait in the broker, since the removals that would
+    /// make room are behind them.
+    pub overflow: Elements,
+    /// What the plant has put into `fleet/` sets. When it says one whole, it speaks only of its own part.
+    pub raised: Elements,
+}
+
+pub struct Elements {
     path: PathBuf,
     sets: BTreeMap<String, BTreeSet<String>>,
     bytes: usize,
@@ -23,9 +29,9 @@ pub struct Overflow {
     next_try: Instant,
 }
 
-impl Overflow {
-    pub fn open(path: &Path) -> Result<Overflow> {
-        let mut overflow = Overflow {
+impl Elements {
+    pub fn open(path: &Path) -> Result<Elements> {
+        let mut elements = Elements {
             path: path.into(),
             sets: BTreeMap::new(),
             bytes: 0,
@@ -35,12 +41,12 @@ impl Overflow {
         if path.try_exists()? {
             let sets: BTreeMap<String, Vec<String>> = files::read_json(path, "a bridge's inserts")?;
             for (key, texts) in &sets {
-                texts.iter().for_each(|text| overflow.insert(key, text));
+                texts.iter().for_each(|text| elements.insert(key, text));
             }
-            overflow.is_flushed = true;
+            elements.is_flushed = true;
         }
-        overflow.flush()?;
-        Ok(overflow)
+        elements.flush()?;
+        Ok(elements)
     }
 
     pub fn is_full(&self) -> bool {
@@ -49,6 +55,10 @@ impl Overflow {
 
     pub fn has(&self, key: &str, text: &str) -> bool {
         self.sets.get(key).is_some_and(|set| set.contains(text))
+    }
+
+    pub fn of(&self, key: &str) -> BTreeSet<String> {
+        self.sets.get(key).cloned().unwrap_or_default()
     }
 
     pub fn insert(&mut self, key: &str, text: &str) {

@@ -1,0 +1,113 @@
+//! Retained messages that a second broker passes on again.
+//!
+//! A broker that forwards to the bridge's sends all that it retains whenever its link returns, however long
+//! their sensors have been dead. So the bytes that a topic last retained are a *copy* when they come again, and
+//! keep the date that they had. A living sensor may retain one value again and again too, but it keeps a beat.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::Hash;
+
+use super::broker::{Message, Retention};
+use crate::bridge::Date;
+
+/// More than a node has keys.
+const TOPICS_MAX: usize = 1 << 18;
+/// Messages that come closer together count as one of a beat.
+const BEAT_MIN: Duration = Duration::from_millis(500);
+/// Two spans of a beat may differ by this, and an eighth.
+const JITTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Copies(BTreeMap<Hash, Retained>);
+
+struct Retained {
+    payload: Hash,
+    date: Date,
+    /// When the topic's last message came, and how long after the one before.
+    last: Option<Duration>,
+    span: Option<Duration>,
+}
+
+impl Copies {
+    /// Something may have been missed, so no copy is the last word.
+    pub fn break_all(&mut self) {
+        self.0.values_mut().for_each(|it| it.date = None);
+    }
+
+    /// The date of a message that reached the bridge's own broker after `date`.
+    pub fn date(&mut self, message: &Message, date: Date) -> Date {
+        let is_flagged = message.retention.is_flagged();
+        if !is_flagged && self.0.is_empty() {
+            return date;
+        }
+        let topic = Hash::of("mqtt topic", &message.topic);
+        let payload = Hash::of("mqtt payload", &message.payload().ok());
+        let came = (message.retention != Retention::Stored).then_some(message.received);
+        let Some(known) = self.0.get_mut(&topic) else {
+            if is_flagged {
+                (self.0.len() < TOPICS_MAX).then_some(())?;
+                let retained = Retained { payload, date: came.and(date), last: came, span: None };
+                self.0.insert(topic, retained);
+            }
+            return came.and(date);
+        };
+        if message.retention == Retention::Unretained {
+            known.date = date.filter(|_| payload == known.payload);
+            (known.last, known.span) = (None, None);
+            return date;
+        }
+        let keeps_beat = came.is_some_and(|at| known.beat(at));
+        if payload != known.payload || keeps_beat {
+            (known.payload, known.date) = (payload, came.and(date));
+        }
+        date.and(known.date)
+    }
+}
+
+impl Retained {
+    fn beat(&mut self, now: Duration) -> bool {
+        let span = self.last.map(|last| now.saturating_sub(last));
+        if span.is_some_and(|it| it < BEAT_MIN) {
+            return false;
+        }
+        self.last = Some(now);
+        let spans = span.zip(std::mem::replace(&mut self.span, span));
+        spans.is_some_and(|(one, other)| one.abs_diff(other) <= JITTER + one / 8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Retention::*;
+    use super::*;
+
+    /// The date of each message, which comes at once.
+    fn dates<const N: usize>(messages: [(u64, &'static str, Retention); N]) -> [Option<u64>; N] {
+        let mut copies = Copies::default();
+        messages.map(|(at, payload, retention)| {
+            let mut message = Message::new("gas".into(), payload.into(), retention, 1);
+            message.received = Duration::from_secs(at);
+            copies.date(&message, Some(message.received)).map(|it| it.as_secs())
+        })
+    }
+
+    #[test]
+    fn a_copy_is_no_newer_than_what_it_copies() {
+        for again in [Published, Untold] {
+            let flaps = [(0, "0", Stored), (30, "0", again), (40, "0", again), (99, "0", again)];
+            assert_eq!(dates(flaps), [None; 4]);
+            let changed = [(0, "0", Stored), (5, "1", again), (90, "1", again)];
+            assert_eq!(dates(changed), [None, Some(5), Some(5)]);
+        }
+        let overtaken = [(1, "0", Published), (2, "90", Unretained), (30, "0", Published)];
+        assert_eq!(dates(overtaken), [Some(1), Some(2), None]);
+    }
+
+    #[test]
+    fn a_sensor_that_retains_one_value_on_a_beat_lives() {
+        let beat = [10, 20, 31, 40].map(|at| (at, "0", Published));
+        assert_eq!(dates(beat), [Some(10), Some(10), Some(31), Some(40)]);
+    }
+}

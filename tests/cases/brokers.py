@@ -1,0 +1,114 @@
+"""Stories of brokers that do what the standard allows, and Mosquitto does not. Played on the site of edges.py.
+
+unshare -nm sh -c 'ip link set lo up; python3 brokers.py BIN_DIR [CASE...]'
+"""
+
+import signal
+import sys
+import time
+
+import edges
+from connectors_cases import FALSE, MAP, lines, passes_for_good, prove_dead, retractions, shown, true_for
+from edges import WORDS, until, within
+from field_cases import Link
+
+CASES = {}
+CONNACK, PUBLISH, SUBACK = 2, 3, 9
+
+
+def cases(story, **variants):
+    for name, given in variants.items():
+        CASES[name] = lambda site, given=given: story(site, **given)
+
+
+def welcoming_with(added):
+    """Adds a property to a broker's CONNACK in MQTT 5."""
+
+    def alter(packet):
+        if packet[0] >> 4 != CONNACK:
+            return packet
+        return bytes([packet[0], packet[1] + len(added), *packet[2:4], packet[4] + len(added)]) + packet[5:] + added
+
+    return alter
+
+
+def late_queue_story(site, welcome):
+    """The broker grants a subscription before it sends its queue. In that is a retained NOT isolated, which the plant
+    has cleared since."""
+    held, alter = [], welcoming_with(welcome)
+
+    def grant_first(packet):
+        if packet[0] >> 4 == PUBLISH and FALSE in packet:
+            held.append(packet)
+            return b""
+        return alter(packet) + (held.pop() if held and packet[0] >> 4 == SUBACK else b"")
+
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS[:2])
+    word = true_for(site.crew_sent("T042", "C3"))
+    site.repeat("isolated/T042", word)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    prove_dead(site)
+    site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", FALSE, "-q", "1", "-r")
+    time.sleep(2)
+    site.mosquitto("mosquitto_pub", "isolated/T042", "-r", "-n")
+    site.repeat("isolated/T042", word)
+    Link(site, grant_first).start_bridge(site, *WORDS[:2])
+    ordered = within(60, lambda: retractions(site))
+    return bool(ordered), f"the false from the queue led to the retractions {ordered}"
+
+
+cases(
+    late_queue_story,
+    queued_false_comes_after_the_grant={"welcome": b""},
+    queued_false_of_a_broker_with_no_subscription_ids={"welcome": b"\x29\0"},
+)
+
+
+def keep_alive_story(site, seconds):
+    """The broker sets a keep-alive of its own, and later hangs."""
+    site.found(1)
+    site.start_broker()
+    Link(site, welcoming_with(b"\x13" + seconds.to_bytes(2))).start_bridge(site, *MAP)
+    is_good = lambda: passes_for_good(shown(site, "p001/gas"))
+    if not within(90, lambda: site.publish("scada/gas", b"0", "-q", "1") or is_good()):
+        return False, "no reading is ever good"
+    site.running["broker"].send_signal(signal.SIGSTOP)
+    return bool(within(60, lambda: not is_good())), f"the broker hangs, and the node shows {shown(site, 'p001/gas')}"
+
+
+cases(
+    keep_alive_story,
+    broker_with_a_keep_alive_of_an_hour={"seconds": 3600},
+    broker_with_no_keep_alive={"seconds": 0},
+)
+
+
+def parts_story(site, together):
+    """A dead plant's old words come as a second broker sends them over a slow link: so many, and then a pause."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    word = true_for(site.crew_sent("T042", "C3"))
+    # By then the lockout's id no longer dates a word.
+    time.sleep(55)
+    for _ in range(8):
+        lines(site, "isolated/T042", [word] * together)
+        if within(4, lambda: site.is_safe("T042", "p002")):
+            return False, f"a backlog in parts of {together} makes T042 safe to board"
+    site.repeat("isolated/T042", word)
+    return bool(within(90, lambda: site.is_safe("T042", "p002"))), "only a living plant must make it safe"
+
+
+cases(
+    parts_story,
+    trues_of_a_second_broker_in_parts={"together": 20},
+    trues_of_a_second_broker_one_by_one={"together": 1},
+)
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
