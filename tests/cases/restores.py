@@ -564,6 +564,11 @@ def a_start_on_a_disk_whose_reads_hang(site):
 
 
 @case
+def a_start_on_a_disk_that_hangs_only_after_its_first_probe(site):
+    return start_with_errors(site, "fsync,fdatasync", "data/decisions.log", how="delay_enter=80s")
+
+
+@case
 def a_change_of_key_on_a_disk_that_hangs(site):
     crew_aboard(site), site.make_key(), slow_down(site, AUTHOR, 2000), site.rotate(), time.sleep(15)
 

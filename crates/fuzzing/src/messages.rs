@@ -55,7 +55,8 @@ fn entries_ordered_after(disk: u8, frames: &[u8]) -> usize {
         }
         let bytes = packed(bytes).or_else(|| sealed(bytes)).unwrap_or_else(|| bytes.into());
         node.step(clock(now), Input::Received { peer: LIAR, bytes: bytes.clone() }, &mut out);
-        node.step(clock(now), Input::Unrecognised(MemberId(1)), &mut out);
+        let stranger = tidewatch_fleet::PublicKey([7; 32]);
+        node.step(clock(now), Input::Unrecognised(stranger, Default::default()), &mut out);
         node.step(
             clock(now),
             Input::Connected { peer: BOOTSTRAP, dialed: true, path: Default::default() },

@@ -28,7 +28,8 @@ pub use link::ROUND_TRIP_GUESS;
 pub use mesh::{Action, Mesh};
 pub use message::Message;
 pub use paths::{
-    ADDRESSES_MAX, Address, AddressList, Notice, Path, Uplink, UplinkStatus, Via, is_on_one_machine,
+    ADDRESSES_MAX, Address, AddressList, Notice, Path, SavedAddresses, Uplink, UplinkStatus, Via,
+    is_on_one_machine,
 };
 pub use shaper::{Caps, Direction, Owed, PACKET_OVERHEAD_BYTES, Reading, Release, Shaper, Shapers};
 pub use tuning::{Capacity, RELAY_BITS_S, Tuning};

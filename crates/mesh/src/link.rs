@@ -20,6 +20,8 @@ pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(600);
 pub(crate) struct Link {
     pub peer: MemberId,
     pub dialed: bool,
+    /// It came back after it was turned away, having found no other way to the fleet.
+    pub was_stranded: bool,
     pub path: Path,
     pub connected_at: Duration,
     /// When this pair linked. The youngest link is the first to be shed.
@@ -61,6 +63,7 @@ impl Link {
         Link {
             peer,
             dialed,
+            was_stranded: false,
             path,
             connected_at: now,
             seniority,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, PublicKey};
 use tidewatch_ledger::{Chain, Entry};
-use tidewatch_mesh::{AddressList, Lane, Notice, Owed, Path, Reading};
+use tidewatch_mesh::{Lane, Notice, Owed, Path, Reading, SavedAddresses};
 use tidewatch_observed::{Briefing, Report};
 
 use crate::archive;
@@ -31,8 +31,10 @@ pub enum Input {
     },
     /// Neither a link nor a dial to this member is left.
     Disconnected(MemberId),
-    /// A dial failed because another key answered at this member's address.
-    Unrecognised(MemberId),
+    /// A dial on this path failed, because whoever answered claimed this other key.
+    Unrecognised(PublicKey, Path),
+    /// Follows the `Connected` of a [visitor](crate::sync::is_visitor), with the key that it proved.
+    Proved(MemberId, PublicKey),
     Received {
         peer: MemberId,
         bytes: Vec<u8>,
@@ -63,7 +65,7 @@ pub enum Effect {
     /// A host name, to be answered by [`Notice::Resolved`].
     Resolve(String),
     /// To be kept with the node's key, and given back as [`Notice::Remembered`]. Losing them costs time.
-    SaveAddresses(Vec<AddressList>),
+    SaveAddresses(SavedAddresses),
     HangUp(MemberId),
     Send {
         peer: MemberId,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, PublicKey};
 use tidewatch_mesh::{Notice, PACKET_OVERHEAD_BYTES, Path, Release, Shapers, Via};
+use tidewatch_node::sync::is_visitor;
 use tidewatch_node::{Input, Lane};
 
 use crate::connection::{Connection, Frames, PAYLOAD_BYTES_MAX};
@@ -45,8 +46,9 @@ pub(crate) struct Outgoing {
 enum Body {
     /// For the holder of this key, or for anyone.
     Call(Option<PublicKey>),
-    Answer,
-    WrongKey,
+    /// Each with the key of whoever answers.
+    Answer(PublicKey),
+    WrongKey(PublicKey),
     /// A caller names itself until it hears back: that is the handshake's last flight.
     Frames(Frames, Option<PublicKey>),
     Close,
@@ -56,7 +58,7 @@ impl Body {
     fn bytes(&self) -> usize {
         PACKET_OVERHEAD_BYTES
             + match self {
-                Body::Call(_) | Body::Answer | Body::WrongKey => PAYLOAD_BYTES_MAX,
+                Body::Call(_) | Body::Answer(_) | Body::WrongKey(_) => PAYLOAD_BYTES_MAX,
                 Body::Frames(frames, _) => frames.len,
                 Body::Close => 0,
             }
@@ -206,19 +208,19 @@ impl Endpoint {
             Body::Call(_) if self.is_vessel && path.via != Via::Lan => {}
             Body::Call(key) if key.is_none_or(|key| key == self.key) => {
                 self.answered.insert((from, path), (id, now));
-                self.post(far, Body::Answer);
+                self.post(far, Body::Answer(self.key));
             }
-            Body::Call(_) => self.post(far, Body::WrongKey),
-            Body::WrongKey => {
-                if let Some((peer, _)) = self.take_dial(far) {
-                    inputs.push(Input::Unrecognised(peer));
+            Body::Call(_) => self.post(far, Body::WrongKey(self.key)),
+            Body::WrongKey(key) => {
+                if let Some((peer, dial)) = self.take_dial(far) {
+                    inputs.push(Input::Unrecognised(key, dial.far.path));
                     inputs.extend(self.disconnection(peer));
                 }
             }
-            Body::Answer => {
+            Body::Answer(key) => {
                 if let Some((peer, dial)) = self.take_dial(far) {
                     self.dials.retain(|(dialed, _), _| *dialed != peer);
-                    self.open(peer, dial.far, dial.called_at..now, inputs);
+                    self.open((peer, key), dial.far, dial.called_at..now, inputs);
                 }
             }
             Body::Frames(frames, caller) => {
@@ -227,8 +229,9 @@ impl Endpoint {
                     && answered == id
                 {
                     self.answered.remove(&(from, path));
-                    match admits(&key) {
-                        Some(peer) => self.open(peer, far, at..now, inputs),
+                    let is_free = |it: &MemberId| !is_visitor(*it) || !self.links.contains_key(it);
+                    match admits(&key).filter(is_free) {
+                        Some(peer) => self.open((peer, key), far, at..now, inputs),
                         None => self.post(far, Body::Close),
                     }
                 }
@@ -291,7 +294,7 @@ impl Endpoint {
 
     fn open(
         &mut self,
-        peer: MemberId,
+        (peer, key): (MemberId, PublicKey),
         far: FarEnd,
         handshake: Range<Duration>,
         inputs: &mut Vec<Input>,
@@ -306,6 +309,7 @@ impl Endpoint {
         let connection = Connection::new(round_trip);
         self.links.insert(peer, Link { far, confirmed: !dialed, connection });
         inputs.push(Input::Connected { peer, dialed, path: far.path });
+        inputs.extend(is_visitor(peer).then_some(Input::Proved(peer, key)));
         inputs.push(Input::Measured { peer, round_trip });
     }
 

@@ -72,6 +72,10 @@ impl Stewards {
 
     /// Says whether the host took it.
     pub fn propose(&self, fleet: &mut Fleet, host: usize, act: Act) -> bool {
+        for Waiting { host, key, .. } in &self.waiting {
+            let keys = &mut fleet.hosts[*host].next_keys;
+            keys.extend(keys.iter().all(|it| it.public() != key.public()).then(|| key.clone()));
+        }
         let lapses = fleet.genesis.founded.after(MOTION_LIFE + fleet.now());
         let Some(via) = fleet.audit().roster().get(fleet.hosts[host].member) else { return false };
         let motion = Motion { act, via: via.name.clone(), reason: None, lapses };
@@ -79,6 +83,23 @@ impl Stewards {
         let decision = Decision::Motion(Box::new(approved));
         let request = Request::by("steward", decision);
         matches!(fleet.propose(host, request), Some(Ok(_)))
+    }
+
+    /// Starts each host again whose own chain names its new key, as the program does with no hand on it.
+    /// Says whether none is left waiting.
+    pub fn switch_unaided(&mut self, fleet: &mut Fleet) -> bool {
+        self.waiting.retain(|Waiting { host: index, key, .. }| {
+            let host = &mut fleet.hosts[*index];
+            let chain = host.node().map(|node| node.chain());
+            let Some(chain) = chain.filter(|it| it.roster().by_key(&key.public()).is_some()) else {
+                return true;
+            };
+            (host.config.successions, host.config.key) = (chain.successions().into(), key.clone());
+            host.crash();
+            fleet.start(*index);
+            false
+        });
+        self.waiting.is_empty()
     }
 
     /// Starts each host whose key is in the roster, with the proof of that from any member that is

@@ -114,12 +114,14 @@ fn an_impostor_that_answers_a_dial_is_not_believed_and_is_told_nothing() -> Outc
     fleet.start(victim);
     let mut now = fleet.hosts[victim].clock(fleet.now());
     let node = fleet.hosts[victim].node_mut().unwrap();
+    let impostor = SecretKey::from_seed([7; 32]).public();
     let mut answered_with = |succession: Succession| {
         let says = |message| Input::Received { peer: BOOTSTRAP, bytes: codec::encode(&message) };
         let mut out = Vec::new();
         for input in [
-            Input::Unrecognised(MemberId(0)),
+            Input::Unrecognised(impostor, Default::default()),
             Input::Connected { peer: BOOTSTRAP, dialed: true, path: Default::default() },
+            Input::Proved(BOOTSTRAP, impostor),
             says(Message::Request(vec![sync::Want::Certificate { above: Default::default() }])),
             Input::Tick,
             says(Message::Answer(

@@ -8,4 +8,8 @@
 
 **Test.** The case `a_change_of_key_on_a_disk_that_hangs`.
 
-**Not mended.** A node that can't read its key, configuration or genesis can sign nothing, and does not start. One whose disk begins to hang in the middle of a start answers nobody until it ends. Neither acknowledges anything.
+**A disk that begins to hang during a start** kept the node from answering until that ended. Its logs are now probed beside the recovery, and after 25 s with no answer the node starts without them.
+The case is `a_start_on_a_disk_that_hangs_only_after_its_first_probe`.
+
+**Not mended.** A node that can't read its key, configuration or genesis can sign nothing, and does not start. Its caller is refused at once. No node may take an unsigned word from the network.
+A start that must finish a change of key still waits for its disk.

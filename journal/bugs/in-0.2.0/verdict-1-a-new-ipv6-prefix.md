@@ -8,4 +8,8 @@ and the kernel used the new one. Two minutes later the node was `isolated` with 
 **Cause.** The socket stays bound to `peer` for as long as that address can be bound (`has_lost_address` in `transport/survey.rs`).
 `other_way_out` offers the kernel's choice as a standby only if it is on another interface.
 
-**Open.** The case is `verdict_cases.a_new_ipv6_prefix`.
+**Fix.** The kernel's choice of source is a standby also when it is under another IPv6 prefix than `peer`. See [the design](../../design/keys-and-dials-on-any-graph.md).
+
+**Tests.** `verdict_cases.a_new_ipv6_prefix`.
+
+**Cost.** A firewall that cuts a node by `peer` alone must cut its other prefixes too.

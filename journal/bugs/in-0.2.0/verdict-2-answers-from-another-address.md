@@ -7,4 +7,8 @@
 **Cause.** With `[[uplink]]`, or a `peer` that means any address, the socket is a wildcard. `transport/socket.rs` neither reads the address that a packet came to
 nor sets the source of the answer (`IPV6_PKTINFO`, `IP_PKTINFO`). The kernel picks its preferred address, and the caller's QUIC drops an answer from one that it did not dial.
 
-**Open.** The case is `verdict_cases.uplinks_with_temporary_ipv6_addresses`.
+**Fix.** A socket with several addresses answers from the one that was called, in either family. See [the design](../../design/keys-and-dials-on-any-graph.md).
+
+**Tests.** `verdict_cases.uplinks_with_temporary_ipv6_addresses`, `a_socket_with_several_addresses_answers_from_the_one_that_was_called`.
+
+**Cost.** None.

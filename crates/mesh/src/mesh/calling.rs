@@ -48,13 +48,15 @@ impl Mesh {
         if self.calls.count() == 0 {
             return;
         }
+        let is_in_need = self.starved || !self.reaches_quorum();
         let directory = Directory {
             roster: &self.roster,
             book: &self.book,
             nearby: &self.nearby,
-            uplinks: &self.uplinks.order(now, self.reaches_quorum()),
+            uplinks: &self.uplinks.order(now, !is_in_need),
             reached: self.routes.reached(),
             is_in_haste: self.uplinks.is_in_haste(now),
+            is_in_need,
         };
         self.calls.step(now, &directory, out);
         self.calls.introduce(now, |peer, age| {
@@ -80,6 +82,9 @@ impl Mesh {
         }
         let has_called_back = self.calls.is_calling(peer) && self.behind_nat().contains(peer);
         self.calls.connected(peer, path);
+        if path.via != Via::Lan {
+            self.book.note_answered(peer, path.address, &self.roster);
+        }
         !self.undrawn.remove(peer) && (dialed || has_called_back)
     }
 

@@ -26,7 +26,7 @@ use crate::message::Remark;
 use crate::paths::{Book, Calls, Uplinks};
 use crate::routes::Routes;
 use crate::tuning::{FRUGAL, RELAY_BITS_S};
-use crate::{AddressList, Capacity, Grid, Message, Path, Reading, Tuning};
+use crate::{Capacity, Grid, Message, Path, Reading, SavedAddresses, Tuning};
 
 /// Ticks in between cost one comparison.
 const WORK_EVERY: Duration = Duration::from_millis(100);
@@ -51,7 +51,7 @@ pub enum Action {
     /// Look up a host name.
     Resolve(String),
     /// Keep these for the next start, in place of the last.
-    Save(Vec<AddressList>),
+    Save(SavedAddresses),
 }
 
 #[derive(Debug)]
@@ -83,7 +83,7 @@ pub struct Mesh {
     feeds: MemberSet,
     carrying: Carrying,
 
-    /// Sorted by peer, and at most `links_max`.
+    /// Sorted by peer.
     links: Vec<Link>,
     neighbours: MemberSet,
     responsive: MemberSet,
@@ -92,6 +92,8 @@ pub struct Mesh {
     dialer: Dialer,
     hang_ups: MemberSet,
     displaced_for: BTreeMap<MemberId, Duration>,
+    /// When each was last refused a place, or lost it to another.
+    turned_away_at: BTreeMap<MemberId, Duration>,
     banished_until: BTreeMap<MemberId, Duration>,
     left_alone_until: BTreeMap<MemberId, Duration>,
 
@@ -144,6 +146,7 @@ impl Mesh {
             dialer: Dialer::default(),
             hang_ups: MemberSet::new(),
             displaced_for: BTreeMap::new(),
+            turned_away_at: BTreeMap::new(),
             banished_until: BTreeMap::new(),
             left_alone_until: BTreeMap::new(),
             book: Book::default(),
@@ -241,6 +244,7 @@ impl Mesh {
         let seniority = self.unlink(peer).map_or(now, |replaced| replaced.seniority);
         // A way out must not be shed in favour of the links that starved us.
         let seniority = if dialed && self.doubts_routes() { Duration::ZERO } else { seniority };
+        let was_stranded = !dialed && self.is_stranded(now, peer);
         let is_member = peer != self.me && self.roster.active(peer).is_some();
         if !is_member || !self.make_room(now, peer, dialed, path.via) {
             return self.hang_up(now, peer);
@@ -248,6 +252,7 @@ impl Mesh {
         self.hang_ups.remove(peer);
         let at = self.links.partition_point(|link| link.peer < peer);
         self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
+        self.links[at].was_stranded = was_stranded;
         let seen_at = (!self.links[at].is_local()).then_some(Remark::SeenAt(path.address));
         self.links[at].remarks.extend(seen_at.into_iter().chain([self.book.digest()]));
         self.work_at = now;
@@ -330,6 +335,11 @@ impl Mesh {
     /// The links that both ends have accepted.
     pub fn neighbours(&self) -> &MemberSet {
         &self.neighbours
+    }
+
+    /// The one by which it links.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
     }
 
     pub fn grid(&self) -> &Grid {

@@ -9,7 +9,7 @@ use tidewatch_fleet::{Crypto, MemberId, MemberSet, Now, SecretKey, without_zone}
 use super::{Action, Mesh};
 use crate::message::Remark;
 use crate::paths::{Book, Whereabouts, is_remote_host};
-use crate::{Notice, Path, UplinkStatus, Via};
+use crate::{Notice, Path, SavedAddresses, UplinkStatus, Via};
 
 /// More than an honest message has.
 const REMARKS_MAX: usize = 128;
@@ -53,8 +53,13 @@ impl Mesh {
                 }
             }
             Notice::Resolved(name, found) => self.calls.resolved(now.uptime, &name, &found),
-            Notice::Remembered(lists) => self.book.remember(lists, &self.roster),
+            Notice::Remembered(saved) => self.book.remember(saved, &self.roster),
         }
+    }
+
+    /// For a stop: what the next [`Action::Save`] would give.
+    pub fn unsaved_addresses(&self) -> Option<SavedAddresses> {
+        self.book.unsaved(&self.roster)
     }
 
     pub fn path(&self, peer: MemberId) -> Option<Path> {
@@ -145,6 +150,6 @@ impl Mesh {
             }
         }
         self.book.spread(now, (&self.roster, self.capacity), &mut self.links, &mut self.rng);
-        out.extend(self.book.take_unsaved(now).map(Action::Save));
+        out.extend(self.book.take_unsaved(now, &self.roster).map(Action::Save));
     }
 }

@@ -4,6 +4,9 @@
 //! newcomer always finds room, and a crowd that returns at once breaks no link that is in use. A
 //! third of the places that partners leave are kept for links that the node drew itself, since
 //! liars can make calls but can't steer its draws.
+//!
+//! The cap must not cut a member off. A caller that was turned away, and comes back with no other
+//! route to us, is *stranded*, and gets in over it.
 
 use std::time::Duration;
 
@@ -31,6 +34,9 @@ const SHED_SURPLUS_MIN: usize = 3;
 const DISPLACE_EVERY: Duration = Duration::from_secs(2);
 /// and for any one caller this often, so that liars can neither hold every place nor churn them.
 const DISPLACE_FOR_ONE_EVERY: Duration = Duration::from_secs(600);
+const STRANDED_WITHIN: Duration = Duration::from_secs(60);
+/// Liars can all seem stranded, so with those there are at most this many times the cap.
+const OVERFLOW_MAX: usize = 4;
 const LEFT_ALONE_FOR: Duration = Duration::from_secs(45);
 const BANISHED_FOR: Duration = Duration::from_secs(300);
 
@@ -136,6 +142,11 @@ impl Mesh {
         (sound().count(), sound().filter(|link| self.is_drawn(link)).count())
     }
 
+    pub(super) fn is_stranded(&self, now: Duration, peer: MemberId) -> bool {
+        self.turned_away_at.get(&peer).is_some_and(|&at| now < at + STRANDED_WITHIN)
+            && (self.starved || !self.routes.reached().contains(peer))
+    }
+
     pub(super) fn make_room(
         &mut self,
         now: Duration,
@@ -153,6 +164,9 @@ impl Mesh {
         let idle = self.links.iter().find(|it| it.is_leaving() || it.silence(now) >= REPLACE_AFTER);
         let mut victim = idle.map(|link| link.peer);
         if victim.is_none() {
+            if self.is_stranded(now, peer) && self.links.len() < OVERFLOW_MAX * self.links_max() {
+                return true;
+            }
             let needed = dialed && self.count(now).1 < self.drawn_min();
             let again_at = self.displaced_for.get(&peer).copied().unwrap_or_default();
             if needed || now >= self.displace_at.max(again_at) {
@@ -167,6 +181,7 @@ impl Mesh {
                 victim = callers.iter().choose(&mut self.rng);
             }
         }
+        self.turned_away_at.insert(victim.unwrap_or(peer), now);
         victim.inspect(|&victim| self.hang_up(now, victim)).is_some()
     }
 
@@ -177,6 +192,11 @@ impl Mesh {
         let idle = if self.relaying { idle.count() } else { 0 };
         let is_needed =
             self.is_needed(link.peer) || (self.is_drawn(link) && drawn <= self.drawn_min());
+        // Bytes that are dear are no reason to cut it off again. A link that can't carry them is.
+        let is_needed = is_needed
+            || link.was_stranded
+                && link.reach.neighbours.len() <= 1
+                && !self.measured.is_lean(self.links.len());
         let is_on_trial = link.path.via < self.uplinks.in_use();
         // It would only dial another, and a handshake costs its farm more than an idle link.
         let kept = self.target() + usize::from(self.carrying.defers);
@@ -212,6 +232,7 @@ impl Mesh {
             spares.max_by_key(|&at| (is_useless(&self.links[at]), self.links[at].seniority))
         {
             self.links[at].leave_at = Some(now + LEAVE_NOTICE);
+            self.turned_away_at.insert(self.links[at].peer, now);
             self.are_routes_stale = true;
         }
     }

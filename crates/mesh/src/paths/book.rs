@@ -9,14 +9,16 @@
 //! in ignorance of each other don't tie.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, SecretKey, codec};
+use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, PublicKey, Roster, SecretKey, codec};
 
 use super::allowance::{Allowance, Pace};
 use super::list::{AddressList, Version, Whereabouts};
+use super::traces::{SavedAddresses, Traces};
 use crate::Capacity;
 use crate::link::Link;
 use crate::message::Remark;
@@ -35,8 +37,8 @@ const USUAL_LIST_BYTES: i64 = 90;
 const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(3);
 /// An honest neighbour sends a list that fails only if its author's key has just been replaced.
 const FORGERIES_MAX: usize = 16;
-const SAVE_AFTER: Duration = Duration::from_secs(2);
-const SAVE_EVERY: Duration = Duration::from_secs(10);
+/// News is saved at once, unless the whole fleet is on the move.
+const SAVES: Pace = Pace { burst: 8, every: Duration::from_secs(10) };
 
 #[derive(Debug, Default)]
 pub(crate) struct Book {
@@ -50,8 +52,9 @@ pub(crate) struct Book {
     asked_at: BTreeMap<MemberId, Duration>,
     room_bytes: i64,
     turn_at: Duration,
-    save_at: Option<Duration>,
-    saved_at: Option<Duration>,
+    pub(super) traces: Traces,
+    is_unsaved: bool,
+    saves: Allowance,
 }
 
 /// Where the exchange stands on one link. Each set is of authors.
@@ -70,6 +73,15 @@ pub(crate) struct Exchange {
 impl Book {
     pub fn get(&self, member: MemberId) -> Option<&Whereabouts> {
         self.lists.get(&member).map(|list| &list.whereabouts)
+    }
+
+    /// Its list, or else its retired key's.
+    pub fn last_known(&self, member: MemberId) -> Option<&Whereabouts> {
+        self.get(member).or_else(|| Some(&self.traces.retired.get(&member)?.whereabouts))
+    }
+
+    pub fn note_answered(&mut self, peer: MemberId, address: SocketAddr, roster: &Roster) {
+        self.is_unsaved |= self.traces.note(peer, address, roster);
     }
 
     pub fn behind_nat(&self) -> &MemberSet {
@@ -134,11 +146,18 @@ impl Book {
     }
 
     /// The file may be damaged, or older than a member's key.
-    pub fn remember(&mut self, lists: Vec<AddressList>, roster: &Roster) {
-        for list in lists {
+    pub fn remember(&mut self, saved: SavedAddresses, roster: &Roster) {
+        for list in saved.lists {
+            let Some(author) = roster.get(list.author) else { continue };
+            let mut keys = author.former_keys.iter().chain([&author.key]).rev();
             if list.version > self.version(list.author) && self.holds(&list, roster) {
                 self.replace(list.author, Some(list));
+            } else if self.get(list.author).is_none() && keys.any(|&it| self.is_by(&list, it)) {
+                self.traces.retired.insert(list.author, list);
             }
+        }
+        for (peer, address) in saved.answered {
+            self.traces.note(peer, address, roster);
         }
     }
 
@@ -158,20 +177,29 @@ impl Book {
         }
     }
 
-    /// Forgets what retired keys have signed, so a thief's highest version goes with the key.
+    /// What retired keys have signed is kept only as a trace, so a thief's highest version goes with the key.
     pub fn follow_roster(&mut self, old: &Roster, new: &Roster) {
         let key = |roster: &Roster, id| roster.active(id).map(|member| member.key);
         let retired = self.lists.keys().filter(|&&id| key(old, id) != key(new, id));
         for author in Vec::from_iter(retired.copied()) {
+            let list = self.lists[&author].clone();
             self.replace(author, None);
+            self.traces.retired.insert(author, list);
             self.changes.remove(&author);
         }
     }
 
-    pub fn take_unsaved(&mut self, now: Duration) -> Option<Vec<AddressList>> {
-        self.save_at.take_if(|at| now >= *at)?;
-        self.saved_at = Some(now);
-        Some(self.lists.values().cloned().collect())
+    pub fn unsaved(&self, roster: &Roster) -> Option<SavedAddresses> {
+        let takes_calls = |it: &(_, _)| roster.get(it.0).is_some_and(|it| it.address.is_some());
+        self.is_unsaved.then(|| SavedAddresses {
+            lists: self.lists.values().chain(self.traces.retired.values()).cloned().collect(),
+            answered: self.traces.all_answered().filter(takes_calls).collect(),
+        })
+    }
+
+    pub fn take_unsaved(&mut self, now: Duration, roster: &Roster) -> Option<SavedAddresses> {
+        let is_due = self.is_unsaved && self.saves.take(now, SAVES);
+        is_due.then(|| self.unsaved(roster))?.inspect(|_| self.is_unsaved = false)
     }
 
     /// Leaves each link's offers, wants and lists among its remarks.
@@ -237,7 +265,11 @@ impl Book {
     }
 
     fn holds(&self, list: &AddressList, roster: &Roster) -> bool {
-        let check = self.signer.as_ref().zip(list.statement(roster));
+        roster.active(list.author).is_some_and(|author| self.is_by(list, author.key))
+    }
+
+    fn is_by(&self, list: &AddressList, key: PublicKey) -> bool {
+        let check = self.signer.as_ref().zip(list.statement(key));
         check.is_some_and(|((crypto, _), statement)| crypto.verify(&statement))
     }
 
@@ -250,8 +282,7 @@ impl Book {
             }
         }
         self.replace(list.author, Some(list));
-        let earliest = self.saved_at.map_or(now, |at| at + SAVE_EVERY);
-        self.save_at.get_or_insert(earliest.max(now + SAVE_AFTER));
+        self.is_unsaved = true;
     }
 
     fn replace(&mut self, author: MemberId, new: Option<AddressList>) {
@@ -264,6 +295,7 @@ impl Book {
             false => self.behind_nat.remove(author),
         };
         self.asked_at.remove(&author);
+        self.traces.retired.remove(&author);
         self.lists.extend(new.map(|list| (author, list)));
     }
 }

@@ -43,6 +43,16 @@ pub(crate) struct Directory<'a> {
     pub uplinks: &'a [Via],
     pub reached: &'a MemberSet,
     pub is_in_haste: bool,
+    /// It has no routes to a quorum, or they bring it nothing.
+    pub is_in_need: bool,
+}
+
+impl Directory<'_> {
+    /// Where the stewards have put any member, or any has answered.
+    fn sure(&self) -> impl Iterator<Item = SocketAddr> {
+        let enrolled = self.roster.members.iter().filter_map(|member| member.address);
+        enrolled.chain(self.book.traces.all_answered().map(|(_, address)| address))
+    }
 }
 
 #[derive(Debug)]
@@ -62,8 +72,8 @@ struct Call {
 pub(crate) struct Calls {
     under_way: BTreeMap<MemberId, Call>,
     guard: Guard,
-    /// Where each member last finished a handshake, by an uplink.
-    answered_at: BTreeMap<MemberId, SocketAddr>,
+    /// How often each member has been dialed on the guard's floor, at which its addresses take turns.
+    floor_turns: BTreeMap<MemberId, usize>,
     /// When we last dialed each member, or lost a link to it.
     sent_at: BTreeMap<MemberId, Duration>,
     /// When each was looked up, and the last answer.
@@ -124,9 +134,6 @@ impl Calls {
 
     /// Whichever end dialed.
     pub fn connected(&mut self, peer: MemberId, path: Path) {
-        if path.via != Via::Lan {
-            self.answered_at.insert(peer, path.address);
-        }
         for (tried, account) in self.under_way.remove(&peer).into_iter().flat_map(|it| it.tried) {
             if let Some(account) = account.filter(|_| tried.address == path.address) {
                 self.guard.pay_back((tried.address, account));
@@ -179,13 +186,20 @@ impl Calls {
             let step = if directory.is_in_haste { STEP_IN_HASTE } else { STEP };
             call.step_at = now + step.min(STEPS_TIME_MAX / paths.len().max(1) as u32);
 
-            let is_dark = !directory.reached.contains(peer);
             let mut untried = paths.iter().filter(|it| call.tried.iter().all(|was| was.0 != it.0));
-            let next = untried.find(|(path, account)| {
-                account.is_none_or(|by| self.guard.charge(now, (path.address, by), is_dark))
+            let next = untried.find_map(|&(path, by)| {
+                // An address is paid for once in a call, by however many uplinks it is dialed.
+                let is_paid = call.tried.iter().any(|was| was.0.address == path.address);
+                let Some(by) = by.filter(|_| !is_paid) else { return Some((path, None)) };
+                let is_dark = !directory.reached.contains(peer);
+                if self.guard.charge(now, (path.address, by), is_dark, directory.sure()) {
+                    return Some((path, Some(by)));
+                }
+                (directory.is_in_need && self.take_floor(now, (peer, path.address), &paths))
+                    .then_some((path, None))
             });
             call.has_more = untried.next().is_some();
-            if let Some(&(path, account)) = next {
+            if let Some((path, account)) = next {
                 call.tried.push((path, account));
                 out.push(Action::Dial(peer, path));
                 if path.via == Via::Lan {
@@ -196,6 +210,20 @@ impl Calls {
         }
     }
 
+    fn take_floor(
+        &mut self,
+        now: Duration,
+        (peer, to): (MemberId, SocketAddr),
+        paths: &[(Path, Option<Account>)],
+    ) -> bool {
+        let guarded = Vec::from_iter(paths.iter().filter(|(_, by)| by.is_some()));
+        let turn = self.floor_turns.entry(peer).or_default();
+        let has_it =
+            guarded[*turn % guarded.len()].0.address == to && self.guard.take_floor(now, to);
+        *turn += usize::from(has_it);
+        has_it
+    }
+
     fn look_up(
         &mut self,
         now: Duration,
@@ -203,7 +231,7 @@ impl Calls {
         directory: &Directory,
         out: &mut Vec<Action>,
     ) {
-        for name in directory.book.get(peer).into_iter().flat_map(|it| it.names()) {
+        for name in directory.book.last_known(peer).into_iter().flat_map(|it| it.names()) {
             if self.names.get(name).is_none_or(|(at, _)| now >= *at + NAME_KEPT_FOR) {
                 self.names.entry(name.into()).or_default().0 = now;
                 self.names.retain(|_, (at, _)| now < *at + 30 * NAME_KEPT_FOR);
@@ -226,7 +254,12 @@ impl Calls {
             Goal::By(via @ Via::Uplink(_)) => std::slice::from_ref(via),
             _ => directory.uplinks,
         };
-        let addresses = self.addresses(peer, call.hint, (directory.roster, directory.book));
+        // It may have moved just before it fell silent, with no time to list that.
+        let is_lost = directory.is_in_need || !directory.reached.contains(peer);
+        let last = directory.book.traces.answered(peer).last().filter(|_| is_lost);
+        let last = last.map(|&address| (address, Some(Account::Author(peer))));
+        let mut addresses = self.addresses(peer, call.hint, (directory.roster, directory.book));
+        addresses.extend(last.filter(|last| addresses.iter().all(|it| it.0 != last.0)));
         for &via in uplinks {
             paths.extend(addresses.iter().map(|&(address, by)| (Path { via, address }, by)));
         }
@@ -252,15 +285,19 @@ impl Calls {
                 found.map(|&ip| SocketAddr::new(ip, *port)).collect()
             }
         };
-        let listed = book.get(peer).into_iter().flat_map(|it| it.addresses()).flat_map(resolve);
+        let listed =
+            book.last_known(peer).into_iter().flat_map(|it| it.addresses()).flat_map(resolve);
         let claimed = listed.map(|address| (address, Account::Author(peer))).chain(hint);
         let claimed = claimed.filter(|(address, _)| {
             is_remote_host(*address) && (!address.ip().is_loopback() || is_on_one_machine(roster))
         });
-        let is_sure = |it| [enrolled, self.answered_at.get(&peer).copied()].contains(&Some(it));
+        let is_sure = |it| enrolled == Some(it) || book.traces.answered(peer).contains(&it);
         let claimed = claimed.map(|(address, by)| (address, (!is_sure(address)).then_some(by)));
         let mut all: Vec<(SocketAddr, _)> = Vec::new();
-        for next in claimed.chain(enrolled.map(|address| (address, None))) {
+        // The stewards may have set its address since a retired key's list was signed.
+        let enrolled = enrolled.map(|address| (address, None));
+        let first = enrolled.filter(|_| book.get(peer).is_none() && hint.is_none());
+        for next in first.into_iter().chain(claimed).chain(enrolled) {
             if all.iter().all(|earlier| earlier.0 != next.0) {
                 all.push(next);
             }
@@ -269,7 +306,8 @@ impl Calls {
     }
 }
 
-/// Whether it is a trial fleet, on loopback.
+/// Whether it is a trial fleet, on loopback. A slip in one address does not make a fleet that.
 pub fn is_on_one_machine(roster: &Roster) -> bool {
-    roster.members.iter().filter_map(|member| member.address).any(|it| it.ip().is_loopback())
+    let addresses = || roster.members.iter().filter_map(|member| member.address);
+    addresses().filter(|it| it.ip().is_loopback()).count() * 2 > addresses().count()
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Hash, MemberId, Purpose, Roster, SecretKey, Signature, Statement, without_zone,
+    Crypto, Hash, MemberId, PublicKey, Purpose, SecretKey, Signature, Statement, without_zone,
 };
 
 /// Three uplinks, each with IPv4 and IPv6.
@@ -111,12 +111,12 @@ impl AddressList {
         AddressList { author, version, whereabouts, signature }
     }
 
-    /// What must hold for it to be believed. `None` if it is malformed, or no active member's.
-    pub(crate) fn statement(&self, roster: &Roster) -> Option<Statement> {
+    /// What must hold for it to be believed. `None` if it is malformed.
+    pub(crate) fn statement(&self, key: PublicKey) -> Option<Statement> {
         let addresses = || self.whereabouts.addresses();
         let is_sound = addresses().count() <= ADDRESSES_MAX && addresses().all(Address::is_sound);
-        Some(Statement {
-            key: roster.active(self.author).filter(|_| is_sound)?.key,
+        is_sound.then(|| Statement {
+            key,
             purpose: Purpose::Addresses,
             digest: digest(self.author, self.version, &self.whereabouts),
             signature: self.signature,

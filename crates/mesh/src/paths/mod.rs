@@ -1,7 +1,7 @@
 //! The ways from this node to another.
 //!
 //! The roster has one address for each platform, which is only where to look first. Each member signs
-//! its own `list`, and the `book` spreads those. `uplinks` says how this node's packets should leave,
+//! its own `list`, and the `book` spreads those and keeps their `traces`. `uplinks` says how this node's packets should leave,
 //! and `calls` tries the paths that follow from both, within what the `guard` allows.
 //!
 //! All of it is hearsay that steers dials. Whoever answers must still prove its key.
@@ -11,6 +11,7 @@ mod book;
 mod calls;
 mod guard;
 mod list;
+mod traces;
 mod uplinks;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -24,6 +25,7 @@ pub(crate) use self::calls::{Calls, Directory, Goal, HOLE_LASTS};
 pub(crate) use self::guard::is_remote_host;
 pub use self::list::{ADDRESSES_MAX, Address, AddressList};
 pub(crate) use self::list::{Version, Whereabouts};
+pub use self::traces::SavedAddresses;
 pub use self::uplinks::UplinkStatus;
 pub(crate) use self::uplinks::{MOVE_TAKES, Uplinks};
 
@@ -82,5 +84,5 @@ pub enum Notice {
     /// The answer to an [`Action::Resolve`](crate::Action::Resolve), even if it is empty.
     Resolved(String, Vec<IpAddr>),
     /// At a start, what [`Action::Save`](crate::Action::Save) last gave.
-    Remembered(Vec<AddressList>),
+    Remembered(SavedAddresses),
 }

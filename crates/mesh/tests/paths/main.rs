@@ -1,5 +1,6 @@
 //! Meshes whose addresses change, whose dishes die, and that sit behind NATs.
 
+mod outages;
 mod sea;
 
 use std::net::SocketAddr;
@@ -88,7 +89,6 @@ fn liars_can_not_aim_the_fleet_at_a_third_party() {
 }
 
 #[test]
-#[should_panic(expected = "dials by the minute")] // Open: docs/known-issues.md
 fn nor_at_its_subnet() {
     aim_at_one_subnet(|port| port as u8);
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, Now, Roster, codec, trial};
-use tidewatch_mesh::{Action, AddressList, Mesh, Message, Notice, Path, Tuning, Uplink, Via};
+use tidewatch_mesh::{
+    Action, AddressList, Mesh, Message, Notice, Path, SavedAddresses, Tuning, Uplink, Via,
+};
 
 const STEP: Duration = Duration::from_millis(100);
 const ONE_WAY: Duration = Duration::from_millis(300);
@@ -32,6 +34,7 @@ pub struct Host {
     pub crypto: Crypto,
     pub dishes: Vec<Dish>,
     pub saved: Vec<AddressList>,
+    answered: Vec<(MemberId, SocketAddr)>,
     is_stopped: bool,
     holes: BTreeSet<Path>,
     links: BTreeMap<MemberId, Connection>,
@@ -82,13 +85,13 @@ impl Sea {
         let (roster, crypto) = (Arc::new(roster), Crypto::simulated(Hash::ZERO));
         let mut sea = Sea { hosts, bytes_sent, dials, now, roster, crypto, serial, in_flight };
         for index in 0..platforms + vessels {
-            let host = sea.host(index, dishes(index), Vec::new());
+            let host = sea.host(index, dishes(index), SavedAddresses::default());
             sea.hosts.push(host);
         }
         sea
     }
 
-    fn host(&mut self, index: usize, dishes: Vec<Dish>, saved: Vec<AddressList>) -> Host {
+    fn host(&mut self, index: usize, dishes: Vec<Dish>, saved: SavedAddresses) -> Host {
         self.serial += 1;
         let crypto = self.crypto.metered();
         let mesh = Mesh::new(id(index), self.roster.clone(), Tuning::default(), self.serial as u64);
@@ -96,11 +99,28 @@ impl Sea {
         mesh.notice(self.now, Notice::Remembered(saved.clone()));
         mesh.notice(self.now, Notice::Uplinks(dishes.iter().map(uplink).collect()));
         let (is_stopped, holes, links, dials) = Default::default();
-        Host { mesh, crypto, dishes, saved, is_stopped, holes, links, dials }
+        let SavedAddresses { lists: saved, answered } = saved;
+        Host { mesh, crypto, dishes, saved, answered, is_stopped, holes, links, dials }
     }
 
-    pub fn restart(&mut self, index: usize, dish: Dish, saved: Vec<AddressList>) {
+    pub fn restart(&mut self, index: usize, dish: Dish, lists: Vec<AddressList>) {
+        let saved = SavedAddresses { lists, answered: Vec::new() };
         self.hosts[index] = self.host(index, vec![dish], saved);
+    }
+
+    /// With all that it had saved.
+    pub fn restart_whole(&mut self, index: usize, dish: Dish) {
+        let Host { saved, answered, .. } = &self.hosts[index];
+        let saved = SavedAddresses { lists: saved.clone(), answered: answered.clone() };
+        self.hosts[index] = self.host(index, vec![dish], saved);
+    }
+
+    pub fn rekey(&mut self, index: usize) {
+        let (roster, key) = (Arc::make_mut(&mut self.roster), trial::member_key(1000 + index));
+        roster.members[index].rekey(key.publics(), roster.epoch);
+        roster.epoch += 1;
+        self.hosts.iter_mut().for_each(|it| it.mesh.set_roster(self.now, self.roster.clone()));
+        self.hosts[index].mesh.set_key(self.crypto.clone(), key);
     }
 
     pub fn stop(&mut self, index: usize) {
@@ -193,7 +213,7 @@ impl Sea {
                 self.bytes_sent += codec::encoded_len(&message);
                 self.send(index, link, Body::Message(message.into()));
             }
-            Action::Save(lists) => host.saved = lists,
+            Action::Save(saved) => (host.saved, host.answered) = (saved.lists, saved.answered),
             Action::Resolve(_) => {}
         }
     }

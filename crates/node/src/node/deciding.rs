@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now, RULES, Roster, Standing};
+use tidewatch_fleet::{Height, Now, RULES, Roster};
 use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 
 use super::{Node, Stage};
@@ -38,10 +38,7 @@ impl Node {
             self.settle(now, certified, out);
         }
         if self.ledger().roster().epoch != roster.epoch {
-            // Nothing tells a removed member afterwards, so it keeps its links until the certificate.
-            if removed(self.ledger().roster()).is_subset(&removed(&roster)) {
-                self.mesh.set_roster(now, self.latest_roster().clone());
-            }
+            self.relink(now);
             self.strand_proposals_of_retired_keys(now, &roster);
             self.witness.renew_patience(now.uptime);
             self.review_accusations(now);
@@ -210,11 +207,6 @@ impl Node {
         out.push(Effect::Archive(Task::Anchor(self.agreement.ledger.order().clone(), certificate)));
         self.pool.remove_proposals(|proposal| self.agreement.ledger.is_spent(proposal));
     }
-}
-
-fn removed(roster: &Roster) -> MemberSet {
-    let members = (0..).map(MemberId).zip(&roster.members);
-    members.filter(|(_, it)| it.standing == Standing::Removed).map(|(id, _)| id).collect()
 }
 
 #[cfg(test)]

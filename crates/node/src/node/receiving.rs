@@ -32,13 +32,17 @@ impl Node {
             Message::Request(mut wants) => {
                 let is_neighbour = self.neighbours.members().contains(peer);
                 wants.retain(|want| is_neighbour || matches!(want, sync::Want::Successions(_)));
-                if peer != sync::BOOTSTRAP {
-                    self.sync.requested(peer, wants);
+                if !is_neighbour {
+                    let asked = Message::Request(wants.clone());
+                    self.sync.visits.hear(now.uptime, peer, asked, &self.sync.trust);
                 }
+                self.sync.requested(peer, wants);
+            }
+            Message::Answer(..) if !self.neighbours.members().contains(peer) => {
+                self.sync.visits.hear(now.uptime, peer, message, &self.sync.trust)
             }
             Message::Answer(want, answer) => {
-                let passed =
-                    self.sync.answered(now.uptime, peer, (want, answer), &self.agreement, out);
+                let passed = self.sync.answered(peer, (want, answer), &self.agreement, out);
                 passed.inspect(|certificate| self.accept_certificate(now, certificate, out));
             }
             // A subscription may overtake the mesh's first message, which is on another lane.

@@ -95,7 +95,7 @@ impl Node {
         let suspect = disk.verdict == Verdict::Unknown;
         node.clearance = Clearance::at_start(fences, suspect);
         node.twin = TwinWatch::new(suspect);
-        node.mesh.set_roster(now, node.latest_roster().clone());
+        node.mesh.set_roster(now, node.linking_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
         node.log.position = node.ledger().position();
         Ok((node, archive))

@@ -1,7 +1,10 @@
 //! What `sync` is told of the rest of the node, and what the node does when the roster moves on.
 
-use tidewatch_fleet::{MemberId, Now};
-use tidewatch_mesh::Owed;
+use std::sync::Arc;
+
+use tidewatch_fleet::{Now, PublicKey, Roster};
+use tidewatch_ledger::Chain;
+use tidewatch_mesh::{Owed, Path};
 
 use super::Node;
 use crate::Effect;
@@ -60,19 +63,45 @@ impl Node {
         if let Some(chain) = self.sync.trust.take_unsaved() {
             out.push(Effect::SaveChain(chain.clone()));
             out.push(Effect::Archive(Task::Chain(chain.clone())));
-            self.mesh.set_roster(now, self.latest_roster().clone());
-            self.follow_mesh();
         }
+        self.relink(now);
         self.mesh.set_proven(self.sync.trust.roster().epoch);
     }
 
-    /// Another key has answered at the address of `expected`.
-    pub(super) fn bootstrap(&mut self, now: Now, expected: MemberId, out: &mut Vec<Effect>) {
-        // A node that is current will have the new key from its own ledger in a moment.
-        if !self.freshness.is_current(now.uptime)
-            && let Some(path) = self.mesh.best_path(expected)
-        {
-            out.extend(self.sync.bootstrap.dial(now.uptime, path));
+    /// Every roster that this node has seen certified.
+    pub fn chain(&self) -> &Chain {
+        self.sync.trust.chain()
+    }
+
+    /// Whom to link to. A key keeps its links until the certificate that retires it. Its member signs
+    /// on until then, and the attestations that make the certificate may have no other way to meet.
+    pub(super) fn linking_roster(&self) -> &Arc<Roster> {
+        let (certified, latest) = (self.sync.trust.roster(), self.latest_roster());
+        let is_kept = |id, key| latest.active(id).is_some_and(|it| it.key == key);
+        let retires = latest.epoch > certified.epoch
+            && !certified.all_active().all(|(id, member)| is_kept(id, member.key));
+        if retires { certified } else { latest }
+    }
+
+    pub(super) fn relink(&mut self, now: Now) {
+        if self.linking_roster().epoch > self.mesh.roster().epoch {
+            self.mesh.set_roster(now, self.linking_roster().clone());
+            self.follow_mesh();
+        }
+    }
+
+    pub(super) fn tend_visits(&mut self, now: Now, out: &mut Vec<Effect>) {
+        self.sync.visits.is_current = self.freshness.is_current(now.uptime);
+        let post = &mut Post { now, budget: &mut self.budget, informed: Default::default(), out };
+        self.sync.visits.tick(&mut self.sync.trust, post);
+    }
+
+    /// `key` has answered a dial that was for another.
+    pub(super) fn call_on(&mut self, now: Now, key: &PublicKey, path: Path, out: &mut Vec<Effect>) {
+        // A neighbour would take the call for a new link, in place of the one that works.
+        if self.admits(key).is_none_or(|peer| !self.neighbours.members().contains(peer)) {
+            let newest = self.latest_roster().clone();
+            out.extend(self.sync.visits.call(now.uptime, (key, path), &newest));
         }
     }
 

@@ -5,7 +5,6 @@
 //! What neighbours claim to hold only steers that. What is believed is a certificate under the
 //! newest roster (`trust`), and hashes that lead to one.
 
-mod bootstrap;
 mod download;
 mod message;
 mod offers;
@@ -17,18 +16,17 @@ mod serve;
 #[cfg(test)]
 mod tests;
 mod trust;
+mod visits;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, codec};
-use tidewatch_ledger::{Certificate, Succession};
+use tidewatch_ledger::Certificate;
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{Fetcher, Peers, Sources, Verdict, Want as _};
 
-pub use self::bootstrap::BOOTSTRAP;
-use self::bootstrap::Bootstrap;
 pub(crate) use self::download::Fetched;
 use self::download::LedgerDownload;
 pub use self::message::{Answer, Urgency, Want};
@@ -37,6 +35,8 @@ pub(crate) use self::offers::is_lacking;
 use self::retractions::Retractions;
 use self::serve::Server;
 pub(crate) use self::trust::Trust;
+use self::visits::Visits;
+pub use self::visits::{BOOTSTRAP, is_visitor};
 use crate::agreement::Agreement;
 use crate::archive::{Report, Task};
 use crate::pool::Pool;
@@ -50,7 +50,7 @@ const ARCHIVE_TICK: Duration = Duration::from_millis(250);
 pub(crate) struct Syncer {
     pub trust: Trust,
     pub peers: Peers,
-    pub bootstrap: Bootstrap,
+    pub visits: Visits,
     fetcher: Fetcher<Want>,
     ledger: LedgerDownload,
     /// Those whose last certificate was older than another neighbour claimed to have. Nobody else
@@ -112,7 +112,7 @@ impl Syncer {
         Syncer {
             trust,
             peers: Peers::default(),
-            bootstrap: Bootstrap::default(),
+            visits: Visits::default(),
             fetcher: Fetcher::default(),
             ledger: LedgerDownload::default(),
             outdated: MemberSet::new(),
@@ -130,6 +130,7 @@ impl Syncer {
         self.offers.unlink(peer);
         self.retractions.unlink(peer);
         self.server.unlink(peer);
+        self.visits.disconnected(peer);
     }
 
     /// The pieces held and needed, while a certified ledger is coming.
@@ -175,7 +176,6 @@ impl Syncer {
     /// Gives a verified certificate for a height that this node has already passed.
     pub fn answered(
         &mut self,
-        now: Duration,
         peer: MemberId,
         (want, answer): (Want, Answer),
         agreement: &Agreement,
@@ -185,7 +185,7 @@ impl Syncer {
         self.fetcher.weigh(&receipt, codec::encoded_len(&answer));
         let verdict = match (want, answer) {
             (_, Answer::Lacking) => Verdict::Lacking,
-            (Want::Successions(_), Answer::Successions(successions)) => self.follow(successions),
+            (Want::Successions(_), Answer::Successions(next)) => self.trust.follow_all(next),
             (Want::Certificate { above }, Answer::Certificate(certificate, hashes)) => {
                 let (height, is_listed) =
                     (certificate.checkpoint.height, certificate.checkpoint.lists(&hashes));
@@ -223,19 +223,7 @@ impl Syncer {
             _ => Verdict::False,
         };
         self.fetcher.settle(receipt, verdict, &mut self.peers);
-        if peer == BOOTSTRAP {
-            self.bootstrap.answered(now, verdict);
-        }
         passed
-    }
-
-    fn follow(&mut self, successions: Vec<Succession>) -> Verdict {
-        let before = self.trust.reached().epoch;
-        match successions.into_iter().take(SUCCESSIONS_MAX).all(|next| self.trust.follow(next)) {
-            true if self.trust.reached().epoch > before => Verdict::Good,
-            true => Verdict::Lacking,
-            false => Verdict::False,
-        }
     }
 
     /// Takes the reports that are about fetching.
@@ -261,10 +249,6 @@ impl Syncer {
     /// Brings the wants up to date, and asks for them.
     pub fn ask(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {
         let now = post.now.uptime;
-        if self.bootstrap.is_over(now) {
-            self.unlink(BOOTSTRAP);
-            post.out.push(Effect::HangUp(BOOTSTRAP));
-        }
         let exhausted: Vec<Want> = self.fetcher.exhausted().copied().collect();
         let claims = context.neighbours.iter().map(|it| it.summary.certified);
         self.best_claim = claims.max().unwrap_or_default();
@@ -289,7 +273,6 @@ impl Syncer {
             outdated: &self.outdated,
             trust: &self.trust,
             offers: &self.offers,
-            has_bootstrap: self.bootstrap.is_linked(),
         };
         let successions = Want::Successions(self.trust.reached().epoch);
         wants.extend(Some(successions).filter(|it| !holders.holders(it).is_empty()));
@@ -326,7 +309,6 @@ struct Holders<'a> {
     outdated: &'a MemberSet,
     trust: &'a Trust,
     offers: &'a Offers,
-    has_bootstrap: bool,
 }
 
 impl Sources<Want> for Holders<'_> {
@@ -344,11 +326,7 @@ impl Sources<Want> for Holders<'_> {
     fn holders(&self, want: &Want) -> MemberSet {
         let context = self.context;
         match *want {
-            Want::Successions(epoch) => {
-                let mut holders = context.those(|it| it.proven > epoch);
-                holders.extend(self.has_bootstrap.then_some(BOOTSTRAP));
-                holders
-            }
+            Want::Successions(epoch) => context.those(|it| it.proven > epoch),
             Want::Certificate { above } => {
                 let head = context.agreement.head();
                 let claimants = context.certified(|theirs| {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Genesis, Hash, Now, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::merkle::Peaks;
 use tidewatch_ledger::{
-    Act, Approved, Chain, Decision, Entry, Ledger, Motion, Origin, Proposal, Request,
+    Act, Approved, Chain, Decision, Entry, Ledger, Motion, Origin, Proposal, Request, Succession,
 };
 use tidewatch_mesh::{Budget, Capacity};
 
@@ -176,7 +176,7 @@ impl Peer {
             match message {
                 Message::Request(wants) => self.sync.requested(peer, wants),
                 Message::Answer(want, answer) => {
-                    self.sync.answered(now.uptime, peer, (want, answer), agreement, out);
+                    self.sync.answered(peer, (want, answer), agreement, out);
                 }
                 other => panic!("{other:?}"),
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use tidewatch_fleet::{Height, MemberId, codec};
+use tidewatch_fleet::{Epoch, Height, MemberId, codec};
 use tidewatch_ledger::{Chain, Ledger, Listing, Proposal, Succession};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{Request, Requests};
@@ -64,7 +64,10 @@ impl Server {
             _ => self.reads < READS_MAX && post.has_room_for(peer, class),
         }) {
             let answer = match request.want {
-                Want::Successions(from) => successions(chain, from),
+                Want::Successions(from) => {
+                    let some = successions(chain.successions(), from, SUCCESSIONS_BYTES_MAX);
+                    (!some.is_empty()).then_some(Answer::Successions(some))
+                }
                 Want::Certificate { above } => self.certificate(request.peer, above, context),
                 Want::Piece { height, index } => self.piece(request.peer, height, index),
                 Want::Note(id) => match note(context.pool, id, post) {
@@ -116,16 +119,15 @@ impl Server {
     }
 }
 
-fn successions(chain: &Chain, from: u64) -> Option<Answer> {
-    let later = chain.successions().get(usize::try_from(from).ok()?..)?;
+pub(super) fn successions(all: &[Succession], from: Epoch, bytes_max: usize) -> Vec<Succession> {
+    let later = usize::try_from(from).ok().and_then(|from| all.get(from..)).unwrap_or_default();
     let mut bytes = 0;
     let fits = |&(at, next): &(usize, &Succession)| {
         bytes += codec::encoded_len(next);
-        at == 0 || bytes <= SUCCESSIONS_BYTES_MAX
+        at == 0 || bytes <= bytes_max
     };
     let some = later.iter().take(SUCCESSIONS_MAX).enumerate().take_while(fits);
-    let some: Vec<_> = some.map(|(_, next)| next.clone()).collect();
-    (!some.is_empty()).then_some(Answer::Successions(some))
+    some.map(|(_, next)| next.clone()).collect()
 }
 
 pub(super) fn note(pool: &Pool, id: NoteId, post: &Post) -> Option<Message> {

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Height, Roster};
 use tidewatch_ledger::{Certificate, Chain, Succession};
+use tidewatch_mesh::fetch::Verdict;
+
+use super::SUCCESSIONS_MAX;
 
 pub(crate) struct Trust {
     crypto: Crypto,
@@ -60,6 +63,16 @@ impl Trust {
             return false;
         }
         true
+    }
+
+    /// Takes a peer's answer.
+    pub fn follow_all(&mut self, successions: Vec<Succession>) -> Verdict {
+        let before = self.reached().epoch;
+        match successions.into_iter().take(SUCCESSIONS_MAX).all(|next| self.follow(next)) {
+            true if self.reached().epoch > before => Verdict::Good,
+            true => Verdict::Lacking,
+            false => Verdict::False,
+        }
     }
 
     /// Whether a certificate of this height could be believed.

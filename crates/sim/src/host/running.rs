@@ -113,10 +113,7 @@ impl Host {
     fn read(&mut self, now: Duration) -> Vec<Input> {
         let mut inputs = Vec::new();
         if let Some(Process { node, endpoint, noticed, remembered, .. }) = &mut self.process {
-            let mut notices = Vec::new();
-            if !remembered.is_empty() {
-                notices.push(Notice::Remembered(std::mem::take(remembered)));
-            }
+            let mut notices = Vec::from_iter(remembered.take().map(Notice::Remembered));
             match (std::mem::replace(noticed, self.paths.notices()), &*noticed) {
                 (old, Some(new)) => {
                     let is_news = |it: &&Notice| old.as_ref().is_none_or(|old| !old.contains(it));
@@ -130,7 +127,7 @@ impl Host {
             while let Some(packet) = self.socket.pop_front_if(|(through_at, _)| *through_at <= now)
             {
                 self.processor.charge_packet(now, packet.1.bytes());
-                endpoint.receive(now, packet, |key| node.admits(key), &mut inputs);
+                endpoint.receive(now, packet, |key| node.receives(key), &mut inputs);
             }
         }
         inputs
@@ -258,7 +255,7 @@ impl Host {
                 }
                 // No simulated host has a name.
                 Effect::Resolve(_) => {}
-                Effect::SaveAddresses(lists) => self.addresses = lists,
+                Effect::SaveAddresses(saved) => self.addresses = Some(saved),
                 Effect::HangUp(peer) => endpoint.hang_up(peer),
                 Effect::Send { peer, lane, bytes } => endpoint.send(peer, lane, bytes),
                 Effect::Expect(owed) => endpoint.shapers.expect(owed),

@@ -14,6 +14,7 @@ mod lateness;
 mod long_chains;
 mod lost_pasts;
 mod misled;
+mod new_keys;
 mod poor_links;
 mod power_cuts;
 mod reads;

@@ -48,7 +48,7 @@ pub struct LinkPath {
     pub round_trip_ms: Option<u64>,
     /// Nothing has come for about two seconds.
     pub silent: bool,
-    /// The path loses large packets, so telemetry and catching up stand still on it.
+    /// The path loses large packets, so they are sent in pieces if the neighbour can join those.
     pub black_hole: bool,
 }
 

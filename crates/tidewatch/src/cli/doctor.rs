@@ -216,7 +216,7 @@ fn paths(metrics: &Metrics, folder: &Folder, config: &Config) -> Result<Finding>
     let holed = metrics.get("peers_black_hole");
     ensure!(
         holed == 0.,
-        "large packets are lost on the way to {holed} neighbours, so telemetry stands still. The \
+        "large packets are lost on the way to {holed} neighbours, so they go in pieces if they can. The \
          path needs an MTU of 1,280 or more. Check tunnels and routers on it"
     );
     let roster = folder.chain(&folder.genesis()?)?.roster().clone();

@@ -5,7 +5,7 @@
 //! card.json         what the fleet needed to take this node in
 //! genesis.json      the fleet's founding roster
 //! successions.json  every roster since, which the running node keeps up to date
-//! addresses.json    where members last said that they can be called
+//! addresses.json    where members last said that they can be called, and where they have answered
 //! node.key          this member's secret key
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens

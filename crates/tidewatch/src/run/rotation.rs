@@ -1,9 +1,9 @@
 //! Switching to `next.key`, with no operator, once the fleet has taken it.
 //!
-//! A node can't count on seeing its own rotation ordered: peers that see it first hang up on the
-//! old key. A readmitted node was shut out long before. So a node that has a next key and is not
-//! live dials with it, and switches only when a certified roster names it. No file says whose key it is, so
-//! a motion may give it to another member by a slip. The node then keeps its own.
+//! **A node switches when its own chain of rosters names that key.** Any member that it meets under the
+//! old one tells it. Members of wire format 9 don't, so a node that has a next key and is not live also
+//! dials with that. No file says whose key it is, so a motion may give it to another member by a slip.
+//! The node then keeps its own.
 //!
 //! A node whose disk can't take the change goes on under the next key from memory until it can, since
 //! nobody hears its retractions under the old one.
@@ -11,10 +11,11 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Crypto, Hash, PublicKey, Roster, SecretKey};
 use tidewatch_ledger::Chain;
 use tidewatch_node::{Node, State};
@@ -32,6 +33,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 const DIAL_TIME_MAX: Duration = Duration::from_secs(8);
 /// Well inside the minute in which a retraction is to be heard.
 const SAVE_WAIT_MAX: Duration = Duration::from_secs(20);
+const GIVEN_TO_ANOTHER: &str = "the fleet has given this node's next key to another member. Delete next.key, and make a new one";
 
 /// Returns once the chain that names the next key is saved.
 pub async fn await_next_key(folder: &Folder, node: &Handle) {
@@ -62,44 +64,44 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
 
 /// Gives the fleet, the next key and the chain that names it.
 async fn await_chain(folder: &Folder, node: &Handle) -> (Hash, SecretKey, Chain) {
+    let mut dial: Option<JoinHandle<Result<Chain>>> = None;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let path = folder.next_key_path();
         let Ok(Ok(next)) = spawn_blocking(move || folder::read_key(&path)).await else { continue };
-        let public = next.public();
-        let addresses = node.with(move |node, now, _| {
+        let look = node.with(move |node, now, _| {
             node.expect_next_key();
-            addresses(node, node.state(now), &public)
+            let via = any_platform(node).filter(|_| node.state(now) != State::Live);
+            (node.ledger().fleet(), node.me(), node.chain().clone(), via)
         });
-        let addresses = addresses.await;
-        let Some(&via) = addresses.unwrap_or_default().choose(&mut rand::rng()) else { continue };
-        let folder = folder.clone();
-        let fetch_chain = move || {
-            let genesis = folder.genesis()?;
-            let (mut chain, crypto) = (folder.chain(&genesis)?, Crypto::new(genesis.fleet()));
-            chain::fetch(&mut chain, &crypto, &folder.config()?, &next, via, DIAL_TIME_MAX)?;
-            ensure!(
-                !is_anothers(chain.roster(), &folder.key()?.public(), &public),
-                "it is another's"
-            );
-            Ok((genesis.fleet(), next, chain))
-        };
-        match spawn_blocking(fetch_chain).await {
-            Ok(Ok(found)) => return found,
-            outcome => debug!("the next key is not in use yet: {outcome:?}"),
+        let Ok((fleet, me, own, via)) = look.await else { continue };
+        let fetched = dial.take_if(|it| it.is_finished()).and_then(|it| it.join().ok());
+        let fetched = fetched.and_then(|outcome| {
+            outcome.inspect_err(|error| debug!("the next key is not in use yet: {error:#}")).ok()
+        });
+        let chain = fetched.filter(|it| it.roster().epoch > own.roster().epoch).unwrap_or(own);
+        match (chain.roster().by_key(&next.public()), via) {
+            (Some(its), _) if its == me => return (fleet, next, chain),
+            (Some(_), Some(_)) => error!("{GIVEN_TO_ANOTHER}"),
+            // On a thread that nothing waits for, so that a dial in vain holds up no switch.
+            (None, Some(via)) if dial.is_none() => {
+                let (folder, mut chain) = (folder.clone(), chain);
+                let fetch = move || {
+                    let (crypto, config) = (Crypto::new(fleet), folder.config()?);
+                    chain::fetch(&mut chain, &crypto, &config, &next, via, DIAL_TIME_MAX)?;
+                    Ok(chain)
+                };
+                dial = thread::Builder::new().name("next key".into()).spawn(fetch).ok();
+            }
+            _ => {}
         }
     }
 }
 
-/// Where to dial, if there is any reason to.
-fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
-    let roster = node.latest_roster();
-    if roster.by_key(next).map_or(state == State::Live, |id| id != node.me()) {
-        return Vec::new();
-    }
-    let others = roster.all_active().filter(|&(id, _)| id != node.me());
+fn any_platform(node: &Node) -> Option<SocketAddr> {
+    let others = node.latest_roster().all_active().filter(|&(id, _)| id != node.me());
     let paths = others.filter_map(|(id, _)| node.mesh().best_path(id));
-    paths.map(|path| path.address).collect()
+    paths.map(|path| path.address).choose(&mut rand::rng())
 }
 
 /// Finishes a switch whose chain was saved by `join`, or before a kill or a power cut. Until then no
@@ -118,9 +120,7 @@ fn is_anothers(roster: &Roster, key: &PublicKey, next: &PublicKey) -> bool {
     let own = roster.iter().find(|(_, it)| it.has_held(key));
     let is_anothers = own.zip(roster.by_key(next)).is_some_and(|((own, _), its)| own != its);
     if is_anothers {
-        error!(
-            "the fleet has given this node's next key to another member. Delete next.key, and make a new one"
-        );
+        error!("{GIVEN_TO_ANOTHER}");
     }
     is_anothers
 }

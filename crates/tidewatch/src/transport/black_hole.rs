@@ -1,12 +1,15 @@
 //! Noticing a path that loses large packets and passes small ones.
 //!
 //! QUIC needs 1,200 bytes to a datagram, and can't go below that. On a path that has come to take
-//! less, small packets keep the link alive while its streams stand still.
+//! less, small packets keep the link alive while its streams stand still. So large ones then go in
+//! `pieces`, but for a *probe* now and then, which shows when the path is mended.
 
 use std::time::Instant;
 
-/// Every IP network passes this much.
-const SMALL_BYTES_MAX: u64 = 548;
+use super::pieces::SMALL_BYTES_MAX;
+
+/// A packet of a handshake, or a full one.
+const FULL_BYTES: u64 = 1200;
 /// A packet that is sent again has other acknowledgements in it.
 const SLACK_BYTES: u64 = 24;
 /// Each takes a round trip. With a third of all packets lost, chance gives so many once in 60,000.
@@ -19,21 +22,50 @@ pub struct Watch {
     /// When one was sent that has yet to be overtaken.
     sent_at: Option<Instant>,
     misses: u32,
+    /// Large packets go in pieces, so only probes show anything.
+    is_cutting: bool,
+    /// No other large packet left at that instant.
+    probed_at: Option<Instant>,
 }
 
 impl Watch {
     pub fn sent(&mut self, now: Instant, bytes: u64) {
-        if bytes > SMALL_BYTES_MAX && bytes >= *self.bytes.get_or_insert(bytes - SLACK_BYTES) {
+        if !self.is_cutting
+            && bytes > SMALL_BYTES_MAX as u64
+            && bytes >= *self.bytes.get_or_insert(bytes - SLACK_BYTES)
+        {
             self.sent_at.get_or_insert(now);
         }
     }
 
     pub fn acknowledged(&mut self, sent_at: Instant, bytes: u64) {
-        if self.bytes.is_some_and(|large| bytes >= large) {
+        if self.is_large(bytes) && (!self.is_cutting || self.probed_at == Some(sent_at)) {
             *self = Watch::default();
         } else if self.sent_at.take_if(|large_at| *large_at < sent_at).is_some() {
             self.misses = self.misses.saturating_add(1);
         }
+    }
+
+    /// Until a probe is acknowledged.
+    pub fn start_cutting(&mut self) {
+        self.is_cutting = true;
+        self.bytes.get_or_insert(FULL_BYTES - SLACK_BYTES);
+    }
+
+    pub fn is_cutting(&self) -> bool {
+        self.is_cutting
+    }
+
+    /// Takes a packet for a probe, if it is large enough to be one.
+    pub fn probe(&mut self, now: Instant, bytes: u64) -> bool {
+        if self.is_large(bytes) {
+            (self.probed_at, self.sent_at) = (Some(now), Some(now));
+        }
+        self.is_large(bytes)
+    }
+
+    fn is_large(&self, bytes: u64) -> bool {
+        self.bytes.is_some_and(|large| bytes >= large)
     }
 
     pub fn is_black_hole(&self) -> bool {

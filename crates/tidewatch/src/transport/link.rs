@@ -3,15 +3,18 @@
 //! A packet costs far more than its bytes: a system call at each end, and 50 bytes of headers. So
 //! a link that has only an acknowledgement to send holds it back for data to ride on.
 
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use quinn_proto::{Connection, ConnectionEvent, VarInt};
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, PublicKey};
 use tidewatch_mesh::{Path, Shapers};
 use tidewatch_node::TICK;
 
 use super::lanes::Lanes;
-use super::settings::{ACK_DELAY_MAX, DATAGRAM_BUFFER_BYTES, NoWindow};
+use super::pieces::{self, SMALL_BYTES_MAX};
+use super::settings::{ACK_DELAY_MAX, NoWindow};
 use super::socket::bytes_on_link;
 use super::sockets::Sockets;
 use crate::release::{self, Format};
@@ -20,6 +23,14 @@ use crate::release::{self, Format};
 const HANDSHAKE_MAX: Duration = Duration::from_secs(8);
 /// A bulk transfer needs its acknowledgements sooner than the delay would send them.
 const UNACKNOWLEDGED_PACKETS_MAX: u32 = 16;
+/// A dial that is unanswered at this age is sent in pieces too, which is one of its repeats.
+const CUT_DIAL_AT: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(5);
+/// Longer than any round trip.
+const PROBE_EVERY: Duration = Duration::from_secs(4);
+/// The first wire format that joins pieces.
+const JOINS_PIECES: u8 = 10;
+/// Each byte of a probe. No message or report starts with it.
+pub const PADDING: u8 = 0xfd;
 
 pub enum Stage {
     Dialing(MemberId),
@@ -36,6 +47,8 @@ pub struct Link {
     /// As the node was last told.
     pub path: Path,
     is_black_hole: bool,
+    /// While large packets go in pieces: when to send one whole.
+    probe_at: Option<Instant>,
     /// Packets have been lost since that was last looked into.
     has_lost: bool,
     /// Settled by the handshake.
@@ -44,8 +57,14 @@ pub struct Link {
     pub since: Instant,
     /// It dialed us, and never proved to be a member.
     pub stranger: bool,
+    /// The key that answered our dial in place of the one that we expected.
+    pub other_key: Arc<OnceLock<PublicKey>>,
+    /// How many more of its messages are delivered.
+    pub messages_left: u64,
     /// Something has happened to the connection since its events were last read.
     pub stirred: bool,
+    /// With none waiting. It is less than the size of the buffer.
+    datagram_space: usize,
     send_by: Option<Instant>,
     /// QUIC's next timer, kept here so that a quiet link costs a tick nothing.
     timer: Option<Instant>,
@@ -54,16 +73,20 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now: Instant, connection: Connection, path: Path, stage: Stage) -> Link {
+    pub fn new(now: Instant, mut connection: Connection, path: Path, stage: Stage) -> Link {
         Link {
+            datagram_space: connection.datagrams().send_buffer_space(),
             connection: connection.into(),
             stranger: matches!(stage, Stage::Answering),
             stage,
             path,
             is_black_hole: false,
+            probe_at: None,
             has_lost: false,
             wire: &release::running().wire[0],
             since: now,
+            other_key: Arc::default(),
+            messages_left: u64::MAX,
             stirred: true,
             send_by: Some(now),
             timer: None,
@@ -102,13 +125,26 @@ impl Link {
         self.send_by(if pressing { now } else { now + patience });
     }
 
+    /// A handshake that comes in pieces is answered in pieces.
+    pub fn note_handshake(&mut self, was_cut: bool) {
+        if was_cut && matches!(self.stage, Stage::Dialing(_) | Stage::Answering) {
+            NoWindow::of(&self.connection).watch().start_cutting();
+            self.probe_at = Some(self.since);
+        }
+    }
+
     /// Whether its path is a black hole, if that has changed.
-    pub fn review_path(&mut self) -> Option<bool> {
-        if !std::mem::take(&mut self.has_lost) && !self.is_black_hole {
+    pub fn review_path(&mut self, now: Instant) -> Option<bool> {
+        if !std::mem::take(&mut self.has_lost) && !self.is_black_hole && self.probe_at.is_none() {
             return None;
         }
-        let state = self.connection.congestion_state().clone_box().into_any();
-        let is_one = state.downcast_ref::<NoWindow>()?.0.is_black_hole();
+        let state = NoWindow::of(&self.connection);
+        let is_one = state.watch().is_black_hole();
+        if is_one && self.wire.version >= JOINS_PIECES {
+            state.watch().start_cutting();
+        }
+        self.probe_at =
+            state.watch().is_cutting().then(|| self.probe_at.unwrap_or(now + PROBE_EVERY));
         (std::mem::replace(&mut self.is_black_hole, is_one) != is_one).then_some(is_one)
     }
 
@@ -134,6 +170,10 @@ impl Link {
         if let Stage::Linked(peer, _) = self.stage { Some(peer) } else { None }
     }
 
+    pub fn has_datagrams(&mut self) -> bool {
+        self.connection.datagrams().send_buffer_space() < self.datagram_space
+    }
+
     /// `uptime` is `now` on the shaper's clock.
     pub fn transmit(
         &mut self,
@@ -147,23 +187,51 @@ impl Link {
             let _ = self.connection.datagrams().send(report.into(), true);
             self.send_by(now);
         }
+        let mut is_probe_due = peer.is_some() && self.probe_at.is_some_and(|at| now >= at);
+        if is_probe_due {
+            // An idle link has no large packet of its own.
+            let mut datagrams = self.connection.datagrams();
+            let padding = vec![PADDING; datagrams.max_size().unwrap_or_default()];
+            let _ = datagrams.send(padding.into(), true);
+            self.probe_at = Some(now + PROBE_EVERY);
+            self.send_by(now);
+        }
         if self.send_by.take_if(|time| *time <= now).is_none() {
             return;
         }
-        let socket = sockets.on(self.path);
+        let (socket, mut left_at) = (sockets.on(self.path), now);
         // The first packet has the acknowledgements, and datagrams are packed ahead of streams.
         loop {
             buffer.clear();
-            let Some(transmit) = self.connection.poll_transmit(now, 1, buffer) else {
+            // The watch knows a probe by when it left.
+            left_at += Duration::from_nanos(self.probe_at.is_some().into());
+            let Some(transmit) = self.connection.poll_transmit(left_at, 1, buffer) else {
                 peer.inspect(|&peer| shaper.drained(peer));
                 break;
             };
             shaper.sent(uptime, peer, bytes_on_link(transmit.destination, transmit.size));
             sockets.note_packet(self.path.via, transmit.size);
-            socket.inspect(|socket| socket.send(&transmit, buffer));
-            let has_datagrams =
-                self.connection.datagrams().send_buffer_space() < DATAGRAM_BUFFER_BYTES;
-            if !has_datagrams && peer.is_some_and(|peer| !shaper.may_send(peer)) {
+            let packet = &buffer[..transmit.size];
+            let is_probe = is_probe_due
+                && !self.has_datagrams()
+                && NoWindow::of(&self.connection).watch().probe(left_at, packet.len() as u64);
+            let may_be_lost = packet.len() > SMALL_BYTES_MAX && !is_probe;
+            let is_unanswered = matches!(self.stage, Stage::Dialing(_))
+                && CUT_DIAL_AT.contains(&(now - self.since));
+            let send = |bytes: &[u8]| _ = socket.inspect(|socket| socket.send(&transmit, bytes));
+            if !may_be_lost || self.probe_at.is_none() {
+                send(packet);
+            }
+            if may_be_lost && (is_unanswered || self.probe_at.is_some()) {
+                pieces::cut(rand::random(), packet).for_each(|piece| send(&piece));
+            }
+            is_probe_due &= !is_probe;
+            // After a move, QUIC must send on the new path before its timer may run again.
+            let is_settled = self.timer.is_some();
+            if is_settled
+                && !self.has_datagrams()
+                && peer.is_some_and(|peer| !shaper.may_send(peer))
+            {
                 break;
             }
         }

@@ -3,6 +3,9 @@
 //! A node announces a tag of its fleet, its number in the roster and each of its addresses, signed. So
 //! a stranger can neither crowd out a member's address nor aim dials at another. It can repeat an old
 //! announcement, which is only a reason to dial: whoever answers must prove that member's key.
+//!
+//! A member that has yet to learn of its new key announces itself under a former one. It is dialed too,
+//! so that it can be told, but a former key never crowds out the present one.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV6};
@@ -12,7 +15,7 @@ use std::time::{Duration, Instant};
 use mdns_sd::{
     IfKind, Receiver, ResolvedService, Result, ScopedIp, ServiceDaemon, ServiceEvent, ServiceInfo,
 };
-use tidewatch_fleet::{Crypto, Hash, MemberId, Purpose, Roster, SecretKey, Statement};
+use tidewatch_fleet::{Crypto, Hash, Member, MemberId, Purpose, Roster, SecretKey, Statement};
 use tokio::sync::watch;
 
 use super::sockets::Lan;
@@ -25,6 +28,8 @@ const LIFETIME_S: u32 = 120;
 const SEARCH_EVERY: Duration = Duration::from_secs(8);
 /// Of one member. Past it, the one that was heard longest ago is forgotten.
 const SIGHTINGS_MAX: usize = 8;
+/// The latest of a member that are tried on an announcement.
+const KEYS_MAX: usize = 3;
 
 /// As whom a node announces itself, and whose announcements it believes.
 #[derive(Clone)]
@@ -42,8 +47,14 @@ pub(super) struct Mdns {
     identity: Identity,
     fleet_tag: String,
     lans: Vec<Lan>,
-    /// Each with the name of its service, the latest last.
-    sightings: BTreeMap<MemberId, Vec<(SocketAddr, String)>>,
+    /// The first to be forgotten first.
+    sightings: BTreeMap<MemberId, Vec<Sighting>>,
+}
+
+struct Sighting {
+    address: SocketAddr,
+    service: String,
+    is_by_present_key: bool,
 }
 
 impl Mdns {
@@ -94,15 +105,16 @@ impl Mdns {
         {
             match event {
                 ServiceEvent::ServiceResolved(service) => {
-                    if let Some((member, address)) = self.sighting(&service) {
+                    if let Some((member, sighting)) = self.sighting(&service) {
                         let known = self.sightings.entry(member).or_default();
-                        known.retain(|(it, _)| *it != address);
-                        known.push((address, service.fullname));
+                        known.retain(|it| it.address != sighting.address);
+                        known.push(sighting);
+                        known.sort_by_key(|it| it.is_by_present_key);
                         known.drain(..known.len().saturating_sub(SIGHTINGS_MAX));
                     }
                 }
                 ServiceEvent::ServiceRemoved(_, name) => self.sightings.retain(|_, known| {
-                    known.retain(|(_, it)| *it != name);
+                    known.retain(|it| it.service != name);
                     !known.is_empty()
                 }),
                 _ => {}
@@ -112,22 +124,27 @@ impl Mdns {
     }
 
     pub fn nearby(&self) -> Vec<(MemberId, SocketAddr)> {
-        let each = self.sightings.iter().flat_map(|(id, all)| all.iter().map(|it| (*id, it.0)));
+        let each =
+            self.sightings.iter().flat_map(|(id, all)| all.iter().map(|it| (*id, it.address)));
         std::collections::BTreeSet::from_iter(each).into_iter().collect()
     }
 
-    fn sighting(&self, service: &ResolvedService) -> Option<(MemberId, SocketAddr)> {
+    fn sighting(&self, service: &ResolvedService) -> Option<(MemberId, Sighting)> {
         service.get_property_val_str("fleet").filter(|tag| *tag == self.fleet_tag)?;
         let member = MemberId(service.get_property_val_str("member")?.parse().ok()?);
         let signature = service.get_property_val_str("signature")?.parse().ok()?;
-        let (key, purpose) =
-            (self.identity.roster.borrow().active(member)?.key, Purpose::Addresses);
-        let is_signed = |&it: &SocketAddr| {
-            self.identity.crypto.verify(&Statement { key, purpose, digest: digest(it), signature })
-        };
-        let mut addresses =
-            service.addresses.iter().filter_map(|ip| self.address(ip, service.port));
-        Some((member, addresses.find(is_signed)?))
+        let (roster, purpose) = (self.identity.roster.borrow().clone(), Purpose::Addresses);
+        let Member { key: present, former_keys, .. } = roster.active(member)?;
+        former_keys.iter().chain([present]).rev().take(KEYS_MAX).find_map(|&key| {
+            let is_signed = |&it: &SocketAddr| {
+                let statement = Statement { key, purpose, digest: digest(it), signature };
+                self.identity.crypto.verify(&statement)
+            };
+            let mut addresses =
+                service.addresses.iter().filter_map(|ip| self.address(ip, service.port));
+            let (address, service) = (addresses.find(is_signed)?, service.fullname.clone());
+            Some((member, Sighting { address, service, is_by_present_key: key == *present }))
+        })
     }
 
     /// `None` unless it is on the LAN where it was heard, or a stranger on the Wi-Fi could aim our

@@ -6,13 +6,15 @@
 //!
 //! The node sees at most one link to each member. Between a `Connected` and its `Disconnected`
 //! an ordered lane loses nothing, and nothing from an earlier link is delivered. A non-member is
-//! sent nothing but the handshake, and nothing that it sends is delivered.
+//! sent nothing but the handshake, and nothing that it sends is delivered, unless the node takes it
+//! for a [visitor](is_visitor).
 
 mod black_hole;
 pub mod lanes;
 mod link;
 mod mdns;
 mod network;
+mod pieces;
 mod settings;
 mod socket;
 mod sockets;
@@ -24,8 +26,8 @@ mod wire;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -35,7 +37,7 @@ use quinn_proto::{
 };
 use tidewatch_fleet::{Hash, MemberId, PublicKey, SecretKey};
 use tidewatch_mesh::{Caps, Notice, Owed, Path, Release, Shapers, Via};
-use tidewatch_node::sync::BOOTSTRAP;
+use tidewatch_node::sync::{BOOTSTRAP, is_visitor};
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
@@ -55,10 +57,13 @@ use crate::release::Item;
 const PACKETS_A_TICK_MAX: usize = 2048;
 /// Two dials that finish this close together crossed on the way.
 const CROSSING_MAX: Duration = Duration::from_secs(4);
+/// Enough for thousands of successions. Anyone may be a visitor, and a packet holds hundreds of messages.
+const VISITOR_MESSAGES_MAX: u64 = 1024;
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Transport {
     sockets: Sockets,
+    joiner: pieces::Joiner,
     answers: bool,
     endpoint: Endpoint,
     tls: Tls,
@@ -102,6 +107,7 @@ impl Transport {
         let (tls, endpoint) = endpoint_of(station.fleet, station.key, &settings);
         Ok(Transport {
             sockets: Sockets::bind(&station.plan, meters.clone())?,
+            joiner: Default::default(),
             answers: station.answers,
             endpoint,
             tls,
@@ -136,7 +142,8 @@ impl Transport {
         self.sockets.open.first().ok_or(io::ErrorKind::NotConnected)?.1.address()
     }
 
-    /// All that has happened since the last call. `admits` names the member who holds a key.
+    /// All that has happened since the last call. `admits` names the member who holds a key,
+    /// or the visitor to take it for.
     pub fn receive(
         &mut self,
         now: Instant,
@@ -178,11 +185,13 @@ impl Transport {
             debug!("no socket leads to {peer} at {address}");
             return self.report_if_alone(peer);
         }
-        let mut client = ClientConfig::new(self.tls.client(key));
+        let other_key = Arc::new(OnceLock::new());
+        let mut client = ClientConfig::new(self.tls.client(key, other_key.clone()));
         client.transport_config(self.settings.clone());
         match self.endpoint.connect(now, client, address, "tidewatch") {
             Ok((handle, connection)) => {
                 self.links.insert(handle, Link::new(now, connection, path, Stage::Dialing(peer)));
+                self.link(handle).other_key = other_key;
             }
             Err(error) => {
                 debug!("can't dial {peer} at {address}: {error}");
@@ -266,15 +275,19 @@ impl Transport {
         for _ in 0..PACKETS_A_TICK_MAX {
             let (_, socket) = &mut self.sockets.open[at];
             let Some(packet) = socket.receive(uptime + reading.elapsed()) else { return };
-            let Packet { from, bytes, arrived_at } = packet;
+            let Packet { from, to, bytes, arrived_at } = packet;
+            let was_cut = pieces::is_piece(&bytes);
+            let whole = if was_cut { self.joiner.take(from, &bytes) } else { Some(bytes) };
+            let Some(bytes) = whole else { continue };
             let (payload, size) = (bytes.len(), bytes_on_link(from, bytes.len()));
             self.buffer.clear();
-            let event = self.endpoint.handle(now, from, None, None, bytes, &mut self.buffer);
+            let event = self.endpoint.handle(now, from, to, None, bytes, &mut self.buffer);
             if let Some(DatagramEvent::ConnectionEvent(handle, packet)) = event {
                 let link = self.links.get_mut(&handle).expect("handles are those of links");
                 self.shapers.of(link.path.via).arrived(arrived_at, link.peer(), size);
                 self.sockets.note_packet(link.path.via, payload);
                 link.receive(now, packet);
+                link.note_handshake(was_cut);
                 self.read_datagrams(arrived_at, handle);
                 continue;
             }
@@ -282,7 +295,7 @@ impl Transport {
             self.shapers.of(path.via).arrived(arrived_at, None, size);
             match event {
                 Some(DatagramEvent::NewConnection(caller)) => {
-                    self.answer(now, (caller, path), &mut handshakes);
+                    self.answer(now, (caller, path, was_cut), &mut handshakes);
                 }
                 Some(DatagramEvent::Response(reply)) => self.reply(now, path, &reply),
                 _ => {}
@@ -294,14 +307,15 @@ impl Transport {
     fn reply(&mut self, now: Instant, path: Path, reply: &Transmit) {
         let (uptime, size) = (self.uptime(now), bytes_on_link(reply.destination, reply.size));
         self.shapers.of(path.via).sent(uptime, None, size);
-        self.sockets.on(path).inspect(|socket| socket.send(reply, &self.buffer));
+        self.sockets.on(path).inspect(|socket| socket.send(reply, &self.buffer[..reply.size]));
     }
 
     fn read_datagrams(&mut self, arrived_at: Duration, handle: ConnectionHandle) {
         let Some(link) = self.links.get_mut(&handle) else { return };
         let Some(peer) = link.peer() else { return };
         while let Some(datagram) = link.connection.datagrams().recv() {
-            if !self.shapers.of(link.path.via).hear(arrived_at, peer, &datagram) {
+            let is_report = self.shapers.of(link.path.via).hear(arrived_at, peer, &datagram);
+            if !is_report && !is_visitor(peer) && !datagram.starts_with(&[link::PADDING]) {
                 let read = link.wire.read(Item::Message, datagram.into());
                 self.inputs.extend(read.map(|bytes| Input::Received { peer, bytes }));
             }
@@ -319,11 +333,8 @@ impl Transport {
                 Event::Connected => self.introduce(now, handle, &admits),
                 Event::ConnectionLost { reason } => {
                     self.meters.mismatches.add(tls::is_mismatch(&reason).into());
-                    let unrecognised = match self.link(handle).stage {
-                        Stage::Dialing(peer) if tls::is_wrong_key(&reason) => Some(peer),
-                        _ => None,
-                    };
-                    self.inputs.extend(unrecognised.map(Input::Unrecognised));
+                    let Link { other_key, path, .. } = &self.links[&handle];
+                    self.inputs.extend(other_key.get().map(|&key| Input::Unrecognised(key, *path)));
                     self.end(now, handle, reason);
                 }
                 // Those that came with the end of the handshake.
@@ -335,12 +346,20 @@ impl Transport {
     }
 
     fn deliver(&mut self, handle: ConnectionHandle, event: Event) -> Result<(), Violation> {
-        let Some(Link { connection, stage: Stage::Linked(peer, lanes), wire, path, .. }) =
-            self.links.get_mut(&handle)
+        let Some(Link {
+            connection,
+            stage: Stage::Linked(peer, lanes),
+            wire,
+            path,
+            messages_left,
+            ..
+        }) = self.links.get_mut(&handle)
         else {
             return Ok(());
         };
         let mut deliver = |bytes| {
+            let Some(left) = messages_left.checked_sub(1) else { return };
+            *messages_left = left;
             let read = wire.read(Item::Message, bytes);
             self.inputs.extend(read.map(|bytes| Input::Received { peer: *peer, bytes }));
         };
@@ -359,7 +378,7 @@ impl Transport {
         Ok(())
     }
 
-    /// A handshake has finished. If it is with a member, the node gets the link.
+    /// A handshake has finished. If it is with a member or a visitor, the node gets the link.
     fn introduce(
         &mut self,
         now: Instant,
@@ -378,22 +397,28 @@ impl Transport {
         let (Some(key), Some(peer)) = (key, peer) else {
             return self.end(now, handle, "it is not a member");
         };
+        if is_visitor(peer) && !dialed && !self.has_room_for_visitor(peer, handle) {
+            return self.end(now, handle, "another visitor has its place");
+        }
+        let is_believed = dialed || !is_visitor(peer);
         let wire = match self.tls.agreed(&self.links[&handle].connection) {
             Some(Agreed::Speak(wire)) => wire,
             parting => {
                 let is_outdated = matches!(parting, Some(Agreed::WeAreOutdated));
-                self.meters.is_wire_outdated.fetch_or(is_outdated, Ordering::Relaxed);
+                self.meters
+                    .is_wire_outdated
+                    .fetch_or(is_outdated && is_believed, Ordering::Relaxed);
                 self.meters.mismatches.add(1);
                 return self.end(now, handle, "we have no wire format in common");
             }
         };
-        self.meters.is_wire_outdated.store(false, Ordering::Relaxed);
+        self.meters.is_wire_outdated.fetch_and(!is_believed, Ordering::Relaxed);
         let link = self.link(handle);
         link.wire = wire;
         let Some(lanes) = Lanes::open(&mut link.connection) else {
             return self.end(now, handle, "it allows us no lanes");
         };
-        link.stranger = false;
+        link.stranger &= is_visitor(peer);
 
         // A member dials again only when it has lost its link, so the newer one wins. But when
         // two dials cross, each end sees the other's last, so both keep the lower key's.
@@ -411,6 +436,10 @@ impl Transport {
         let (uptime, path) = (self.uptime(now), self.link(handle).path);
         self.shapers.of(path.via).link(uptime, peer);
         self.inputs.push(Input::Connected { peer, dialed, path });
+        if is_visitor(peer) {
+            self.link(handle).messages_left = VISITOR_MESSAGES_MAX;
+            self.inputs.push(Input::Proved(peer, key));
+        }
         // A caller finishes its handshake first, so the peer can't have chosen these dials of ours.
         for unfinished in self.dials_to(peer) {
             self.link(unfinished).close(now);
@@ -470,7 +499,7 @@ impl Transport {
                 if mem::replace(&mut link.path.address, address) != address {
                     self.inputs.push(Input::Network(Notice::Moved(peer, address)));
                 }
-                let change = link.review_path().map(|is_one| Notice::BlackHole(peer, is_one));
+                let change = link.review_path(now).map(|is_one| Notice::BlackHole(peer, is_one));
                 self.inputs.extend(change.map(Input::Network));
             } else if link.handshake_is_overdue(now) {
                 overdue.push(handle);

@@ -1,12 +1,13 @@
 //! QUIC, set up for many slow, lossy links that share one dish.
 
 use std::any::Any;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{
-    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, RttEstimator, TransportConfig,
+    AckFrequencyConfig, Connection, EndpointConfig, RandomConnectionIdGenerator, RttEstimator,
+    TransportConfig,
 };
 use ring::hmac;
 use tidewatch_fleet::{Hash, SecretKey};
@@ -25,7 +26,7 @@ const CONNECTION_ID_BYTES: usize = 4;
 /// Five lanes, and the express messages in flight that are too big for a datagram.
 const STREAMS_MAX: u32 = 32;
 /// Datagrams not yet sent, or not yet read. Past it the oldest are dropped.
-pub const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
+const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
 /// What a stream may have unread, which a 20 Mbit/s link fills in a geostationary round trip.
 const STREAM_WINDOW_BYTES: u32 = 1536 << 10;
 
@@ -66,22 +67,33 @@ pub fn transport() -> Arc<TransportConfig> {
 /// No one connection can see the dish that they all share, and a window that closed would hold back
 /// decisions' datagrams with the rest. [`Shaper`](tidewatch_mesh::Shaper) controls congestion for all of
 /// them, retransmissions included. This only watches which packets get through.
-#[derive(Clone, Copy, Default)]
-pub struct NoWindow(pub Watch);
+#[derive(Clone, Default)]
+pub struct NoWindow(Arc<Mutex<Watch>>);
+
+impl NoWindow {
+    pub fn of(connection: &Connection) -> NoWindow {
+        let shared = connection.congestion_state().clone_box().into_any();
+        *shared.downcast().expect("every connection has these settings")
+    }
+
+    pub fn watch(&self) -> MutexGuard<'_, Watch> {
+        self.0.lock().expect("only the node's thread takes it")
+    }
+}
 
 impl ControllerFactory for NoWindow {
     fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
-        self.clone_box()
+        Box::new(NoWindow::default())
     }
 }
 
 impl Controller for NoWindow {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
-        self.0.sent(now, bytes);
+        self.watch().sent(now, bytes);
     }
 
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.0.acknowledged(sent, bytes);
+        self.watch().acknowledged(sent, bytes);
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
@@ -97,7 +109,7 @@ impl Controller for NoWindow {
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(*self)
+        Box::new(self.clone())
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

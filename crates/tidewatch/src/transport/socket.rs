@@ -2,16 +2,23 @@
 //!
 //! A packet may wait in the kernel for most of a tick, which is as long as the queues that the shaper
 //! looks for. So the time of its arrival is taken from the kernel's stamp.
+//!
+//! A socket with several addresses answers from the one that was called, or the caller would not listen.
 
-use std::io::{self, IoSliceMut};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use nix::sys::socket::sockopt::{BindToDevice, ReceiveTimestamp};
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt};
+use nix::libc;
+use nix::sys::socket::sockopt::{
+    BindToDevice, Ipv4PacketInfo, Ipv6RecvPacketInfo, ReceiveTimestamp,
+};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
+};
 use nix::sys::time::{TimeVal, TimeValLike};
 use quinn_proto::Transmit;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
@@ -57,6 +64,8 @@ pub struct Socket {
 
 pub struct Packet {
     pub from: SocketAddr,
+    /// Our address that it came to, if the socket has several.
+    pub to: Option<IpAddr>,
     pub bytes: BytesMut,
     /// On the clock that [`Socket::receive`] was given.
     pub arrived_at: Duration,
@@ -87,8 +96,14 @@ impl Socket {
         sockopt::set_socket_recv_buffer_size(&udp, BUFFER_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, BUFFER_BYTES)?;
         setsockopt(&udp, ReceiveTimestamp, &true)?;
-        let (ancillary, arrivals) = (nix::cmsg_space!(TimeVal), Arrivals::default());
+        let (ancillary, arrivals) =
+            (nix::cmsg_space!(TimeVal, libc::in6_pktinfo), Arrivals::default());
         let is_dual_stack = is_wildcard && address.is_ipv6();
+        if is_dual_stack {
+            setsockopt(&udp, Ipv6RecvPacketInfo, &true)?;
+        } else if is_wildcard {
+            setsockopt(&udp, Ipv4PacketInfo, &true)?;
+        }
         Ok(Socket { binding, is_dual_stack, udp, ancillary, arrivals, meters })
     }
 
@@ -111,10 +126,19 @@ impl Socket {
             self.arrivals.not_before = now;
             return None;
         };
-        let stamp = read.cmsgs().into_iter().flatten().find_map(|message| match message {
-            ControlMessageOwned::ScmTimestamp(stamp) => Some(stamp.num_microseconds()),
-            _ => None,
-        });
+        let (mut stamp, mut to) = (None, None);
+        for message in read.cmsgs().into_iter().flatten() {
+            match message {
+                ControlMessageOwned::ScmTimestamp(it) => stamp = Some(it.num_microseconds()),
+                ControlMessageOwned::Ipv4PacketInfo(it) => {
+                    to = Some(it.ipi_addr.s_addr.to_ne_bytes().into())
+                }
+                ControlMessageOwned::Ipv6PacketInfo(it) => {
+                    to = Some(Ipv6Addr::from(it.ipi6_addr.s6_addr).to_canonical())
+                }
+                _ => {}
+            }
+        }
         let (address, length) = (read.address?, read.bytes);
         let v4 = address.as_sockaddr_in().map(|&it| SocketAddr::from(it));
         // QUIC would take an answer from `::ffff:a.b.c.d` for another peer's. Linux sends to either form.
@@ -125,17 +149,36 @@ impl Socket {
         self.meters.packets_received.add(1);
         self.meters.bytes_received.add(length as u64);
         let arrived_at = stamp.map_or(now, |stamp| self.arrivals.time(stamp, now));
-        Some(Packet { from, bytes: packet[..length].into(), arrived_at })
+        Some(Packet { from, to, bytes: packet[..length].into(), arrived_at })
     }
 
     /// A packet that can't be sent is lost like any other.
-    pub fn send(&self, transmit: &Transmit, buffer: &[u8]) {
-        match self.udp.send_to(&buffer[..transmit.size], transmit.destination) {
+    pub fn send(&self, transmit: &Transmit, packet: &[u8]) {
+        match self.send_from(transmit.src_ip, transmit.destination, packet) {
             Ok(length) => {
                 self.meters.packets_sent.add(1);
                 self.meters.bytes_sent.add(length as u64);
             }
             Err(error) => debug!("can't send to {}: {error}", transmit.destination),
+        }
+    }
+
+    fn send_from(&self, from: Option<IpAddr>, to: SocketAddr, packet: &[u8]) -> io::Result<usize> {
+        let send = |source: ControlMessage| {
+            let (parts, to) = ([IoSlice::new(packet)], SockaddrStorage::from(to));
+            Ok(sendmsg(self.udp.as_raw_fd(), &parts, &[source], MsgFlags::empty(), Some(&to))?)
+        };
+        match from {
+            None => self.udp.send_to(packet, to),
+            Some(IpAddr::V4(ip)) => send(ControlMessage::Ipv4PacketInfo(&libc::in_pktinfo {
+                ipi_ifindex: 0,
+                ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(ip.octets()) },
+                ipi_addr: libc::in_addr { s_addr: 0 },
+            })),
+            Some(IpAddr::V6(ip)) => send(ControlMessage::Ipv6PacketInfo(&libc::in6_pktinfo {
+                ipi6_ifindex: 0,
+                ipi6_addr: libc::in6_addr { s6_addr: ip.octets() },
+            })),
         }
     }
 }

@@ -3,7 +3,8 @@
 
 use std::time::Instant;
 
-use quinn_proto::Incoming;
+use quinn_proto::{ConnectionHandle, Incoming};
+use tidewatch_fleet::MemberId;
 use tidewatch_mesh::{Path, Via};
 
 use super::link::{Link, Stage};
@@ -17,11 +18,18 @@ const STRANGERS_AN_ADDRESS_MAX: usize = 8;
 const STRANGERS_MAX: usize = 128;
 
 impl Transport {
+    /// No caller puts a visitor out, and each address has one place.
+    pub(super) fn has_room_for_visitor(&self, place: MemberId, caller: ConnectionHandle) -> bool {
+        let ip = self.links[&caller].path.address.ip();
+        let mut visitors = self.links.values().filter(|it| it.stranger && it.peer().is_some());
+        !self.linked.contains_key(&place) && visitors.all(|it| it.path.address.ip() != ip)
+    }
+
     /// A caller that is ignored tries again.
     pub(super) fn answer(
         &mut self,
         now: Instant,
-        (caller, path): (Incoming, Path),
+        (caller, path, was_cut): (Incoming, Path, bool),
         handshakes: &mut usize,
     ) {
         let strangers = || self.links.values().filter(|link| link.stranger);
@@ -42,6 +50,7 @@ impl Transport {
             match self.endpoint.accept(caller, now, &mut self.buffer, None) {
                 Ok((handle, connection)) => {
                     self.links.insert(handle, Link::new(now, connection, path, Stage::Answering));
+                    self.link(handle).note_handshake(was_cut);
                     None
                 }
                 Err(refusal) => {

@@ -43,14 +43,16 @@ impl Survey {
 
 impl Surveyor {
     pub fn new(config: &Config, roster: &Roster) -> Surveyor {
-        let platforms = Vec::from_iter(roster.members.iter().filter_map(|member| member.address));
+        let is_on_loopback = config.peer.ip().is_loopback() || is_on_one_machine(roster);
+        let mut platforms = Vec::from_iter(roster.members.iter().filter_map(|it| it.address));
+        platforms.retain(|it| !it.ip().is_loopback() && !it.ip().is_unspecified());
         Surveyor {
             peer: config.peer,
             uplinks: config.uplinks(),
             may_stand_by: config.has_default_route_as_standby(),
             lans: config.lans.clone(),
             landmarks: platforms.iter().copied().step_by(1 + platforms.len() / LANDMARKS).collect(),
-            is_on_loopback: config.peer.ip().is_loopback() || is_on_one_machine(roster),
+            is_on_loopback,
         }
     }
 
@@ -116,8 +118,8 @@ impl Surveyor {
         Some(Binding { address: anywhere, interface })
     }
 
-    /// Our address on the interface that leads to the fleet, if `peer` is on one that does not. It is
-    /// only a standby, since a rule may route `peer`'s packets by their source.
+    /// Our address on the interface that leads to the fleet, if `peer` is on one that does not, or under
+    /// an IPv6 prefix that the machine has stopped using. It is only a standby, since a rule may route `peer`'s packets by their source.
     fn other_way_out(&self, all: &[Interface]) -> Option<SocketAddr> {
         let interface = |at: &SocketAddr| all.iter().find(|it| it.ip() == at.ip())?.index;
         let own = interface(&self.peer).filter(|_| self.may_stand_by && !self.is_on_loopback)?;
@@ -126,7 +128,8 @@ impl Surveyor {
         let mut sources = Vec::from_iter(remote.flat_map(source).map(|it| it.ip()));
         sources.sort_unstable();
         let usual = SocketAddr::new(*sources.get(sources.len() / 2)?, self.peer.port());
-        (interface(&usual)? != own).then_some(usual)
+        let prefix = |it| if let SocketAddr::V6(it) = it { it.ip().to_bits() >> 64 } else { 0 };
+        (interface(&usual)? != own || prefix(usual) != prefix(self.peer)).then_some(usual)
     }
 
     /// The uplinks, and whatever else leads to the fleet.

@@ -17,7 +17,8 @@ enum Seen {
     Dialed(usize),
     Answered(usize),
     Lost(usize),
-    Unrecognised(usize),
+    Unrecognised(PublicKey),
+    BlackHole(bool),
     Heard(usize, Vec<u8>),
 }
 use Seen::*;
@@ -27,6 +28,7 @@ struct End {
     transport: Transport,
     meters: Arc<Meters>,
     seen: Vec<Seen>,
+    notes_holes: bool,
 }
 
 fn end_at(index: usize, address: SocketAddr, fleet: Hash) -> End {
@@ -42,6 +44,7 @@ fn end_at(index: usize, address: SocketAddr, fleet: Hash) -> End {
         transport: (0..1000).find_map(bind).expect("the address is free"),
         meters,
         seen: vec![],
+        notes_holes: false,
     }
 }
 
@@ -72,8 +75,11 @@ impl End {
                 Input::Connected { peer, dialed: true, .. } => Some(Dialed(peer.index())),
                 Input::Connected { peer, dialed: false, .. } => Some(Answered(peer.index())),
                 Input::Disconnected(peer) => Some(Lost(peer.index())),
-                Input::Unrecognised(peer) => Some(Unrecognised(peer.index())),
+                Input::Unrecognised(key, _) => Some(Unrecognised(key)),
                 Input::Received { peer, bytes } => Some(Heard(peer.index(), bytes)),
+                Input::Network(Notice::BlackHole(_, is_one)) if self.notes_holes => {
+                    Some(BlackHole(is_one))
+                }
                 _ => None,
             });
         }
@@ -233,7 +239,7 @@ fn a_dial_fails_on_an_impostor_another_fleet_or_silence() {
     a.dial(now, &foreign);
     a.dial(now, &silent);
     run(&mut now, 10, &mut [&mut a, &mut impostor, &mut foreign]);
-    assert_eq!(a.take(), [Unrecognised(1), Lost(1), Lost(2), Lost(3)]);
+    assert_eq!(a.take(), [Unrecognised(trial::member_key(2).public()), Lost(1), Lost(2), Lost(3)]);
     assert_eq!((impostor.take(), foreign.take()), (vec![], vec![]));
 }
 
@@ -317,4 +323,83 @@ fn what_is_said_on_a_link_can_not_be_read_from_its_packets() {
         assert!(overheard.len() > secret.len() * 20);
         assert!(!overheard.windows(secret.len()).any(|bytes| bytes == secret));
     }
+}
+
+#[test]
+fn a_socket_with_several_addresses_answers_from_the_one_that_was_called() {
+    let (mut now, mut a) = (Instant::now(), end(0));
+    let mut b = end_at(1, ([0, 0, 0, 0], 0).into(), Hash::ZERO);
+    let second = SocketAddr::from(([127, 0, 0, 9], b.address().port()));
+    a.transport.dial(now, id(1), Some(trial::member_key(1).public()), second.into());
+    run(&mut now, 1, &mut [&mut a, &mut b]);
+    assert_eq!((a.take(), b.take()), (vec![Dialed(1)], vec![Answered(0)]));
+    assert_they_talk(&mut now, &mut a, &mut b);
+}
+
+#[test]
+fn a_visitor_has_one_place_for_its_address_and_a_bounded_say() {
+    let (mut now, mut host, mut inputs) = (Instant::now(), end(1), Vec::new());
+    let mut visitors = [end(MEMBERS), end(MEMBERS + 1)];
+    visitors.iter_mut().for_each(|it| it.dial(now, &host));
+    let first = trial::member_key(MEMBERS).public();
+    let place = |key: &PublicKey| Some(MemberId(BOOTSTRAP.0 - 1 - u16::from(*key == first)));
+    for _ in 0..50 {
+        for visitor in &mut visitors {
+            (0..100).for_each(|_| visitor.transport.send(now, id(1), Lane::Control, vec![1]));
+            visitor.transport.send(now, id(1), Lane::Express, vec![2]);
+            step(&mut now, STEP, &mut [visitor]);
+        }
+        inputs.extend(host.transport.receive(now, place));
+        host.transport.transmit(now);
+    }
+    let count = |is_one: fn(&&Input) -> bool| inputs.iter().filter(is_one).count() as u64;
+    assert_eq!(count(|it| matches!(it, Input::Proved(..))), 1);
+    assert_eq!(count(|it| matches!(it, Input::Received { .. })), VISITOR_MESSAGES_MAX);
+}
+
+#[test]
+fn streams_go_on_over_a_path_that_loses_large_packets_from_before_or_after_the_handshake() {
+    for at_first in [1200, pieces::SMALL_BYTES_MAX] {
+        let (mut now, mut a, mut b) = (Instant::now(), End { notes_holes: true, ..end(0) }, end(1));
+        let router = std::net::UdpSocket::bind("127.0.0.5:0").unwrap();
+        router.set_nonblocking(true).unwrap();
+        let key = Some(trial::member_key(1).public());
+        a.transport.dial(now, id(1), key, router.local_addr().unwrap().into());
+        let mut minute = |bytes_max: usize| {
+            for turn in 0..3000 {
+                if turn % 10 == 0 {
+                    a.transport.send(now, id(1), Lane::Express, vec![0]);
+                }
+                if turn == 500 {
+                    a.transport.send(now, id(1), Lane::Control, vec![1; 20_000]);
+                }
+                step(&mut now, STEP, &mut [&mut a, &mut b]);
+                let mut packet = [0; 1500];
+                while let Ok((length, from)) = router.recv_from(&mut packet) {
+                    let to = if from == a.address() { b.address() } else { a.address() };
+                    if length <= bytes_max {
+                        router.send_to(&packet[..length], to).unwrap();
+                    }
+                }
+            }
+            let heard =
+                b.take().into_iter().filter(|it| matches!(it, Heard(_, it) if it.len() > 1));
+            assert!(heard.eq([Heard(0, vec![1; 20_000])]), "{bytes_max} after {at_first}");
+            a.take().pop()
+        };
+        let seen = [at_first, pieces::SMALL_BYTES_MAX].map(&mut minute);
+        assert_eq!(seen.into_iter().flatten().last(), Some(BlackHole(true)));
+        assert_eq!(minute(1200), Some(BlackHole(false)));
+    }
+}
+
+/// While it has any, the shaper may hold back none of its packets.
+#[test]
+fn a_link_knows_when_its_datagrams_have_left() {
+    let (mut now, mut a, _b) = linked_pair();
+    let handle = a.transport.linked[&id(1)];
+    a.transport.send(now, id(1), Lane::Express, vec![0; 20]);
+    assert!(a.transport.link(handle).has_datagrams());
+    step(&mut now, STEP, &mut [&mut a]);
+    assert!(!a.transport.link(handle).has_datagrams());
 }

@@ -4,7 +4,7 @@
 //! TLS signs only text that starts with 64 spaces, and `Crypto` only text that starts with
 //! "tidewatch", so one key can serve both.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use quinn_proto::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn_proto::{Connection, ConnectionError, TransportErrorCode};
@@ -54,7 +54,8 @@ impl Tls {
 
     /// Completes a handshake with whoever proves a key. The caller asks the roster about it.
     pub fn server(&self) -> Arc<QuicServerConfig> {
-        let verifier = Verifier { provider: self.provider.clone(), expected: None };
+        let verifier =
+            Verifier { provider: self.provider.clone(), expected: None, other: Arc::default() };
         let mut config = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
@@ -66,9 +67,14 @@ impl Tls {
         Arc::new(config.try_into().expect("ring has QUIC's initial cipher"))
     }
 
-    /// Completes a handshake only with the holder of `expected`, if it is given.
-    pub fn client(&self, expected: Option<PublicKey>) -> Arc<QuicClientConfig> {
-        let verifier = Verifier { provider: self.provider.clone(), expected };
+    /// Completes a handshake only with the holder of `expected`, if it is given. Any `other` key
+    /// that answers is left there, unproven.
+    pub fn client(
+        &self,
+        expected: Option<PublicKey>,
+        other: Arc<OnceLock<PublicKey>>,
+    ) -> Arc<QuicClientConfig> {
+        let verifier = Verifier { provider: self.provider.clone(), expected, other };
         let own_key = AlwaysResolvesClientRawPublicKeys::new(self.key.clone());
         let mut config = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
@@ -94,12 +100,6 @@ pub fn is_mismatch(error: &ConnectionError) -> bool {
     }
 }
 
-/// Whether we turned the other end away for not having the key that we dialed.
-pub fn is_wrong_key(error: &ConnectionError) -> bool {
-    let wrong_key = TransportErrorCode::crypto(rustls::AlertDescription::BadCertificate.into());
-    matches!(error, ConnectionError::TransportError(ours) if ours.code == wrong_key)
-}
-
 /// The key that the other end proved in a finished handshake.
 pub fn proven_key(connection: &Connection) -> Option<PublicKey> {
     let identity = connection.crypto_session().peer_identity()?;
@@ -114,12 +114,14 @@ fn public_key(der: &[u8]) -> Option<PublicKey> {
 struct Verifier {
     provider: Arc<CryptoProvider>,
     expected: Option<PublicKey>,
+    other: Arc<OnceLock<PublicKey>>,
 }
 
 impl Verifier {
     fn check(&self, der: &[u8]) -> Result<(), Error> {
         let key = public_key(der).ok_or(CertificateError::BadEncoding)?;
         if self.expected.is_some_and(|expected| expected != key) {
+            let _ = self.other.set(key);
             return Err(CertificateError::NotValidForName.into());
         }
         Ok(())

@@ -4,10 +4,11 @@ use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewatch::folder::Folder;
 use tidewatch::transport::{Station, Transport};
 use tidewatch_fleet::codec;
+use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Summary};
 use tidewatch_node::{Input, Lane, TICK};
 
@@ -18,7 +19,7 @@ const SECRET: &str = "for members only";
 const LONG_AFTER: Duration = Duration::from_secs(30);
 
 /// The stewards replace the key of p004 as stolen, and `pause` later the thief begins to answer.
-/// Gives the members that it is then linked to, and whether it hears a later lockout.
+/// Gives the members that ever speak to it of anything but successions, and whether it hears a later lockout.
 fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     let mut fleet = Fleet::live(4);
     let dir = fleet.dir.path().to_owned();
@@ -39,9 +40,8 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     run("motion approve m --key stewards/steward2.key --genesis genesis.json");
     run("motion propose m --fleet . --node p001");
     for node in 0..3 {
-        until("the new roster", || {
-            fleet.client(node).get::<Value>("/v1/status").unwrap()["epoch"] == 1
-        });
+        let folder = Folder::new(fleet.folder(node));
+        until("the new roster's certificate", || folder.successions().unwrap().len() == 1);
     }
     sleep(pause);
 
@@ -55,29 +55,29 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     while !later.is_finished() {
         let now = Instant::now();
         for input in thief.receive(now, |key| roster.by_key(key)) {
-            match input {
-                Input::Connected { peer, .. } => linked.push(peer.0),
-                Input::Disconnected(peer) => linked.retain(|it| *it != peer.0),
-                // It passes for a neighbour by saying back what it is told.
-                Input::Received { peer, bytes } => {
-                    has_heard |= bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
-                    let echo = match codec::decode(&bytes) {
-                        Ok(mesh @ Message::Mesh(_)) => mesh,
-                        Ok(Message::Summary(it)) => {
-                            Message::Summary(Summary { lines: [true; 2], ..it })
-                        }
-                        _ => continue,
-                    };
-                    thief.send(now, peer, Lane::Control, codec::encode(&echo));
-                }
-                _ => {}
+            // It passes for a neighbour by saying back what it is told.
+            let Input::Received { peer, bytes } = input else { continue };
+            has_heard |= bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+            let said = codec::decode(&bytes);
+            if !said.as_ref().is_ok_and(is_of_successions) && !linked.contains(&peer.0) {
+                linked.push(peer.0);
             }
+            let echo = match said {
+                Ok(mesh @ Message::Mesh(_)) => mesh,
+                Ok(Message::Summary(it)) => Message::Summary(Summary { lines: [true; 2], ..it }),
+                _ => continue,
+            };
+            thief.send(now, peer, Lane::Control, codec::encode(&echo));
         }
         thief.transmit(now);
         sleep(TICK);
     }
     later.join().unwrap();
     (linked, has_heard)
+}
+
+fn is_of_successions(message: &Message) -> bool {
+    matches!(message, Message::Request(wants) if matches!(wants[..], [Want::Successions(_)]))
 }
 
 #[test]
