@@ -221,7 +221,7 @@ pub fn unordered_page(
 
 /// As [`page`], for copies that the member called `name` has sent, which nobody has checked.
 pub fn page_of_copies(
-    name: &str,
+    (name, eras): (&str, &Eras),
     query: &Query,
     limits: (Option<Bookmark>, usize),
     segments: &[Timestamp],
@@ -229,7 +229,10 @@ pub fn page_of_copies(
 ) -> Page {
     let read = |segment| sieve::sift(read(segment), query.author);
     page_within(
-        ((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), Turns::default()),
+        (
+            (Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)),
+            Turns { eras: Some(eras), ..Turns::default() },
+        ),
         query,
         (limits.0, Pager::ordered(limits.1)),
         segments,

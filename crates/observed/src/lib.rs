@@ -32,6 +32,7 @@ pub use replica::enquiry::{Enquiry, Question};
 pub use replica::errands::{Done, Errand};
 pub use replica::interests::{Interests, Restraint};
 pub use replica::message::{Message, Pace, Reply, Request, Span};
+pub use replica::recall::Missed;
 pub use replica::sequels::{Sequels, Signatures};
 pub use replica::showing::{Showing, Unkept};
 pub use replica::{

@@ -75,6 +75,9 @@ pub enum Record {
     /// One that readers have been shown. It is followed by those of its pages that its author's last did not have. It is
     /// no part of history, and so is framed as nobody's.
     Excerpt(Box<Manifest>),
+    /// One that a later key's took in at that time, and which is kept in case a refounding leaves that key out. It is
+    /// followed by its pages, and framed as nobody's too.
+    Forebear(Box<Manifest>, Timestamp),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -128,7 +131,12 @@ pub(crate) fn excerpt(excerpt: &Snapshot, last: Option<&Snapshot>) -> Vec<u8> {
     with_pages(frame(None, &Record::Excerpt(excerpt.manifest().into())), excerpt, &pages_of(last))
 }
 
-/// The excerpt that was logged after its author's `last`.
+pub(crate) fn forebear((snapshot, since): &(Arc<Snapshot>, Timestamp)) -> Vec<u8> {
+    let record = frame(None, &Record::Forebear(snapshot.manifest().into(), *since));
+    with_pages(record, snapshot, &BTreeMap::new())
+}
+
+/// The excerpt that was logged after its author's `last`, or a forebear.
 pub(crate) fn replay_excerpt(
     manifest: &Manifest,
     pages: Unpack,

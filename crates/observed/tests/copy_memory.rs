@@ -53,7 +53,13 @@ fn a_few_megabytes_of_a_copy_do_not_take_hundreds() {
         begun: Vec::new(),
     };
     let peaks = [padded, long].map(|copy| {
-        history::page_of_copies("p001", &query, (None, usize::MAX), &[from], |_| copy.clone());
+        history::page_of_copies(
+            ("p001", &Default::default()),
+            &query,
+            (None, usize::MAX),
+            &[from],
+            |_| copy.clone(),
+        );
         peak_mb()
     });
     assert!(peaks[1] < 150, "{peaks:?} MB");

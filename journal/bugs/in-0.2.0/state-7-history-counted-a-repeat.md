@@ -12,4 +12,4 @@ Found by an independent tester of observed state.
 
 **Cost.** Each page works out its authors' facts, which a view keeps.
 
-**What is left.** A gap that is filled from a carrier's records or a keeper's copy may still list both.
+**Later.** A gap that was filled from a carrier's records or a keeper's copy still listed both. Those are now read by the same facts: `a_repeated_add_is_listed_once_from_a_keepers_copy_and_from_what_was_carried`.

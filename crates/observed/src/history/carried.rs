@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Member, MemberId, Timestamp};
 
-use super::{Item, Query, page_of_copies, sieve};
+use super::{Eras, Item, Query, page_of_copies, sieve};
 use crate::record::{self, Record};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
@@ -90,7 +90,13 @@ pub(super) fn last_before(
 impl Carried {
     /// What it shows of a `gap` in the history of a `member`, with gaps for the rest. None unless that member's
     /// present key has signed all of it, since a retired key's thief could sign any past at all.
-    pub fn read(self, gap: &Query, member: &Member, crypto: &Crypto) -> Option<Vec<Item>> {
+    pub fn read(
+        self,
+        gap: &Query,
+        member: &Member,
+        crypto: &Crypto,
+        eras: &Eras,
+    ) -> Option<Vec<Item>> {
         let (author, records) = (gap.author?, sieve::sift(self.records, gap.author));
         let (mut holding, mut effort) = (Holding::default(), Effort::up_to(EFFORT_MAX));
         for bytes in &records {
@@ -102,9 +108,13 @@ impl Carried {
             crypto.verify(&statement).then(|| holding.admit(&snapshot, None))?;
         }
         let page = |bookmark| {
-            page_of_copies(&member.name, gap, (bookmark, usize::MAX), &[Timestamp(1)], |_| {
-                records.clone()
-            })
+            page_of_copies(
+                (&member.name, eras),
+                gap,
+                (bookmark, usize::MAX),
+                &[Timestamp(1)],
+                |_| records.clone(),
+            )
         };
         let pages =
             std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));

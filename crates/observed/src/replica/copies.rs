@@ -20,6 +20,7 @@ use tidewatch_mesh::Class;
 use super::Replica;
 use super::message::Message;
 use super::outbox::{Outbox, PACKET_BYTES};
+use super::recall::LENT_BYTES;
 use crate::record::{self, Opening};
 use crate::state::holding::Holding;
 use crate::state::pack::{Pack, Unpack};
@@ -33,7 +34,7 @@ const COPY_BYTES_MAX: u64 = 64 << 20;
 const RUNS_BYTES_MAX: u64 = 12 << 20;
 /// Every record of an author's has a hash or a signature.
 const RECORD_BYTES_MIN: usize = 32;
-const PART_BYTES_MAX: usize = 32 << 10;
+pub const PART_BYTES_MAX: usize = 32 << 10;
 /// Sent and not yet answered. Well within what a port keeps of one neighbour's mail.
 const WINDOW_BYTES: u64 = 256 << 10;
 /// With no progress for so long, a keeper is sent the rest again. After thrice that it is replaced.
@@ -76,13 +77,22 @@ impl Parcel {
         let is_small = runs_bytes <= RUNS_BYTES_MAX
             && own.iter().map(|it| framed_bytes(it)).sum::<u64>() <= COPY_BYTES_MAX;
         let pieces = if is_small { vec![own] } else { split(segment, own) };
-        let pack = |(records, name): (Vec<Vec<u8>>, u64)| {
-            let mut bytes = Vec::new();
-            records.iter().for_each(|record| bytes.chunk(record));
-            let (segment, content) = (Timestamp(name), Hash::of_bytes(&bytes));
-            Parcel { label: Label { segment, content, bytes: bytes.len() as u64 }, bytes }
-        };
+        let pack = |(records, name): (Vec<_>, u64)| Parcel::packed(Timestamp(name), &records);
         pieces.into_iter().zip(segment.0..).map(pack).collect()
+    }
+
+    /// Of these very records, as a keeper has them.
+    pub fn packed(segment: Timestamp, records: &[Vec<u8>]) -> Parcel {
+        let mut bytes = Vec::new();
+        records.iter().for_each(|record| bytes.chunk(record));
+        let content = Hash::of_bytes(&bytes);
+        Parcel { label: Label { segment, content, bytes: bytes.len() as u64 }, bytes }
+    }
+
+    /// What one who recalls it is given from `offset` on.
+    pub fn lend(&self, offset: u64) -> &[u8] {
+        let rest = usize::try_from(offset).ok().and_then(|it| self.bytes.get(it..));
+        rest.map_or(&[], |it| &it[..it.len().min(LENT_BYTES)])
     }
 
     pub fn label(&self) -> Label {

@@ -1,8 +1,8 @@
 //! The work on closed segments that a replica asks of its host, and what it does with the answers.
 //!
 //! It has its own segments copied to keepers, the oldest first, writes down the copies that neighbours send,
-//! lets old history expire, and looks up neighbours' old seals. At most one errand of each of those four kinds is
-//! under way, and none holds up another.
+//! lets old history expire, looks up neighbours' old seals, recalls what it has given up, and lends what others have.
+//! At most one errand of each of those kinds is under way, and none holds up another.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Evidence, MemberId, Timestamp};
 
 use super::copies::{Label, Parcel, Part};
+use super::recall::Missed;
 use super::{Output, Replica};
 use crate::history::OldSeal;
 
@@ -47,6 +48,12 @@ pub enum Errand {
     Expire,
     /// [Look this up](OldSeal::look_up) in the log and the closed segments.
     LookUp(Box<OldSeal>),
+    /// What was given up for want of room, as far as there is now room for it.
+    ListMissed,
+    /// Put these bytes back in its place.
+    Restore(Missed, Vec<u8>),
+    /// [Lend](Parcel::lend) from this offset on.
+    Lend(Missed, u64),
 }
 
 #[derive(Debug)]
@@ -67,6 +74,10 @@ pub enum Done {
     Kept(BTreeMap<MemberId, (Label, u64)>),
     Expired,
     LookedUp(Option<Evidence>),
+    Missed(Vec<Missed>),
+    Restored,
+    /// Nothing if it is not held.
+    Lent(Vec<u8>),
 }
 
 #[derive(Debug, Default)]
@@ -128,7 +139,10 @@ impl Errands {
 impl Replica {
     pub fn done(&mut self, now: Duration, done: Done, out: &mut Vec<Output>) {
         let errands = &mut self.errands;
-        let is_of_sharing = !matches!(done, Done::Kept(_) | Done::Expired | Done::LookedUp(_));
+        let is_of_sharing = matches!(
+            done,
+            Done::Listed { .. } | Done::Packed(..) | Done::Noted | Done::Failed { .. }
+        );
         let took = errands.asked_at.take_if(|_| is_of_sharing).map(|it| now.saturating_sub(it));
         match done {
             Done::Listed { unshared, doubted } => {
@@ -162,6 +176,9 @@ impl Replica {
                 self.copies.receipts.extend(receipts);
             }
             Done::Expired => (errands.is_expiring, errands.expire_at) = (false, now + EXPIRE_EVERY),
+            Done::Missed(missed) => self.recall.listed(now, missed),
+            Done::Restored => self.recall.restored(),
+            Done::Lent(bytes) => self.recall.lent(now, bytes),
             Done::LookedUp(proof) => {
                 let Some((old, since)) = errands.looking.take() else { return };
                 let took = now.saturating_sub(since);
@@ -179,6 +196,7 @@ impl Replica {
     }
 
     pub(super) fn ask_errands(&mut self, now: Duration, out: &mut Vec<Output>) {
+        out.extend(self.recall.errands(now).map(Output::Errand));
         let errands = &mut self.errands;
         if now >= errands.expire_at && !mem::replace(&mut errands.is_expiring, true) {
             out.push(Output::Errand(Errand::Expire));

@@ -2,9 +2,10 @@
 //!
 //! A survivor that was dark may hold it, and no node of the new fleet can check it. So no such stream may stay in the
 //! state. Our own are signed again, as streams of a key that the fleet has. Another member's can be signed again only by
-//! that member, and would then count twice here, so they are dropped, and the operator is told.
+//! that member, and would then count twice here, so they are dropped, and the operator is told. They may have taken in
+//! what earlier keys had signed, so the last snapshot of each of those is kept as a *forebear*, and then stands again.
 
-use tidewatch_fleet::{MemberSet, Now, StartId};
+use tidewatch_fleet::{MemberId, MemberSet, Now, StartId};
 
 use super::Replica;
 use super::writer::sharers;
@@ -74,16 +75,30 @@ impl Replica {
         if self.live_since.is_none() || !std::mem::take(&mut self.left_out.may_have_others) {
             return;
         }
-        let is_left_out = |it: &&Snapshot| {
-            let known = self.roster.get(it.author).map(KeyId::all_of).unwrap_or_default();
-            it.author != self.me && !is_under(it, &known)
-        };
-        let left_out = self.store.snapshots(None).filter(is_left_out);
-        for (author, content) in Vec::from_iter(left_out.map(|it| (it.author, it.seal.content))) {
-            self.store.discard(now.uptime, author, content);
+        let left_out = self.store.snapshots(None).filter(|it| self.is_anothers_left_out(it));
+        let left_out = Vec::from_iter(left_out.map(|it| (it.author, it.seal.content)));
+        left_out.iter().for_each(|it| self.store.discard(now.uptime, it.0, it.1));
+        for author in MemberSet::from_iter(left_out.iter().map(|it| it.0)).iter() {
+            for forebear in self.store.forebears(author) {
+                if !self.is_anothers_left_out(&forebear) {
+                    self.store.admit(now.uptime, &forebear, None, true);
+                }
+            }
+            self.retired.check(author);
             self.left_out.dropped.insert(author);
             self.claims.reconsider_useless();
         }
+    }
+
+    /// To vouch for it would use up the one say that its forebear needs.
+    pub(super) fn may_drop_some_of(&self, author: MemberId) -> bool {
+        self.left_out.may_have_others
+            && self.store.snapshots(Some(author)).any(|it| self.is_anothers_left_out(it))
+    }
+
+    fn is_anothers_left_out(&self, it: &Snapshot) -> bool {
+        let known = self.roster.get(it.author).map(KeyId::all_of).unwrap_or_default();
+        it.author != self.me && !is_under(it, &known)
     }
 }
 

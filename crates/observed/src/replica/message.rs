@@ -5,6 +5,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
 use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
+use super::recall::Missed;
 use super::sequels::Sequels;
 use crate::state::delta::Delta;
 use crate::state::excerpt::Bulletin;
@@ -45,6 +46,10 @@ pub enum Message {
     SubscribeAt(Vec<(MemberId, Pace, Vec<Footing>)>),
     Bulletins(Vec<Bulletin>),
     Sequels(Sequels),
+    /// "I gave this up for want of room. Give it to me again, from this offset on."
+    Recall(Missed, u64),
+    /// No bytes if the speaker does not have it.
+    Lent(Part),
 }
 
 /// What a subscriber wants of an author.

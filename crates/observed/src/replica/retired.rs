@@ -42,6 +42,11 @@ impl Retired {
         Retired { vouched, unchecked: unchecked.collect(), retired_at, late_at, notices }
     }
 
+    /// For an author of which something was admitted with no vouch.
+    pub fn check(&mut self, author: MemberId) {
+        self.unchecked.insert(author);
+    }
+
     pub fn follow(&mut self, now: Duration, old: &Roster, new: &Roster) {
         let before = |id| old.get(id).map_or(0, |member| member.retired_keys());
         let retiring = new.iter().filter(|(id, member)| member.retired_keys() > before(*id));
@@ -76,7 +81,7 @@ impl Replica {
                 |&it: &Hash| self.store.claimed(author).iter().any(|mark| mark.names(it));
             if snapshots.is_empty() {
                 self.retired.unchecked.remove(author);
-            } else if snapshots.iter().all(is_flushed) {
+            } else if snapshots.iter().all(is_flushed) && !self.may_drop_some_of(author) {
                 unvouched.push((author, snapshots));
             }
         }

@@ -19,7 +19,7 @@ use crate::record::{self, Opening, Record};
 use crate::state::contribution::Contribution;
 use crate::state::delta::Delta;
 use crate::state::facts;
-use crate::state::holding::Holding;
+use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
 use crate::state::vector::Place;
@@ -37,6 +37,8 @@ const SEGMENT_STATES: usize = 4;
 const SEGMENT_BYTES_MAX: usize = 24 << 20;
 /// The last so many records are replayed singly, since neighbours are likely to stand at their seals.
 const RECENT_RECORDS: usize = 512;
+/// A key is left out only if every survivor that refounds has been dark since before it came in.
+const FOREBEARS_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Debug, Default)]
 struct Kept {
@@ -50,9 +52,16 @@ struct Kept {
     stranded: Option<Arc<Snapshot>>,
     /// The last of those two that is in this segment of the log. They are logged only when they are read.
     logged: Option<Arc<Snapshot>>,
+    /// The last snapshots of former keys, each with when a later key's took it in (see `left_out`).
+    forebears: Vec<(Arc<Snapshot>, Timestamp)>,
 }
 
 impl Kept {
+    fn keep_forebear(&mut self, forebear: (Arc<Snapshot>, Timestamp)) {
+        self.forebears.push(forebear);
+        self.forebears.drain(..self.forebears.len().saturating_sub(BRANCHES_MAX));
+    }
+
     /// Gives the records that the log lacks of the excerpts that readers are shown.
     fn log_excerpts(&mut self) -> Vec<Vec<u8>> {
         let shown = || self.stranded.iter().chain(&self.ahead);
@@ -157,6 +166,13 @@ impl Store {
                     let last = &mut kept_mut(&mut authors, it.author).logged;
                     *last = record::replay_excerpt(&it, pages, last.as_deref()).map(Arc::new);
                     excerpts.extend(last.clone().map(|last| ((it.author, it.start), last)));
+                }
+                (Some((Record::Forebear(it, since), pages)), _)
+                    if it.author.index() < MEMBERS_MAX =>
+                {
+                    if let Some(forebear) = record::replay_excerpt(&it, pages, None) {
+                        kept_mut(&mut authors, it.author).keep_forebear((forebear.into(), since));
+                    }
                 }
                 (Some((run @ Record::Run(..), _)), Some(author)) if later >= RECENT_RECORDS => {
                     let holding = &mut kept_mut(&mut authors, author).holding;
@@ -386,8 +402,15 @@ impl Store {
         let holding = self.holding(snapshot.author);
         let held =
             if delta.is_none() && !self_contained { holding.pages() } else { BTreeMap::new() };
+        let former = holding.branches().iter().filter(|it| it.key() != snapshot.key());
+        let former = former.filter(|it| snapshot.vector().covers_all(it.vector()));
+        let forebears = Vec::from_iter(former.map(|it| (it.clone(), snapshot.contribution.time)));
         if !self.show(now, snapshot, delta.and_then(Delta::as_run)) {
             return false;
+        }
+        for forebear in forebears {
+            self.log(record::forebear(&forebear));
+            self.kept_mut(snapshot.author).keep_forebear(forebear);
         }
         match delta {
             Some(Delta::Run(run)) => self.log(record::run(run, snapshot)),
@@ -410,6 +433,20 @@ impl Store {
             let kept = self.kept_mut(snapshot.author);
             kept.claimed = kept.holding.marks();
         }
+    }
+
+    /// The authors of which some branch is set aside.
+    pub fn crowded(&self) -> MemberSet {
+        self.holdings().filter_map(|it| Some(it.aside().first()?.author)).collect()
+    }
+
+    pub fn take_back(&mut self, author: MemberId) -> Option<Arc<Snapshot>> {
+        self.authors.get_mut(author.index())?.holding.take_back()
+    }
+
+    /// The latest first.
+    pub fn forebears(&self, author: MemberId) -> Vec<Arc<Snapshot>> {
+        self.kept(author).forebears.iter().rev().map(|it| it.0.clone()).collect()
     }
 
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
@@ -466,7 +503,8 @@ impl Store {
             let held = self.holdings().flat_map(Holding::branches);
             let snapshots = held
                 .filter(|old| !unadmitted.is_some_and(|new| replaces(new, old)))
-                .chain(unadmitted);
+                .chain(unadmitted)
+                .chain(self.holdings().flat_map(Holding::aside));
             let mut opening: Vec<_> =
                 snapshots.map(|it| record::snapshot(it, &BTreeMap::new())).collect();
             opening.insert(0, record::opening(opened, opening.len()));
@@ -477,6 +515,8 @@ impl Store {
             opening.extend((!delayed.is_empty()).then(|| record::delayed(delayed, *period)));
             opening.extend(record::old_notes(&self.old_notes));
             for kept in &mut self.authors {
+                kept.forebears.retain(|it| now.wall.since(it.1) < FOREBEARS_KEPT_FOR);
+                opening.extend(kept.forebears.iter().map(record::forebear));
                 if kept.logged.take().is_some() {
                     opening.extend(kept.log_excerpts());
                 }

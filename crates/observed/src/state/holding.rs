@@ -28,10 +28,14 @@ use super::vector::{KeyId, Place, VersionVector};
 /// For each signing key, of any size. Past it the longest version vectors are kept.
 pub const BRANCHES_MAX: usize = 8;
 
-/// Of the rest so many are kept too, if they are small. So an honest author must lose 64 disks, each after
-/// a write had left it and before any of the earlier ones had come back, to lose a write.
+/// Of the rest so many are kept too, if they are small.
 pub const SMALL_BRANCHES_MAX: usize = 56;
 const SMALL_BRANCH_BYTES: usize = 128 << 10;
+
+/// Those that are crowded out are *set aside* until their author has joined the others, the longest first. Each
+/// counts as at least a small part of this, which bounds their number.
+const ASIDE_BYTES_MAX: usize = 16 << 20;
+const ASIDE_BYTES_EACH_MIN: usize = ASIDE_BYTES_MAX / 256;
 
 /// Of one author under all its keys.
 pub const MARKS_MAX: usize = 32 * BRANCHES_MAX;
@@ -47,6 +51,7 @@ static NOTHING: LazyLock<Contribution> = LazyLock::new(Contribution::default);
 #[derive(Debug, Default)]
 pub struct Holding {
     branches: Vec<Arc<Snapshot>>,
+    aside: Vec<Arc<Snapshot>>,
     tail: VecDeque<Recent>,
     tail_bytes: usize,
     has_long_tail: bool,
@@ -67,6 +72,17 @@ impl Holding {
     /// By signing key, in an order that is the same on every node.
     pub fn branches(&self) -> &[Arc<Snapshot>] {
         &self.branches
+    }
+
+    /// No reader is shown them, and no neighbour told of them.
+    pub fn aside(&self) -> &[Arc<Snapshot>] {
+        &self.aside
+    }
+
+    /// One that was set aside, and for which there is now room.
+    pub fn take_back(&mut self) -> Option<Arc<Snapshot>> {
+        let fits = |it: &Arc<Snapshot>| self.branches_near(it.seal.place).count() < BRANCHES_MAX;
+        self.aside.iter().position(fits).map(|at| self.aside.remove(at))
     }
 
     /// Those that the stream of `place` can have grown from.
@@ -199,6 +215,7 @@ impl Holding {
         }
         self.branches.push(snapshot.clone());
         self.branches.sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
+        self.aside.retain(|old| !supersedes(snapshot, old.vector(), old.seal.content));
         if self.branches.len() > BRANCHES_MAX {
             replaced.extend(self.shed());
             if replaced.iter().any(|it| Arc::ptr_eq(it, snapshot)) {
@@ -228,15 +245,26 @@ impl Holding {
     fn shed(&mut self) -> Vec<Arc<Snapshot>> {
         let by_key = self.branches.chunk_by(|a, b| a.key() == b.key());
         let surplus = by_key.flat_map(|it| it.iter().skip(BRANCHES_MAX)).cloned();
-        let (mut small, mut shed): (Vec<_>, Vec<_>) = surplus.partition(|it| {
-            let pages: usize = it.contribution.pages().map(|it| it.bytes().len()).sum();
-            pages.max(it.contribution.keys.bytes()) + size_of_val(it.vector().places())
-                <= SMALL_BRANCH_BYTES
-        });
+        let (mut small, mut shed): (Vec<_>, Vec<_>) =
+            surplus.partition(|it| bytes_of(it) <= SMALL_BRANCH_BYTES);
         small.sort_by_key(|it| Reverse(it.mark().rank()));
         shed.extend(small.into_iter().skip(SMALL_BRANCHES_MAX));
         self.branches.retain(|it| !shed.iter().any(|shed| Arc::ptr_eq(it, shed)));
+        shed.iter().for_each(|it| self.set_aside(it));
         shed
+    }
+
+    fn set_aside(&mut self, branch: &Arc<Snapshot>) {
+        if self.aside.iter().any(|it| supersedes(it, branch.vector(), branch.seal.content)) {
+            return;
+        }
+        self.aside.push(branch.clone());
+        self.aside.sort_by_cached_key(|it| Reverse(it.mark().rank()));
+        let mut room = ASIDE_BYTES_MAX;
+        self.aside.retain(|it| {
+            let left = room.checked_sub(bytes_of(it).max(ASIDE_BYTES_EACH_MIN));
+            left.inspect(|&left| room = left).is_some()
+        });
     }
 
     /// Gives the branch with this hash, which is then no longer held.
@@ -260,6 +288,11 @@ impl Holding {
         }
         None
     }
+}
+
+fn bytes_of(branch: &Snapshot) -> usize {
+    let pages: usize = branch.contribution.pages().map(|it| it.bytes().len()).sum();
+    pages.max(branch.contribution.keys.bytes()) + size_of_val(branch.vector().places())
 }
 
 fn supersedes(snapshot: &Snapshot, vector: &VersionVector, content: Hash) -> bool {

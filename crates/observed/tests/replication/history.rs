@@ -164,7 +164,9 @@ fn what_a_vessel_has_carried_is_found_by_the_way_that_its_sum_came_and_fills_the
     let (mut values, mut rest, mut answers) = (Vec::new(), Some(gap), 0);
     while let Some(gap) = rest.take() {
         let carried = ask_carrier(&mut network, 1, &gap);
-        let mut items = carried.read(&gap, &network.roster.members[0], &network.crypto).unwrap();
+        let mut items = carried
+            .read(&gap, &network.roster.members[0], &network.crypto, &Default::default())
+            .unwrap();
         if let Some(Item::Gap(gap)) = items.pop_if(|it| matches!(it, Item::Gap(_))) {
             rest = Some(gap);
         }
@@ -181,7 +183,7 @@ fn a_carrier_can_neither_change_a_reading_nor_sign_one() {
     let true_one = ask_carrier(&mut network, 1, &gap);
     let read = |it: Carried, signer: usize| {
         let member = Member { name: "p001".into(), ..network.roster.members[signer].clone() };
-        it.read(&gap, &member, &network.crypto).unwrap_or_default()
+        it.read(&gap, &member, &network.crypto, &Default::default()).unwrap_or_default()
     };
     let true_items = read(true_one.clone(), 0);
     assert!(true_items.len() > 100 && read(true_one.clone(), 1).is_empty());
@@ -408,7 +410,15 @@ fn a_segment_of_over_64_mb_is_shared_and_read_back_whole() {
     }
     let query = Query { author: Some(id(0)), from: Timestamp(1), ..all_of("p001/r") };
     let (names, read) = (Vec::from_iter(copies.keys().copied()), |name| copies[&name].clone());
-    let kept = items(|at| history::page_of_copies("p001", &query, (at, usize::MAX), &names, read));
+    let kept = items(|at| {
+        history::page_of_copies(
+            ("p001", &Default::default()),
+            &query,
+            (at, usize::MAX),
+            &names,
+            read,
+        )
+    });
     let updates = kept.iter().skip_while(|it| matches!(it, Item::Gap(_)));
     assert_eq!(Vec::from_iter(updates.map(value)), Vec::from_iter(0..70));
 }
@@ -454,7 +464,13 @@ fn a_liars_copy_puts_no_update_in_another_members_name() {
     let authors = |copy: &Vec<Vec<u8>>| {
         let limits = |bookmark| (bookmark, usize::MAX);
         let page = |at| {
-            history::page_of_copies("p001", &query, limits(at), &[Timestamp(1)], |_| copy.clone())
+            history::page_of_copies(
+                ("p001", &Default::default()),
+                &query,
+                limits(at),
+                &[Timestamp(1)],
+                |_| copy.clone(),
+            )
         };
         Vec::from_iter(items(page).into_iter().filter_map(|item| match item {
             Item::Update { author, .. } => Some(author),
@@ -1045,4 +1061,65 @@ fn drawn_history(seed: u64, has_more: bool) {
             }
         }
     }
+}
+
+#[test]
+fn a_repeated_add_is_listed_once_from_a_keepers_copy_and_from_what_was_carried() {
+    let mut network = Network::ring(2, &[1]);
+    let key = Some(tidewatch_observed::IdempotencyKey::new("plant", "1"));
+    let mut records = Vec::new();
+    for _ in 0..2 {
+        network.link(Vec::new());
+        network.restart_on(0, Disk::default());
+        network.run(1.0);
+        network.try_write_once(0, &[add("p001/n", 7)], key).unwrap();
+        network.run(1.0);
+        records.push(record::thin(network.nodes[0].disk.log.clone(), id(0)));
+        network.link(vec![(0, 1)]);
+        network.run(20.0);
+    }
+    assert_eq!(network.read(1, "p001/n"), counter(7));
+    let query = Query { author: Some(id(0)), ..all_of("p001/n") };
+    let eras = history::Eras::flat(&network.nodes[1].replica.view(), &query);
+    let (mut copied, mut carried) = (Vec::new(), Vec::new());
+    for copy in records {
+        let (names, read) = ([Timestamp(1)], |_| copy.clone());
+        copied.extend(items(|at| {
+            history::page_of_copies(("p001", &eras), &query, (at, usize::MAX), &names, read)
+        }));
+        let it = Carried { records: copy[1..].to_vec(), source: None };
+        carried
+            .extend(it.read(&query, &network.roster.members[0], &network.crypto, &eras).unwrap());
+    }
+    let adds = |all: Vec<Item>| all.iter().filter(|it| matches!(it, Item::Update { .. })).count();
+    assert_eq!([copied, carried].map(adds), [1, 1]);
+}
+
+#[test]
+fn history_is_recalled_past_neighbours_that_are_silent_lack_it_or_change_it() {
+    let mut network = Network::ring(5, &[1, 2]);
+    let [true_one, false_one] = [1, 2].map(|it| Parcel::packed(Timestamp(1), &[vec![it; 300_000]]));
+    let (missed, mut restored) = ((id(0), true_one.label()), Vec::new());
+    for _ in 0..120 * 25 {
+        network.tick();
+        for node in 0..5 {
+            for errand in std::mem::take(&mut network.nodes[node].errands) {
+                let done = match (errand, node) {
+                    (Errand::ListMissed, 0) => {
+                        Done::Missed(Vec::from_iter(restored.is_empty().then_some(missed)))
+                    }
+                    (Errand::Restore(it, bytes), _) => {
+                        restored.push((it, Hash::of_bytes(&bytes)));
+                        Done::Restored
+                    }
+                    (Errand::Lend(..), 2) => Done::Lent(Vec::new()),
+                    (Errand::Lend(_, offset), 3) => Done::Lent(false_one.lend(offset).into()),
+                    (Errand::Lend(_, offset), 4) => Done::Lent(true_one.lend(offset).into()),
+                    _ => continue,
+                };
+                answer(&mut network, node, done);
+            }
+        }
+    }
+    assert_eq!(restored, [(missed, missed.1.content)]);
 }

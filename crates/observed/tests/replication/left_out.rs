@@ -45,3 +45,33 @@ fn what_was_saved_under_it_is_signed_again_and_counts_once_everywhere() {
         assert_eq!(shown, [counter(101), register(2), None, elements(&["GAS"])].map(sure));
     }
 }
+
+#[test]
+fn what_a_lost_member_saved_before_it_stands_again_and_reaches_the_fleet() {
+    let mut network = Network::ring(3, &[]);
+    network.link(vec![(0, 1)]);
+    network.write(0, &[add("p001/n", 100), insert("p001/s", "GAS")]);
+    network.run(10.0);
+    let mut refounded = (*network.roster).clone();
+    for _ in 0..2 {
+        give_a_new_key(&mut network);
+        (0..2).for_each(|node| network.restart(node));
+        network.write(0, &[add("p001/n", 1)]);
+        network.run(10.0);
+        network.uptime += std::time::Duration::from_secs(7 * 3600);
+        network.write(1, &[add("p002/n", 1)]);
+    }
+    assert_eq!(network.read(1, "p001/n"), counter(102));
+    let (member, next) = (&mut refounded.members[0], SecretKey::from_seed([77; 32]));
+    member.former_keys.push(std::mem::replace(&mut member.key, next.public()));
+    (network.roster, network.is_refounded, network.vouches_at_once) =
+        (refounded.into(), true, true);
+    network.link(vec![(1, 2)]);
+    for _ in 0..2 {
+        (1..3).for_each(|node| network.restart(node));
+        network.run(30.0);
+        network.settle(|it| it > 0, 20);
+        let shown = ["p001/n", "p001/s"].map(|it| network.shown(2, it));
+        assert_eq!(shown, [counter(100), elements(&["GAS"])].map(sure));
+    }
+}

@@ -4,6 +4,7 @@ mod backlog;
 mod bulletins;
 mod busy_keys;
 mod coincidences;
+mod crowded;
 mod entries;
 mod faults;
 mod format8;

@@ -704,3 +704,43 @@ fn nor_does_one_that_guesses_the_idempotency_key() {
     bring_in(&mut network, vec![forged]);
     assert_eq!(network.read(2, "p001/alarms"), elements(&["GAS"]), "the new key's alarm is gone");
 }
+
+#[test]
+fn what_a_thief_of_a_retired_key_replaces_or_takes_away_is_shown_in_doubt_until_it_is_written_again()
+ {
+    let mut network = Network::ring(3, &[1]);
+    let keys = ["p001/r", "p001/gone", "p001/s", "p001/n"];
+    let [r, gone, s, n] = keys;
+    network.write(0, &[set(r, 1), set(gone, 1), insert(s, "GAS"), insert(s, "FOG"), add(n, 5)]);
+    rest(&mut network);
+    let last = network.nodes[0].replica.view().snapshots()[0].clone();
+    switch_key(&mut network);
+    network.run(150.0);
+    let (start, own) = (last.seal.place.start, last.contribution());
+    let theft = [set(r, 2), delete(gone), remove(s, "GAS"), delete(n)];
+    let batch = compose((id(0), "p001"), own, network.now().wall, &theft, |_| vec![]).unwrap();
+    let forged = own.fold(Owner::Checked, start, &batch.pack()).unwrap();
+    let forged = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), start, forged);
+    bring_in(&mut network, vec![forged]);
+    for _ in 0..2 {
+        assert_eq!(
+            keys.map(|key| network.shown(2, key)),
+            [
+                either(&[2, 1]),
+                either(&[1]),
+                set_in_doubt(&["FOG", "GAS"], &["GAS"]),
+                counter_in_doubt(5)
+            ]
+        );
+        (0..3).for_each(|node| network.restart(node));
+        network.write(0, &[add("p001/other", 1)]);
+        rest(&mut network);
+    }
+    network.write(0, &[set(r, 3), delete(gone), remove(s, "GAS"), delete(n)]);
+    network.run(60.0);
+    assert_eq!(
+        keys.map(|key| network.shown(2, key)),
+        [register(3), None, elements(&["FOG"]), None].map(sure)
+    );
+    assert_eq!(network.nodes[2].replica.view().roots().count(), 1);
+}

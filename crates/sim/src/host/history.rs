@@ -59,6 +59,10 @@ impl History {
                 let names = Vec::from_iter(closed.keys().copied().chain(record::opened(open)));
                 Done::LookedUp(old.look_up(&names, |it| closed.get(&it).unwrap_or(open).clone()))
             }
+            // A simulated disk gives up nothing for want of room.
+            Errand::ListMissed => Done::Missed(Vec::new()),
+            Errand::Restore(..) => Done::Restored,
+            Errand::Lend(..) => Done::Lent(Vec::new()),
             Errand::Expire => {
                 self.shared
                     .iter()

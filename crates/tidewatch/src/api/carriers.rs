@@ -59,7 +59,9 @@ impl Search {
             let Enquiry::Carried(carried) = answer else { continue };
             next.extend(carried.source);
             let (wanted, member) = (gap.clone(), member.clone());
-            let read = spawn_blocking(move || carried.read(&wanted, &member, &Crypto::new(fleet)));
+            let eras = history::flat_eras(api, &wanted).await?;
+            let read =
+                spawn_blocking(move || carried.read(&wanted, &member, &Crypto::new(fleet), &eras));
             let Some(mut items) = read.await.ok().flatten() else { continue };
             let rest = match items.pop_if(|it| matches!(it, Item::Gap(_))) {
                 // It has got no further, though it may have split the gap.

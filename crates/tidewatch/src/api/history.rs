@@ -425,8 +425,13 @@ async fn read_copies(
     let Some(author) = gap.author else {
         return Ok(Page { items: vec![Item::Gap(gap)], next: None });
     };
+    let eras = flat_eras(api, &gap).await?;
     let read = move |segments: Segments| {
-        segments.page_of_copies((author, &name(&roster, author)), &gap, (bookmark, PAGE_BYTES_MAX))
+        segments.page_of_copies(
+            (author, &name(&roster, author)),
+            (&gap, &eras),
+            (bookmark, PAGE_BYTES_MAX),
+        )
     };
     with_files(api, read).await
 }

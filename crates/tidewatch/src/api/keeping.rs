@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberId, Timestamp};
-use tidewatch_observed::{Done, Errand, Part};
+use tidewatch_observed::{Done, Errand, Missed, Parcel, Part};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -24,6 +24,8 @@ struct Runner {
     keeper: Arc<Mutex<Keeper>>,
     /// Those that the operator has been told can't be shared.
     failed: Arc<Mutex<BTreeSet<Timestamp>>>,
+    /// The parcel that a neighbour is recalling.
+    lent: Arc<Mutex<Option<Parcel>>>,
 }
 
 /// Each has a task of its own, so that a disk which hangs in one holds up no other.
@@ -31,7 +33,7 @@ pub async fn run_errands(api: Api, retention: Retention) -> Result<(), Problem> 
     let (me, telemetry) =
         (api.node.with(|node, _, _| node.me()).await?, api.node.telemetry().clone());
     let keeper = Mutex::new(Keeper::new(api.folder.room(), retention)).into();
-    let runner = Runner { api, me, keeper, failed: Arc::default() };
+    let runner = Runner { api, me, keeper, failed: Arc::default(), lent: Arc::default() };
     loop {
         let (runner, telemetry) = (runner.clone(), telemetry.clone());
         match timeout(LOOK_EVERY, telemetry.errand()).await {
@@ -74,6 +76,19 @@ impl Runner {
                 let proof = spawn_blocking(move || segments.look_up(&old));
                 Done::LookedUp(proof.await.unwrap_or_default())
             }
+            Errand::ListMissed => {
+                let room = self.api.folder.room();
+                let missed = spawn_blocking(move || segments.missed(room.for_recalls()));
+                Done::Missed(missed.await.unwrap_or_default())
+            }
+            Errand::Restore(missed, bytes) => {
+                // Both write their drafts under one name. If this fails, it is still missed.
+                let _keeper = self.keeper.lock().await;
+                let restore = move |it: Segments| it.restore(me, missed, &bytes);
+                let _ = history::with_files(&self.api, restore).await;
+                Done::Restored
+            }
+            Errand::Lend(missed, offset) => Done::Lent(self.lend(missed, offset).await),
             Errand::Expire => {
                 self.api.history.expire_soon();
                 Done::Expired
@@ -96,6 +111,18 @@ impl Runner {
         }
         let skipped = history::with_files(&self.api, move |it| it.skip(name)).await;
         Done::Failed { is_set_aside: matches!(skipped, Ok(Ok(()))) }
+    }
+
+    async fn lend(&self, missed: Missed, offset: u64) -> Vec<u8> {
+        let (mut lent, me) = (self.lent.lock().await, self.me);
+        if lent.as_ref().is_none_or(|it| it.label().content != missed.1.content) {
+            let found = history::with_files(&self.api, move |it| it.find(me, missed)).await;
+            let Ok(Some(found)) = found else { return Vec::new() };
+            *lent = Some(found);
+        }
+        let bytes = lent.as_ref().map(|it| it.lend(offset).to_vec()).unwrap_or_default();
+        lent.take_if(|it| offset.saturating_add(bytes.len() as u64) >= it.label().bytes);
+        bytes
     }
 
     /// Those that get no receipt look elsewhere.

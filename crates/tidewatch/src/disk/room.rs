@@ -3,6 +3,7 @@
 //! History is the one thing here that is both large and dispensable, so it gives way: first the
 //! fleet's, which its authors keep too, and then what of our own other nodes have flushed. So our
 //! copies of theirs may be the last. They go only for newer ones, or if the node can't run otherwise.
+//! Whatever of those two kinds goes for want of room is recalled once there is plenty.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
@@ -67,6 +68,11 @@ impl Room {
     /// What else may be written before history has to give way.
     pub fn spare(&self) -> io::Result<u64> {
         self.bytes().map(|(free, size)| free.saturating_sub(kept_free(size)))
+    }
+
+    /// What may be recalled. It leaves twice the usual room, or a small disk would drop and fetch the same in turn.
+    pub fn for_recalls(&self) -> u64 {
+        self.bytes().map_or(0, |(free, size)| free.saturating_sub(2 * kept_free(size)))
     }
 
     pub fn is_short(&self) -> bool {

@@ -7,6 +7,7 @@
 
 mod copies;
 mod index;
+mod missed;
 mod reading;
 
 use std::collections::BTreeSet;
@@ -253,7 +254,7 @@ impl Segments {
             |kind| Some((self.list(kind).iter().find(|it| !self.is_skipped(it.0))?.0, kind));
         let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < shared_before;
         let own = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared);
-        own.map_or(Ok(false), |(opened, kind)| self.remove(opened, kind).map(|()| true))
+        own.map_or(Ok(false), |(opened, kind)| self.give_up(opened, kind).map(|()| true))
     }
 
     pub(super) fn bytes(&self) -> u64 {

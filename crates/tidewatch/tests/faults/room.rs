@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
-use tidewatch::disk::{Keeper, Retention, Room, Segments};
+use tidewatch::disk::{Arrivals, Keeper, Retention, Room, Segments};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
-use tidewatch_observed::{Label, Part};
+use tidewatch_observed::{Label, Parcel, Part};
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
@@ -282,15 +282,41 @@ fn a_full_disk_gives_up_copies_only_if_that_lets_the_node_start() {
 }
 
 #[test]
-#[should_panic(expected = "no disk has it")] // Open: upkeep-3
 fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
-    let ((_fleet, author, own_room), (_other, keeper, room)) = (keeper_of(0), keeper_of(1));
-    fs::write(author.data.join("observed-history/0.own"), vec![1; 1 << 20]).unwrap();
-    Segments::at(&author.data).note_shared(Timestamp(1)).unwrap();
-    for (disk, room) in [(&author, own_room), (&keeper, room)] {
-        disk.fill("other");
-        room.reclaim();
-        fs::remove_file(disk.data.join("other")).unwrap();
+    let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
+    let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
+    let (name, me) = (own.newest().unwrap(), MemberId(0));
+    let [parcel] = &own.parcels(name, me).unwrap()[..] else { panic!("it is one parcel") };
+    let whole = |parcel: &Parcel| {
+        let mut bytes = Vec::new();
+        while let more @ [_, ..] = parcel.lend(bytes.len() as u64) {
+            bytes.extend(more);
+        }
+        bytes
+    };
+    let label = parcel.label();
+    kept.keep(&mut Arrivals::default(), me, &Part { label, offset: 0, bytes: whole(parcel) })
+        .unwrap();
+    assert!(own.note_sent(name, me, &[label], false).unwrap());
+
+    let mut pair = [(&author, &own, me), (&keeper, &kept, MemberId(1))];
+    for _ in 0..4 {
+        let [(disk, segments, member), (_, others, other)] = pair;
+        let room = Room::at(&disk.data);
+        let fills = (0..DISK_MB).take_while(|_| segments.find(member, (me, label)).is_some());
+        let fills = Vec::from_iter(fills.map(|it| it.to_string()).inspect(|it| {
+            disk.fill(it);
+            room.reclaim();
+        }));
+        assert!(segments.find(member, (me, label)).is_none(), "it was never given up");
+        assert_eq!(segments.missed(room.for_recalls()), []);
+        fills.iter().for_each(|it| fs::remove_file(disk.data.join(it)).unwrap());
+        for missed in segments.missed(room.for_recalls()) {
+            if let Some(lent) = others.find(other, missed) {
+                segments.restore(member, missed, &whole(&lent)).unwrap();
+            }
+        }
+        assert!(segments.find(member, (me, label)).is_some(), "no disk has it");
+        pair.reverse();
     }
-    assert!(author.segments("own") + keeper.segments("from-1") > 0, "no disk has it");
 }

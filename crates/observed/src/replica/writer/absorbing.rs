@@ -4,7 +4,8 @@
 //! join, so a branch that does not fit is simply left apart.
 //!
 //! So, for a while, is one whose machine may still be running. Absorbing drops the entries that later ones hide,
-//! and a twin's prove not to be the earlier only once it has named us in turn.
+//! and a twin's prove not to be the earlier only once it has named us in turn. So is a retired key's that comes
+//! late, for as long as it contests something (see `view::contested`).
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -25,6 +26,7 @@ use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, STARTS_MAX};
 use crate::update::Composer;
+use crate::view::contested::is_contested;
 use crate::view::rivals::Rivals;
 
 /// Each try reads all of both branches.
@@ -196,6 +198,7 @@ impl Writer {
         if self.tip.vector.covers_all(branch.vector())
             || branch.vector().is_full()
             || is_former && !leaves_room(&branch.contribution, true)
+            || is_former && self.contests_late(branch, store)
         {
             return;
         }
@@ -228,6 +231,18 @@ impl Writer {
             (self.turns, self.held_receipts) = Default::default();
             self.may_have_traces = true;
         }
+    }
+
+    /// One that this start found on its disk may have come late in an earlier one. But what this very folder
+    /// wrote when it had been put back to a former key is no thief's.
+    fn contests_late(&self, branch: &Snapshot, store: &Store) -> bool {
+        let start = branch.seal.place.start;
+        (self.has_caught_up || store.old_notes.met.contains(&branch.seal.content))
+            && (!self.presuming.is_own(start) || self.tip.vector.reached(start) > 0)
+            && self.base.is_some_and(|it| it.key() == self.key_id())
+            && self.tip.packed_cells().any(|(key, _)| {
+                !facts::is_hidden(key) && is_contested(&[&self.tip], &[&branch.contribution], key)
+            })
     }
 
     pub(super) fn review_facts(&mut self, store: &Store) {

@@ -46,6 +46,10 @@ impl Presuming {
         }
     }
 
+    pub fn is_own(&self, start: StartId) -> bool {
+        self.own.contains(&start)
+    }
+
     pub fn signed(&mut self, has_caught_up: bool) {
         self.unsigned.clear();
         self.is_over |= has_caught_up;

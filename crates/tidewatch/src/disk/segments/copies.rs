@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use tidewatch_fleet::{MemberId, Timestamp};
-use tidewatch_observed::history::{self, Bookmark, Page, Query};
+use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::{Label, Parcel, Part};
 
 use super::{DAY, DOUBTED, Retention, SKIPPED, Segments, THINNED, WHOLE};
@@ -22,9 +22,9 @@ const FILE_BYTES_MIN: u64 = 16 << 10;
 /// For each listing of the folder, when the disk is full.
 const FREED_BYTES_MIN: u64 = 4 << 20;
 /// The name of a member's copy that is still arriving.
-const ARRIVING: Timestamp = Timestamp(u64::MAX);
+pub(super) const ARRIVING: Timestamp = Timestamp(u64::MAX);
 /// Different segments that a member may send under one name. Each takes an old disk.
-const TWINS_MAX: u64 = 8;
+pub(super) const TWINS_MAX: u64 = 8;
 
 /// Each member's latest copy in this start, and how much of it is here.
 #[derive(Default)]
@@ -73,6 +73,7 @@ impl Segments {
         if !self.parcels(name, me)?.iter().map(Parcel::label).eq(sent.iter().copied()) {
             return Ok(false);
         }
+        self.note_member(me);
         if is_doubted { self.mark(name, DOUBTED) } else { self.remove(name, DOUBTED) }?;
         self.remove(name, SKIPPED)?;
         self.note_shared(Timestamp(name.0 + 1)).map(|()| true)
@@ -122,7 +123,7 @@ impl Segments {
 
     /// An author on an old disk closes a segment a second time, without what it has lost. The first
     /// copy may be all that is left of that, so only more of the same takes a copy's place.
-    fn put_copy(
+    pub(super) fn put_copy(
         &self,
         name: Timestamp,
         kind: &str,
@@ -143,13 +144,13 @@ impl Segments {
     pub fn page_of_copies(
         &self,
         (author, name): (MemberId, &str),
-        query: &Query,
+        (query, eras): (&Query, &Eras),
         limits: (Option<Bookmark>, usize),
     ) -> Page {
         let mut names = self.names(&[&kind(author)]);
         names.pop_if(|last| *last == ARRIVING);
         let read = |name| Log::read(&self.path(name, &kind(author))).unwrap_or_default();
-        history::page_of_copies(name, query, limits, &names, read)
+        history::page_of_copies((name, eras), query, limits, &names, read)
     }
 
     /// The node is itself the one sure keeper of a doubted segment. So it keeps that for as long as an
@@ -225,7 +226,7 @@ impl Segments {
         while freed < FREED_BYTES_MIN
             && let Some((kind, (name, size))) = copies.take_next_to_go()
         {
-            self.remove(name, &kind)?;
+            self.give_up(name, &kind)?;
             freed += size;
         }
         Ok(freed > 0)
@@ -257,9 +258,13 @@ impl Copies {
 }
 
 pub(super) fn is_copy(kind: &str) -> bool {
-    kind.strip_prefix(FROM).is_some_and(|member| member.parse::<u16>().is_ok())
+    author_of(kind).is_some()
 }
 
-fn kind(author: MemberId) -> String {
+pub(super) fn author_of(kind: &str) -> Option<MemberId> {
+    kind.strip_prefix(FROM)?.parse().ok().map(MemberId)
+}
+
+pub(super) fn kind(author: MemberId) -> String {
     format!("{FROM}{}", author.0)
 }

@@ -299,7 +299,9 @@ fn amounts_in_copies(keeper: &Segments) -> Vec<i64> {
         is_prefix: false,
         begun: Vec::new(),
     };
-    let page = |bookmark| keeper.page_of_copies((ME, "p001"), &query, (bookmark, usize::MAX));
+    let page = |bookmark| {
+        keeper.page_of_copies((ME, "p001"), (&query, &Default::default()), (bookmark, usize::MAX))
+    };
     let pages =
         std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
     let amount = |item| match item {
