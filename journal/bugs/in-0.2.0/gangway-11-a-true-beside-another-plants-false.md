@@ -8,6 +8,6 @@
 
 **Cause.** `Watches::judged` marks the plant's `false` as answered by any granted word, though its bridge still reports `not_isolated_s`. That bridge looks at the node only twice a second.
 
-**Open.**
+**Fix.** As [gangway-3](gangway-3-a-second-plant-that-died-first.md): a plant whose last word is `false` breaks its link under another plant's word. A word by hand still answers a `false` that came before it, until the plant's next, since its operator names that retraction.
 
 **Test.** `gangway_cases.one_plants_true_beside_anothers_false`.

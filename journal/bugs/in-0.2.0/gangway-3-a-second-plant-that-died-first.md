@@ -8,6 +8,6 @@
 
 **Cause.** `Watch::said_by_plant` gives a bridge that does not hear its plant the link `Deaf`, as a word by hand does. That link vouches for as long as the bridge reports.
 
-**Open.**
+**Fix.** A plant's word carries another bridge's link only while that one hears its plant, or as a word by hand left it. So beside a dead second plant each lockout takes a word by hand. `no_plant_answers_for_another_that_is_unheard_or_says_not_isolated` has the relatives.
 
 **Test.** `gangway_cases.second_plant_is_dead_before_the_word`.

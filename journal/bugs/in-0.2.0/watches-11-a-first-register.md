@@ -7,4 +7,6 @@ gives it to p001 makes it safe, with no word. In this story 0.2.0 never says `un
 
 **Cause.** Claims end with the register, and `Duty::of` asks only the member that gave the word.
 
-**Open.** Shown by `watches_cases.first_register_hides_a_dead_bridge`.
+**Fix.** A lockout rests on the register's platform as well as on the member that gave its word. That holds under rules 6 too.
+
+**Test.** `watches_cases.first_register_hides_a_dead_bridge`.

@@ -71,6 +71,8 @@ pub(super) struct Hearing {
     pub connection: Option<u32>,
     pub isolated: Option<Hash>,
     pub quiet: Duration,
+    /// Its plant's last word is "not isolated".
+    pub objects: bool,
 }
 
 /// The last report of each, with its turbines in the order of their names.
@@ -146,8 +148,9 @@ impl Bridges {
     /// None if that listener is silent.
     pub fn hearing(&self, now: Duration, listener: &Listener) -> Option<Hearing> {
         let report = self.0.get(&listener.bridge).filter(|report| report.counts(now))?;
-        let &Listened { connection, isolated, quiet, .. } = report.of(&listener.turbine)?;
+        let &Listened { connection, isolated, quiet, not_isolated, .. } =
+            report.of(&listener.turbine)?;
         let quiet = quiet.saturating_add(now.saturating_sub(report.made_after));
-        Some(Hearing { connection, isolated, quiet })
+        Some(Hearing { connection, isolated, quiet, objects: not_isolated.is_some() })
     }
 }

@@ -4,7 +4,7 @@
 //! connection. It holds only while every link is borne out by a present report. It has two parts:
 //!
 //! - The *word* is for one lockout. Nothing tells which bridge would contradict it, so it rests on all,
-//!   deaf ones too. A plant's fresh `true` answers their gaps, but not their silence.
+//!   deaf ones too. A plant's fresh `true` answers their gaps, but neither their silence nor their plants' `false`.
 //! - The *lasting* links are for lockouts that need no word. A gap in any of them ends that, until the
 //!   plant says "isolated" through that bridge. Only a word by hand retires a bridge that has gone.
 
@@ -200,12 +200,17 @@ impl Watch {
         next.lasting.retain(|it, _| {
             it.bridge != listener.bridge || it.turbine != ANY_TURBINE && reports(it).is_some()
         });
+        let objects = |it: &Listener| reports(it).is_some_and(|it| it.objects);
+        next.lasting.iter_mut().filter(|it| objects(it.0)).for_each(|it| *it.1 = Link::Broken);
         next.lasting.extend([link.clone()]);
-        let afresh = |it: &Listener| match reports(it).and_then(Hearing::heard_through) {
+        let afresh = |it: &Listener| match reports(it)
+            .filter(|it| !it.objects)
+            .and_then(Hearing::heard_through)
+        {
             Some(connection) => Link::Through(connection),
             None => {
                 let word = self.word.as_ref().filter(|word| word.lockout == lockout);
-                word.and_then(|word| word.links.get(it).copied()).unwrap_or(Link::Deaf)
+                word.and_then(|word| word.links.get(it).copied()).unwrap_or(Link::Broken)
             }
         };
         let links = next.listeners().map(|it| (it.clone(), afresh(it))).chain([link]).collect();

@@ -1,6 +1,7 @@
 //! The words of isolation in a sign: which this node lists, and what it makes of others'.
 //!
-//! A lockout that rests on a platform is unknown unless that platform is heard to stand by it. A proving
+//! A lockout that rests on a platform is unknown unless that platform is heard to stand by it, and so is
+//! the member that gave its word, if that was another. A proving
 //! rests on nobody, but the turbine's own platform can contradict it. No other can, or one liar could
 //! void them all.
 //!
@@ -52,7 +53,10 @@ impl Presence {
         let duties = self.duties.of(world.me);
         let duties = duties.map(|(id, it)| (id.into(), Some(id), &it.turbine, Some(it.has_a_word)));
         let listed = self.duties.listed.iter().filter(|(_, it)| it.0 == world.me);
-        let listed = listed.map(|(&id, (_, turbine))| (id.into(), Some(id), turbine, None));
+        let listed = listed.map(|(&id, (_, turbine))| {
+            let by_another = self.duties.words.get(&id).filter(|it| it.platform != world.me);
+            (id.into(), Some(id), turbine, by_another.map(|_| false))
+        });
 
         // A member that is out can take nothing back, so it stands by nothing.
         let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
@@ -115,10 +119,10 @@ impl Presence {
         let said = |member, tag| (member, self.said(world, member, tag));
         let platform = Duty::of(world.ledger, lockout).map(|it| it.platform);
         let mut all = Vec::from_iter(platform.map(|it| said(it, lockout.id.into())));
-        if lockout.proved_dead.is_some() {
-            let own = platform_of(world.ledger, &lockout.turbine);
-            all.extend(own.map(|it| said(it, lockout.id.into())).filter(|it| it.1 == RETRACTING));
-        }
+        let own = platform_of(world.ledger, &lockout.turbine).filter(|&it| Some(it) != platform);
+        all.extend(own.map(|it| said(it, lockout.id.into())).filter(|it| {
+            platform.is_some() || lockout.proved_dead.is_some() && it.1 == RETRACTING
+        }));
         let may_be_claimed = !self.signs.claims.is_empty() || !self.words.is_empty();
         if may_be_claimed && world.ledger.register().is_none() && rests_on_a_platform(lockout) {
             let tag = Tag::of_turbine(&lockout.turbine);

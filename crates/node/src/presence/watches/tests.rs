@@ -411,3 +411,23 @@ fn nor_does_a_flood_of_bridges() {
     assert!(platform.doubt().is_some());
     assert_eq!(platform.doubt_of_next("T042"), BRIDGE_SILENT);
 }
+
+#[test]
+fn no_plant_answers_for_another_that_is_unheard_or_says_not_isolated() {
+    let heard = || line("T042", Some(8));
+    let others = [
+        line("T042", None),
+        Listened { quiet: at(35), ..heard() },
+        Listened { not_isolated: Some(at(1)), ..heard() },
+    ];
+    for other in others {
+        let mut platform = Platform::new();
+        platform.report("other", [other]);
+        platform.report("b", [confirming(7, LOCKOUT)]);
+        platform.say(Some(7));
+        assert_eq!(platform.doubt(), PLANT_SILENT);
+        assert_eq!(platform.doubt_of_next("T042"), PLANT_SILENT);
+        platform.report("other", [heard()]);
+        assert_eq!(platform.doubt(), None);
+    }
+}
