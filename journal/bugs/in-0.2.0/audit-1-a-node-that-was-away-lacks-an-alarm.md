@@ -8,6 +8,6 @@
 
 **Cause.** `follow` in `api/unheeded.rs` sets `is_read` for good once it has read what the archive holds. It does not ask whether the archive lacks a part of the last twelve hours.
 
-**Open.**
+**Fix.** The reader says up to which position it has missed nothing. An answer waits up to 2 s for that to reach the ledger's, and is otherwise not `current`.
 
 **Test.** `audit_cases.node_that_was_away_lacks_an_unheeded_alarm`.

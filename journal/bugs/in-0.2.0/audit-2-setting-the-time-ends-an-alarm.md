@@ -8,6 +8,6 @@
 
 **Cause.** Its age goes by agreed time, and the step forward counts as time that has passed.
 
-**Open.**
+**Fix.** A node counts what is left of the 12 hours by its uptime. As it starts, it moves each entry's date by the settings of the time that followed it.
 
 **Test.** `audit_cases.setting_the_time_ends_an_unheeded_alarm`.

@@ -8,6 +8,6 @@
 
 **Cause.** `Repeat::Speaker` in `api/unheeded.rs` takes any later NOT isolated by that token at that node for the correction.
 
-**Open.**
+**Fix.** Only a NOT isolated that bars the same turbine ends the alarm. One under a name or an id that means no turbine now stands for its whole 12 hours, even if its speaker has found the right name.
 
 **Test.** `audit_cases.word_for_another_turbine_ends_an_unheeded_alarm`.

@@ -8,6 +8,6 @@
 
 **Cause.** `MISSES_MAX` in `api/unheeded.rs` keeps each member's last sixteen, and each repeat takes a place. The table of alarms states no such limit.
 
-**Open.**
+**Fix.** Repeats of one word by one speaker take one place. A member's people have 32 places, and its plants 32 others. Past that the latest alarm says that there are more, and only its time ends it.
 
 **Test.** `audit_cases.repeats_push_out_an_unheeded_alarm`.

@@ -8,6 +8,6 @@
 
 **Cause.** A cut-off node sends every stranger's `false`, and the order refuses each. `api/unheeded.rs` keeps only a member's last 16, whether a plant's or a person's.
 
-**Open.**
+**Fix.** Repeats of one word by one speaker take one place. A member's people have 32 places, and its plants 32 others. Past that the latest alarm says that there are more, and only its time ends it.
 
 **Test.** `gangway_cases.other_platforms_plants_push_out_a_persons_unheeded`.

@@ -8,6 +8,6 @@
 
 **Cause.** `check.js` works out its verdict once, and words it relative to the present.
 
-**Open.**
+**Fix.** It judges the permit again every second.
 
 **Test.** `gangway_cases.checker_that_is_left_open_keeps_a_permit_young`.

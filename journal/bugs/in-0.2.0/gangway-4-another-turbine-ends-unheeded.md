@@ -8,6 +8,6 @@
 
 **Cause.** `Miss::ended_by` in `api/unheeded.rs` takes any person's later retraction by that token for a corrected name, whoever signed it.
 
-**Open.**
+**Fix.** Only a NOT isolated that bars the same turbine ends the alarm. One under a name or an id that means no turbine now stands for its whole 12 hours, even if its speaker has found the right name.
 
 **Test.** `gangway_cases.word_on_another_turbine_ends_unheeded`.

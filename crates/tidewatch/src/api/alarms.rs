@@ -90,14 +90,18 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
-    let unheeded = api.unheeded.borrow().clone();
-    api.read(Tense::Past, staleness, move |node, status, now| {
-        let is_live = status.state == tidewatch_node::State::Live;
-        let current = is_live && unheeded.is_read && !is_unsure(node, now);
+    let read = api.read(Tense::Past, staleness, |node, status, _| {
+        Ok((status.state == tidewatch_node::State::Live, status.as_of, node.ledger().position()))
+    });
+    let (was_live, as_of, position) = read.await?;
+    let unheeded =
+        if was_live { api.unheeded.up_to(position).await } else { api.unheeded.latest() };
+    let answer = api.node.with(move |node, now, _| {
+        let is_whole = was_live && unheeded.position >= Some(position);
         let alarms = standing(node, now, &unheeded);
-        Ok(Json(Alarms { current, as_of: status.as_of.into(), alarms }))
-    })
-    .await
+        Alarms { current: is_whole && !is_unsure(node, now), as_of: as_of.into(), alarms }
+    });
+    Ok(Json(answer.await?))
 }
 
 /// Whether it is too soon after a start, a pause or a cut to tell who is silent.

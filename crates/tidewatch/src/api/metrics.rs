@@ -59,7 +59,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
-    let unheeded = api.unheeded.borrow().clone();
+    let unheeded = api.unheeded.latest();
     scrape.gauge("rules", "The rules that the fleet judges by", vitals.rules.into());
     let alarms = api.node.with(move |node, now, _| {
         let standing = alarms::standing(node, now, &unheeded);

@@ -113,7 +113,7 @@ pub struct Api {
     drafts: Arc<drafts::Drafts>,
     late: Arc<late::Notes>,
     traffic: tokio::sync::watch::Sender<Traffic>,
-    unheeded: tokio::sync::watch::Sender<unheeded::Unheeded>,
+    unheeded: Arc<unheeded::Follower>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
 }

@@ -14,19 +14,29 @@ const BOARD_WITHIN_MS = 5 * 60_000;
 /** Of a photograph's longer side, in pixels. A smaller copy has less of a screen's moiré. */
 const SIZES = [2400, 1600, 1100];
 
+/** The permit whose verdict is shown. That turns on its age. */
+let shown = null;
+
 function tell(kind, word, ...lines) {
-  byId("outcome").replaceChildren(element(`p.${kind}`, badge(kind, word), ...lines.map((line) => element("span", line))));
-  byId("outcome").scrollIntoView({ block: "nearest" });
+  const verdict = element(`p.${kind}`, badge(kind, word), ...lines.map((line) => element("span", line)));
+  if (verdict.textContent !== byId("outcome").textContent) byId("outcome").replaceChildren(verdict);
+  if (!shown) byId("outcome").scrollIntoView({ block: "nearest" });
+}
+
+function judge(permit) {
+  const age = Date.now() - permit.time;
+  const granted = `The fleet granted this ${span(age)} ago`;
+  const heading = age > BOARD_WITHIN_MS ? ["refused", "Too old to board on", `${granted}. Only a live node can say more.`] : ["warning", granted];
+  const rest = permit.hasOtherText ? ["The text around the code was NOT checked. Go only by what is shown here."] : [];
+  tell(...heading, CHECKED, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
 }
 
 function check(code) {
+  shown = null;
   try {
     const permit = verifyPermit(code, keptRosters());
-    const age = Date.now() - permit.time;
-    const granted = `The fleet granted this ${span(age)} ago`;
-    const heading = age > BOARD_WITHIN_MS ? ["refused", "Too old to board on", `${granted}. Only a live node can say more.`] : ["warning", granted];
-    const rest = permit.hasOtherText ? ["The text around the code was NOT checked. Go only by what is shown here."] : [];
-    tell(...heading, CHECKED, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
+    judge(permit);
+    shown = permit;
   } catch (error) {
     if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
     else tell("refused", "The permit does NOT hold", error.message);
@@ -50,7 +60,11 @@ async function scan(file) {
 }
 
 // An earlier permit's verdict must not stand beside a new one's code.
-byId("checker").oninput = () => byId("outcome").replaceChildren();
+byId("checker").oninput = () => {
+  shown = null;
+  byId("outcome").replaceChildren();
+};
+setInterval(() => shown && judge(shown), 1000);
 byId("checker").onsubmit = (event) => {
   event.preventDefault();
   check(byId("code").value);
@@ -58,6 +72,7 @@ byId("checker").onsubmit = (event) => {
 byId("photo").onchange = async () => {
   const code = await scan(byId("photo").files[0]).catch(() => null);
   byId("checker").reset();
+  shown = null;
   if (code) check((byId("code").value = code));
   else tell("warning", "Not read", "No QR code was found. Fill the picture with it, square on, and try again.");
 };
