@@ -236,6 +236,9 @@ impl Node {
         if !has_gone {
             self.pool.insert(now.uptime, Verified::Proposal(proposal.clone()), true);
             self.pool.heed_withdrawal(&proposal, &self.agreement.ledger);
+            if self.may_be_only_here(now, &proposal) {
+                self.pool.urge(proposal.origin());
+            }
         }
     }
 

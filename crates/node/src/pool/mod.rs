@@ -71,6 +71,8 @@ pub(crate) struct Pool {
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
     retractions: BTreeSet<Origin>,
+    /// Those of them that the quick ways are known to have missed.
+    urgent: BTreeSet<Origin>,
     /// Those of them that came in when their author had no other room.
     placed: BTreeSet<Origin>,
     /// The proposals that have come since they were last asked for.
@@ -245,9 +247,18 @@ impl Pool {
     }
 
     pub fn overdue_retractions(&self, now: Duration) -> impl Iterator<Item = &Arc<Proposal>> {
-        let overdue =
-            self.retractions.iter().filter(move |&&it| self.is_overdue_retraction(now, it));
-        overdue.filter_map(|&it| self.proposal(it))
+        let is_due =
+            move |it: &&Origin| self.urgent.contains(it) || self.is_overdue_retraction(now, **it);
+        self.retractions.iter().filter(is_due).filter_map(|&it| self.proposal(it))
+    }
+
+    pub fn urged(&self) -> usize {
+        self.urgent.len()
+    }
+
+    /// If it is a retraction, it is handed on without waiting to be overdue.
+    pub fn urge(&mut self, origin: Origin) {
+        self.urgent.extend(self.retractions.get(&origin));
     }
 
     fn note_arrival(&mut self, proposal: &Arc<Proposal>) {
@@ -334,6 +345,7 @@ impl Pool {
         let (origin, note) = (proposal.origin(), Verified::Proposal(proposal.clone()));
         self.remove(note.id());
         self.note_arrival(&proposal);
+        self.urge(origin);
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
@@ -477,6 +489,7 @@ impl Pool {
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
                 self.retractions.remove(&origin);
+                self.urgent.remove(&origin);
                 self.placed.remove(&origin);
                 if self.mentions.get(&Mention::of(origin)) == Some(&origin) {
                     self.mentions.remove(&Mention::of(origin));

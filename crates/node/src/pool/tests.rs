@@ -82,7 +82,7 @@ fn an_author_with_no_share_has_a_few_places_for_retractions_which_turn_over() {
     }
     assert!(!pool.has_place_for(origin(9)));
     let overdue = [now, RETRACTION_OVERDUE].map(|at| pool.overdue_retractions(at).count());
-    assert_eq!(overdue, [0, RETRACTION_PLACES]);
+    assert_eq!(overdue, [RETRACTION_PLACES; 2]);
     pool.remove_proposals(|it| it.origin() == origin(0));
     assert!(pool.has_place_for(origin(9)));
 }

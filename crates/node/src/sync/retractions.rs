@@ -4,11 +4,14 @@
 //! that is behind. Any of those may be the only way out. So every holder hands each overdue retraction,
 //! whole, to *every* neighbour in turn. It goes by the retraction's age alone, since a node in the
 //! middle may feel healthy. Nothing is sent while none is overdue, and little however many are.
+//!
+//! One that comes as backlog, or was said at a node that is not live, is overdue at once. The first few go
+//! together, and a new link's without delay, so they are there before this node is seen to be back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, codec};
+use tidewatch_fleet::{MemberId, MemberSet, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Retracted};
 
 use super::Context;
@@ -19,6 +22,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// 8 kbit/s in all, which is some five retractions a second. A lean node takes a quarter of that.
 const WAIT_PER_BYTE: Duration = Duration::from_millis(1);
 const LEAN_SLOWER: u32 = 4;
+const BURST: Duration = Duration::from_secs(2);
 /// 1 kbit/s to each neighbour, whose link may be thin, and which has other neighbours.
 const LINK_WAIT_PER_BYTE: Duration = Duration::from_millis(8);
 /// A neighbour may have lacked the room or the roster. The wait doubles, since a cut may last for days.
@@ -31,6 +35,9 @@ const PER_AUTHOR_MAX: usize = 32;
 pub(super) struct Retractions {
     links: BTreeMap<MemberId, Link>,
     due: Duration,
+    spent_until: Duration,
+    /// The neighbours at the last look, and how many retractions had been urged.
+    seen: (MemberSet, usize),
 }
 
 #[derive(Default)]
@@ -47,16 +54,17 @@ impl Retractions {
 
     pub fn tick(&mut self, context: &Context, post: &mut Post) {
         let (now, pool) = (post.now.uptime, context.pool);
-        if now < self.due {
+        let seen = (post.informed.clone(), pool.urged());
+        if now < self.due && seen == self.seen || now + BURST < self.spent_until {
             return;
         }
-        self.due = now + LOOK_EVERY;
+        (self.due, self.seen) = (now + LOOK_EVERY, seen);
         let overdue = in_turns(now, context);
         if overdue.is_empty() {
             return self.links.clear();
         }
         // Whoever has waited longest is first, and a guest before the rest, which have had offers.
-        let mut peers = Vec::from_iter(context.those(|it| post.informed.contains(it.peer)).iter());
+        let mut peers = Vec::from_iter(post.informed.iter());
         peers.sort_by_cached_key(|&peer| {
             (self.links.entry(peer).or_default().free_at, context.listeners.contains(peer))
         });
@@ -74,8 +82,12 @@ impl Retractions {
             *times += 1;
             let bytes = codec::encoded_len(next) as u32;
             *free_at = now + LINK_WAIT_PER_BYTE * bytes;
-            self.due = now + WAIT_PER_BYTE * bytes * if context.is_lean { LEAN_SLOWER } else { 1 };
-            return post.send(peer, Lane::Control, &Message::Backlog(next.into()));
+            let wait = WAIT_PER_BYTE * bytes * if context.is_lean { LEAN_SLOWER } else { 1 };
+            self.spent_until = self.spent_until.max(now) + wait;
+            post.send(peer, Lane::Control, &Message::Backlog(next.into()));
+            if now + BURST < self.spent_until {
+                return;
+            }
         }
     }
 }

@@ -21,7 +21,11 @@ struct Site {
 
 impl Site {
     fn at_work(seed: u64) -> Result<Site, Violation> {
-        let layout = Layout { register: Some(8), ..Layout::new(4, Profile::GEO) };
+        Site::on(Profile::GEO, seed)
+    }
+
+    fn on(links: Profile, seed: u64) -> Result<Site, Violation> {
+        let layout = Layout { register: Some(8), ..Layout::new(4, links) };
         let mut site = Site { fleet: Fleet::started(layout, seed), lockout: Hash::ZERO };
         site.settle()?;
         site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
@@ -524,5 +528,29 @@ fn a_held_retraction_stands_for_no_other_tokens() -> Outcome {
     site.fleet.heal();
     site.settle()?;
     assert_eq!(verdict(&site.fleet, 1, operators), Some(Ok(())));
+    Ok(())
+}
+
+/// The others still hold the sign that the platform gave before the cut.
+#[test]
+fn a_retraction_is_everywhere_by_the_time_that_its_restarted_platform_is_live() -> Outcome {
+    for seed in 0..12 {
+        let mut site = Site::on(Profile::LAN, seed)?;
+        site.isolate(None).unwrap();
+        site.await_sign()?;
+        site.fleet.run(seconds(5))?;
+        site.cut();
+        site.retract()?;
+        site.restart(None);
+        site.fleet.run(seconds(seed) / 8)?;
+        assert!(site.is_safe_at(1), "seed {seed}");
+        site.fleet.heal();
+        let deadline = site.fleet.now() + PROMISED;
+        while status(&site.fleet, PLATFORM).state != State::Live {
+            assert!(site.fleet.now() < deadline, "seed {seed}");
+            site.fleet.step()?;
+        }
+        assert!(!(1..4).any(|host| site.is_safe_at(host)), "seed {seed}");
+    }
     Ok(())
 }
