@@ -128,8 +128,13 @@ def assert_one_order(fleet, names, then):
         assert fleet.get(name, f"/v1/decisions/{id}")["status"] == status, f"{id} should be {status}"
 
     def the_order():
-        first, *rest = (fleet.get(name, "/v1/order?after=0&limit=1000")["entries"] for name in names)
-        return all(order == first for order in rest) and first
+        by_release = {}
+        for name in names:
+            order = fleet.get(name, "/v1/order?after=0&limit=1000")["entries"]
+            if by_release.setdefault(fleet.running[name].args[-4], order) != order:
+                return None
+        oldest, *later = sorted(by_release.values(), key=lambda it: len(str(it)))
+        return not any(list(differences(order, oldest)) for order in later) and oldest
 
     order = until("one order", the_order)
     assert_same("the order", order[: len(then["order"])], then["order"])

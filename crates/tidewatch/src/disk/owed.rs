@@ -20,7 +20,7 @@ impl Owed {
     }
 
     pub fn read(&self) -> Result<Vec<Proposal>> {
-        match self.0.exists() {
+        match self.0.try_exists()? {
             true => files::read_json(&self.0, "a list of retractions"),
             false => Ok(Vec::new()),
         }

@@ -166,7 +166,8 @@ impl Cell {
             Cell::Word => text.to_lowercase(),
             Cell::Degrees => {
                 let plain = text.replace(',', ".").replace('\u{2212}', "-");
-                ensure!(plain.parse::<f64>().is_ok(), "{text:?} is not in degrees, such as 54.18");
+                let is_a_number = plain.parse().is_ok_and(f64::is_finite);
+                ensure!(is_a_number, "{text:?} is not in degrees, such as 54.18");
                 plain
             }
             Cell::YesOrNo => match text.to_lowercase().as_str() {
