@@ -5,6 +5,7 @@
 //! promises. All chance comes from one seed, so a run replays exactly, on any number of threads.
 //!
 //! A [`Trial`] draws a fleet and its faults from a seed, heals them, and then demands progress.
+//! An [`Unhealed`] fleet must make progress over whatever links it is left with.
 //! The [`adversary`] searches for the lies and the timing that would break a promise.
 //! The stories of [`boarding`] hold every "safe" to what plants and people truly said.
 
@@ -53,7 +54,7 @@ pub use stewards::Stewards;
 pub use tidewatch_mesh::PACKET_OVERHEAD_BYTES;
 pub use tidewatch_weather::{Traffic, Weather};
 pub use tidewatch_workload::Mix;
-pub use trial::Trial;
+pub use trial::{Blow, Trial, Unhealed};
 pub use troubles::{Trouble, Troubles};
 
 /// Reconnected, a node reaches the final order within this long.

@@ -54,6 +54,8 @@ pub struct Paths {
     /// The operator says that the members on its LANs use its first uplink too. It keeps a modem of
     /// its own all the same, since hosts run apart.
     pub is_shared: bool,
+    /// The operator says that the bytes of its first uplink are dear.
+    pub is_metered: bool,
     /// Its node must be started anew to use it.
     pub second_uplink: Option<Modem>,
     /// Those that mDNS would show.
@@ -74,6 +76,7 @@ impl Paths {
             is_dish_dead: false,
             lans: BTreeSet::new(),
             is_shared: false,
+            is_metered: false,
             second_uplink: None,
             nearby: Vec::new(),
             host,
@@ -110,9 +113,11 @@ impl Paths {
         let is_plain = self.moves == 0 && !self.is_shared && self.second_uplink.is_none();
         let uplink =
             |local, is_shared| Uplink { local: vec![local], is_shared, ..Uplink::default() };
-        (!is_plain || !self.nearby.is_empty()).then(|| {
+        (!is_plain || self.is_metered || !self.nearby.is_empty()).then(|| {
             let second = self.second_uplink.iter().map(|_| address(SECOND, 0, self.host));
-            let uplinks = [uplink(self.local, self.is_shared)].into_iter();
+            let uplinks =
+                [Uplink { is_metered: self.is_metered, ..uplink(self.local, self.is_shared) }]
+                    .into_iter();
             let uplinks = uplinks.chain(second.map(|it| uplink(it, false))).collect();
             [Notice::Uplinks(uplinks), Notice::Nearby(self.nearby.clone())]
         })

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rayon::prelude::*;
 use tidewatch_liars::Character;
-use tidewatch_sim::Trial;
+use tidewatch_sim::{Fleet, Trial, Unhealed, Violation};
 
 /// Runs fleets under faults drawn from seeds. RAYON_NUM_THREADS limits the cores used.
 #[derive(Parser)]
@@ -32,12 +32,16 @@ struct Options {
     /// Add plants and bridges that come and go, and draw longer faults.
     #[arg(long)]
     isolations: bool,
+    /// Leave each fleet a chain, a star or a tree, and never heal it.
+    #[arg(long, conflicts_with_all = ["liars", "glitches", "fingerprints", "isolations"])]
+    unhealed: bool,
 }
 
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Options { seed, count, liars, glitches, fingerprints, isolations } = Options::parse();
+    let Options { seed, count, liars, glitches, fingerprints, isolations, unhealed } =
+        Options::parse();
     let liars = match &liars {
         Some(named) if named.is_empty() => Character::all(),
         named => named.as_deref().unwrap_or_default(),
@@ -57,7 +61,13 @@ fn main() -> ExitCode {
     let seeds = (seed..seed + count).par_bridge();
     let mut passed: Vec<(Duration, u64)> = seeds
         .filter_map(|seed| {
-            Some((catch_unwind(|| run(seed, || draw(seed), count == 1, fingerprints)).ok()??, seed))
+            SEED.set(seed);
+            let run = || match unhealed {
+                true => run_unhealed(seed, count == 1),
+                false => run(seed, draw(seed), count == 1, fingerprints),
+            };
+            let outcome = catch_unwind(run).ok()?;
+            Some((outcome.inspect_err(|it| println!("seed {seed}: {it}")).ok()?, seed))
         })
         .collect();
     passed.sort_unstable();
@@ -71,16 +81,27 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(passed.len() as u64 != count))
 }
 
-fn run(seed: u64, draw: impl Fn() -> Trial, tell: bool, fingerprint: bool) -> Option<Duration> {
-    SEED.set(seed);
-    let mut trial = draw();
+fn tell_story(story: &str, fleet: &Fleet) {
+    print!("{story}");
+    let now = fleet.now();
+    for host in &fleet.hosts {
+        println!("{:7.2} s  host {}: {:?}", now.as_secs_f64(), host.index, host.status(now));
+    }
+}
+
+fn run_unhealed(seed: u64, tell: bool) -> Result<Duration, Violation> {
+    let mut trial = Unhealed::draw(seed);
     let outcome = trial.run();
     if tell {
-        print!("{}", trial.story());
-        let now = trial.fleet.now();
-        for host in &trial.fleet.hosts {
-            println!("{:7.2} s  host {}: {:?}", now.as_secs_f64(), host.index, host.status(now));
-        }
+        tell_story(&trial.story(), &trial.fleet);
+    }
+    outcome
+}
+
+fn run(seed: u64, mut trial: Trial, tell: bool, fingerprint: bool) -> Result<Duration, Violation> {
+    let outcome = trial.run();
+    if tell {
+        tell_story(&trial.story(), &trial.fleet);
     }
     if fingerprint {
         let hosts = trial.fleet.hosts.iter().map(|host| host.fingerprint.finish());
@@ -89,5 +110,5 @@ fn run(seed: u64, draw: impl Fn() -> Trial, tell: bool, fingerprint: bool) -> Op
     if trial.was_outrun {
         println!("seed {seed}: outrun by a liar, but kept up with it");
     }
-    outcome.inspect_err(|violation| println!("seed {seed}: {violation}")).ok()
+    outcome
 }

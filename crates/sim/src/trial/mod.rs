@@ -9,6 +9,7 @@ mod chase;
 mod examination;
 mod faults;
 mod paths;
+mod unhealed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tidewatch_liars::Character;
 use self::chase::Chase;
 pub(crate) use self::examination::examine;
 use self::faults::{FAULTS, Fault, GATEWAY_CORES, Remedy};
+pub use self::unhealed::{Blow, Unhealed};
 use crate::tally::Tally;
 use crate::{
     Backup, Crews, Fleet, Host, Isolations, Layout, PROMISED, Profile, Readers, Stewards,
@@ -183,9 +185,7 @@ impl Trial {
 
     /// What was done to the fleet, and what its nodes made of it.
     pub fn story(&self) -> String {
-        let mut lines: Vec<_> = self.fleet.audit().changes().iter().chain(&self.deeds).collect();
-        lines.sort_by_key(|(at, _)| *at);
-        lines.iter().map(|(at, what)| format!("{:7.2} s  {what}\n", at.as_secs_f64())).collect()
+        story_of(&self.fleet, &self.deeds)
     }
 
     fn settle(&mut self, dark: &BTreeSet<usize>) -> Result<Duration, Violation> {
@@ -289,6 +289,12 @@ impl Trial {
     fn tell(&mut self, what: String) {
         self.deeds.push((self.fleet.now(), what));
     }
+}
+
+fn story_of(fleet: &Fleet, deeds: &[(Duration, String)]) -> String {
+    let mut lines: Vec<_> = fleet.audit().changes().iter().chain(deeds).collect();
+    lines.sort_by_key(|(at, _)| *at);
+    lines.iter().map(|(at, what)| format!("{:7.2} s  {what}\n", at.as_secs_f64())).collect()
 }
 
 /// Mostly small, where a seed is cheap and one member more or less decides a quorum.
