@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial};
 use tidewatch_node::archive::{Excerpt, Packed, Stretch};
 use tidewatch_node::sync::{Answer, BOOTSTRAP, Want};
-use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Solo};
+use tidewatch_node::wire::{Beats, Exhibit, Mark, Marker, Message, Note, Plea, Solo, Unrouted};
 use tidewatch_node::{Effect, Input, Payload, Recovered};
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::delta::Delta;
@@ -160,9 +160,21 @@ fn questions() -> Vec<u8> {
     [vec![0], join(&[MemberId(0), MemberId(1), LIAR].map(ask))].concat()
 }
 
+/// The rehearsal is linked all to all, and sends none of these.
+fn unrouted() -> Vec<u8> {
+    let mark = Mark { author: LIAR, is_remote: true, is_routine: false, marker: Marker([7; 12]) };
+    let (height, signature) = (Default::default(), tidewatch_fleet::Signature([0; 64]));
+    let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
+    let mut passed = tidewatch_node::Events::at(height);
+    (passed.sums, passed.beats) = (vec![liars_sum(&beat)], vec![beat]);
+    let pleas = Unrouted::Pleas(vec![Plea { mark, height, signature }]);
+    let all = [Unrouted::Unfed, Unrouted::Passed(passed), pleas];
+    [vec![0], join(&all.map(|it| codec::encode(&Message::Unrouted(it))))].concat()
+}
+
 pub fn seeds() -> Vec<Vec<u8>> {
     let rehearsal = &*REHEARSAL;
-    let mut seeds = [offers(), vec![questions()]].concat();
+    let mut seeds = [offers(), vec![questions(), unrouted()]].concat();
     for talk in rehearsal.talks.values().flat_map(|talk| talk.chunks(MESSAGES_MAX / 2)) {
         let as_liar: Vec<_> = talk.iter().flat_map(|bytes| as_the_liars(bytes)).collect();
         for (disk, talk) in [(0, talk), (1, talk), (0, &as_liar), (1, &as_liar)] {

@@ -1,9 +1,13 @@
 //! What each neighbour has said of its progress. It only steers whom we ask for what.
+//!
+//! A node that takes the fleet to be ahead holds back its beats. So while it is current, neighbours
+//! have a say in that by their weight. And one has none once it is known for a *bluffer*: it claimed
+//! a round that, as the node has proved since, nobody had reached by then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Roster, Weight};
 use tidewatch_mesh::{Mesh, ROUND_TRIP_GUESS};
 
 use crate::Lane;
@@ -23,11 +27,17 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(4);
 
 const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
 
+const BLUFFER_FOR: Duration = Duration::from_secs(3600);
+/// Of each neighbour: as many as it sends while a proof is on its way.
+const CLAIMS_MAX: usize = 48;
+
 #[derive(Default)]
 pub(crate) struct Neighbours {
     links: BTreeMap<MemberId, Link>,
     members: MemberSet,
     typical: Typical,
+    /// Until when. It outlasts a link.
+    bluffers: BTreeMap<MemberId, Duration>,
     /// Of the links by the sky, when there last were any.
     sky_round_trip: Option<Duration>,
     survey_due: Duration,
@@ -43,6 +53,8 @@ pub(crate) struct Typical {
 #[derive(Default)]
 struct Link {
     summary: Option<Summary>,
+    /// The frontiers that it has claimed since the last proof, each with a time by which it had.
+    claims: VecDeque<(Duration, Height)>,
     summary_due: Duration,
     /// The lines, the willingness to relay and the wariness that it was last told of.
     told: ([bool; 2], bool, bool),
@@ -88,10 +100,41 @@ impl Neighbours {
         self.typical
     }
 
-    pub fn survey(&mut self, now: Duration, mesh: &Mesh) {
+    /// At the uptime `as_of`, nobody had reached `frontier`.
+    pub fn refute(&mut self, now: Duration, (as_of, frontier): (Duration, Height)) {
+        for (&peer, link) in &mut self.links {
+            while let Some((_, claim)) = link.claims.pop_front_if(|(at, _)| *at < as_of) {
+                self.bluffers.extend((claim >= frontier).then_some((peer, now + BLUFFER_FOR)));
+            }
+        }
+    }
+
+    fn typical_frontier(&mut self, now: Duration, mesh: &Mesh, roster: Option<&Roster>) -> Height {
+        self.bluffers.retain(|_, until| now < *until);
+        let mut claims = Vec::from_iter(self.responsive(mesh).map(|(by, it)| (it.frontier, by)));
+        for &(claim, peer) in &claims {
+            let kept = &mut self.links.entry(peer).or_default().claims;
+            if kept.len() < CLAIMS_MAX && kept.back().is_none_or(|&(_, last)| claim > last) {
+                kept.push_back((now, claim));
+            }
+        }
+        claims.retain(|(_, peer)| !self.bluffers.contains_key(peer));
+        claims.sort_unstable();
+        let roster = roster.filter(|it| claims.iter().any(|&(_, peer)| it.weight(peer) > 0));
+        let say = |peer| roster.map_or(1, |it| it.weight(peer));
+        let (all, mut below): (Weight, Weight) = (claims.iter().map(|it| say(it.1)).sum(), 0);
+        let middle = claims.into_iter().find(|&(_, peer)| {
+            below += say(peer);
+            below * 2 > all
+        });
+        middle.map(|(claim, _)| claim).unwrap_or_default()
+    }
+
+    /// A node that is not current gives no `roster`. It may well be behind, whoever says so.
+    pub fn survey(&mut self, now: Duration, mesh: &Mesh, roster: Option<&Roster>) {
         if now >= self.survey_due {
             self.survey_due = now + SURVEY_INTERVAL;
-            let frontier = median(self.responsive(mesh).map(|(_, summary)| summary.frontier));
+            let frontier = self.typical_frontier(now, mesh, roster);
             let among =
                 |peers: &MemberSet| median(peers.iter().filter_map(|it| mesh.round_trip(it)));
             self.sky_round_trip =
@@ -100,7 +143,7 @@ impl Neighbours {
             let round_trip =
                 if mesh.is_carried() { self.sky_round_trip } else { among(&self.members) };
             self.typical = Typical {
-                frontier: frontier.unwrap_or_default(),
+                frontier,
                 round_trip: round_trip.unwrap_or(ROUND_TRIP_GUESS).min(ROUND_TRIP_MAX),
             };
         }
@@ -158,7 +201,7 @@ mod tests {
             let mut neighbours = Neighbours::default();
             neighbours.insert(peer);
             mesh.measured(peer, Duration::from_secs(measured));
-            neighbours.survey(Duration::ZERO, &mesh);
+            neighbours.survey(Duration::ZERO, &mesh, None);
             neighbours.typical().round_trip
         };
         assert_eq!([2, 100].map(typical), [Duration::from_secs(2), ROUND_TRIP_MAX]);

@@ -9,12 +9,12 @@ use tidewatch_observed::Envelope;
 pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Entrusted, Hop, Mention, Note, NoteId};
 pub use crate::presence::message as presence;
-pub use crate::rounds::Mark;
 pub use crate::rounds::forks::Exhibit;
 pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
 pub use crate::rounds::message::{
     Abridged, Beats, Carried, Parcel, Place, Solo, Unread, Want, Wanted,
 };
+pub use crate::rounds::{Mark, Plea};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Events, Lane, MESSAGE_BYTES_MAX, Skew, sync};
 
@@ -52,6 +52,18 @@ pub enum Message {
     Carried(Hop, Carried),
     /// The latest, from a host to its guest.
     Certificate(Box<Certificate>),
+    Unrouted(Unrouted),
+}
+
+/// What travels only where the grid has failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unrouted {
+    /// Pushes bring the sender no quorum, so it asks for a lifeline.
+    Unfed,
+    /// What has entered the view at the other end of a lifeline. Each sum in it holds as it is.
+    Passed(Events),
+    /// Overdue markers, signed by their authors.
+    Pleas(Vec<Plea>),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -100,6 +112,7 @@ impl Message {
                 | Message::Note(_)
                 | Message::Entrusted(_)
                 | Message::Marker(_)
+                | Message::Unrouted(Unrouted::Passed(_) | Unrouted::Pleas(_))
                 | Message::Backlog(_)
                 | Message::Presence(presence::Message::Sign(_))
                 | Message::Round(_)
@@ -118,6 +131,15 @@ impl Message {
                 | Message::Marker(_)
                 | Message::Presence(presence::Message::Sign(_))
         )
+    }
+}
+
+/// For a link of wire format 9. A kind of message that it lacks becomes an offer of nothing.
+pub fn in_format_9(bytes: &[u8]) -> Vec<u8> {
+    let first_new_kind = codec::encode(&Message::Unrouted(Unrouted::Unfed))[0];
+    match bytes.first() {
+        Some(&kind) if kind >= first_new_kind => codec::encode(&Message::OfferNotes(Vec::new())),
+        _ => bytes.into(),
     }
 }
 

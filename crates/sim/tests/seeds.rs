@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use tidewatch_liars::Character;
-use tidewatch_sim::{Readers, Trial};
+use tidewatch_sim::{Readers, Trial, Unhealed};
 
 #[test]
 fn the_promises_hold_under_drawn_faults() {
@@ -26,4 +26,17 @@ fn a_read_shows_all_that_was_final_anywhere_under_drawn_faults() {
         trial.readers.map_or(0, |readers| readers.answered.len())
     });
     assert!(answers.sum::<usize>() > 200);
+}
+
+#[test]
+fn a_connected_quorum_decides_though_it_is_never_healed() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let mut trial = Unhealed::draw(seed);
+        if let Err(violation) = trial.run() {
+            panic!(
+                "{}\nseed {seed}: {violation}. `swarm {seed} --unhealed` replays it.",
+                trial.story()
+            );
+        }
+    });
 }

@@ -53,7 +53,7 @@ pub enum Item<'a> {
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
     // Formats 10 only append kinds of message and record, so the bytes of formats 9 read as they are.
-    wire: &[Format { version: 10, translation: None }, Format { version: 9, translation: None }],
+    wire: &[Format { version: 10, translation: None }, WIRE_9],
     disk: &[
         Format { version: 10, translation: None },
         Format { version: 9, translation: None },
@@ -61,6 +61,14 @@ pub const THIS: Release = Release {
     ],
     rules: RULES_NEWEST,
     previous: None,
+};
+
+const WIRE_9: Format = Format {
+    version: 9,
+    translation: Some(Translation {
+        write: |_, bytes| tidewatch_node::wire::in_format_9(bytes),
+        read: |_, bytes| Some(bytes.into()),
+    }),
 };
 
 const FORMAT_8: Format = Format {

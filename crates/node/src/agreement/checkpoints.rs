@@ -144,6 +144,11 @@ impl Checkpoints {
         self.certifiable()
     }
 
+    /// The checked attestations to this node's checkpoints that have no certificate yet.
+    pub fn counted(&self) -> impl Iterator<Item = &CheckedSum> {
+        self.open.values().flat_map(|open| open.tally.terms())
+    }
+
     /// Whether an epoch has ended here, and has yet to be certified.
     pub fn awaits_succession(&self) -> bool {
         self.open.values().any(|open| open.tally.checkpoint.closes_epoch())

@@ -37,3 +37,11 @@ impl From<&Sum> for Attestation {
 /// A random number that a node wants to see ordered: a head above it must be newer than it is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marker(pub [u8; 12]);
+
+impl Marker {
+    /// What stands for it in a plea. It proves as much, and tells its author which way it went.
+    pub(crate) fn pleaded(self) -> Marker {
+        let hash = Hash::of("pleaded marker", &self);
+        Marker(std::array::from_fn(|at| hash.0[at]))
+    }
+}

@@ -132,6 +132,11 @@ impl Tally {
         assents
     }
 
+    /// The sums that count towards a certificate.
+    pub fn terms(&self) -> &[CheckedSum] {
+        &self.terms
+    }
+
     pub fn certify(&mut self, crypto: &Crypto, findings: &mut Findings) -> Option<Certificate> {
         let needed = self.attesters.honest_minimum();
         if self.weight < needed {

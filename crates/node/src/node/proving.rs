@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, Now, Round};
 use tidewatch_order::{Cargo, Checked, Order};
 
-use super::Node;
+use super::{Node, Stage};
 use crate::agreement::Agreement;
 use crate::freshness::{Footing, Proofs};
 use crate::tuning::HEARTBEAT;
@@ -53,6 +53,8 @@ impl Node {
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
         self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime));
+        let Stage { rounds, scene, key, .. } = self.stage(now);
+        rounds.plead(key, scene);
     }
 
     /// To be called before anything more is decided.
@@ -89,6 +91,7 @@ impl Node {
             && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger))
         {
             self.freshness.prove(as_of);
+            self.neighbours.refute(now.uptime, (as_of, self.agreement.frontier()));
             self.clock.see_round(clocks);
         }
         // It has then taken the fleet's time, which it will sign.

@@ -87,16 +87,15 @@ impl Node {
         // A member that is alone still hears its own attestation, which may be all that is needed.
         let awaits_succession = self.agreement.checkpoints.awaits_succession();
         if stalled && (awaits_succession || !self.neighbours.members().is_empty()) {
-            let (crypto, roster) = (&self.agreement.crypto, self.agreement.roster());
-            // Until there are routes to a quorum, a call could neither spread fast nor succeed.
-            let in_reach = roster.weight_of(&self.mesh.reachable()) >= roster.quorum();
+            let crypto = &self.agreement.crypto;
+            let is_stuck = !self.rounds.progress.has_moved_within(now, LONG_STALL);
+            self.roll_call.note_routes(now.uptime, self.has_routes_to_a_quorum());
             let may_be_left_behind = self.may_be_left_behind();
             let may_call = self.clearance.may_call_roll()
-                && self.roll_call.is_worth_calling(now.uptime, in_reach, may_be_left_behind);
+                && self.roll_call.is_worth_calling(now.uptime, is_stuck, may_be_left_behind);
             let calling = may_call.then_some(from);
             let (checkpoints, me) = (&self.agreement.checkpoints, (self.me, &self.key));
-            // With a quorum in reach, the stall may be of members whose floors differ.
-            let is_stuck = in_reach && !self.rounds.progress.has_moved_within(now, LONG_STALL);
+            // A long stall may be of members whose floors differ.
             let attests = (awaits_succession || is_stuck) && self.may_attest();
             let attest =
                 || attests.then(|| checkpoints.attestation(crypto, me))?.map(|own| (&*own).into());

@@ -149,11 +149,19 @@ impl Node {
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.
     pub(super) fn notice_cut(&mut self, now: Now) {
-        let (roster, stalled) =
-            (self.agreement.roster(), !self.rounds.progress.has_moved_within(now, MOVING));
-        if stalled && roster.weight_of(&self.mesh.reachable()) < roster.quorum() {
+        self.freshness.note_routes(now.uptime, self.has_routes_to_a_quorum());
+        if !self.rounds.progress.has_moved_within(now, MOVING) && !self.may_reach_a_quorum() {
             self.freshness.cut_off(now.uptime);
         }
+    }
+
+    pub(super) fn has_routes_to_a_quorum(&self) -> bool {
+        let roster = self.agreement.roster();
+        roster.weight_of(&self.mesh.reachable()) >= roster.quorum()
+    }
+
+    fn may_reach_a_quorum(&self) -> bool {
+        self.freshness.is_heard_beyond_routes() || self.has_routes_to_a_quorum()
     }
 
     pub fn state(&self, now: Now) -> State {
@@ -162,7 +170,7 @@ impl Node {
         let moving = (self.rounds.progress.took * 2).clamp(MOVING, MOVING_MAX);
         let is_gaining = || {
             (self.rounds.progress.has_moved_within(now, moving) || self.sync.progress().is_some())
-                && roster.weight_of(&self.mesh.reachable()) >= roster.quorum()
+                && self.may_reach_a_quorum()
         };
         // A member that was removed has fresh evidence for a while yet, and will hear no more.
         let alone =

@@ -9,6 +9,7 @@
 //! [held](Rounds::hold) until it is [flushed](Rounds::flushed), and only then [published](Rounds::publish).
 //!
 //! Inside, `signing` chooses the moment and the `voter` the payload. Events travel by `gossip`.
+//! Whatever else is overdue takes the `slow_path`.
 
 mod events;
 pub mod forks;
@@ -18,6 +19,7 @@ mod news;
 mod progress;
 mod pushing;
 mod signing;
+mod slow_path;
 mod voter;
 
 use std::time::Duration;
@@ -34,6 +36,8 @@ pub(crate) use self::gossip::DIRECT_MEMBERS_MAX;
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
+pub use self::slow_path::Plea;
+use self::slow_path::SlowPath;
 pub use self::voter::Mark;
 use self::voter::Voter;
 pub(crate) use self::voter::has_burst;
@@ -41,7 +45,7 @@ use crate::agreement::Agreement;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
-use crate::wire::{Carried, Message, Post, Summary};
+use crate::wire::{Carried, Message, Post, Summary, Unrouted};
 use crate::{Effect, Tuning};
 
 pub(crate) struct Rounds {
@@ -51,6 +55,7 @@ pub(crate) struct Rounds {
     me: MemberId,
     tuning: Tuning,
     gossip: Gossip,
+    slow_path: SlowPath,
     forks: Forks,
     voter: Voter,
 }
@@ -80,6 +85,7 @@ impl Rounds {
             me,
             tuning,
             gossip: Gossip::new(me),
+            slow_path: SlowPath::default(),
             forks: Forks::default(),
             voter: Voter::default(),
         }
@@ -91,6 +97,7 @@ impl Rounds {
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.gossip.unlink(peer, peers);
+        self.slow_path.unlink(peer);
         self.forks.unlink(peer);
     }
 
@@ -169,6 +176,14 @@ impl Rounds {
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
             Message::Want(want) => gossip.receive_want(now, peer, want),
             Message::Marker(mark) => self.receive_marker(peer, mark, view, mesh),
+            Message::Unrouted(Unrouted::Unfed) => gossip.grant_lifeline(now, peer),
+            Message::Unrouted(Unrouted::Passed(events)) => {
+                gossip.receive_passed((now, peer), events, view)
+            }
+            Message::Unrouted(Unrouted::Pleas(pleas)) => {
+                let taken = self.slow_path.pleas.take((now, peer), pleas, agreement);
+                taken.into_iter().for_each(|mark| self.voter.markers.take_pleaded(mark));
+            }
             other => return self.receive_about_forks(now, (peer, other), view, mesh),
         }
         None
@@ -220,6 +235,7 @@ impl Rounds {
         let Scene { now, agreement, pool, mesh, budget, rng, .. } = scene;
         let post = &mut Post { now, budget, informed: mesh.informed(), out };
         let pushed = self.gossip.send((agreement, pool), &around, peers, rng, post);
+        self.slow_path.send((self.me, &self.gossip.lifelines()), (agreement, pool), &around, post);
         self.send_about_forks(agreement, &around, rng, post);
         pushed
     }

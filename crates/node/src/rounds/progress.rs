@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, Now};
 
 /// Longer than an idle round. Without a new round for this long, the fleet is stalled.
-const STALL: Duration = Duration::from_secs(4);
+pub(super) const STALL: Duration = Duration::from_secs(4);
 /// This long without a new round is a cut, and not a slow round.
 pub(crate) const ADRIFT: Duration = Duration::from_secs(10);
 /// In rounds much longer than this, a voter's own beats lapse before they have proved it current.

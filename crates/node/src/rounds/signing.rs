@@ -418,6 +418,16 @@ impl Rounds {
         self.voter.markers.set_own(marker);
     }
 
+    /// Sends its marker by the slow path too, if the grid is failing it. A node with no vote may.
+    pub fn plead(&mut self, key: &SecretKey, scene: Scene) {
+        let is_away = self.gossip.is_far_behind() || scene.is_jumping;
+        if let Some(marker) = self.voter.markers.overdue(is_away, self.gossip.is_unfed()) {
+            let is_routine = self.voter.markers.is_own_routine;
+            let mark = Mark { author: self.me, is_remote: true, is_routine, marker };
+            self.slow_path.pleas.plead(scene.now.uptime, mark, key, scene.agreement);
+        }
+    }
+
     fn send_own_marker(&mut self, Scene { now, mesh, .. }: &Scene) {
         if let Some(marker) = self.voter.markers.due(now.uptime, !mesh.responsive().is_empty()) {
             let mark = Mark {

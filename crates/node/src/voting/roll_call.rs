@@ -42,6 +42,8 @@ const WORD_INTERVAL: Duration = Duration::from_secs(4);
 const WORD_BURST: u32 = 6;
 /// A call is repeated after `WORD_INTERVAL` and this many gatherings.
 const RECALL_GATHERS: u32 = 4;
+/// With no routes to a quorum it is most likely in vain, and may be so for days.
+const UNROUTED_INTERVAL: Duration = Duration::from_secs(20);
 /// After a quorum has answered, for the rest to, and for any forgotten event to find its way back.
 const STRAGGLERS_WAIT: Duration = Duration::from_secs(4);
 /// Long enough to have begun catching up with a neighbour that is truly ahead.
@@ -181,6 +183,8 @@ pub(crate) struct RollCall {
     quorum_at: Option<Duration>,
     /// Since when there have been routes to a quorum.
     in_reach_since: Option<Duration>,
+    /// Since when a neighbour has said that it is ahead.
+    behind_since: Option<Duration>,
 }
 
 impl RollCall {
@@ -201,6 +205,7 @@ impl RollCall {
             answers: BTreeMap::new(),
             quorum_at: None,
             in_reach_since: None,
+            behind_since: None,
         }
     }
 
@@ -276,11 +281,17 @@ impl RollCall {
         (answers, crowds)
     }
 
+    pub fn note_routes(&mut self, now: Duration, reach_a_quorum: bool) {
+        self.in_reach_since = reach_a_quorum.then(|| self.in_reach_since.unwrap_or(now));
+    }
+
     /// An island that returns to a running fleet would flood it with calls that nobody answers. But
-    /// a neighbour that says it is ahead may be lying, so that only puts the call off.
-    pub fn is_worth_calling(&mut self, now: Duration, in_reach: bool, is_behind: bool) -> bool {
-        self.in_reach_since = in_reach.then(|| self.in_reach_since.unwrap_or(now));
-        self.in_reach_since.is_some_and(|since| !is_behind || now >= since + CATCH_UP_WAIT)
+    /// a neighbour that says it is ahead may be lying, so that only puts the call off. So does a
+    /// lack of routes to a quorum, until the stall `is_long`: the quorum may lie beyond their few hops.
+    pub fn is_worth_calling(&mut self, now: Duration, is_long: bool, is_behind: bool) -> bool {
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let since = self.in_reach_since.or(is_long.then_some(self.behind_since.unwrap_or(now)));
+        since.is_some_and(|since| !is_behind || now >= since + CATCH_UP_WAIT)
     }
 
     /// Keeps the serial up with the clock. It never goes back.
@@ -314,8 +325,9 @@ impl RollCall {
             self.owed.values_mut().flatten().for_each(|it| it.heard_at = now);
             return None;
         }
-        let is_due =
-            self.called_at.is_none_or(|at| now >= at + WORD_INTERVAL + gather * RECALL_GATHERS);
+        let interval =
+            if self.in_reach_since.is_some() { WORD_INTERVAL } else { UNROUTED_INTERVAL };
+        let is_due = self.called_at.is_none_or(|at| now >= at + interval + gather * RECALL_GATHERS);
         let call = calling.filter(|_| is_due).map(|from| Call {
             tag: self.tag,
             is_repeat: self.called_at.is_some(),

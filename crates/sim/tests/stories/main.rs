@@ -22,6 +22,7 @@ mod refounding;
 mod replaced_machines;
 mod rosters;
 mod signs;
+mod sparse;
 mod stranded;
 mod unsaved;
 mod upgrades;

@@ -237,7 +237,7 @@ impl Rounds {
         if !around.is_behind || around.is_stalled && !around.is_jumping {
             rumours.ask(held, rng, post);
         }
-        rumours.answer(held, post);
+        rumours.answer(held, around.neighbours.members().len(), post);
     }
 
     /// Sends a neighbour its own newest signature in each lane, which its disk may have lost.

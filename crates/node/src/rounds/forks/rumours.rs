@@ -9,6 +9,9 @@
 //!
 //! A sum can't be split, and a node checks many as one total. If it passed that on, an orphan would gather
 //! a whole round about it on its way. So a first answer is made of the *terms* that came here.
+//!
+//! Queues make latecomers, and answers for those would make longer queues. So answers have a small fixed
+//! share of the uplink, in even parts for each neighbour.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -48,8 +51,35 @@ const TERMS_KEPT_MAX: usize = 96;
 /// Of one answer. More would be longer than a total.
 const TERMS_SENT_MAX: usize = 12;
 
+/// Of the uplink, for all answers.
+const UPLINK_ONE_IN: u64 = 10;
+/// A neighbour may have so much of its part in advance, which is enough to prove any one fork.
+const ANSWERED_AHEAD_MAX: Duration = Duration::from_secs(20);
+
+/// Until when each member has used its part of the share. It outlasts a link.
+#[derive(Default)]
+struct Share(BTreeMap<MemberId, Duration>);
+
+impl Share {
+    fn allows(&self, now: Duration, peer: MemberId) -> bool {
+        self.0.get(&peer).is_none_or(|&until| until < now + ANSWERED_AHEAD_MAX)
+    }
+
+    fn spend(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        bytes: usize,
+        (up_bits_s, neighbours): (u64, usize),
+    ) {
+        let part_bits_s = (up_bits_s / UPLINK_ONE_IN / neighbours.max(1) as u64).max(1);
+        let until = self.0.entry(peer).or_default();
+        *until = now.max(*until) + Duration::from_secs_f64(8.0 * bytes as f64 / part_bits_s as f64);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Rumours {
+    share: Share,
     rounds: BTreeMap<Height, Telling>,
     /// Whose beats were in this node's last offer of each round.
     offered: BTreeMap<Height, MemberSet>,
@@ -319,21 +349,23 @@ impl Rumours {
         }
     }
 
-    pub fn answer(&mut self, held: &Held, post: &mut Post) {
+    pub fn answer(&mut self, held: &Held, neighbours: usize, post: &mut Post) {
+        let (now, uplink) = (post.now.uptime, (post.budget.capacity().up_bits_s, neighbours));
         self.wanted.retain(|&(height, peer), (authors, places)| {
-            if !post.may_answer(peer, Class::History) {
+            if !self.share.allows(now, peer) || !post.may_answer(peer, Class::History) {
                 return true;
             }
             let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
             let mut exhibits = Exhibit::all(headers);
             let checked = Vec::from_iter(held.sums_of(height, authors).map(|it| &**it));
-            match self.terms.get_mut(&height).and_then(|it| it.shorten(&checked, (peer, authors))) {
-                Some(terms) => {
-                    post.answer(peer, Lane::Bulk, &Message::Orphans(Rumour::Terms(terms)))
-                }
-                None => exhibits.extend(Exhibit::all(checked.into_iter().cloned())),
+            let terms =
+                self.terms.get_mut(&height).and_then(|it| it.shorten(&checked, (peer, authors)));
+            if terms.is_none() {
+                exhibits.extend(Exhibit::all(checked.into_iter().cloned()));
             }
-            for message in Message::exhibits(exhibits) {
+            let terms = terms.map(|it| Message::Orphans(Rumour::Terms(it)));
+            for message in terms.into_iter().chain(Message::exhibits(exhibits)) {
+                self.share.spend((now, peer), codec::encoded_len(&message), uplink);
                 post.answer(peer, Lane::Bulk, &message);
             }
             false
@@ -352,9 +384,13 @@ impl Rumours {
 mod tests {
     use std::ops::Range;
 
-    use tidewatch_fleet::{Purpose, SumSignature};
+    use tidewatch_fleet::{Now, Purpose, SumSignature, trial};
+    use tidewatch_mesh::Budget;
+    use tidewatch_order::View;
 
     use super::*;
+    use crate::rounds::gossip::Gossip;
+    use crate::{Effect, Events};
 
     const PEER: MemberId = MemberId(0);
 
@@ -371,6 +407,38 @@ mod tests {
         let (total, wanted) = (sum(0..10), sum(9..10).signers());
         let answers = [(); 2].map(|_| terms.shorten(&[&total], (PEER, &wanted)));
         assert_eq!(answers, [Some(vec![sum(9..10)]), None]);
+    }
+
+    #[test]
+    fn answers_take_a_tenth_of_the_uplink_however_many_are_wanted() {
+        const NEIGHBOURS: u16 = 10;
+        const SECONDS: u64 = 300;
+        let (mut gossip, mut rumours) = (Gossip::new(PEER), Rumours::default());
+        let mut view = View::new(trial::genesis(&[1; 4]).roster().into(), 0);
+        let (total, height) = (sum(0..250), Height::default());
+        let _ =
+            gossip.restore(Events { sums: vec![total.clone()], ..Events::at(height) }, &mut view);
+        rumours.stir(height);
+        let held =
+            Held { gossip: &gossip, headers: &Default::default(), suspects: &total.signers() };
+        let (budget, out) = (&mut Budget::default(), &mut Vec::new());
+        for tick in 0..SECONDS * 10 {
+            for peer in (0..NEIGHBOURS).map(MemberId) {
+                rumours.receive_want((height, peer), &sum(0..1).signers(), &[]);
+            }
+            let now = Now { uptime: Duration::from_millis(tick * 100), ..Now::default() };
+            rumours.answer(
+                &held,
+                NEIGHBOURS.into(),
+                &mut Post { now, budget, informed: MemberSet::new(), out },
+            );
+        }
+        let bits = |it: &Effect| {
+            if let Effect::Send { bytes, .. } = it { 8 * bytes.len() as u64 } else { 0 }
+        };
+        let percent =
+            out.iter().map(bits).sum::<u64>() * 100 / (budget.capacity().up_bits_s * SECONDS);
+        assert!((9..=11).contains(&percent), "{percent}%");
     }
 
     #[test]

@@ -112,8 +112,11 @@ impl Asking {
             let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
-            has_asked |= !is_optional;
+            // Its author may be dark.
+            let may_not_exist = matches!(need.why, Why::Candidacy(_));
+            has_asked |= !is_optional && !may_not_exist;
             let is_failing = match asked.count {
+                _ if may_not_exist => false,
                 1 => self.in_vain > IN_VAIN_MAX && !is_optional && !around.is_lean,
                 count => count > 2 && (count - 1).is_power_of_two(),
             };

@@ -7,7 +7,7 @@
 //! What comes (`receiving`) waits in its round's `sums` and `solos` until the view will take it
 //! (`admitting`). What both paths miss is worked out (`needs`) and asked for (`asking`, `serve`,
 //! `answers`). A node that lags fetches whole rounds (`catch_up`), and one on a thin link is sent
-//! them (`hosting`).
+//! them (`hosting`). One that the grid does not feed has `lifelines`.
 //!
 //! Paths decide how soon an event reaches the view, and nothing else: it is the same signed event
 //! whichever way it came.
@@ -21,6 +21,7 @@ pub(super) mod checking;
 mod feeds;
 mod forgers;
 mod hosting;
+mod lifelines;
 mod loners;
 mod needs;
 mod notes;
@@ -57,6 +58,7 @@ use self::catch_up::CatchUp;
 use self::feeds::Feeds;
 use self::forgers::Forgers;
 use self::hosting::Hosting;
+use self::lifelines::Lifelines;
 use self::parcels::Passing;
 use self::receiving::Delivery;
 use self::relay::Relay;
@@ -111,6 +113,7 @@ pub(super) struct Gossip {
     asking: Asking,
     catch_up: CatchUp,
     hosting: Hosting,
+    lifelines: Lifelines,
     /// The last round in which a guest has shown its beat to all its neighbours.
     shown: Height,
     server: Server,
@@ -129,6 +132,8 @@ pub(super) struct Gossip {
     /// When this node's last beat left.
     signed_at: Duration,
     widened_at: Duration,
+    /// Until then it asks for candidacies, which pushes have been failing to bring.
+    seeks_until: Duration,
     is_behind: bool,
     /// Where most neighbours say they are.
     fleet: Height,
@@ -191,6 +196,7 @@ impl Gossip {
             asking: Asking::default(),
             catch_up: CatchUp::default(),
             hosting: Hosting::default(),
+            lifelines: Lifelines::default(),
             shown: Height::default(),
             server: Server::default(),
             forgers: Forgers::default(),
@@ -201,6 +207,7 @@ impl Gossip {
             took: Duration::ZERO,
             signed_at: Duration::ZERO,
             widened_at: Duration::ZERO,
+            seeks_until: Duration::ZERO,
             is_behind: false,
             fleet: Height::default(),
             is_contested: false,
@@ -213,6 +220,7 @@ impl Gossip {
         self.subscribe(peer, &Summary::default(), false);
         self.catch_up.unlink(peer, peers);
         self.hosting.unlink(peer);
+        self.lifelines.unlink(peer);
         self.server.unlink(peer);
     }
 

@@ -7,7 +7,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberSet, Round};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
@@ -22,6 +22,11 @@ use crate::rounds::message::{Place, Wanted};
 const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
+
+/// So many rounds in a row with no head are no accident.
+const HEADLESS_ROUNDS: Round = 4;
+/// A node then asks for candidacies, until none has had to be fetched for this long.
+pub(super) const SEEKS_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Need {
     pub height: Height,
@@ -41,6 +46,8 @@ pub(super) enum Why {
     /// More of its beats might give the verdict that the order is waiting for.
     Undecided,
     NoList,
+    /// Heads have been failing, and this member should have stood.
+    Candidacy(MemberId),
     /// This list names these beats.
     Listed(Hash),
     /// Their beats are here and not yet fit. A forker may have another that is.
@@ -113,6 +120,9 @@ impl Gossip {
         let overdue_at = reached_at + around.period.max(self.took) + timing.answer();
         let last = frontier.saturating_sub(1);
         let is_to_list = self.is_contested && self.is_to_list(last, view);
+        if open > agreement.order.last_head() + HEADLESS_ROUNDS && !around.is_behind {
+            self.seeks_until = reached_at + SEEKS_FOR;
+        }
         let (mut nothing, mut is_passed) = (Inbox::default(), false);
         for round in (view.floor()..=top).rev() {
             let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
@@ -167,6 +177,9 @@ impl Gossip {
             } else if round + 2 == frontier && is_stuck {
                 survey.first_list(round, reached_at + timing.quiet());
             }
+            if now < self.seeks_until && (last..=frontier).contains(&round) {
+                survey.first_candidacies(round, reached_at + timing.quiet());
+            }
             let is_wanting = is_undecided || is_short && (round <= frontier || quiet_at.is_some());
             let appetite = match is_wanting {
                 true if is_short && is_overdue => Appetite::Any,
@@ -212,6 +225,24 @@ impl Survey<'_> {
                 MemberSet::new(),
                 due_at,
             );
+        }
+    }
+
+    /// Stuck members wait for the first-ranked, and the first who is heard is sure to stand. A node
+    /// with no vote asks too, since it may lie between those who have one.
+    fn first_candidacies(&mut self, round: Round, due_at: Duration) {
+        let (view, last) = (self.view, self.view.frontier().saturating_sub(1));
+        let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
+        let mut trusted = view.candidates(round).to_vec();
+        trusted.retain(|&it| !view.forkers().contains(it));
+        let firsts =
+            trusted.first().into_iter().chain(trusted.iter().find(|it| heard.contains(**it)));
+        for author in MemberSet::from_iter(firsts.copied()).iter() {
+            let place = Place::Candidacy(author);
+            if view.all_cargo(round).all(|it| Place::of(it.slot) != place) {
+                let need = (Why::Candidacy(author), Wanted::Event(place, None));
+                self.need(round, need, MemberSet::from_iter([author]), due_at);
+            }
         }
     }
 

@@ -8,12 +8,14 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Sum, co
 use tidewatch_mesh::Grid;
 use tidewatch_order::{BRANCHES_MAX, Beat, Parents, Signed, View};
 
+use super::needs::SEEKS_FOR;
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::sums::{self, Source, Way};
 use super::{Admitted, Gossip, ROUNDS_KEPT, solos};
 use crate::agreement::Agreement;
 use crate::pool::{Hop, Pool};
 use crate::rounds::message::{Beats, Parcel, Place, Solo, Spelling, Unread};
+use crate::rounds::progress::STALL;
 use crate::{Events, Payload};
 
 /// How far above its frontier a node keeps what comes,
@@ -63,11 +65,23 @@ impl Gossip {
             false => Way::Vouched,
         };
         self.hosting.note_total(now, peer, beats.height);
+        if self.is_by_the_grid(now, Source { peer, way }) {
+            self.lifelines.note_push(&beats.signers());
+        }
         if way != Way::Own && beats.height >= view.at(view.frontier().saturating_sub(1)) {
             self.feeds.credit(peer, (beats.height, &beats.signers()), grid);
         }
         if !self.shunned.contains(peer) {
             self.read((now, Source { peer, way }), beats, view, grid);
+        }
+    }
+
+    /// Anyone who is short swaps totals, and anyone pushes to a guest in a stall. Neither is a way to be fed.
+    fn is_by_the_grid(&self, now: Duration, Source { peer, way }: Source) -> bool {
+        match way {
+            _ if self.host() == Some(peer) => self.lifelines.is_fed(now, peer),
+            Way::Own => !self.is_guest() || now < self.reached.1 + STALL,
+            _ => self.feeds.relays().any(|(_, relay)| relay == peer),
         }
     }
 
@@ -167,7 +181,7 @@ impl Gossip {
     ) {
         if self.is_in_reach(answer.height, view) && self.asking.answered(peer, answer.height) {
             self.asking.wants_work();
-            self.hold_events((now, peer), answer, view);
+            self.hold_events((now, peer), (answer, true), view);
         }
     }
 
@@ -181,19 +195,34 @@ impl Gossip {
         let was_asked = self.catch_up.answered(peer, round.height, bytes)
             || self.asking.answered(peer, round.height);
         if was_asked && self.is_in_reach(round.height, view) {
-            self.hold_events((now, peer), round, view);
+            self.hold_events((now, peer), (round, true), view);
         }
     }
 
-    fn hold_events(
+    /// They are as welcome as pushes, and no more, since anyone may ask for a lifeline.
+    pub fn receive_passed(
         &mut self,
         (now, peer): (Duration, MemberId),
         events: Events,
         view: &View<Payload>,
     ) {
+        if self.is_in_reach(events.height, view)
+            && !self.shunned.contains(peer)
+            && self.lifelines.note_passed(peer, &events)
+        {
+            self.hold_events((now, peer), (events, false), view);
+        }
+    }
+
+    pub(super) fn hold_events(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        (events, was_asked): (Events, bool),
+        view: &View<Payload>,
+    ) {
         let Events { sums, beats, lists, cargo, .. } = events;
         let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
-        let is_stalled = now > self.reached.1 + self.timing.answer() * 2;
+        let is_stalled = was_asked && now > self.reached.1 + self.timing.answer() * 2;
         for sum in sums.into_iter().take(SUMS_MAX) {
             // A stall may be for want of a forger's beat, which is pushed only once. So its answer is then
             // heard, and held against it, as that beat would be.
@@ -211,7 +240,7 @@ impl Gossip {
         for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
             self.queue(
                 peer,
-                Delivery { parcel: Parcel::whole(event), spelt, was_asked: true, carried: None },
+                Delivery { parcel: Parcel::whole(event), spelt, was_asked, carried: None },
             );
         }
     }
@@ -291,6 +320,9 @@ impl Gossip {
                 return self.catch_forger(now, Source { peer, way });
             };
             view.take_header(&checked);
+            if was_asked && matches!(place, Place::Candidacy(_)) && now < self.seeks_until {
+                self.seeks_until = now + SEEKS_FOR;
+            }
             news.headers.extend((first != Some(hash)).then_some(header));
             self.rounds.entry(height).or_default().solos.firsts.entry(place).or_insert(hash);
             self.stir(height);

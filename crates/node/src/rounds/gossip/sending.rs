@@ -340,6 +340,8 @@ impl Gossip {
             }
             self.ask(stalled_for, agreement, around, rng, post);
         }
+        self.judge_pushes(agreement, around, post);
+        self.pass_along(agreement, around, post);
         self.server.serve(agreement, &self.rounds, around, post);
         sent
     }

@@ -6,7 +6,10 @@ use tidewatch_fleet::{Height, MemberId, MemberSet};
 use tidewatch_mesh::{Mesh, RELAY_BITS_S};
 
 use super::Timing;
-use crate::neighbours::{Neighbours, is_worth_a_jump};
+use crate::neighbours::{Neighbours, is_worth_a_jump, leads};
+
+/// A neighbour that trails by more has a link full of what it missed. Less may be only a late summary.
+const KEEPING_UP_ROUNDS: u64 = 48;
 
 /// The neighbourhood, and this node's standing in it, as of this tick.
 pub(crate) struct Surroundings<'a> {
@@ -79,6 +82,15 @@ impl Surroundings<'_> {
         let summary =
             self.neighbours.summary(peer).filter(|_| self.mesh.responsive().contains(peer));
         summary.map(|summary| summary.relays && !self.shunned.contains(peer))
+    }
+
+    /// Whether a neighbour has a use for what is live. One in the epoch before may be about to end it.
+    pub fn keeps_up(&self, peer: MemberId, frontier: Height) -> bool {
+        let theirs =
+            self.neighbours.summary(peer).filter(|_| self.mesh.responsive().contains(peer));
+        theirs.is_some_and(|it| {
+            frontier.round <= KEEPING_UP_ROUNDS || !leads(frontier, it.frontier, KEEPING_UP_ROUNDS)
+        })
     }
 
     pub fn listeners(&self) -> MemberSet {

@@ -49,6 +49,27 @@ fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
     assert_eq!(gossip.rounds[&view.at(0)].sums.signatures.sums().len(), 2);
 }
 
+/// The others may have gone on from a quorum with that branch, and no list names it yet.
+#[test]
+fn a_stalled_round_takes_another_branch_of_a_known_forker() {
+    let (crypto, mut view) = (Crypto::simulated(Hash::ZERO), view_of(4));
+    let mut gossip = Gossip::new(MemberId(0));
+    let beat = Beat { height: view.at(0), time: Timestamp(0), list: None, cargo: [].into() };
+    let mut answer = |second, sums: Vec<CheckedSum>| {
+        let sums = sums.into_iter().map(CheckedSum::into_inner).collect();
+        let events = Events { sums, beats: vec![beat.clone()], ..Events::at(view.at(0)) };
+        gossip.hold_events((Duration::from_secs(second), PEER), (events, true), &view);
+        let (sums, news) =
+            (&mut gossip.rounds.get_mut(&view.at(0)).unwrap().sums, &mut Admitted::default());
+        sums.check((&crypto, &view), &[], news);
+        sums.offer(&mut view, Leave::Unasked, news);
+        view.has_quorum(0)
+    };
+    let unusable = [1, 2].map(|branch| signed(3, Hash::of("test", &branch)));
+    assert!(!answer(0, [unusable, [0, 1].map(|it| signed(it, beat.hash()))].concat()));
+    assert!(answer(10, vec![signed(3, beat.hash())]));
+}
+
 /// Anyone can add a signature to a sum many times over.
 #[test]
 fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {

@@ -187,6 +187,13 @@ pub(crate) fn has_burst(me: MemberId, pool: &Pool) -> bool {
         || lengths.len() > 1 && lengths.iter().sum::<usize>() > QUICK_BYTES_MAX
 }
 
+/// In the order that heads take them.
+pub(crate) fn next_in_turn(me: MemberId, pool: &Pool, view: &View<Payload>) -> Vec<Origin> {
+    let mut due = waiting(pool, view, Some(me));
+    due.extend(pool.proposals().filter(|(it, _)| expulsions::is_one(it) && !it.is_bulky()));
+    in_turns(due, pool).into_iter().map(|it| it.origin()).collect()
+}
+
 /// Whether the last round to be ordered had no head.
 pub(crate) fn is_headless(order: &Order) -> bool {
     order.open_round() > order.last_head() + 1

@@ -4,6 +4,9 @@
 //! keep a large fleet busy, its second hop is only to those, unless it has had to be sent again. It is not
 //! signed, since a false one proves nothing to anyone. Each neighbour has its own places for those that
 //! it brings, and neighbours take turns in a load. So a liar can crowd out only what it passes on itself.
+//!
+//! A node whose markers are not carried that way also *pleads*, by the slow path. It goes on until the
+//! grid has been seen to carry several in a row, or it would lapse each time that it had been heard.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +31,14 @@ const AGAIN_AFTER: Duration = Duration::from_secs(4);
 
 /// One author's repeats go to everyone no more often than this.
 const REPEAT_GAP: Duration = Duration::from_secs(20);
+
+/// A node pleads once it has waited in vain for this long, and for so many rounds,
+const PLEAD_AFTER: (Duration, u32) = (Duration::from_secs(12), 4);
+/// and until the grid has carried so many in a row.
+const PLEAD_UNTIL_CARRIED: u8 = 8;
+
+/// Reads may have several of a node's own on their way at once.
+const RECENT_MAX: usize = 32;
 
 /// To whom a marker is to be passed on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,10 +66,18 @@ pub(crate) struct Markers {
     pub is_fleet_busy: bool,
     now: Duration,
     own: Option<Own>,
+    /// Its own since the last that was carried, oldest first.
+    recent: Vec<Marker>,
     pub is_own_routine: bool,
     sent_at: Option<Duration>,
     /// By the neighbour that brought them, oldest first.
     held: BTreeMap<MemberId, Vec<Waiting>>,
+    /// Those that came signed, by author.
+    pleaded: BTreeMap<MemberId, Waiting>,
+    /// Since when none of its own has been carried, though one was out, and for how many rounds.
+    unheard: Option<(Duration, u32)>,
+    /// How many more the grid must carry before it stops pleading.
+    pleads_for: u8,
 }
 
 struct Own {
@@ -79,6 +98,8 @@ impl Markers {
     pub fn set_own(&mut self, marker: Option<Marker>) {
         if marker != self.own.as_ref().map(|own| own.marker) {
             self.own = marker.map(|marker| Own { marker, rounds: None, is_carried: false });
+            self.recent.extend(marker);
+            self.recent.drain(..self.recent.len().saturating_sub(RECENT_MAX));
         }
     }
 
@@ -93,6 +114,23 @@ impl Markers {
             (own.rounds, self.sent_at) = (Some(0), Some(now));
             own.marker
         })
+    }
+
+    /// What this node is to plead for, if anything. One that `is_away` can't tell what is carried, and
+    /// one that `is_unfed` need not wait to find that the grid fails it.
+    pub fn overdue(&mut self, is_away: bool, is_unfed: bool) -> Option<Marker> {
+        let own = self.own.as_ref().filter(|own| !own.is_carried);
+        self.unheard = own.filter(|_| !is_away).and(self.unheard.or(Some((self.now, 0))));
+        let (since, rounds) = self.unheard.unwrap_or((self.now, 0));
+        if is_unfed || self.now >= since + PLEAD_AFTER.0 && rounds >= PLEAD_AFTER.1 {
+            self.pleads_for = PLEAD_UNTIL_CARRIED;
+        }
+        own.filter(|_| self.pleads_for > 0).map(|own| own.marker.pleaded())
+    }
+
+    pub fn take_pleaded(&mut self, mark: Mark) {
+        let waiting = Waiting { mark, came_at: self.now, may_repeat_at: self.now, rounds: 0 };
+        self.pleaded.insert(mark.author, waiting);
     }
 
     /// It replaces its author's last.
@@ -118,22 +156,39 @@ impl Markers {
             own.rounds = own.rounds.map(|rounds| rounds.saturating_add(1));
             own.is_carried |= carried.contains(&own.marker);
         }
+        self.unheard.iter_mut().for_each(|(_, rounds)| *rounds += 1);
+        let is_carried = |it: &Marker| carried.contains(it) || carried.contains(&it.pleaded());
+        if let Some(at) = self.recent.iter().rposition(is_carried) {
+            let marker = self.recent[at];
+            self.pleads_for = match carried.contains(&marker) {
+                true => self.pleads_for.saturating_sub(1),
+                // Anyone who has seen a marker can put the other in a load.
+                false => PLEAD_UNTIL_CARRIED * self.pleads_for.min(1),
+            };
+            self.own.iter_mut().for_each(|own| own.is_carried |= own.marker == marker);
+            self.recent.drain(..=at);
+            self.unheard = None;
+        }
+        let stays = |it: &mut Waiting| {
+            it.rounds += 1;
+            it.rounds < LIFE_ROUNDS && !carried.contains(&it.mark.marker)
+        };
+        self.pleaded.retain(|_, it| stays(it));
         self.held.retain(|_, held| {
-            held.iter_mut().for_each(|it| it.rounds += 1);
-            held.retain(|it| it.rounds < LIFE_ROUNDS && !carried.contains(&it.mark.marker));
+            held.retain_mut(stays);
             !held.is_empty()
         });
     }
 
     pub fn are_waiting(&self) -> bool {
-        self.held.values().flatten().any(|it| !it.mark.is_routine)
+        self.held.values().flatten().chain(self.pleaded.values()).any(|it| !it.mark.is_routine)
             || !self.is_own_routine && self.own.as_ref().is_some_and(|own| !own.is_carried)
     }
 
-    /// At most so many: this node's, and then each neighbour's in turn.
+    /// At most so many: this node's, and then each neighbour's in turn. A plea is in the first turn.
     pub fn to_carry(&self, count: usize) -> Vec<Marker> {
         let turns = self.held.values().flat_map(|held| held.iter().enumerate());
-        let mut turns = Vec::from_iter(turns);
+        let mut turns = Vec::from_iter(turns.chain(self.pleaded.values().map(|it| (0, it))));
         turns.sort_by_key(|(turn, it)| (*turn, it.came_at));
         let own = self.own.iter().filter(|own| !own.is_carried).map(|own| own.marker);
         let mut chosen = Vec::new();

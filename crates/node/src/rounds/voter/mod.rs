@@ -23,7 +23,7 @@ use tidewatch_order::Quorums;
 pub(super) use self::bidding::Bidding;
 pub(super) use self::cadence::{Cadence, Pace};
 pub(crate) use self::loading::has_burst;
-pub(super) use self::loading::{Loading, is_headless};
+pub(super) use self::loading::{Loading, is_headless, next_in_turn};
 pub use self::markers::Mark;
 use self::markers::Markers;
 pub(super) use self::markers::{Audience, carriers};

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, SecretKey};
-use tidewatch_ledger::Act;
+use tidewatch_ledger::{Act, Decision};
 use tidewatch_node::{Known, State};
 
 use super::{LOOK_EVERY, examine, story_of};
@@ -42,7 +42,7 @@ pub struct Unhealed {
     acts: Vec<Vec<Blow>>,
     dead: BTreeSet<usize>,
     stewards: Stewards,
-    motions: u64,
+    motions: usize,
     deeds: Vec<(Duration, String)>,
 }
 
@@ -145,12 +145,16 @@ impl Unhealed {
         let Some(status) = host.status(self.fleet.now()) else {
             return Some(format!("host {index} is down"));
         };
-        let should_vote = self.fleet.audit().roster().weight(host.member) > 0;
+        let audit = self.fleet.audit();
+        let judged =
+            audit.order().filter(|it| matches!(it.proposal.decision(), Decision::Motion(_)));
+        let should_vote = audit.roster().weight(host.member) > 0;
         let known = lockout.and_then(|id| host.decision(&id)?);
         let why = match () {
             () if status.state != State::Live => "is not live",
             () if should_vote && !status.voting => "does not vote",
-            () if host.node()?.view().roster().epoch < self.motions => "is in an old epoch",
+            () if judged.count() < self.motions => "waits for a motion",
+            () if host.node()?.view().roster().epoch < audit.roster().epoch => "is in an old epoch",
             () if !matches!(known, Some(Known::Ordered(_))) => "has its lockout pending",
             () => return None,
         };

@@ -37,6 +37,10 @@ impl Gossip {
         if self.forgers.refuses(now, peer, false) || self.shunned.contains(author) {
             return;
         }
+        // A guest goes round its host only when a round is overdue.
+        if hop != Hop::Sponsor || self.hosting.guests.contains(peer) {
+            self.lifelines.note_push(&beat.signers());
+        }
         let is_live = (view.at(view.frontier().saturating_sub(3))..=view.at(view.frontier() + 1))
             .contains(&height);
         let read = beat.read(|place| self.hash_of(place, height)).ok().filter(|(_, bodies)| {

@@ -19,6 +19,7 @@ use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 
 pub(super) use self::guests::Guests;
 use self::stranded::{Outlook, Stranded};
+use super::lifelines::DOWNLINK_ONE_IN;
 use super::sending::is_far_behind;
 use super::{Gossip, Surroundings};
 use crate::neighbours::leads;
@@ -53,6 +54,7 @@ pub(super) struct Hosting {
     is_guest: bool,
     /// Its link has room for rounds that do not wait for its credit.
     is_roomy: bool,
+    down_bits_s: u64,
     /// While it is coming back, when it was last behind.
     behind_at: Option<Duration>,
     stranded: Stranded,
@@ -149,13 +151,19 @@ impl Gossip {
         peer: MemberId,
         (push, bytes): (&Message, usize),
     ) -> bool {
+        // One that is unfed may have nobody else to push to, and has the share of a lifeline.
+        let share_bytes_s = (self.hosting.down_bits_s / DOWNLINK_ONE_IN / 8).max(1);
+        let per_byte = match self.lifelines.is_fed(now, peer) {
+            true => PUSH_PER_BYTE,
+            false => PUSH_PER_BYTE.min(Duration::from_secs_f64(1.0 / share_bytes_s as f64)),
+        };
         let Hosting { guests, excused_until, all_excused_until, pushed_until, .. } =
             &mut self.hosting;
         let is_hosted = Some(&now) <= excused_until.get(&peer) && !matches!(push, Message::Note(_));
         let is_unasked = now > *all_excused_until && !is_hosted;
         is_unasked && !guests.contains(peer) && {
             let until = pushed_until.entry(peer).or_default();
-            *until = now.max(*until) + PUSH_PER_BYTE * bytes as u32;
+            *until = now.max(*until) + per_byte * bytes as u32;
             *until > now + PUSHED_AHEAD_MAX
         }
     }
@@ -204,6 +212,7 @@ impl Gossip {
             self.hosting.is_guest = true;
             self.hosting.host.take_if(|it| !way_out.contains(it.peer));
         }
+        self.hosting.down_bits_s = around.down_bits_s;
         self.hosting.is_roomy = around.down_bits_s >= ROOMY_BITS_S;
         let excused_until = now + NOTICE.max(around.timing.round_trip() * 4);
         self.hosting.excused_until.extend(self.host().map(|host| (host, excused_until)));

@@ -1,0 +1,229 @@
+//! The rounds at a node that the grid does not feed.
+//!
+//! Asking finds every event over any connected graph, but with a wait at each hop. Rounds then take so
+//! long that nobody can prove itself current. So a node watches whose beats are *pushed* to it. If for
+//! some rounds those are no quorum, however late they came, it is *unfed*, whatever the reason. It then
+//! has *lifelines* to a few neighbours, whatever their roles. Each end of one passes the other whatever
+//! enters its view. So every node has a quorum pushed to it, or is joined to others that pass theirs on.
+//!
+//! What comes by a lifeline is no push, so lifelines last for just as long as the grid fails.
+//! They have a fixed share of each link.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
+use tidewatch_mesh::{OWN_PACKET_OVERHEAD_BYTES, RELAY_BITS_S};
+
+use super::answers::Held;
+use super::parcels::PUSHED_BYTES_MAX;
+use super::sending::is_far_behind;
+use super::{Gossip, Surroundings, held};
+use crate::agreement::Agreement;
+use crate::wire::{Message, Place, Post, Unrouted, Wanted};
+use crate::{Events, Lane};
+
+/// Pushes are judged over so long, and so many rounds. Loss does not keep a member out of them all.
+const JUDGED_OVER: (Duration, Round) = (Duration::from_secs(5), 3);
+/// One that is far behind is likely to have a host soon, and on a narrow link its pushes may be queued.
+const JUDGED_BEHIND_OVER: Duration = Duration::from_secs(30);
+/// That a node asks for. Whatever lies beyond its other neighbours is asked for, or asks in its turn.
+const ASKED_MAX: usize = 6;
+/// Several judgements, even of slow rounds.
+const LASTS: Duration = Duration::from_secs(40);
+/// Of the uplink, for all of a node's lifelines, and of the other end's downlink, for each.
+const UPLINK_ONE_IN: u64 = 5;
+pub(super) const DOWNLINK_ONE_IN: u64 = 8;
+/// So much of either share may go at once.
+const BURST: Duration = Duration::from_secs(1);
+/// Beats that come together go together.
+const GATHER: Duration = Duration::from_millis(40);
+/// On either side of the frontier. The rest is fetched.
+const LIVE_ROUNDS: Round = 3;
+/// Of a round: those that are due.
+const LISTS_MAX: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Lifelines {
+    is_unfed: bool,
+    /// Whose beats have been pushed since the last judgement,
+    pushed: MemberSet,
+    /// and when and where that was.
+    judged: (Duration, Height),
+    lines: BTreeMap<MemberId, Line>,
+    busy_until: Duration,
+}
+
+#[derive(Default)]
+struct Line {
+    until: Duration,
+    /// Until then the other end has said that it is unfed.
+    unfed_until: Duration,
+    sent_at: Duration,
+    busy_until: Duration,
+    known: BTreeMap<Height, Known>,
+}
+
+/// What has passed of one round, either way.
+#[derive(Default)]
+struct Known {
+    authors: MemberSet,
+    places: BTreeSet<Place>,
+}
+
+impl Lifelines {
+    pub fn note_push(&mut self, signers: &MemberSet) {
+        self.pushed = self.pushed.union(signers);
+    }
+
+    /// What an unfed neighbour passes on, it may have had only by way of this node.
+    pub fn is_fed(&self, now: Duration, peer: MemberId) -> bool {
+        self.lines.get(&peer).is_none_or(|line| now >= line.unfed_until)
+    }
+
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.lines.remove(&peer);
+    }
+
+    /// Says whether there is a lifeline for them to have come by.
+    pub fn note_passed(&mut self, peer: MemberId, events: &Events) -> bool {
+        let line = self.lines.get_mut(&peer);
+        line.map(|it| it.known.entry(events.height).or_default().note(events)).is_some()
+    }
+}
+
+impl Gossip {
+    pub fn is_unfed(&self) -> bool {
+        self.lifelines.is_unfed
+    }
+
+    pub fn lifelines(&self) -> MemberSet {
+        self.lifelines.lines.keys().copied().collect()
+    }
+
+    pub fn grant_lifeline(&mut self, now: Duration, peer: MemberId) {
+        let line = self.lifelines.lines.entry(peer).or_default();
+        (line.until, line.unfed_until) = (now + LASTS, now + LASTS);
+    }
+
+    /// It fetches whole rounds, and what is live is of no use to it yet.
+    pub fn is_far_behind(&self) -> bool {
+        is_far_behind(self.reached.0, self.fleet)
+    }
+
+    pub(super) fn judge_pushes(
+        &mut self,
+        agreement: &Agreement,
+        around: &Surroundings,
+        post: &mut Post,
+    ) {
+        let (now, frontier, view) = (post.now.uptime, agreement.frontier(), &agreement.view);
+        let (since, from) = self.lifelines.judged;
+        let is_away = self.is_far_behind() || around.is_jumping;
+        // Such a link is pushed nothing, so that it has room to catch up.
+        if is_away && around.down_bits_s < RELAY_BITS_S || from.epoch != frontier.epoch {
+            return self.lifelines.judged = (now, frontier);
+        }
+        // A stall is no part of it, or a node would be judged by the rounds that it fetched afterwards.
+        if frontier == from {
+            return self.lifelines.judged.0 = now;
+        }
+        let is_queued = self.host().is_some() && around.down_bits_s < RELAY_BITS_S;
+        let span = if is_away || is_queued { JUDGED_BEHIND_OVER } else { JUDGED_OVER.0 };
+        if now < since + span || frontier.round < from.round + JUDGED_OVER.1 {
+            return;
+        }
+        let mut pushed = std::mem::take(&mut self.lifelines.pushed);
+        pushed.insert(self.me);
+        (self.lifelines.is_unfed, self.lifelines.judged) =
+            (!view.is_quorum(&pushed), (now, frontier));
+        if self.lifelines.is_unfed {
+            let unheard = view.voters().difference(&pushed);
+            let beyond =
+                |peer| unheard.iter().filter(|&it| around.mesh.feed(it) == Some(peer)).collect();
+            let mut peers = Vec::from_iter(around.mesh.responsive().iter());
+            peers.sort_by_cached_key(|&it| {
+                (
+                    around.shunned.contains(it),
+                    Reverse(view.weight_of(&beyond(it))),
+                    around.is_thin(it),
+                )
+            });
+            peers.truncate(ASKED_MAX);
+            for &peer in &peers {
+                self.lifelines.lines.entry(peer).or_default().until = now + LASTS;
+            }
+            post.send_to_all(&peers, Lane::Control, &Message::Unrouted(Unrouted::Unfed));
+        }
+    }
+
+    /// Whoever has waited longest is first.
+    pub(super) fn pass_along(
+        &mut self,
+        agreement: &Agreement,
+        around: &Surroundings,
+        post: &mut Post,
+    ) {
+        let (now, frontier) = (post.now.uptime, agreement.frontier());
+        let lowest = agreement.at(frontier.round.saturating_sub(LIVE_ROUNDS));
+        let Lifelines { lines, busy_until, .. } = &mut self.lifelines;
+        lines.retain(|_, line| now < line.until);
+        let mut turns = Vec::from_iter(lines);
+        turns.sort_by_key(|(_, line)| line.sent_at);
+        for (&peer, line) in turns {
+            line.known.retain(|&height, _| height >= lowest);
+            let is_listening = around.keeps_up(peer, frontier) && post.informed.contains(peer);
+            if !is_listening || now < line.sent_at + GATHER {
+                continue;
+            }
+            let down_bits_s = around.mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
+            for round in lowest.round..=frontier.round + LIVE_ROUNDS {
+                let height = agreement.at(round);
+                let held = held(height, &self.rounds, agreement);
+                let Some(held) = held.filter(|_| line.busy_until.max(*busy_until) < now + BURST)
+                else {
+                    continue;
+                };
+                let news = line.known.entry(height).or_default().take_news(peer, held);
+                if !news.is_empty() {
+                    let message = Message::Unrouted(Unrouted::Passed(news));
+                    let bits = 8 * (codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES);
+                    let takes =
+                        |bits_s: u64| Duration::from_secs_f64(bits as f64 / bits_s.max(1) as f64);
+                    let up_bits_s = post.budget.capacity().up_bits_s;
+                    *busy_until = now.max(*busy_until) + takes(up_bits_s / UPLINK_ONE_IN);
+                    line.busy_until =
+                        now.max(line.busy_until) + takes(down_bits_s / DOWNLINK_ONE_IN);
+                    line.sent_at = now;
+                    post.send(peer, Lane::Express, &message);
+                }
+            }
+        }
+    }
+}
+
+impl Known {
+    fn note(&mut self, events: &Events) {
+        self.authors =
+            events.sums.iter().fold(self.authors.clone(), |all, it| all.union(&it.signers()));
+        self.places.extend(events.lists.iter().map(|(it, _)| Place::List(it.event.author)));
+        self.places.extend(events.cargo.iter().map(|it| Place::of(it.event.slot)));
+    }
+
+    fn take_news(&mut self, peer: MemberId, held @ Held { view, round, .. }: Held) -> Events {
+        self.authors.insert(peer);
+        let mut news = match view.authors(round).difference(&self.authors) {
+            authors if authors.is_empty() => Events::at(view.at(round)),
+            authors => held.answer(&Wanted::Beats(authors)),
+        };
+        let is_new = |place: Place| place.author() != peer && !self.places.contains(&place);
+        let lists = held.best_lists().take(LISTS_MAX).filter(|it| is_new(Place::List(it.author)));
+        news.lists.extend(lists.map(|it| held.spell(it)));
+        let cargo = held.cargo_that_may_win().into_iter().filter(|it| is_new(Place::of(it.0)));
+        let cargo = cargo.filter_map(|(slot, hash)| Some(view.cargo(round, slot, hash)?.signed()));
+        news.cargo.extend(cargo.filter(|it| codec::encoded_len(it) <= PUSHED_BYTES_MAX).cloned());
+        self.note(&news);
+        news
+    }
+}

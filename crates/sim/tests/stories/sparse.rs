@@ -1,0 +1,140 @@
+//! Fleets that the grid can't serve, and that are never healed. Each story is one way in which a
+//! route or a role once decided whether a message travelled at all.
+
+use tidewatch_sim::{Blow, Nat, Unhealed};
+
+use super::*;
+
+fn layout(weights: &[u32], vessels: usize, profile: Profile) -> Layout {
+    Layout { weights: weights.into(), vessels, ..Layout::new(weights.len(), profile) }
+}
+
+/// The fleet starts with every link.
+fn play(layout: Layout, metered: &[usize], acts: Vec<Vec<Blow>>) {
+    let start = vec![Blow::Restart((0..layout.weights.len()).collect())];
+    let mut trial = Unhealed::new(Fleet::found(layout, 1), [vec![start], acts].concat());
+    metered.iter().for_each(|&host| trial.fleet.hosts[host].paths.is_metered = true);
+    trial.crews = Some(Crews::new(60, 40, 1));
+    if let Err(violation) = trial.run() {
+        panic!("{}\n{violation}", trial.story());
+    }
+}
+
+#[test]
+fn heads_go_on_through_a_platform_with_no_vote_when_the_relay_dies() {
+    let weights = [1, 0, 1, 1, 1, 1, 1, 1, 1, 1];
+    play(layout(&weights, 8, Profile::LEO), &[], vec![vec![Blow::Kill(vec![0])]]);
+}
+
+#[test]
+fn a_node_whose_neighbour_neither_votes_nor_relays_is_heard() {
+    let acts = vec![vec![Blow::Kill(vec![0])], vec![Blow::Restart(vec![2])]];
+    play(layout(&[1, 0, 1, 3, 3, 0], 4, Profile::GEO), &[], acts);
+}
+
+#[test]
+fn a_chain_that_is_longer_than_any_route_starts_from_cold() {
+    let acts = vec![vec![Blow::chain(0..8)], vec![Blow::Restart((0..8).collect())]];
+    play(layout(&[1; 8], 0, Profile::GEO), &[], acts);
+}
+
+/// No member has a third of the weight within two hops.
+#[test]
+fn a_long_chain_certifies_the_end_of_an_epoch() {
+    let acts = vec![vec![Blow::chain((0..16).map(|it| it * 5 % 16)), Blow::Reweigh(0)]];
+    play(layout(&[1; 16], 0, Profile::LEO), &[], acts);
+}
+
+#[test]
+fn relays_behind_nat_decide_through_metered_platforms() {
+    let hide = (0..4).map(|host| Blow::Move(host, Some(Nat::Symmetric))).collect();
+    play(
+        layout(&[1; 6], 0, Profile::GEO),
+        &[4, 5],
+        vec![hide, vec![Blow::Restart((0..6).collect())]],
+    );
+}
+
+/// Each has whole rounds from its host, which has them only by way of the other guest.
+#[test]
+fn two_halves_stay_live_though_they_meet_only_at_two_guests() {
+    play(
+        layout(&[1; 8], 0, Profile::GEO),
+        &[4, 5, 6, 7],
+        vec![vec![Blow::chain([0, 4, 1, 5, 6, 2, 7, 3])]],
+    );
+}
+
+#[test]
+fn a_guest_does_not_banish_the_neighbour_that_has_no_other_way() {
+    play(layout(&[4, 1, 2], 0, Profile::LEO), &[1, 2], vec![vec![Blow::chain(0..3)]]);
+}
+
+#[test]
+fn a_lockout_crosses_guests_that_have_no_vote() {
+    play(
+        layout(&[1, 0, 0, 0, 0, 0], 0, Profile::LEO),
+        &[4, 5],
+        vec![vec![Blow::chain([0, 1, 4, 5, 2, 3])]],
+    );
+}
+
+/// A quorum that waits for no link makes a dozen rounds while a summary is on its way.
+#[test]
+fn members_far_from_a_quick_quorum_keep_up_with_it() {
+    play(
+        layout(&[0, 1, 0, 0, 0, 0], 0, Profile::GEO),
+        &[],
+        vec![vec![Blow::chain([1, 5, 4, 2, 3, 0])]],
+    );
+}
+
+/// The slowest of some lockouts, once `liars` have claimed for a while to be far ahead.
+fn slowest_beside_bluffers(
+    weights: &[u32],
+    liars: &[usize],
+    vessels: usize,
+) -> Result<Duration, Violation> {
+    let mut fleet = Fleet::found(layout(weights, vessels, Profile::LEO), 1);
+    liars.iter().for_each(|&host| fleet.hosts[host].corrupt(Character::Bluff));
+    (0..weights.len()).for_each(|host| fleet.start(host));
+    fleet.run(seconds(60))?;
+    let mut slowest = Duration::ZERO;
+    for turbine in ["A", "B", "C"] {
+        let (began, id) = (fleet.now(), lock_out(&mut fleet, 0, turbine).unwrap());
+        while verdict(&fleet, 0, id).is_none() && fleet.now() < began + seconds(30) {
+            fleet.step()?;
+        }
+        slowest = slowest.max(fleet.now() - began);
+    }
+    Ok(slowest)
+}
+
+#[test]
+fn neighbours_that_claim_to_be_ahead_do_not_slow_the_rounds() -> Outcome {
+    let weightless = slowest_beside_bluffers(&[1, 1, 1, 0, 0], &[3, 4], 0)?;
+    let half_of_a_vessels = slowest_beside_bluffers(&[1; 4], &[1], 2)?;
+    assert!(
+        weightless.max(half_of_a_vessels) < seconds(4),
+        "{weightless:?}, {half_of_a_vessels:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_calm_fleet_sends_nothing_off_the_grid() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(30, Profile::GEO), 1);
+    fleet.hosts[28..].iter_mut().for_each(|host| host.paths.is_metered = true);
+    fleet.settle(seconds(60))?;
+    let mut crews = Crews::new(60, 40, 1);
+    crews.work(&mut fleet, seconds(60))?;
+    let kind = codec::encode(&Message::Unrouted(tidewatch_node::wire::Unrouted::Unfed))[0];
+    let sent = |fleet: &Fleet| -> u64 {
+        fleet.hosts.iter().filter_map(|host| host.bytes_by_kind().get(&kind)).sum()
+    };
+    let before = sent(&fleet);
+    crews.work(&mut fleet, seconds(30))?;
+    fleet.run(seconds(40))?;
+    assert_eq!(sent(&fleet), before);
+    Ok(())
+}
