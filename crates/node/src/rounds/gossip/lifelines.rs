@@ -21,6 +21,7 @@ use super::parcels::PUSHED_BYTES_MAX;
 use super::sending::is_far_behind;
 use super::{Gossip, Surroundings, held};
 use crate::agreement::Agreement;
+use crate::rounds::progress::STALL;
 use crate::wire::{Message, Place, Post, Unrouted, Wanted};
 use crate::{Events, Lane};
 
@@ -51,6 +52,7 @@ pub(super) struct Lifelines {
     pushed: MemberSet,
     /// and when and where that was.
     judged: (Duration, Height),
+    asked_at: Duration,
     lines: BTreeMap<MemberId, Line>,
     busy_until: Duration,
 }
@@ -125,6 +127,9 @@ impl Gossip {
         if is_away && around.down_bits_s < RELAY_BITS_S || from.epoch != frontier.epoch {
             return self.lifelines.judged = (now, frontier);
         }
+        if now >= self.lifelines.asked_at + LASTS / 2 && self.is_crawling(now, agreement, around) {
+            self.ask_for_lifelines(agreement, around, post);
+        }
         // A stall is no part of it, or a node would be judged by the rounds that it fetched afterwards.
         if frontier == from {
             return self.lifelines.judged.0 = now;
@@ -134,28 +139,44 @@ impl Gossip {
         if now < since + span || frontier.round < from.round + JUDGED_OVER.1 {
             return;
         }
-        let mut pushed = std::mem::take(&mut self.lifelines.pushed);
-        pushed.insert(self.me);
-        (self.lifelines.is_unfed, self.lifelines.judged) =
-            (!view.is_quorum(&pushed), (now, frontier));
+        self.lifelines.pushed.insert(self.me);
+        self.lifelines.is_unfed = !view.is_quorum(&self.lifelines.pushed);
         if self.lifelines.is_unfed {
-            let unheard = view.voters().difference(&pushed);
-            let beyond =
-                |peer| unheard.iter().filter(|&it| around.mesh.feed(it) == Some(peer)).collect();
-            let mut peers = Vec::from_iter(around.mesh.responsive().iter());
-            peers.sort_by_cached_key(|&it| {
-                (
-                    around.shunned.contains(it),
-                    Reverse(view.weight_of(&beyond(it))),
-                    around.is_thin(it),
-                )
-            });
-            peers.truncate(ASKED_MAX);
-            for &peer in &peers {
-                self.lifelines.lines.entry(peer).or_default().until = now + LASTS;
-            }
-            post.send_to_all(&peers, Lane::Control, &Message::Unrouted(Unrouted::Unfed));
+            self.ask_for_lifelines(agreement, around, post);
         }
+        (self.lifelines.pushed, self.lifelines.judged) = (MemberSet::new(), (now, frontier));
+    }
+
+    /// In a long chain, asking takes minutes over the rounds of one judgement. It shows sooner as a node
+    /// with few links, and a stalled round whose beats trickle in from beyond them.
+    fn is_crawling(&self, now: Duration, agreement: &Agreement, around: &Surroundings) -> bool {
+        let (view, near) = (&agreement.view, around.mesh.responsive());
+        now >= self.reached.1 + STALL * 2 && !around.is_behind && near.len() <= ASKED_MAX && {
+            let fetched = view.authors(view.frontier()).difference(&self.lifelines.pushed);
+            fetched.difference(near).iter().any(|it| it != self.me)
+        }
+    }
+
+    /// First of those by which most of the weight is routed that is not pushed.
+    fn ask_for_lifelines(
+        &mut self,
+        Agreement { view, .. }: &Agreement,
+        around: &Surroundings,
+        post: &mut Post,
+    ) {
+        let (now, unheard) = (post.now.uptime, view.voters().difference(&self.lifelines.pushed));
+        let beyond =
+            |peer| unheard.iter().filter(|&it| around.mesh.feed(it) == Some(peer)).collect();
+        let mut peers = Vec::from_iter(around.mesh.responsive().iter());
+        peers.sort_by_cached_key(|&it| {
+            (around.shunned.contains(it), Reverse(view.weight_of(&beyond(it))), around.is_thin(it))
+        });
+        peers.truncate(ASKED_MAX);
+        for &peer in &peers {
+            self.lifelines.lines.entry(peer).or_default().until = now + LASTS;
+        }
+        self.lifelines.asked_at = now;
+        post.send_to_all(&peers, Lane::Control, &Message::Unrouted(Unrouted::Unfed));
     }
 
     /// Whoever has waited longest is first.
