@@ -155,6 +155,7 @@ impl Unhealed {
             () if should_vote && !status.voting => "does not vote",
             () if judged.count() < self.motions => "waits for a motion",
             () if host.node()?.view().roster().epoch < audit.roster().epoch => "is in an old epoch",
+            () if audit.roster().by_key(&host.config.key.public()).is_none() => "has its old key",
             () if !matches!(known, Some(Known::Ordered(_))) => "has its lockout pending",
             () => return None,
         };
@@ -182,7 +183,7 @@ impl Unhealed {
     }
 
     fn work(&mut self) -> Result<(), Violation> {
-        self.stewards.welcome(&mut self.fleet, &self.dead);
+        self.stewards.switch_unaided(&mut self.fleet);
         match &mut self.crews {
             Some(crews) => crews.work(&mut self.fleet, LOOK_EVERY),
             None => self.fleet.run(LOOK_EVERY),
