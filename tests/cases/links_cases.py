@@ -414,6 +414,21 @@ def vessel_with_a_new_key_comes_alongside_control(site):
     return unknown_vessel_story(site, "p005")
 
 
+@case
+def both_have_new_keys_when_a_vessel_comes_alongside(site):
+    """links-6. Neither's announcement is under the key that the other's roster gives it."""
+    sea = afloat(site, 5, 1)
+    sea.dish("p001", works=False)
+    rotate(site, "p001", "p002")
+    rotate(site, "v001", "p002")
+    until("the new key", lambda: has_switched(site, "v001"))
+    sea.wire("p001", "v001")
+    if not within(120, lambda: has_switched(site, "p001")):
+        return False, "p001 has not taken up its key"
+    until("its next start", lambda: site.log("p001").count("started, with peers") > 1)
+    return does_its_work(site, "p001", "the vessel came alongside")
+
+
 def forgotten_addresses_story(site, rotated):
     sea = afloat(site, 3, 1)
     for n, name in enumerate(sea.names[:3], 1):
