@@ -425,7 +425,12 @@ fn a_node_that_is_far_behind_on_a_removed_member_skips_to_what_was_vouched_for()
 
 #[test]
 fn all_that_a_linked_member_would_confirm_up_to_its_removal_reaches_the_fleet() -> Outcome {
-    let mut fleet = fleet()?;
+    (1..=6).try_for_each(write_until_removed)
+}
+
+fn write_until_removed(seed: u64) -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(MEMBERS, Profile::GEO), seed);
+    fleet.settle(PROMISED)?;
     assert!(Stewards::default().propose(&mut fleet, 2, removal()));
     let (add, mut saved) = ([Update { key: "p001/n".into(), action: Action::Add(1) }], 0);
     while !fleet.hosts[AUTHOR].replica().expect("the host is running").is_shut_out(|| None) {
