@@ -25,6 +25,7 @@ mod names;
 mod once;
 mod passkey;
 mod permit;
+mod premise;
 mod proof;
 mod proposal;
 mod readiness;

@@ -192,6 +192,11 @@ pub enum Refusal {
          See what stands now"
     )]
     DoneOtherwise,
+    #[error(
+        "a row that it replaces has changed since it was drafted, or someone has been on its turbine. \
+         See what stands now, and draft it again"
+    )]
+    Overtaken,
 }
 
 impl Refusal {
@@ -233,7 +238,7 @@ impl Refusal {
             Refusal::SignatureNeeded => "signature_needed",
             Refusal::BadSignature { .. } => "bad_signature",
             Refusal::SignatureUsed => "signature_used",
-            Refusal::NotAsSigned => "not_as_signed",
+            Refusal::NotAsSigned | Refusal::Overtaken => "not_as_signed",
             Refusal::NotSupervisor => "not_supervisor",
             Refusal::NotController => "not_controller",
             Refusal::NotOwner => "not_owner",

@@ -254,6 +254,21 @@ impl Register {
         replaced.collect()
     }
 
+    /// For each row and each removal that controllers can ask for, whether things stand so already.
+    pub(crate) fn has_parts_of(&self, rows: &Amendment) -> impl Iterator<Item = bool> {
+        let turbines = rows.turbines.iter().map(|it| self.turbine(&it.name) == Ok(it));
+        let crews = rows.crews.iter().map(|it| self.crew(&it.name) == Ok(it));
+        let people = rows.people.iter().map(|row| {
+            self.person(&row.name).is_ok_and(|it| Person { key: None, ..it.clone() } == *row)
+        });
+        turbines
+            .chain(crews)
+            .chain(people)
+            .chain(rows.remove_turbines.iter().map(|it| self.turbine(it).is_err()))
+            .chain(rows.remove_crews.iter().map(|it| self.crew(it).is_err()))
+            .chain(rows.remove_people.iter().map(|it| self.person(it).is_err()))
+    }
+
     pub fn amended(&self, amendment: &Amendment, roster: &Roster) -> Result<Register, Refusal> {
         let Amendment { turbines, crews, people, .. } = amendment;
         let is_member =

@@ -83,9 +83,7 @@ impl FleetClock {
     }
 
     pub fn read(&self, now: Duration) -> Timestamp {
-        let (time, at) = self.set;
-        let elapsed = now.saturating_sub(at);
-        time.after(elapsed - elapsed / DRIFT_PARTS)
+        counted_on(self.set, now)
     }
 
     /// Takes the median of a round that would give a node its first proof, and says whether the reading is
@@ -112,6 +110,12 @@ impl FleetClock {
         let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
         if is_fast { least } else { now.wall.max(least) }
     }
+}
+
+/// The least that a time can be `now`, if it held at that uptime.
+pub(crate) fn counted_on((time, at): (Timestamp, Duration), now: Duration) -> Timestamp {
+    let elapsed = now.saturating_sub(at);
+    time.after(elapsed - elapsed / DRIFT_PARTS)
 }
 
 fn is_far_after(time: Timestamp, agreed: Timestamp) -> bool {

@@ -70,6 +70,8 @@ pub struct Recovered {
     pub is_whole_copy: bool,
     /// As [`Node::last_disks`](crate::Node::last_disks) last gave it, on whichever disk.
     pub last_disks: Option<LastDisks>,
+    /// Nothing outside `data/` shows that a node has ever run in this folder.
+    pub is_first_start: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -137,6 +139,8 @@ impl Recovered {
             is_suspect: self.suspect || !whole,
             is_whole_copy: self.is_whole_copy && whole,
             has_former_key: !me.former_keys.is_empty(),
+            is_an_old_machines: self.is_first_start
+                && matches!(records[..], [Record::Opening { key, .. }, ..] if key != me.key),
             last: self.last_disks,
         };
         let name = u64::from_le_bytes(std::array::from_fn(|at| drawn.0[at]));

@@ -53,6 +53,8 @@ pub(crate) struct Findings {
     /// It is whole, but can't show that it is the file that was written.
     pub is_whole_copy: bool,
     pub has_former_key: bool,
+    /// The log was begun under one, and yet this folder has never run.
+    pub is_an_old_machines: bool,
     pub last: Option<LastDisks>,
 }
 
@@ -67,12 +69,14 @@ impl Provenance {
                 _ => {}
             }
         }
-        let is_unused = matches!(records, [Record::Opening { .. }]);
+        // What a survivor of a refounding begins with lies between two of these.
+        let is_unused = matches!(records, [.., Record::Opening { .. }]);
         let is_unused_copy = is_unused && found.is_whole_copy;
         let stands_for_first = is_unused_copy || saved.verdict == Verdict::UnusedCopy;
         let was_outvoted = found.last.is_some_and(|it| it.voted != saved.id);
         let was_away = found.last.is_some_and(|it| it.ran != saved.id || is_unused_copy);
-        let has_gap = was_away || is_unused && found.has_former_key;
+        let is_a_new_machines = is_unused && records.len() == 1 && found.has_former_key;
+        let has_gap = was_away || is_a_new_machines || found.is_an_old_machines;
         let is_lost = was_suspect || was_outvoted || found.is_suspect && !is_unused_copy;
         let verdict = match (stands_for_first, has_gap) {
             _ if is_lost => Verdict::Unknown,
@@ -81,8 +85,18 @@ impl Provenance {
             (false, false) if saved.verdict != Verdict::Successor => Verdict::Same,
             (false, _) => Verdict::Successor,
         };
-        let is_another = found.is_suspect || is_unused_copy;
+        let is_another = found.is_suspect || is_unused_copy || is_a_new_machines;
         Provenance { id: if is_another { DiskId(drawn) } else { saved.id }, verdict }
+    }
+
+    /// The original of an old disk may have moved to that fleet already, and run there.
+    pub(crate) fn in_a_new_fleet(&self) -> Provenance {
+        match self.verdict {
+            Verdict::Same | Verdict::Successor => Provenance::default(),
+            Verdict::UnusedCopy | Verdict::Unknown => {
+                Provenance { verdict: Verdict::UnusedCopy, ..*self }
+            }
+        }
     }
 
     /// What the folder should note, given what it did. For an unused copy any note tells of another disk.
@@ -99,8 +113,13 @@ mod tests {
 
     use super::*;
 
-    const COPY: Findings =
-        Findings { is_suspect: true, is_whole_copy: true, has_former_key: false, last: None };
+    const COPY: Findings = Findings {
+        is_suspect: true,
+        is_whole_copy: true,
+        has_former_key: false,
+        is_an_old_machines: false,
+        last: None,
+    };
 
     fn unused() -> Vec<Record> {
         vec![Record::opening(Hash::ZERO, trial::member_key(0).public())]
@@ -158,6 +177,16 @@ mod tests {
         assert_eq!(judge(&unused(), Findings { has_former_key: true, ..COPY }), Verdict::Unknown);
         assert_eq!(judge(&unused(), Findings { is_whole_copy: false, ..COPY }), Verdict::Unknown);
         assert_eq!(judge(&used(Provenance::default()), COPY), Verdict::Unknown);
+    }
+
+    #[test]
+    fn the_old_machines_volume_does_not_pass_for_the_new_ones() {
+        let found = Findings { has_former_key: true, ..Findings::default() };
+        let voted = Provenance::judge(&unused(), found, 7).noted(None, true);
+        for (last, verdict) in [(None, Verdict::Successor), (voted, Verdict::Unknown)] {
+            let found = Findings { is_an_old_machines: true, last, ..found };
+            assert_eq!(Provenance::judge(&used(Provenance::default()), found, 9).verdict, verdict);
+        }
     }
 
     #[test]

@@ -315,7 +315,9 @@ fn play(seed: u64) -> usize {
         let log = node.migrate(archive, &draft, &new.genesis, Box::new(BTreeMap::new()));
         let is_late = history[*seen].0.position() > kept.position();
         let mut records = Vec::from_iter(log[1..].iter().map(|it| codec::decode(it).unwrap()));
-        records.retain(|it| !matches!(it, Record::Watches(_)));
+        records.retain(|it| {
+            !matches!(it, Record::Watches(_) | Record::Provenance(_) | Record::Opening { .. })
+        });
         assert!(is_late || records.is_empty(), "one that knows no more brings something");
         brought.extend(records.into_iter().map(|it| (member, it)));
         let later_keys = keys(&history[*seen].0);

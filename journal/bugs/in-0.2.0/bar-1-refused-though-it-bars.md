@@ -7,6 +7,10 @@ and is refused as `no_such_lockout`. The lockout is barred when it comes. Rules 
 
 **Cause.** The ledger can't tell an id that is yet to come from one that is mistyped or has ended, and those must not be final (boarding-5, leads-7). Those were worse, so their cure stays.
 
-**Open.** The refusal says that a later lockout will be barred, and raises the alarm `unheeded`. A node that comes to hold the lockout could say it again by name, and answer with that.
+**Fix.** Voters leave such a word out of their events while it would bar nothing, for up to 20 s of rounds (`node/src/proposals/early.rs`). It spreads meanwhile, and is ordered as soon as any lockout is live.
+A slip of the hand in a fleet with no register and no lockout is now refused 20 s later.
+
+**What is left.** If the lockout comes later still, the word is refused and bars it all the same. Up to its verdict that history is the very same as a slip's, so one of the two must get the wrong word. The refusal says what may follow.
+To have the ledger put off its verdict would have had every head carry the word again. To forget the id would have left that lockout unbarred.
 
 **Case.** `outside.short_id_retraction_that_bars_its_lockout_is_not_refused` has the check as it was.

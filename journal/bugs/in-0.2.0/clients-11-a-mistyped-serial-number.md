@@ -6,6 +6,6 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `lockouts::find` leaves out the register's refusal for whatever could be the start of an id.
 
-**Open.** What is neither a turbine's name nor the start of a known id could get 422.
+**Fix.** What is neither a turbine's name nor the start of a known id gets 422.
 
 **Case.** `clients_cases.mistyped_serial_number_has_no_lockout`.

@@ -8,6 +8,6 @@
 
 **Cause.** `withdraw` in `api/drafts.rs` takes any like draft that the node still holds for another try, even one that was judged before this was begun.
 
-**Open.**
+**Fix.** A like decision counts as a try only if it is pending, or was granted after this draft was begun.
 
 **Test.** `gangway_cases.withdrawn_draft_is_answered_with_an_old_decision`.

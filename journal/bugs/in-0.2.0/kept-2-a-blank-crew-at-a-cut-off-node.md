@@ -6,6 +6,6 @@
 
 **Cause.** A blank is filled in from the node's own register. `drafts.rs` proves that current only for a turbine's platform, not for a person's crew or a crew's vessel. The signers are shown the old crew, but not that it is a change.
 
-**Open.**
+**Fix.** The change is refused, since [its premise](../../design/a-change-names-what-it-replaces.md) no longer holds. Under rules 6 any blank takes a current node.
 
 **Test.** `kept_cases.blank_crew_at_a_node_that_is_cut_off`.

@@ -6,6 +6,6 @@
 
 **Cause.** `cli/membership/rows.rs` fills blanks in when the motion is drafted, and nothing compares them with the register again. The design's journal entry foresees this, but `docs/locks.md` states no exception.
 
-**Open.**
+**Fix.** A motion is refused if [its premise](../../design/a-change-names-what-it-replaces.md) no longer holds. The stewards must then sign again.
 
 **Test.** `kept_cases.blank_platform_in_a_motion_that_waits`.

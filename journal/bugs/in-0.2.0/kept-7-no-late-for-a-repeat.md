@@ -6,6 +6,6 @@
 
 **Cause.** With no signer, `cli/decide.rs` reports the record that answers its `POST`. Only a `GET` with `late=true` has the mark.
 
-**Open.**
+**Fix.** The command reads a record again if it is final already. That costs one request.
 
 **Test.** `kept_cases.late_release_is_asked_for_again_under_its_key`.

@@ -6,4 +6,6 @@ Found by an independent tester of suspected faults.
 
 **Cause**, from reading the code of 0.2.0. `node/src/node/proposing.rs:190` signs `searched: u64::MAX`, so `Repeats::may_have_forgotten` never holds.
 
-**Open.** `leads_cases.old_repeat_is_granted_again_after_a_snapshot`.
+**Fix.** As [operator-8](operator-8-a-first-try-that-a-backup-held.md). This is K22.
+
+**Test.** `leads_cases.old_repeat_is_granted_again_after_a_snapshot`.

@@ -7,6 +7,6 @@ refused.
 
 **Cause.** `Grant` has the names of those aboard, and not the digest of `Lockout::aboard`, which counts arrivals.
 
-**Open.**
+**Fix.** An override has the count of arrivals as [its premise](../../design/a-change-names-what-it-replaces.md).
 
 **Case.** `tools_cases.the_stewards_override_is_refused_if_someone_has_come_and_gone`.

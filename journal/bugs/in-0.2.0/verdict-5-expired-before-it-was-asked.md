@@ -8,4 +8,6 @@ No guide says so.
 
 **Cause.** What goes stale is dated by `FleetClock::read`, the last agreed time plus the uptime. A restart loses all the uptime since the cut began, and not only the time for which the node was down.
 
-**Open.** The case is `verdict_cases.a_fresh_release_after_a_restart_in_a_cut`.
+**Fix.** The node keeps that reading in its archive every ten seconds, and counts on from it until it sees the fleet go on. Only the time for which it was down is still lost, so a request that is made in a cut after a long outage can still expire early.
+
+**Test.** The case is `verdict_cases.a_fresh_release_after_a_restart_in_a_cut`.

@@ -8,6 +8,6 @@
 
 **Cause.** `migrate` in `node/refounding.rs` drops what `forward_of` can't forward. `adopt` lists other members' guards only when it fails, or its node is not in the new fleet.
 
-**Open.**
+**Fix.** A pending retraction that the new fleet could not check is brought as a lost bar, and a lockout or a lock as a hold, which a person must end. `adopt` lists what is pending whenever decisions are left out.
 
 **Test.** `yard_cases.pending_retraction_under_a_key_that_is_left_out`.

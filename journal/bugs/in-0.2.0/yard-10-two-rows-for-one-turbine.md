@@ -8,6 +8,6 @@
 
 **Cause.** `news` in `cli/membership/rows.rs` leaves out unchanged rows before anything looks for two of one name.
 
-**Open.**
+**Fix.** `motion draft` refuses two rows of one name before it leaves any out.
 
 **Test.** `yard_cases.motion_from_a_sheet_with_two_rows_for_a_turbine`.

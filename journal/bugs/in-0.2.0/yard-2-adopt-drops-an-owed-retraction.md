@@ -8,6 +8,6 @@
 
 **Cause.** Only `Runtime::start_on` reads that file. `adopt` goes by `runtime::recover`, and moves the file aside with the old `data/`.
 
-**Open.**
+**Fix.** `extend` and `adopt` take in that file, and the mark of unsaved doubts, as a start does.
 
 **Test.** `yard_cases.retraction_that_a_failed_disk_owes_at_adopt`.

@@ -8,6 +8,6 @@
 
 **Cause.** A lost bar is sent as a doubt of the turbine's old row. `Work::first_of` counts a doubt only while the register has that row, so the bar leaves no entry.
 
-**Open.**
+**Fix.** A lost bar counts once for its turbine's name, whatever has become of the row.
 
 **Test.** `yard_cases.dark_survivors_retraction_of_a_turbine_that_has_moved`.

@@ -8,6 +8,6 @@
 
 **Cause.** `Setting::of` believes the proposing node's clock only if that is behind agreed time. In a slow fleet it is ahead, so the draft's age is taken for the fleet's error.
 
-**Open.**
+**Fix.** The proposing node's clock is believed if it is a minute or more from the fleet's time, either way.
 
 **Test.** `yard_cases.time_is_set_by_a_draft_of_two_hours_ago`.

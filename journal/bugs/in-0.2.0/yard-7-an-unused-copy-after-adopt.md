@@ -8,6 +8,6 @@
 
 **Cause.** `Provenance::judge` calls a log unused only if it has nothing but its opening, and `migrate` always adds the watches.
 
-**Open.**
+**Fix.** A survivor's first log ends with a second opening record, and a log that ends so is unused.
 
 **Test.** `yard_cases.unused_folder_that_is_copied_after_adopt`.

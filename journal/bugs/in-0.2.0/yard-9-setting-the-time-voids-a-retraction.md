@@ -8,6 +8,6 @@
 
 **Cause.** `EndedKeys::redate` moves the key's end back, but her signature keeps its date, so she seems to have signed after the end.
 
-**Open.**
+**Fix.** A signed retraction names the last setting of the time. One that does not is never taken for later than its key's end. So an ended key counts on any turbine at a node that has been cut off since before the setting.
 
 **Test.** `yard_cases.pending_retraction_by_a_revoked_key_when_the_time_is_set`.

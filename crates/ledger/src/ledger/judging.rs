@@ -11,8 +11,8 @@ use crate::membership::Membership;
 use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore,
-    UnverifiedProposal, Vouch,
+    Act, Decision, Doubt, Entry, Forward, Lockout, Motion, Owner, Proposal, Refusal, Request,
+    Restore, UnverifiedProposal, Vouch,
 };
 
 /// What granting a decision would do.
@@ -251,7 +251,7 @@ impl Ledger {
         // voids the signer's tries all the same: a liar may be keeping that grant back.
         if let Some(withdrawn) = enclosed.as_ref().filter(|_| verdict.is_ok())
             && case.edition >= Edition::Rules7
-            && self.work.is_done(withdrawn.decision())
+            && self.work.is_done(withdrawn)
         {
             self.work.heed_withdrawal(&case, withdrawn, forwarded_by.is_some());
             verdict = Err(Refusal::DoneOtherwise);
@@ -340,10 +340,12 @@ impl Ledger {
         }
         self.ensure_first(proposal)?;
         approvals?;
-        if self.work.repeats.may_have_forgotten(proposal)
-            && !proposal.decision().protects()
-            && !case.is_restored
-        {
+        // Whoever asked for a lock or a revocation may be relying on it, and a second does no harm.
+        let may_come_twice = match proposal.decision() {
+            Decision::Lockout { .. } => case.edition == Edition::Rules6,
+            decision => decision.protects(),
+        };
+        if self.may_repeat_unseen(proposal) && !may_come_twice && !case.is_restored {
             return Err(Refusal::TooOld);
         }
         if proposal.has_expired(case.time) && !self.is_a_former_fleets_revocation(proposal) {
@@ -448,7 +450,8 @@ impl Ledger {
         }
         scope.is_hold = case.is_restored && self.work.lockouts.hold(case.id).is_some();
         let bars = bars.filter(|_| self.work.repeats.first(proposal).is_none());
-        scope.earlier_keyed = bars.and_then(|it| self.work.repeats.insert(proposal, position, it));
+        scope.earlier_keyed =
+            bars.and_then(|it| self.work.repeats.insert(proposal, position, it, case.edition));
         scope.boarding =
             scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
@@ -471,7 +474,13 @@ impl Ledger {
                 false => Err(Refusal::TooManyLockouts),
             },
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
-            Decision::Motion(approved) => self.enact(&approved.motion.act, case),
+            Decision::Motion(approved) => {
+                let effect = self.enact(&approved.motion.act, case)?;
+                match case.edition >= Edition::Rules7 && self.has_overtaken(&approved.motion) {
+                    true => Err(Refusal::Overtaken),
+                    false => Ok(effect),
+                }
+            }
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 // Its node could have had the same signatures ordered under another origin.
@@ -487,6 +496,18 @@ impl Ledger {
             }
             _ => self.work.rule(case).map(Effect::Work),
         }
+    }
+
+    /// Whether it has a premise that no longer holds.
+    pub fn has_overtaken(&self, motion: &Motion) -> bool {
+        let now = match &motion.act {
+            Act::Register(amendment) => Some(amendment.premise_in(self.work.register.as_deref())),
+            Act::Override { grant } => {
+                self.work.lockouts.around(grant.id).map(|it| Lockout::premise(it.arrivals))
+            }
+            _ => None,
+        };
+        motion.premise().is_some_and(|then| Some(then) != now)
     }
 
     fn enact(&self, act: &Act, case: &Case) -> Result<Effect, Refusal> {

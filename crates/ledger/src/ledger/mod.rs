@@ -283,6 +283,11 @@ impl Ledger {
         self.work.repeats.forgotten(author)
     }
 
+    /// Whether the first under its key may be one that its author did not know, and that is forgotten.
+    pub fn may_repeat_unseen(&self, proposal: &Proposal) -> bool {
+        self.work.repeats.may_have_forgotten(proposal)
+    }
+
     /// Whether `member` can still forward what was signed with `key`.
     pub fn may_forward(&self, member: MemberId, key: PublicKey) -> bool {
         self.roster().active(member).is_some() && self.work.forwarded.has_room(member, key)

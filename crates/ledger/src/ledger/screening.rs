@@ -77,6 +77,12 @@ impl Ledger {
         let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
         let mut after = self.work.retakes.last(&request.decision, None);
         after.extend(self.setting_for(&request.decision));
+        after.extend(match &request.decision {
+            _ if Edition::of(self.roster()) == Edition::Rules6 => None,
+            Decision::Register(it) => Some(it.premise_in(self.work.register.as_deref())),
+            Decision::Retraction(_) => self.work.settings.receipt,
+            _ => None,
+        });
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
     }
 

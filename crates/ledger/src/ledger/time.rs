@@ -56,8 +56,9 @@ impl Setting {
     /// Its node's clock tells how long the stewards took, unless that is as wrong as the fleet's time.
     pub fn of(to: Timestamp, request: &Request, agreed: Timestamp) -> Setting {
         let Decision::Motion(approved) = &request.decision else { return Setting::at(to) };
-        let latest = approved.motion.lapses.min(agreed.before(CLOCK_ERROR_MAX));
-        let now = Some(request.intended(to)).filter(|it| (to..=latest).contains(it));
+        let is_another = |it: Timestamp| it.since(agreed).max(agreed.since(it)) >= CLOCK_ERROR_MAX;
+        let now = Some(request.intended(to))
+            .filter(|it| (to..=approved.motion.lapses).contains(it) && is_another(*it));
         Setting { to, now: now.unwrap_or(to) }
     }
 }

@@ -12,7 +12,12 @@
 
 use super::{Lockout, Lockouts};
 use crate::names::readings;
-use crate::{Isolation, Register, canonical, has_same_readings};
+use crate::{Isolation, Register, canonical, has_same_readings, is_same_name};
+
+/// Before a spelling in `reported` whose bar is kept only for new rows. It is no name, and sorts before all.
+const LAID_BY: &str = " ";
+/// Each takes two controllers to bring about.
+const LAID_BY_MAX: usize = 1024;
 
 /// The greater takes more to answer.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,8 +94,27 @@ impl Lockouts {
         }
         for (name, row, bar) in moves {
             self.set_bar(&name, None);
+            if readings(&name) != canonical(&name) && self.laid_by().count() < LAID_BY_MAX {
+                let person = self.reported.entry(format!("{LAID_BY}{name}")).or_default();
+                *person = bar.person.clone().unwrap_or(person.clone());
+            }
             self.set_bar(row, Some(bar));
         }
+    }
+
+    /// A spelling that has given its bar to some rows could also mean one that comes later.
+    pub fn bar_new_row(&mut self, row: &str) {
+        let meant = self.laid_by().filter(|(name, _)| is_same_name(name, row));
+        if let Some(greatest) = meant.map(|(_, bar)| bar).max() {
+            self.set_bar(row, Some(greatest));
+        }
+    }
+
+    fn laid_by(&self) -> impl Iterator<Item = (&str, Bar)> {
+        self.reported.iter().map_while(|(key, person)| {
+            let person = Some(person.clone()).filter(|it| !it.is_empty());
+            Some((key.strip_prefix(LAID_BY)?, Bar { person }))
+        })
     }
 
     pub fn is_barred_under_another_spelling(&self, turbine: &str) -> bool {

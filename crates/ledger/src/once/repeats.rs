@@ -5,14 +5,19 @@
 //!
 //! Memory is bounded, but the order is not. Each of a member's keyed entries names its last, so its
 //! node can tell how far it knows them all. It signs nothing under a key until it knows all that the
-//! ledger has forgotten. One from rules 5 may have, and what does not protect is then refused.
+//! ledger has forgotten, and it signs how far it knew them. **If a key has been forgotten that it may
+//! not have known, the proposal is refused**: it may have lain on a backup while its repeat was granted.
+//!
+//! A process knows every key that it has signed under itself. So only other starts' entries count for
+//! that, or the head of a long backlog would have its own tail refused.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Hash, MemberId, StartId};
 
-use crate::Proposal;
+use crate::edition::Edition;
+use crate::{Memory, Origin, Proposal};
 
 /// The fleet's latest, for a burst at one node.
 const RECENT_KEYS_MAX: usize = 4096;
@@ -46,7 +51,39 @@ pub(crate) struct Repeats {
     /// Oldest first, so that a new one changes few of the ledger's pieces.
     judged: Vec<Judged>,
     /// For each member, the position of the last of its keys that was let go.
+    /// Rules 7 also keep each member's [`Run`] here, since the layout has no other place for it.
     forgotten: BTreeMap<MemberId, u64>,
+}
+
+/// A member's latest keyed entries that are all of one start.
+#[derive(Clone, Copy)]
+struct Run {
+    /// Part of a hash of it. Only its own member could match that on purpose.
+    start: u64,
+    /// The position of the last before them.
+    after: u64,
+}
+
+impl Run {
+    /// No order is so long.
+    const POSITION_BITS: u32 = 36;
+
+    fn new(start: StartId, after: u64) -> Run {
+        Run { start: u64::from_le_bytes(digest(&start)) >> Run::POSITION_BITS, after }
+    }
+
+    /// An id that no member has.
+    fn place(author: MemberId) -> MemberId {
+        MemberId(!author.0)
+    }
+
+    fn pack(self) -> u64 {
+        self.start << Run::POSITION_BITS | self.after
+    }
+
+    fn unpack(packed: u64) -> Run {
+        Run { start: packed >> Run::POSITION_BITS, after: packed % (1 << Run::POSITION_BITS) }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +125,17 @@ impl Repeats {
 
     /// Whether the first under its key may be one that neither its author nor the ledger knows.
     pub fn may_have_forgotten(&self, proposal: &Proposal) -> bool {
-        proposal.key().is_some() && proposal.searched() < self.forgotten(proposal.author())
+        proposal.key().is_some()
+            && proposal.searched() < self.forgotten(proposal.author())
+            && proposal.searched() < self.run_with(proposal.origin()).after
+    }
+
+    /// Its author's run, if this were its next entry.
+    fn run_with(&self, Origin { author, start, .. }: Origin) -> Run {
+        // A process has a start of each kind.
+        let new = Run::new(Memory::Passing.start(start), self.last(author));
+        let kept = self.forgotten.get(&Run::place(author)).copied().map(Run::unpack);
+        kept.filter(|it| it.start == new.start).unwrap_or(new)
     }
 
     /// Where the proposal that this one repeats was judged, if that was lately.
@@ -99,9 +146,18 @@ impl Repeats {
     }
 
     /// For one that is no repeat. Gives what was its author's [`Repeats::last`].
-    pub fn insert(&mut self, proposal: &Proposal, position: u64, bars: Bars) -> Option<u64> {
+    pub fn insert(
+        &mut self,
+        proposal: &Proposal,
+        position: u64,
+        bars: Bars,
+        edition: Edition,
+    ) -> Option<u64> {
         let (author, key) = (proposal.author(), proposal.key()?);
         let earlier = self.last(author);
+        if edition >= Edition::Rules7 {
+            self.forgotten.insert(Run::place(author), self.run_with(proposal.origin()).pack());
+        }
         self.judged.push(Judged { author, key: digest(&key), position, bars });
         if let Some(last) = self.judged.len().checked_sub(RECENT_KEYS_MAX + 1) {
             let author = self.judged[last].author;

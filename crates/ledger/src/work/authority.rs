@@ -242,8 +242,10 @@ impl Work {
 
     /// Whether things stand as if this had been granted. People go back up on a final withdrawal, so
     /// one is too late then, whichever request did it.
-    pub fn is_done(&self, decision: &Decision) -> bool {
+    pub fn is_done(&self, proposal: &Proposal) -> bool {
         use Decision::*;
+        let request @ Request { decision, consent, .. } = proposal.request();
+        let asked = request.intended(proposal.made());
         let live = decision.cites().and_then(|grant| self.lockouts.around(grant));
         let is = |owner: &Owner, name| owner.person().is_some_and(|it| is_same_name(it, name));
         match (decision, live) {
@@ -265,7 +267,37 @@ impl Work {
             (Override(order), Some(live)) => {
                 order.remove.iter().any(|person| live.locks.iter().all(|it| it.person != *person))
             }
-            _ => false,
+            (Register(rows), _) => self.register().is_ok_and(|register| {
+                let premise = rows.premise_in(Some(register));
+                let mut parts = register.has_parts_of(rows);
+                // A sheet may have rows that change nothing.
+                match consent.iter().any(|it| it.after.contains(&premise)) {
+                    true => parts.all(|it| it),
+                    false => parts.any(|it| it),
+                }
+            }),
+            (Isolation { .. }, Some(live)) => {
+                live.isolation.as_ref().is_some_and(|it| it.isolated && it.said > asked)
+            }
+            (ProveDead { .. }, Some(live)) => {
+                live.proved_dead.as_ref().is_some_and(|it| it.since > asked)
+            }
+            (
+                LockOff { .. } | Clear { .. } | Release { .. } | Relieve { .. } | EndHold { .. },
+                Some(_),
+            ) => false,
+            (Dispatch { .. } | Handover { .. } | Isolation { .. } | ProveDead { .. }, None) => {
+                false
+            }
+            // No other try of these can put anyone at risk.
+            (Lockout { .. } | LockOn { .. } | Revoke { .. } | OfferKey { .. }, _) => false,
+            // These can't be withdrawn.
+            (Withdraw(_) | Retraction(_) | Motion(_) | Expel(_) | Vouch(_) | Announce(_), _) => {
+                false
+            }
+            (Forward(_) | Recall(_) | Restore(_) | Decision::Void(_) | Decision::Doubt(_), _) => {
+                false
+            }
         }
     }
 

@@ -242,6 +242,11 @@ impl Work {
                 self.lockouts.require_word(&was.name);
             }
         }
+        let old = BTreeSet::from_iter(
+            self.register.iter().flat_map(|it| it.turbines()).map(|it| &it.name),
+        );
+        let new = next.turbines().filter(|it| !old.contains(&it.name));
+        new.for_each(|it| self.lockouts.bar_new_row(&it.name));
         self.lockouts.respell_bars(next);
     }
 
@@ -371,6 +376,13 @@ impl Work {
             {
                 Err(Refusal::NotAsSigned)
             }
+            Decision::Register(amendment)
+                if case.edition >= Edition::Rules7
+                    && let Some(consent) = &request.consent
+                    && !consent.after.contains(&amendment.premise_in(register)) =>
+            {
+                Err(Refusal::Overtaken)
+            }
             Decision::Register(amendment) => return self.amend(amendment, case),
             Decision::Withdraw(_)
             | Decision::Expel(_)
@@ -420,12 +432,15 @@ impl Work {
     /// What to remember it by, if it counts. Each does once in a fleet, lest the next survivor bring
     /// back one that people have ended.
     pub fn first_of(&self, doubt: &Doubt, case: &Case) -> Option<Hash> {
-        let once = doubt.once(case.crypto.fleet());
-        let once = case.lost_bar().map_or(once, |_| Hash::of("lost bar", &once));
+        let (fleet, register) = (case.crypto.fleet(), self.register().ok()?);
+        let (once, is_news) = match case.lost_bar() {
+            // A bar is of its turbine, whatever has become of that one's row.
+            Some(turbine) => (Hash::of("lost bar", &(fleet, turbine)), true),
+            None => (doubt.once(fleet), doubt.is_in(register) && !self.restored.doubts(doubt)),
+        };
         let counts = self.step() > 0
-            && doubt.is_in(self.register().ok()?)
+            && is_news
             && self.restored.has_room(case.author)
-            && (case.lost_bar().is_some() || !self.restored.doubts(doubt))
             && !self.restored.contains(once);
         counts.then_some(once)
     }

@@ -32,7 +32,11 @@ impl Work {
         let person = register.person(name).ok();
         let name = person.map_or(name, |it| &it.name);
         let ended = self.ended_keys.last_of(name, case.time, case.edition);
-        let ended = ended.map(|(key, ended)| (key, case.request.intended(case.made) > *ended));
+        // A date from before the time was set can't be compared with any.
+        let names = |setting| case.request.consent.iter().any(|it| it.after.contains(&setting));
+        let is_dated = case.edition == Edition::Rules6 || self.settings.receipt.is_none_or(names);
+        let ended =
+            ended.map(|(key, ended)| (key, is_dated && case.request.intended(case.made) > *ended));
         let ended = ended.filter(|&(_, is_late)| !is_late || case.edition >= Edition::Rules7);
         let mut keys =
             person.and_then(|it| Some((it.key.as_ref()?, false))).into_iter().chain(ended);

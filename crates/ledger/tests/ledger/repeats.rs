@@ -1,6 +1,6 @@
 //! Two proposals under one idempotency key, as a node makes them when it has lost its disk.
 
-use tidewatch_fleet::{MemberId, codec, trial};
+use tidewatch_fleet::{Genesis, Hash, MemberId, Rules, codec, trial};
 use tidewatch_ledger::{
     Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal,
 };
@@ -57,8 +57,8 @@ fn what_a_retired_key_signed_bars_only_what_it_was_granted() {
 }
 
 /// Member 0 has locked out T1 under the key K and released it, and the ledger has forgotten that key.
-fn long_after_a_lockout() -> (Fleet, Proposal) {
-    let mut fleet = Fleet::of(4);
+fn long_after_a_lockout(rules: Rules) -> Fleet {
+    let mut fleet = Fleet::found(Genesis { rules, ..trial::genesis(&[1; 4]) });
     let first = fleet.sign_once(0, "K", lockout("T1"));
     assert_eq!(fleet.order(&[&first]), [Ok(first.id())]);
     let release = Decision::Release { lockout: first.id() };
@@ -69,22 +69,49 @@ fn long_after_a_lockout() -> (Fleet, Proposal) {
     }));
     assert_eq!(fleet.order(&Vec::from_iter(&others)).len(), 4200);
     assert_eq!(fleet.ledger.position_under(MemberId(0), KeyHash::of("K")), None);
-    (fleet, first)
+    fleet
 }
 
-/// As one that rules 5 left pending on a new disk. A node now looks its keys up before it signs.
+/// As a start signs it that knew its member's keys only so far.
+fn of_another_start(fleet: &Fleet, number: u64, searched: u64, decision: Decision) -> Proposal {
+    let plain = fleet.sign_as(0, 7, number, decision);
+    let (key, request) = (trial::member_key(0), plain.request().clone());
+    let once = Once { key: KeyHash::of(&"K".repeat(number as usize + 1)), searched };
+    Proposal::sign_once(&fleet.crypto, &key, plain.origin(), fleet.time, request, Some(once))
+}
+
 #[test]
-fn what_may_repeat_a_forgotten_key_is_granted_only_if_it_protects() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let mut replayed = fleet.ledger.clone();
-    let spare = fleet.sign_once(0, "K", lockout("T1"));
-    let sends = fleet.sign_once(0, "D", dispatch(spare.id(), "C1"));
-    assert_eq!(fleet.order(&[&spare, &sends]), [Ok(spare.id()), Err(Refusal::TooOld)]);
-    let searched = Once { key: KeyHash::of("E"), searched: u64::MAX };
-    let sends = fleet.sign_under(0, searched, dispatch(spare.id(), "C1"));
-    assert_eq!(fleet.order(&[&sends]), [Ok(sends.id())]);
-    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[replayed.position() as usize..]);
-    assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
+fn what_may_repeat_a_forgotten_key_is_refused_but_for_a_lockout_under_rules_6() {
+    for rules in [6, 7] {
+        let mut fleet = long_after_a_lockout(rules);
+        let held = fleet.decide(1, lockout("T2")).unwrap();
+        let mut replayed = fleet.ledger.clone();
+        let spare = of_another_start(&fleet, 0, 0, lockout("T1"));
+        let sends = of_another_start(&fleet, 1, 0, dispatch(held, "C1"));
+        let verdict = if rules == 6 { Ok(spare.id()) } else { Err(Refusal::TooOld) };
+        assert_eq!(fleet.order(&[&spare, &sends]), [verdict, Err(Refusal::TooOld)]);
+        let searched = fleet.ledger.keys_forgotten(MemberId(0));
+        let sends = of_another_start(&fleet, 2, searched, dispatch(held, "C1"));
+        assert_eq!(fleet.order(&[&sends]), [Ok(sends.id())]);
+        replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[replayed.position() as usize..]);
+        assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
+    }
+}
+
+#[test]
+fn the_tail_of_a_backlog_is_granted_though_its_head_is_forgotten() {
+    let mut fleet = long_after_a_lockout(7);
+    let searched = fleet.ledger.position();
+    let backlog =
+        (0..40).map(|it| of_another_start(&fleet, it, searched, lockout(&format!("B{it}"))));
+    let backlog = Vec::from_iter(backlog);
+    fleet.order(&Vec::from_iter(&backlog[..30]));
+    let release = Decision::Release { lockout: Hash::ZERO };
+    let flood =
+        Vec::from_iter((0..4200).map(|it| fleet.sign_once(1, &it.to_string(), release.clone())));
+    fleet.order(&Vec::from_iter(&flood));
+    assert!(fleet.ledger.keys_forgotten(MemberId(0)) > searched);
+    assert_eq!(fleet.order(&Vec::from_iter(&backlog[30..])).iter().flatten().count(), 10);
 }
 
 #[test]

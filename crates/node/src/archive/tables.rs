@@ -50,6 +50,8 @@ pub enum Key<'a> {
     SignedExtent,
     /// The time of alarms, and what the wall clock said then.
     AlarmClock,
+    /// A time that the fleet's had reached, and how often it had been set by then.
+    TimeReached,
     /// The turbines that each member's last sign claimed.
     Claims,
 }
@@ -76,6 +78,7 @@ impl Key<'_> {
             Key::SignedExtent => vec![SIGNED_EXTENT],
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
+            Key::TimeReached => b"tr".into(),
             Key::Claims => b"l".into(),
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),

@@ -66,13 +66,13 @@ impl Node {
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {
         let Stage { rounds, scene, .. } = self.stage(now);
         let mut news = rounds.admit(scene);
-        self.note_own_events(&news, out);
+        self.note_own_events(now, &news, out);
         self.take_news(now, &mut news, out);
     }
 
     /// One that the disk did not know of shows that the disk is old, or the key in use elsewhere.
-    fn note_own_events(&mut self, news: &News, out: &mut Vec<Effect>) {
-        let mut is_void = false;
+    fn note_own_events(&mut self, now: Now, news: &News, out: &mut Vec<Effect>) {
+        let (mut is_void, was_cleared) = (false, self.clearance.is_cleared());
         for (lane, own) in news.signed_by(self.me) {
             // What the member signed under another key says nothing of what this one has signed. Nor does
             // an event of older rules, whose sum looks just like a beat's.
@@ -85,6 +85,7 @@ impl Node {
             tracing::warn!(
                 "the fleet holds an event of this node that its disk does not: not voting until it is current"
             );
+            self.twin.note_signed_elsewhere(now.uptime, was_cleared);
             self.freshness.discard_evidence();
             self.doubt_own_words(out);
             self.rounds.drop_held();
@@ -246,7 +247,7 @@ mod tests {
             let sum = crypto.sign_sum(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
             let events = Events { sums: vec![sum.into_inner()], ..Events::at(height) };
             let news = node.rounds.restore(events, &mut node.agreement);
-            node.note_own_events(&news, &mut Vec::new());
+            node.note_own_events(Now::default(), &news, &mut Vec::new());
             assert_eq!(node.is_suspect(), is_suspect);
         }
     }

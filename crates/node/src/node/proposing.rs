@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, Now, Timestamp, codec};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Decision, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request, Signer,
+    CLOCK_ERROR_MAX, Decision, Enclosed, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request,
+    Signer,
 };
 
 use super::{Node, Stage};
@@ -69,6 +70,11 @@ impl Node {
             Err(refusal)
                 if !matches!(refusal, Refusal::AlreadyPending { .. })
                     && ledger.would_spend(self.me, &request) => {}
+            // Rules 6 would grant it.
+            Ok(()) if matches!(&request.decision, Decision::Motion(it) if ledger.has_overtaken(&it.motion)) =>
+            {
+                return Err(self.refusing(Refusal::Overtaken));
+            }
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {
@@ -127,16 +133,17 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Result<(), ProposeError> {
         let forgotten = self.ledger().keys_forgotten(self.me);
-        // Only these very signatures can have had a draft's key, and they serve once.
-        let is_drafts = || {
-            request.consent.is_some()
-                && idempotency.key == request.draft_key(self.ledger().first_fleet(), self.me)
-        };
-        if idempotency.searched < forgotten && !is_drafts() {
+        if idempotency.searched < forgotten && !self.is_a_drafts(idempotency, request) {
             out.push(Effect::Archive(Task::FindKeys(forgotten)));
             return Err(ProposeError::LacksKeys);
         }
         Ok(())
+    }
+
+    /// Only these very signatures can have had a draft's key, and they serve once.
+    fn is_a_drafts(&self, idempotency: &Idempotency, request: &Request) -> bool {
+        request.consent.is_some()
+            && idempotency.key == request.draft_key(self.ledger().first_fleet(), self.me)
     }
 
     /// Its disk is empty and its clock unset. A signature that is dated by that would be
@@ -185,7 +192,15 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Hash {
         let (origin, made) = self.next_origin(now, &request.decision);
-        let once = |it: &Idempotency| Once { key: KeyHash::of(&it.key), searched: u64::MAX };
+        // The archive has been searched as far as the ledger has forgotten, and the ledger from there.
+        let once = |it: &Idempotency| Once {
+            key: KeyHash::of(&it.key),
+            searched: if self.is_a_drafts(it, &request) {
+                u64::MAX
+            } else {
+                self.ledger().position()
+            },
+        };
         let (crypto, key) = (&self.agreement.crypto, idempotency.as_ref().map(once));
         let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));
         let id = proposal.id();
@@ -220,6 +235,7 @@ impl Node {
         let pooled = self.pool.proposals().map(|(proposal, _)| proposal);
         pooled
             .chain(stranded)
+            .chain(&self.proposals.unchecked)
             .map(Arc::as_ref)
             .chain(self.proposals.forwarding.being_restored(self.ledger()))
     }
@@ -333,8 +349,45 @@ impl Node {
         }
     }
 
+    /// On an empty disk, rules 5 signed under a key that they had not looked up, and left that to the fleet.
+    /// Rules 6 would grant such a lockout again, so its node withdraws it.
+    fn check_inherited_lockouts(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if !self.has_rules() {
+            return;
+        }
+        for lockout in std::mem::take(&mut self.proposals.unchecked) {
+            if self.ledger().is_spent(&lockout) {
+                continue;
+            }
+            if self.ledger().may_repeat_unseen(&lockout) {
+                let withdrawal = Decision::Withdraw(Enclosed::of(&lockout));
+                let request = Request {
+                    reason: Some("it may repeat a request that the fleet has forgotten".into()),
+                    ..Request::by(&lockout.request().operator, withdrawal)
+                };
+                self.sign_proposal(now, request, None, out);
+            } else {
+                self.pool.insert_backlog(now.uptime, lockout);
+            }
+        }
+    }
+
+    /// A draft that some have signed, as a proposal for one of them to withdraw. It is neither saved nor
+    /// sent. None if no withdrawal of it could be granted.
+    pub fn sign_to_withdraw(&mut self, now: Now, request: Request) -> Option<Proposal> {
+        self.proposals.has_room_for(&request.decision, self.ledger()).then_some(())?;
+        let (origin, made) = self.next_origin(now, &request.decision);
+        let proposal = Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request);
+        let withdrawal = Request::by("tidewatch", Decision::Withdraw(Enclosed::of(&proposal)));
+        self.screen_draft(now, &withdrawal).is_ok().then_some(proposal)
+    }
+
     /// Logs the proposals of others that have come, and forwards those whose authors can't see them through.
     pub(super) fn keep_for_others(&mut self, now: Now, out: &mut Vec<Effect>) {
+        self.check_inherited_lockouts(now, out);
+        let pooled = self.pool.proposals().map(|(it, _)| it.as_ref());
+        let (is_stalled, ledger) = (self.rounds.progress.is_stalled(now), &self.agreement.ledger);
+        self.pool.early = self.proposals.early.review(now.uptime, is_stalled, ledger, pooled);
         self.push_own(now);
         let mut arrivals = self.pool.take_arrivals();
         arrivals.retain(|it| self.proposals.must_hold(it) && self.log.failure.is_none());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Hash, Now, StartId};
-use tidewatch_ledger::{Chain, Proposal, start_under};
+use tidewatch_ledger::{Chain, Decision, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
@@ -179,6 +179,13 @@ impl Node {
         let mut own = Vec::from_iter(self.proposals.saved().cloned());
         own.retain(|it| !self.ledger().is_spent(it));
         own.sort_by_key(|it| it.origin());
+        let is_unchecked = |it: &mut Arc<Proposal>| {
+            !self.has_rules()
+                && matches!(it.decision(), Decision::Lockout { .. })
+                && it.key().is_some()
+                && it.request().signatures().is_empty()
+        };
+        self.proposals.unchecked = own.extract_if(.., is_unchecked).collect();
         self.proposals.forwarding.note_restores(&own, &self.agreement.ledger);
         for proposal in &own {
             self.pool.insert_backlog(now.uptime, proposal.clone());

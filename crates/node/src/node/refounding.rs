@@ -10,9 +10,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, MemberSet, Standing, codec};
+use tidewatch_fleet::{
+    Crypto, Epoch, Genesis, Hash, Height, MemberId, MemberSet, Now, Standing, codec,
+};
 use tidewatch_ledger::{
-    Approval, Certificate, Decision, Doubt, Enclosed, Entry, Forward, Hold, Ledger, Lockout,
+    Approval, Certificate, Decision, Doubt, Enclosed, Entry, Forward, Held, Hold, Ledger, Lockout,
     Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Retracted, Succession, Void,
     is_same_name,
 };
@@ -244,6 +246,13 @@ impl Node {
             && theirs.bars().eq(ours.bars())
     }
 
+    /// As [`Node::owe_again`], for a node that will not run. [`Node::migrate`] saves them.
+    pub fn owe_the_next_fleet(&mut self, now: Now, owed: Vec<Proposal>) {
+        self.owe_again(now, owed, &mut Vec::new());
+        let unflushed = Vec::from_iter(self.proposals.unflushed().cloned());
+        unflushed.into_iter().for_each(|it| self.proposals.restore(it));
+    }
+
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
         self.look_back(archive, base).0
     }
@@ -379,8 +388,19 @@ impl Node {
         // A proof may not hold there. If it does, the doubt of its key leaves no entry.
         let doubts =
             doubts.into_iter().map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
-        let bars = lost_bars(base, &last);
-        let requests = restores.into_iter().map(asking).chain(bars).chain(voids).chain(doubts);
+        let unheard = Vec::from_iter(known.iter().filter_map(|(it, is_granted)| {
+            let is_heard = |it: &Proposal| {
+                !dropped.contains(&it.id())
+                    && (!it.request().is_by_a_person() || would_grant(base, it))
+            };
+            let is_due = is_granted.is_none() && it.decision().is_guard() && !last.is_spent(it);
+            (is_due && !is_heard(it) && would_grant(&last, it)).then_some(it)
+        }));
+        let restores = restores
+            .into_iter()
+            .chain(unheard.iter().filter_map(|it| hold_for(it, &last, &founded)));
+        let bars = lost_bars(base, &last, &unheard);
+        let requests = restores.map(asking).chain(bars).chain(voids).chain(doubts);
         for (sequence, request) in (0..).zip(requests.chain(self.heard_of(&last))) {
             let origin = Origin { author: self.me, start, sequence };
             again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
@@ -392,13 +412,15 @@ impl Node {
         refounding.tail.iter().for_each(|entry| heir.append(entry));
         heir.inherit_idempotency_keys(archive, &dropped);
         held.push(Record::Watches(self.presence.watches.whole()));
+        held.push(Record::Provenance(self.disk.in_a_new_fleet()));
 
         let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
         let records = again.into_iter().map(proposed).chain(held).map(|it| codec::encode(&it));
         // Its own key may be left out, and it then starts under a later one.
         let member = founded.roster().get(self.me).filter(|it| !it.has_held(&self.key.public()));
         let key = member.map_or(self.key.public(), |it| it.key);
-        [first_record(genesis, &key)].into_iter().chain(records).collect()
+        let opening = || [first_record(genesis, &key)];
+        opening().into_iter().chain(records).chain(opening()).collect()
     }
 
     /// What others were bringing from an earlier fleet still. They may be lost, so this node does.
@@ -416,10 +438,11 @@ impl Node {
     }
 }
 
-/// The bars that stand in `last` and are news to `base`. Their retractions are carried over too, but may
+/// The bars that stand in `last` and are news to `base`, and those of pending words that would go `unheard`.
+/// Their retractions are carried over too, but may
 /// not count: a key that signed one may be left out, or its node removed since. A plant's needs no
 /// bringing where a register names its platform, since the refounding asks that for a new word.
-fn lost_bars(base: &Ledger, last: &Ledger) -> Vec<Request> {
+fn lost_bars(base: &Ledger, last: &Ledger, unheard: &[&Proposal]) -> Vec<Request> {
     let known = BTreeSet::from_iter(base.bars());
     let is_lost = |bar @ (turbine, _): &(&String, Option<String>)| {
         let [then, now] = [base, last].map(|it| it.lockout_on(turbine)?.retraction);
@@ -434,7 +457,36 @@ fn lost_bars(base: &Ledger, last: &Ledger) -> Vec<Request> {
             (register, None) => register.is_none().then_some(plain),
         }
     };
-    last.bars().filter(is_lost).filter_map(bring).collect()
+    let pending = Vec::from_iter(unheard.iter().filter_map(|it| {
+        let request = it.request();
+        let is_retraction = matches!(request.decision, Decision::Retraction(_));
+        let speaker = request.signatures().first().map_or(&request.operator, |(name, _)| name);
+        let person = request.is_by_a_person().then(|| speaker.clone());
+        Some((last.scope(request).turbine.filter(|_| is_retraction)?, person))
+    }));
+    let pending = pending.iter().map(|(turbine, person)| (turbine, person.clone()));
+    last.bars().filter(is_lost).chain(pending).filter_map(bring).collect()
+}
+
+fn would_grant(ledger: &Ledger, pending: &Proposal) -> bool {
+    let unsigned = ledger.screen_newcomer(pending.author(), pending.request(), pending.made());
+    unsigned.is_ok_and(|it| it.is_empty())
+}
+
+/// For a pending lockout or lock whose node's key the new fleet lacks, so that it can't be forwarded.
+fn hold_for(pending: &Proposal, last: &Ledger, founded: &Ledger) -> Option<Restore> {
+    let request = pending.request();
+    let of = match request.decision {
+        Decision::Lockout { .. } => Held::Lockout,
+        Decision::LockOn { .. } => Held::Lock,
+        _ => return None,
+    };
+    let owner = match request.signatures().first() {
+        Some((name, _)) => Owner::Person(name.clone()),
+        None => Owner::Token(pending.author(), Some(request.operator.clone())),
+    };
+    let grant = Hold { id: pending.id(), of, owner, due: None };
+    Some(restore_of(&last.scope(request).turbine?, None, grant, founded))
 }
 
 /// With its proposal, if the new fleet can check that and there is room for it.

@@ -45,6 +45,8 @@ pub struct Status {
     pub needed_weight: Weight,
     pub total_weight: Weight,
     pub voting: bool,
+    /// Its disk is old or empty, and the others can't make a quorum without it. Waiting will not help.
+    pub is_stranded_by_its_disk: bool,
     /// Its link is lean and has fallen behind the rounds, so for now it has only certified checkpoints.
     pub following: bool,
     /// It has left its partners, for a thin link or to save bytes.
@@ -98,6 +100,7 @@ impl Node {
             total_weight: roster.total_weight(),
             voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
             following: self.mesh.is_lean() && self.is_behind() && self.state(now) != State::Live,
+            is_stranded_by_its_disk: self.is_stranded_by_its_disk(),
             lean: self.mesh.is_lean(),
             host: self.rounds.host(),
             fetching: self.sync.progress(),

@@ -46,7 +46,7 @@ impl Node {
 
     /// A time that the fleet's has surely reached.
     pub fn time_reached(&self, now: Now) -> Timestamp {
-        self.clock.read(now.uptime)
+        self.clock.read(now.uptime).max(self.time_reached_across_starts(now).unwrap_or_default())
     }
 
     /// The best guess, for where late is worse than early: this node's clock, unless it can see that

@@ -4,6 +4,7 @@
 //! A proposal is acknowledged, and sent, only once it is flushed. Whether to sign one is for the node
 //! to say, which knows how current it is.
 
+mod early;
 mod error;
 mod forwarding;
 mod pace;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 use tidewatch_ledger::{Decision, Ledger, Memory, Origin, Proposal, Request, SEQUENCE_WINDOW};
 
+use self::early::Early;
 pub use self::error::ProposeError;
 use self::forwarding::Forwarding;
 pub(crate) use self::forwarding::forward_of;
@@ -55,6 +57,9 @@ pub(crate) struct Proposals {
     repeats: Vec<Own>,
     look_at: Duration,
     pub forwarding: Forwarding,
+    pub early: Early,
+    /// Lockouts that rules 5 left pending, until there is a ledger to show whether they may be repeats.
+    pub unchecked: Vec<Arc<Proposal>>,
 }
 
 struct Own {
@@ -80,6 +85,8 @@ impl Proposals {
             repeats: Vec::new(),
             look_at: Duration::ZERO,
             forwarding: Forwarding::default(),
+            early: Early::default(),
+            unchecked: Vec::new(),
         }
     }
 

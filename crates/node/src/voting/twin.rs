@@ -3,6 +3,9 @@
 //! A clearance covers only what the key signed before this start. If a copy and its original both went
 //! on signing, their member would be expelled. Peers keep one link for each member, so the two keep
 //! taking each other's, and the copy abstains while that goes on. No order's safety rests on this.
+//!
+//! An original may reach only a few peers, and liars can hang up too. But they can't sign for this key. So a
+//! few lost links count only while the key goes on signing events elsewhere.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,19 +20,31 @@ const REDIAL: Duration = Duration::from_secs(2);
 const QUIET: Duration = Duration::from_secs(15);
 /// One peer that hangs up shows nothing, even if it was the only one.
 const LOST_MIN: usize = 2;
+/// An original that has to win each link back has signed again by then.
+const SIGNS_WITHIN: Duration = Duration::from_secs(120);
 
 pub(crate) struct TwinWatch {
     /// Unknown until the node first signs.
     ends_at: Option<Duration>,
     lost_at: BTreeMap<MemberId, Duration>,
     likely_until: Duration,
+    /// When the last event came that this key had signed, and not on this disk.
+    signed_elsewhere_at: Option<Duration>,
+    /// Its links have been taken, or such an event was signed after this start.
+    has_shown: bool,
 }
 
 impl TwinWatch {
     /// A node on its own true disk is the original, and never gives way.
     pub fn new(is_suspect: bool) -> TwinWatch {
         let ends_at = (!is_suspect).then_some(Duration::ZERO);
-        TwinWatch { ends_at, lost_at: BTreeMap::new(), likely_until: Duration::ZERO }
+        TwinWatch {
+            ends_at,
+            lost_at: BTreeMap::new(),
+            likely_until: Duration::ZERO,
+            signed_elsewhere_at: None,
+            has_shown: false,
+        }
     }
 
     pub fn is_likely(&self, now: Duration) -> bool {
@@ -46,7 +61,22 @@ impl TwinWatch {
         self.ends_at.get_or_insert(now + QUIET);
     }
 
-    /// `linked` still has `peer`, unless it was this node that hung up. It takes over two thirds of
+    /// One that comes to a node which `was_cleared` was signed after its start.
+    pub fn note_signed_elsewhere(&mut self, now: Duration, was_cleared: bool) {
+        let is_original = self.ends_at == Some(Duration::ZERO);
+        if !is_original {
+            self.signed_elsewhere_at = Some(now);
+            if was_cleared || self.has_shown {
+                self.give_way(now);
+            }
+        }
+    }
+
+    fn give_way(&mut self, now: Duration) {
+        (self.has_shown, self.ends_at, self.likely_until) = (true, None, now + QUIET);
+    }
+
+    /// `linked` still has `peer`, unless it was this node that hung up. By itself it takes over two thirds of
     /// the links, so that liars can't keep a node from voting unless they all but surround it.
     pub fn note_lost(&mut self, now: Duration, peer: MemberId, linked: &MemberSet) {
         let is_watching = self.is_likely(now) || self.ends_at.is_none_or(|at| now < at);
@@ -54,8 +84,13 @@ impl TwinWatch {
             self.lost_at.insert(peer, now);
             self.lost_at.retain(|_, at| now < *at + TOGETHER);
             let kept = linked.iter().filter(|it| !self.lost_at.contains_key(it)).count();
-            if self.lost_at.len() >= LOST_MIN.max(2 * kept + 1) {
-                self.likely_until = now + QUIET;
+            let lost_min = match self.signed_elsewhere_at.filter(|&at| now < at + SIGNS_WITHIN) {
+                Some(_) if self.has_shown => 1,
+                Some(_) => LOST_MIN.max(kept / 2),
+                None => LOST_MIN.max(2 * kept + 1),
+            };
+            if self.lost_at.len() >= lost_min {
+                self.give_way(now);
             }
         }
     }
@@ -88,6 +123,25 @@ mod tests {
         assert!((1..100).all(|second| loses(&mut copy, second, 5)));
         assert!(!loses(&mut copy, 120, 0));
         assert!(!(1..100).any(|second| loses(&mut original, second, 6)));
+    }
+
+    #[test]
+    fn a_few_links_will_do_while_the_key_signs_elsewhere_and_no_longer() {
+        let mut copy = TwinWatch::new(true);
+        copy.note_signed_elsewhere(Duration::ZERO, false);
+        assert!(!loses(&mut copy, 1, 1) && loses(&mut copy, 2, 3));
+        assert!((1..12).all(|turn| loses(&mut copy, 10 * turn, 1)));
+        assert!(!loses(&mut copy, 140, 3));
+    }
+
+    #[test]
+    fn an_event_from_after_its_start_makes_a_copy_abstain_however_late() {
+        let (mut copy, mut original) = (TwinWatch::new(true), TwinWatch::new(false));
+        for watch in [&mut copy, &mut original] {
+            watch.note_signed(Duration::ZERO);
+            watch.note_signed_elsewhere(Duration::from_secs(900), true);
+        }
+        assert!(loses(&mut copy, 910, 0) && !loses(&mut original, 910, 6));
     }
 
     #[test]

@@ -336,6 +336,9 @@ impl Asked {
             {
                 let id = id.any(api).await.map_err(|it| it.unless_behind(has_been_live))?;
                 match known(api, id).await? {
+                    Ok(None) | Err(_) if let Some(draft) = api.drafts.ended(id).await => {
+                        Some(Known::Pending(draft))
+                    }
                     Err(missing) if !self.retracts() => return Err(missing.into()),
                     known => known.ok().flatten(),
                 }
@@ -497,7 +500,12 @@ impl Kind {
                 Some(Known::Pending(proposal) | Known::Ordered(Entry { proposal, .. })) => {
                     Decision::Withdraw(Enclosed::of(&proposal))
                 }
-                None => return Err(Problem::not_found("this node has no such decision")),
+                None => {
+                    return Err(Problem::not_found(
+                        "this node has no such decision, so NOTHING IS WITHDRAWN. If it is pending at a node \
+                     that is cut off, withdraw it there",
+                    ));
+                }
             },
             Kind::OfferKey { person: name, key: text } => {
                 Decision::OfferKey { person: person(name)?, key: key(text)? }

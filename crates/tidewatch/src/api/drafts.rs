@@ -7,7 +7,7 @@
 //! A `person` token carries only what is signed, so a word that it asks for waits for a supervisor.
 //! People sign NOT isolated for a turbine's name, since an id may mean none by the time it is ordered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,15 +18,15 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Rules, Signature, Timestamp};
 use tidewatch_ledger::{
-    Amendment, Assertion, Consent, Decision, Person, PersonalSignature, Refusal, Register, Request,
-    Retracted, Role, Signer, words,
+    Amendment, Assertion, Consent, Decision, Person, PersonalSignature, Proposal, Refusal,
+    Register, Request, Retracted, Role, Signer, words,
 };
-use tidewatch_node::{Node, ProposeError};
+use tidewatch_node::{Known, Node, ProposeError};
 use tokio::sync::{Mutex, MutexGuard};
 use utoipa::ToSchema;
 
 use super::access::Proposer;
-use super::decisions::{save, unless_forgotten};
+use super::decisions::{known, save, unless_forgotten};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::{Changes, explain};
@@ -40,16 +40,23 @@ const LIFE: Duration = Duration::from_secs(600);
 const DRAFTS_MAX: usize = 128;
 /// Older rules refuse a signature on a word that needs none.
 const RULES_OF_SIGNED_WORDS: Rules = 7;
+/// Older rules let a row replace one that its signers never saw.
+const RULES_OF_PREMISES: Rules = 7;
 
-/// By challenge.
 #[derive(Default)]
-pub struct Drafts(Mutex<BTreeMap<Hash, Arc<Held>>>);
+pub struct Drafts {
+    by_challenge: Mutex<BTreeMap<Hash, Arc<Held>>>,
+    /// The last that were ended with a signature on them, oldest first: see [`Draft::to_withdraw`].
+    ended: Mutex<VecDeque<Proposal>>,
+}
 
 struct Held {
     operator: String,
     at: Timestamp,
     /// By uptime, since requests are not all dated by one clock.
     made: Duration,
+    /// How far the order had come by then.
+    position: u64,
     idempotency_key: String,
     /// Its client gave that key.
     may_repeat: bool,
@@ -99,9 +106,17 @@ impl Held {
                 return Err(explain(Refusal::NotWithdrawable, None));
             }
             self.is_withdrawn.store(true, Ordering::Relaxed);
-            api.drafts.0.lock().await.remove(&shown.id);
+            api.drafts.by_challenge.lock().await.remove(&shown.id);
         }
         Ok(shown)
+    }
+
+    /// A like decision that had its verdict before this was begun was another wish. One that lost has done nothing.
+    async fn may_be_a_try_at(&self, api: &Api, decision: Hash) -> Result<bool, Problem> {
+        Ok(match known(api, decision).await? {
+            Ok(Some(Known::Ordered(it))) => it.refusal.is_none() && it.position > self.position,
+            _ => true,
+        })
     }
 
     /// What a change of the register left blank was filled in when it was drafted, and must not undo a later one.
@@ -142,6 +157,11 @@ pub struct Draft {
     /// For a repeat of `isolated: false`: the decision that says it again. That is the one to follow.
     #[schema(value_type = Option<String>)]
     pub renewal: Option<Hash>,
+    /// In the answer to its withdrawal, if someone had signed it. Their tries at other nodes stand until
+    /// they have withdrawn this id too, here, as they would a pending decision.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub to_withdraw: Option<Hash>,
     /// It can't be signed after this.
     pub expires_at: Time,
     /// The register's signing page, if it names one.
@@ -217,13 +237,17 @@ impl Signing {
 }
 
 impl Drafts {
+    pub(super) async fn ended(&self, id: Hash) -> Option<Proposal> {
+        self.ended.lock().await.iter().find(|it| it.id() == id).cloned()
+    }
+
     pub(super) async fn retracts(&self, id: &str) -> bool {
         let Ok(id) = ShortId::try_from(id.to_string()) else { return false };
         self.get(&id).await.is_ok_and(|held| held.retracts)
     }
 
     async fn get(&self, id: &ShortId) -> Result<Arc<Held>, Problem> {
-        let all = self.0.lock().await;
+        let all = self.by_challenge.lock().await;
         match all.range(id.range()).take(2).collect::<Vec<_>>()[..] {
             [(_, held)] => Ok(held.clone()),
             _ => Err(Problem::not_found(
@@ -273,9 +297,8 @@ async fn begin(
     let is_a_persons = asked.is_to_be_signed() || unsigned.is_err();
     let is_by_hand = asked.retracts() && (is_a_persons || role != tokens::Role::Telemetry);
     let changes = asked.changes().cloned();
-    // An old register would fill in a platform that has been replaced.
-    if changes.iter().flat_map(|it| &it.turbines).any(|it| it.platform.is_none()) {
-        api.prove_latest().await?;
+    if let Some(changes) = &changes {
+        ensure_fit_to_fill(&api, changes).await?;
     }
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     // That bounds what it takes to keep.
@@ -287,15 +310,15 @@ async fn begin(
             ledger.consent(&request, time),
             (origin, ledger.needs_signing_page(&request.decision)),
             request,
-            now.uptime,
+            (now.uptime, ledger.position()),
             ledger.first_fleet(),
             node.me(),
         ))
     });
-    let (consent, (signing_origin, needs_signing_page), mut request, now, fleet, via) =
+    let (consent, (signing_origin, needs_signing_page), mut request, (now, position), fleet, via) =
         resolved.await??;
 
-    let mut all = api.drafts.0.lock().await;
+    let mut all = api.drafts.by_challenge.lock().await;
     all.retain(|_, held| now < held.made + LIFE);
     // Two like requests are told apart by their times, so no two drafts here share one.
     let is_free = |at: &Timestamp| all.values().all(|held| held.at != *at);
@@ -312,6 +335,7 @@ async fn begin(
         signed_by: Vec::new(),
         decision: None,
         renewal: None,
+        to_withdraw: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
         signing_origin,
         needs_signing_page,
@@ -330,6 +354,7 @@ async fn begin(
         operator,
         at,
         made: now,
+        position,
         idempotency_key,
         may_repeat,
         retracts: matches!(request.decision, Decision::Retraction(_)),
@@ -347,12 +372,25 @@ async fn begin(
     to_the_end(async move {
         let mut draft = held.draft.lock().await;
         if let Err(problem) = advance(&api, &held, &mut draft, request).await {
-            api.drafts.0.lock().await.remove(&id);
+            api.drafts.by_challenge.lock().await.remove(&id);
             return Err(problem);
         }
         Ok((StatusCode::CREATED, Json(draft.clone())))
     })
     .await
+}
+
+/// An old register would fill in a name that has been replaced. The order refuses that, by its premise.
+/// A platform, which decides whose word counts, is not even shown to the signers unless it is the latest.
+async fn ensure_fit_to_fill(api: &Api, changes: &Changes) -> Result<(), Problem> {
+    let lacks_a_platform = changes.turbines.iter().any(|it| it.platform.is_none());
+    let lacks_another = changes.crews.iter().any(|it| it.vessel.is_none())
+        || changes.people.iter().any(|it| it.crew.is_none());
+    let rules = api.node.with(|node, _, _| node.ledger().roster().rules).await?;
+    if lacks_a_platform || lacks_another && rules < RULES_OF_PREMISES {
+        api.prove_latest().await?;
+    }
+    Ok(())
 }
 
 /// A handler is dropped when its client hangs up, but a proposal that is being flushed goes on.
@@ -564,18 +602,34 @@ pub async fn withdraw(
 ) -> Result<Json<Draft>, Problem> {
     carries_signatures(&bearer)?;
     let held = api.drafts.get(&id).await?;
+    if bearer.role != tokens::Role::Operator && bearer.name != held.operator {
+        return Err(Problem::forbidden("this token's role may withdraw only its own drafts"));
+    }
     let (shown, mut proposed) = (held.withdraw(&api).await?, None);
-    let all = Vec::from_iter(api.drafts.0.lock().await.values().cloned());
+    let all = Vec::from_iter(api.drafts.by_challenge.lock().await.values().cloned());
     for other in all.iter().filter(|it| it.operator == held.operator && !it.retracts) {
         let is_twin = other.draft.lock().await.request.decision == shown.request.decision;
         if is_twin {
             let twin = other.withdraw(&api).await?;
-            if twin.decision.is_some() && shown.decision.is_none() {
+            if let Some(id) = twin.decision.filter(|_| shown.decision.is_none())
+                && held.may_be_a_try_at(&api, id).await?
+            {
                 proposed = Some(twin);
             }
         }
     }
-    Ok(Json(proposed.unwrap_or(shown)))
+    let mut shown = proposed.unwrap_or(shown);
+    if shown.decision.is_none() && !shown.signed_by.is_empty() {
+        let request = shown.request.clone();
+        let signed = api.node.with(move |node, now, _| node.sign_to_withdraw(now, request)).await?;
+        shown.to_withdraw = signed.as_ref().map(Proposal::id);
+        let mut ended = api.drafts.ended.lock().await;
+        ended.extend(signed);
+        if ended.len() > DRAFTS_MAX {
+            ended.pop_front();
+        }
+    }
+    Ok(Json(shown))
 }
 
 /// A draft, and the decision that it became.
@@ -604,7 +658,7 @@ pub async fn open(
 ) -> Result<Json<OpenDrafts>, Problem> {
     let now = api.read(Tense::Past, staleness, |node, _, now| Ok(node.time_reached(now))).await?;
     let now = Time::from(now);
-    let mut all: Vec<_> = api.drafts.0.lock().await.values().cloned().collect();
+    let mut all: Vec<_> = api.drafts.by_challenge.lock().await.values().cloned().collect();
     all.sort_by_key(|held| (held.made, held.at));
     let mut drafts = Vec::new();
     for held in all {

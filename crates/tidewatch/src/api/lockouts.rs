@@ -171,6 +171,8 @@ pub struct Situation {
     pub people: Vec<Whereabouts>,
     /// The members of its crew who have no lock on.
     pub without_lock: Vec<String>,
+    /// It goes up whenever a crew or a lock comes, so it shows a visit that is over.
+    pub arrivals: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -328,7 +330,8 @@ pub async fn situation(
     Query(patience): Query<Patience>,
 ) -> Result<Json<Situation>, Problem> {
     let asked = (&bearer, staleness, patience.deadline()?);
-    api.read_isolation(asked, only(given.clone()), move |node, status, now| {
+    let name = given.clone();
+    let read = api.read_isolation(asked, only(given.clone()), move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let lockout = find(node, &given).map_err(|absent| match current || !staleness.stale {
             true => absent,
@@ -360,9 +363,21 @@ pub async fn situation(
                 .map(|it| it.name.clone())
                 .filter(|it| !aboard.contains(it))
                 .collect(),
+            arrivals: Some(lockout.arrivals),
         }))
-    })
-    .await
+    });
+    match read.await {
+        Err(absent) if absent.status == 404 => Err(unless_a_slip(&api, name, absent).await?),
+        answer => answer,
+    }
+}
+
+/// A serial number looks like the start of an id. One that is mistyped must not pass for a free turbine.
+async fn unless_a_slip(api: &Api, given: String, absent: Problem) -> Result<Problem, Problem> {
+    let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
+    let unknown = register.as_ref().and_then(|it| it.turbine(&given).err());
+    let Some((unknown, id)) = unknown.zip(ShortId::try_from(given).ok()) else { return Ok(absent) };
+    Ok(if id.any(api).await.is_ok() { absent } else { explain(unknown, register.as_deref()) })
 }
 
 fn whereabouts(node: &Node, now: Now, name: &str, aboard: bool) -> Option<Whereabouts> {

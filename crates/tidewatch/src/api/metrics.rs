@@ -124,6 +124,11 @@ impl Scrape {
             ),
             ("voting", "1 while the node signs events", status.voting.into()),
             (
+                "disk_halts_fleet",
+                "1 if its disk is old or empty, and there is no quorum without it",
+                status.is_stranded_by_its_disk.into(),
+            ),
+            (
                 "following",
                 "1 while its link is too thin to keep up with the rounds",
                 status.following.into(),

@@ -30,7 +30,7 @@ impl Record {
     fn of(proposal: &Proposal, scope: Scope, roster: &Roster) -> Record {
         let Request { decision, operator, reason, .. } = proposal.request();
         let stewards_reason = match decision {
-            Decision::Motion(approved) => approved.motion.reason.clone(),
+            Decision::Motion(approved) => approved.motion.given_reason().map(String::from),
             _ => None,
         };
         let hold = match decision {

@@ -5,6 +5,8 @@
 //! databases are copied last, each in one transaction, so they hold all that the logs' copies rely
 //! on. Put back, the copy is an old disk like any other: the node notices, and catches up before it
 //! votes.
+//!
+//! It gets its name only once it is whole, so a command that is killed leaves nothing that passes for one.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -31,7 +33,8 @@ pub struct Args {
 }
 
 pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
-    let (node, backup) = (Folder::new(dir), Folder::new(to));
+    let partial = to.with_added_extension(format!("INCOMPLETE-{:08x}", rand::random::<u32>()));
+    let (node, backup) = (Folder::new(dir), Folder::new(&partial));
     node.config()?;
     let beside = std::path::absolute(to)?.parent().and_then(|parent| parent.canonicalize().ok());
     ensure!(
@@ -39,17 +42,22 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
         "{} is inside the node's folder. Choose a place outside it",
         to.display()
     );
-    DirBuilder::new()
-        .mode(0o700)
-        .create(to)
-        .with_context(|| format!("can't create {}, which must not exist yet", to.display()))?;
-    if let Err(error) = ensure_room(&node, to).and_then(|()| copy(&node, &backup)) {
+    let unmade = || format!("can't create {}, which must not exist yet", to.display());
+    ensure!(to.symlink_metadata().is_err(), unmade());
+    DirBuilder::new().mode(0o700).create(&partial).with_context(unmade)?;
+    let make = || {
+        ensure_room(&node, &partial)?;
+        copy(&node, &backup)?;
+        fs::rename(&partial, to).with_context(unmade)
+    };
+    if let Err(error) = make() {
         // It may have filled the disk.
-        return Err(match fs::remove_dir_all(to) {
+        return Err(match fs::remove_dir_all(&partial) {
             Ok(()) => error.context("no backup was made"),
-            Err(_) => error.context(format!("the backup in {} is incomplete", to.display())),
+            Err(_) => error.context(format!("the backup in {} is incomplete", partial.display())),
         });
     }
+    files::flush_folder_of(to)?;
     print::line(format!("Backed up {} to {}.", dir.display(), to.display()));
     print::line("To restore it, stop the node and put this folder in its place. Never run both.");
     Ok(ExitCode::SUCCESS)
@@ -84,7 +92,7 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
         File::open(&database_copy)?.sync_all()?;
         files::flush_folder_of(&database_copy)?;
     }
-    Ok(files::flush_folder_of(backup.path())?)
+    Ok(())
 }
 
 /// Leaves out the history and the databases in `data`. Others, as a refounding leaves them, are

@@ -218,17 +218,38 @@ impl Terms {
             let ended = client.post(&format!("/v1/drafts/{}/withdrawal", draft.id), &json!({}));
             let ended: Draft = ended.context("the draft may yet be signed. Run this again")?;
             let Some(decision) = ended.decision else {
-                match self.waiter.common.json {
-                    true => print::json(&ended),
-                    false => {
-                        print::line(format!("Draft {id} is withdrawn. It was never proposed."))
-                    }
-                }
-                return Ok(ExitCode::SUCCESS);
+                return self.void_other_tries(&client, &id, &ended);
             };
             id = decision.to_string();
         }
         self.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
+    }
+
+    /// For a draft that has been ended at its node. Only the order can stop its signer's like at the others.
+    fn void_other_tries(&self, client: &Client, id: &str, ended: &Draft) -> Result<ExitCode> {
+        let is_json = self.waiter.common.json;
+        if !is_json {
+            print::line(format!("Draft {id} is withdrawn. It was never proposed."));
+        }
+        if let Some(decision) = ended.to_withdraw {
+            let signers = self.keys.open(client).context("other tries at it still stand")?;
+            if let Some(signer) =
+                signers.into_iter().find(|it| ended.signed_by.contains(&it.person))
+            {
+                let ask = json!({"kind": "withdraw", "decision": decision});
+                return self.propose_with(|_| Ok(vec![signer]), None, |_, _| Ok(ask.into()));
+            }
+        }
+        if !ended.signed_by.is_empty() {
+            let signers = print::plain(&ended.signed_by.join(" or "));
+            eprintln!(
+                "NOTE: any try at the same at ANOTHER node still stands. Withdraw it there, with the key of {signers}."
+            );
+        }
+        if is_json {
+            print::json(ended);
+        }
+        Ok(ExitCode::SUCCESS)
     }
 
     /// What to say of a failure that came before anything was sent.
@@ -297,7 +318,11 @@ impl Terms {
                     settle,
                     |record| {
                         let Some(renewal) = record.renewal else {
-                            return waiter.follow(&client, record, &[]);
+                            // Only a read of a decision says whether it was late.
+                            return match record.status {
+                                Outcome::Final => waiter.follow_id(&client, record.id, &[]),
+                                _ => waiter.follow(&client, record, &[]),
+                            };
                         };
                         eprintln!("NOTE: this repeats decision {}, and says it again.", record.id);
                         waiter.follow_id(&client, renewal, &[])

@@ -89,8 +89,16 @@ fn owner(name: String, token: Option<String>) -> String {
 }
 
 pub fn one(situation: Situation) {
-    let Situation { current, as_of, lockout, isolation_state, safe_to_board, people, without_lock } =
-        situation;
+    let Situation {
+        current,
+        as_of,
+        lockout,
+        isolation_state,
+        safe_to_board,
+        people,
+        without_lock,
+        ..
+    } = situation;
     warn_unless_current(current, as_of, "People may have boarded since.");
     let Lockout { turbine, id, holder, holder_token, since, reason, dispatch, .. } = lockout;
     let mut lines = vec![format!(

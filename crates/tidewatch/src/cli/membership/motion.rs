@@ -10,11 +10,11 @@ use serde_json::json;
 use tidewatch_fleet::{
     Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature, Statement,
 };
-use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request, words};
+use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Lockout, Motion, Request, words};
 
 use super::founding::{Panel, member_keys, read_card};
 use super::rows;
-use crate::api::{HoldKind, Lockouts, Status, Time};
+use crate::api::{HoldKind, Lockouts, Situation, Status, Time};
 use crate::cli::decide::Terms;
 use crate::cli::print;
 use crate::client::Connection;
@@ -179,13 +179,13 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 None => name_at(connection).context("say with --via who is to propose it")?,
             };
             let lapses = clock::wall().after(Duration::from_secs(3600) * u32::from(*lapses_in));
-            let motion = Motion {
-                act: act.resolve(connection, is_offline)?,
-                via,
-                reason: reason.clone(),
-                lapses,
-            };
+            let (act, premise) = act.resolve(connection, is_offline)?;
+            let motion = Motion { act, via, reason: reason.clone(), lapses };
             motion.validate()?;
+            let motion = premise.into_iter().fold(motion, Motion::resting_on);
+            motion
+                .validate()
+                .context("leave 100 bytes of the reason for what the motion rests on")?;
             check_size(&motion, 1)?;
             ensure!(
                 motion.act.keys().is_none_or(PublicKeys::are_possessed),
@@ -289,8 +289,9 @@ fn merge(files: &[PathBuf]) -> Result<Approved> {
 }
 
 impl Drafted {
-    fn resolve(&self, connection: &Connection, is_offline: bool) -> Result<Act> {
-        Ok(match *self {
+    /// With its premise, if it has one.
+    fn resolve(&self, connection: &Connection, is_offline: bool) -> Result<(Act, Option<Hash>)> {
+        let act = match *self {
             Drafted::Admit { ref card, weight } => {
                 let card = read_card(card)?;
                 let keys = card.keys().into();
@@ -315,20 +316,32 @@ impl Drafted {
             Drafted::Handover { ref grant, ref to } => {
                 Act::Handover { grant: look_up(connection, grant)?, to: to.clone() }
             }
-            Drafted::Override { ref grant } => Act::Override { grant: look_up(connection, grant)? },
+            Drafted::Override { ref grant } => {
+                let grant = look_up(connection, grant)?;
+                let path = format!("/v1/lockouts/{}", grant.id);
+                let Situation { arrivals, .. } = connection.client()?.get(&path)?;
+                // To end a hold frees nothing.
+                let premise = arrivals.filter(|_| !grant.is_hold).map(Lockout::premise);
+                return Ok((Act::Override { grant }, premise));
+            }
             Drafted::Register(ref source) => {
                 let changes = source.read()?.context("give --register")?;
-                Act::Register(rows::draft(changes, (!is_offline).then_some(connection))?.into())
+                let (rows, premise) = rows::draft(changes, (!is_offline).then_some(connection))?;
+                return Ok((Act::Register(rows.into()), premise));
             }
-        })
+        };
+        Ok((act, None))
     }
 }
 
 /// All that a steward's signature covers, so that nothing is approved unseen.
 fn show(motion: &Motion) {
     print::line(print::plain(&format!("Motion to {}", in_words(&motion.act))));
-    if let Some(reason) = &motion.reason {
+    if let Some(reason) = motion.given_reason() {
         print::line(print::plain(&format!("Reason: {reason}")));
+    }
+    if motion.premise().is_some() {
+        print::line("It is refused if what it changes is no longer as it was at the drafting.");
     }
     print::line(print::plain(&format!("Only {} may propose it.", motion.via)));
     print::line(match motion.lapses_at() {

@@ -14,6 +14,7 @@ use tidewatch_fleet::{Crypto, Genesis, Member, RULES, Roster};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proof, Proposal, Refounding, Succession,
 };
+use tidewatch_node::archive::Archive;
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
@@ -170,7 +171,7 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
     draft.draft(&old).context("nothing was changed")?;
     leave_old_rules(&draft, folder)?;
     rotation::resume(folder)?;
-    let (node, archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
+    let (node, archive) = survivor(folder)?;
     let longer = node.extend_refounding(&archive, &draft).context("nothing was changed")?;
     let base = match longer {
         Some(longer) => {
@@ -193,6 +194,22 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// With all that its next start would have had, the retractions that its log could not take included.
+fn survivor(folder: &Folder) -> Result<(Node, Archive)> {
+    let now = clock::Clock::start().now();
+    let (mut node, archive, ..) = runtime::recover(folder, now)?;
+    if runtime::has_unsaved_doubts(folder) {
+        node.doubt_own_words(&mut Vec::new());
+    }
+    match disk::Owed::at(&folder.data()).read() {
+        Ok(owed) => node.owe_the_next_fleet(now, owed),
+        Err(trouble) => print::line(print::plain(&format!(
+            "{trouble:#}. SAY AGAIN each NOT isolated that was answered `disk_failed`."
+        ))),
+    }
+    Ok((node, archive))
 }
 
 /// A survivor that was dark while its fleet left rules 5 has nobody left to learn that from. It takes the
@@ -259,7 +276,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     let is_next = |it: &Member| {
         it.former_keys.contains(&key) && next.as_ref().is_some_and(|next| next.public() == it.key)
     };
-    let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
+    let (node, mut archive) = survivor(folder)?;
     let left_out = node.left_out(&archive, &refounding.base()?);
     let is_in = roster.all_active().any(|(_, it)| it.key == key || is_next(it));
     // It was named as lost, or its new key is left out. What it has can wait for the stewards.
@@ -280,7 +297,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     if verdict.is_err() && left_out.decisions() > 0 {
         list(&left_out, node.latest_roster());
     }
-    if verdict.is_err() || !is_in {
+    if verdict.is_err() || !is_in || left_out.decisions() > 0 {
         let heading = "These protect people and are pending here. The new fleet may lack them:";
         list_pending(heading, &left_out.guards, &node);
     }

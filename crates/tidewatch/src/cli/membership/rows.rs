@@ -4,32 +4,50 @@
 //! been revoked since. So a motion has only what differs from the register, and says of each key
 //! in it that it replaces one.
 
-use anyhow::Result;
-use tidewatch_ledger::{Amendment, Replaced, words};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::{Amendment, Replaced, canonical, words};
 
 use crate::api::{Changes, Register};
 use crate::cli::print;
 use crate::client::{ClientError, Connection};
 
-/// With no live `node` to compare it with, every row must be whole.
-pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<Amendment> {
+/// Gives the rows and their premise. With no live `node` to compare them with there is none, and every row
+/// must be whole.
+pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<(Amendment, Option<Hash>)> {
     let held = node.map(rows_at).transpose()?.flatten();
     let whole = changes.amendment(held.as_ref())?;
+    ensure_one_row_each(whole.turbines.iter().map(|it| &it.name))?;
+    ensure_one_row_each(whole.crews.iter().map(|it| &it.name))?;
+    ensure_one_row_each(whole.people.iter().map(|it| &it.name))?;
     let Some(held) = held else {
         eprintln!(
             "NOTE: it was compared with no live node's register. Each row replaces any of its name."
         );
-        return Ok(whole);
+        return Ok((whole, None));
     };
     let news = news(whole.clone(), &held);
     if news == Amendment::default() {
         eprintln!("NOTE: the register has all of it already.");
-        return Ok(whole);
+        let premise = whole.premise_among(&held);
+        return Ok((whole, Some(premise)));
     }
+    let premise = news.premise_among(&held);
     for row in words::amendment(&replaced(held, &news)) {
         print::line(print::plain(&format!("It REPLACES: {row}")));
     }
-    Ok(news)
+    Ok((news, Some(premise)))
+}
+
+/// The order would refuse two, but not once that which the register has already is left out.
+fn ensure_one_row_each<'a>(names: impl Iterator<Item = &'a String>) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        ensure!(seen.insert(canonical(name)), "nothing was written: {name} has two rows");
+    }
+    Ok(())
 }
 
 fn rows_at(node: &Connection) -> Result<Option<Amendment>> {

@@ -1,0 +1,85 @@
+//! What waits for its signers or its turn undoes nothing that was done meanwhile.
+
+use tidewatch_fleet::{Hash, trial};
+use tidewatch_ledger::{
+    Act, Amendment, Approved, Crew, Decision, Lockout, Person, Refusal, Role, Turbine,
+};
+
+use crate::fleet::{Fleet, lockout};
+use crate::site::{founding, person, public, turbine};
+
+fn row(name: &str, crew: Option<&str>, role: Role) -> Amendment {
+    let people = vec![Person { crew: crew.map(String::from), key: None, ..person(name, role) }];
+    Amendment { people, ..Amendment::default() }
+}
+
+/// Pairs of changes to one row, each of another cell.
+fn rivals() -> [(Amendment, Amendment); 4] {
+    let turbines = |it| Amendment { turbines: vec![it], ..Amendment::default() };
+    let moved = |name| turbines(Turbine { platform: Some("p003".into()), ..turbine(name, true) });
+    let surveyed = |name| turbines(Turbine { position: (1, 2), ..turbine(name, true) });
+    let crew = |vessel: Option<&str>| Amendment {
+        crews: vec![Crew { name: "C1".into(), vessel: vessel.map(String::from) }],
+        ..Amendment::default()
+    };
+    [
+        (surveyed("T001"), moved("T001")),
+        (surveyed("T777"), moved("T777")),
+        (crew(None), crew(Some("p002"))),
+        (row("ada", None, Role::Supervisor), row("ada", Some("C2"), Role::Technician)),
+    ]
+}
+
+fn motion(fleet: &mut Fleet, act: Act, premise: Hash) -> Decision {
+    let Decision::Motion(plain) = fleet.motion(act, &[]) else { unreachable!() };
+    let motion = plain.motion.resting_on(premise);
+    assert_eq!((motion.given_reason(), motion.premise()), (Some("a test"), Some(premise)));
+    Decision::Motion(Approved::by(&fleet.crypto, motion, &[0, 1].map(trial::steward_key)).into())
+}
+
+#[test]
+fn a_change_of_the_register_is_refused_only_if_a_row_of_its_own_has_changed() {
+    for (waiting, rival) in rivals() {
+        let unrelated = row("bo", Some("C2"), Role::Technician);
+        for (meanwhile, refusal) in [(rival, Some(Refusal::Overtaken)), (unrelated, None)] {
+            for is_by_stewards in [false, true] {
+                let mut fleet = Fleet::with(&founding());
+                let premise = waiting.premise_among(&founding());
+                let motion = motion(&mut fleet, Act::Register(waiting.clone().into()), premise);
+                let signed =
+                    fleet.signed(1, &["cat", "cy"], Decision::Register(waiting.clone().into()));
+                fleet.change(meanwhile.clone()).unwrap();
+                fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+                let verdict =
+                    if is_by_stewards { fleet.decide(0, motion) } else { fleet.submit(1, signed) };
+                assert_eq!(verdict.err(), refusal, "{waiting:?} after {meanwhile:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_motion_replaces_no_key_that_has_changed_since() {
+    let mut fleet = Fleet::with(&founding());
+    let mut rows = row("ada", None, Role::Technician);
+    rows.people[0].key = Some(public("her new phone"));
+    let premise = rows.premise_among(&founding());
+    let motion = motion(&mut fleet, Act::Register(rows.into()), premise);
+    fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+    assert_eq!(fleet.decide(0, motion), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn the_stewards_override_is_refused_after_a_visit() {
+    for has_visitor in [false, true] {
+        let mut fleet = Fleet::with(&founding());
+        let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();
+        let (grant, premise) = (fleet.grant(id), Lockout::premise(fleet.live().arrivals));
+        let motion = motion(&mut fleet, Act::Override { grant }, premise);
+        if has_visitor {
+            let lock = fleet.lock_on(id, "ada");
+            fleet.ask(1, &["ada"], Decision::LockOff { lock }).unwrap();
+        }
+        assert_eq!(fleet.decide(0, motion).err(), has_visitor.then_some(Refusal::Overtaken));
+    }
+}

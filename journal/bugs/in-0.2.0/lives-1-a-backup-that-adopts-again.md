@@ -1,0 +1,11 @@
+# lives-1: a backup that adopted again passed for the true disk
+
+**Found** while drawing up [the lives of a folder](../../design/the-lives-of-a-folder.md). The guide forbade it, and nothing enforced that.
+
+**How it shows.** A backup from before a refounding is put back, and `refound adopt` is run on it. Its log says that the key has signed nothing in the new fleet, so in a stall it signs twice.
+
+**Cause.** `adopt` wrote a sound first log whatever the verdict on the disk that it read.
+
+**Fix.** The log of a copy says that it is an unused copy. It can still help the new fleet to begin.
+
+**Test.** `drawn_lives_of_a_folder_hold`, with the planted bug `backup_that_adopts_again_is_trusted`.

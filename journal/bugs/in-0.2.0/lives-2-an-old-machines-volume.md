@@ -1,0 +1,11 @@
+# lives-2: an old machine's volume passed for the new machine's
+
+**Found by** [the lives of a folder](../../design/the-lives-of-a-folder.md), in its fourth seed.
+
+**How it showed.** A member got a new machine and key. An outdated `data/` of the old machine was then mounted there. The node trusted it, and took the repeat of a granted lockout for new.
+
+**Cause.** The new folder has no note of disks, and a missing note is held against none. Nor did a note help, since the first disk of each machine had the same name.
+
+**Fix.** A log of a former key, in a folder with no note, knows no earlier word or request. A new machine's first disk draws a name.
+
+**Tests.** `drawn_lives_of_a_folder_hold`, `the_old_machines_volume_does_not_pass_for_the_new_ones`.
