@@ -17,6 +17,7 @@
 
 mod carried;
 mod forks;
+pub(crate) mod lost_disks;
 mod pager;
 mod scan;
 mod shelf;
@@ -317,6 +318,12 @@ impl Query {
         let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
         let (is_prefix, after, through, begun) = Default::default();
         Query { key: key.into(), is_prefix, author, from, to, after, through, begun }
+    }
+
+    /// What it wants of a span in which an `author` may have written what nobody can be asked for.
+    pub(crate) fn gap(&self, author: MemberId, span: (Timestamp, Timestamp)) -> Option<Query> {
+        let (from, to) = (span.0.max(self.from), span.1.min(self.to));
+        (from <= to).then(|| Query { author: Some(author), from, to, ..self.clone() })
     }
 
     pub fn names(&self, key: &str) -> bool {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
+use crate::standing::FastClocks;
 use crate::state::dictionary::SHARED;
-use crate::{Action, Content, Replica, Update, Value, View};
+use crate::{Action, Content, Replica, Source, Update, Value, View};
 
 /// After the node's name.
 pub const SESSIONS_KEY: &str = "/$sessions";
@@ -14,7 +15,7 @@ pub const SESSIONS_KEY: &str = "/$sessions";
 #[derive(Debug, Clone, Default)]
 pub struct List {
     pub sessions: BTreeSet<u32>,
-    /// By its author's clock. None if it never was.
+    /// By its author's clock, but later than the list before it, whatever that clock did. None if it never was.
     pub written: Option<Timestamp>,
 }
 
@@ -24,11 +25,19 @@ pub struct Heard {
     pub members: MemberSet,
     /// Each has signed that it wrote a list then.
     pub lists_written: BTreeMap<MemberId, Timestamp>,
+    pub fast_clocks: FastClocks,
 }
 
-pub fn listing(node: &str, sessions: &BTreeSet<u32>) -> Update {
+/// The list that follows the `last`.
+pub fn listing(node: &str, sessions: &BTreeSet<u32>, last: &List, now: Timestamp) -> Update {
+    let behind = last.written.filter(|&it| it >= now);
+    let time = behind.map(|it| it.after(Duration::from_millis(1)));
+    let source = Source { time, stale_after_s: time.and(Some(0)), ..Source::default() };
     let list = Vec::from_iter(sessions.iter().map(u32::to_string)).join(" ");
-    Update { key: format!("{node}{SESSIONS_KEY}"), action: Action::Set(Value::Text(list)) }
+    Update {
+        key: format!("{node}{SESSIONS_KEY}"),
+        action: Action::reading(Value::Text(list), source),
+    }
 }
 
 /// Whether it would pass for a node's own word of which sources it hears. A deletion only makes the node say that again.
@@ -45,7 +54,16 @@ pub fn listed(view: &View, node: &str) -> List {
         }
         _ => BTreeSet::new(),
     };
-    List { sessions, written: reading.map(|it| it.time) }
+    List { sessions, written: reading.map(|it| it.time.max(it.source.time.unwrap_or_default())) }
+}
+
+/// The members that have written a list. It reads no entry, so it is cheap whatever liars wrote.
+pub fn listers(view: &View) -> MemberSet {
+    let lists = view.snapshots().iter().filter(|it| {
+        let key = view.roster.get(it.author).map(|it| format!("{}{SESSIONS_KEY}", it.name));
+        key.is_some_and(|key| !view.keys(&key, "", 1).is_empty())
+    });
+    lists.map(|it| it.author).collect()
 }
 
 impl Heard {
@@ -65,6 +83,6 @@ impl Replica {
         let has_caught_up = self.progress().has_caught_up;
         let known = heard.members.difference(&self.incomplete()).difference(&self.lagging(now));
         let members = known.iter().filter(|&it| it == self.me() || has_caught_up).collect();
-        Heard { members, ..heard }
+        Heard { members, fast_clocks: self.fast_clocks(now), ..heard }
     }
 }

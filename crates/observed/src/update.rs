@@ -18,6 +18,7 @@ use crate::state::dictionary::{self, Definition, Dictionary, KEY_BYTES_MAX, SHAR
 use crate::state::entry::Kind;
 use crate::state::facts::{Buckets, Fact, Facts};
 use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
+use crate::state::remark::Remark;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::{Quality, Source};
 use crate::state::value::Value;
@@ -237,11 +238,21 @@ impl<'a> Composer<'a> {
             by_key.get_mut(key).into_iter().for_each(|positions| positions.push(at));
         }
         // One key at a time, since what all authors say of every key in a batch may not fit in memory.
-        let mut ops = BTreeMap::new();
+        let (mut ops, mut by_hand) = (BTreeMap::new(), BTreeMap::new());
+        let is_tied = self.batch.steps.iter().any(|it| matches!(it, Step::Tie(_)));
         self.only_frees = updates.iter().all(|it| it.action.takes_away());
         for (key, positions) in by_key {
             let snapshots = sharers(key);
             let mut context = Context::new(author, key, self.time, &snapshots);
+            let actions = || positions.iter().map(|&at| &updates[at].action);
+            context.kind = actions().take_while(|&it| *it != Action::Delete).find_map(Action::kind);
+            if !is_tied
+                && context.kind == Some(Kind::Set)
+                && actions().all(|it| *it != Action::Delete)
+                && let Some(session) = context.kept_session()
+            {
+                by_hand.extend(positions.iter().map(|&at| (at, session)));
+            }
             for at in positions {
                 let said = context.ops(&updates[at].action);
                 let said = said.ok_or_else(|| WriteError::Overflow(key.clone()))?;
@@ -254,7 +265,14 @@ impl<'a> Composer<'a> {
             self.account_for(key, &context);
         }
         self.batch.steps.reserve(updates.len());
-        for (at, Update { key, action }) in updates.iter().enumerate() {
+        // A tie holds to the end of its batch, so the updates that keep one come last.
+        let plain = (0..updates.len()).filter(|at| !by_hand.contains_key(at));
+        for at in plain.chain(by_hand.keys().copied()) {
+            let Update { key, action } = &updates[at];
+            if let Some(&session) = by_hand.get(&at) {
+                self.tie(session);
+                self.push(key, Remark::ByHand.op());
+            }
             match (ops.remove(&at), action) {
                 (Some(ops), _) => ops.into_iter().for_each(|op| self.push(key, op)),
                 (None, Action::Set(value)) => self.push(key, Op::plain(value.clone())),
@@ -267,7 +285,7 @@ impl<'a> Composer<'a> {
     /// Drops what nobody needs any more of one key.
     pub fn sweep(&mut self, author: &Author, key: &'a str, sharers: &[&Snapshot]) {
         let mut context = Context::new(author, key, self.time, sharers);
-        context.garbage(None).into_iter().for_each(|op| self.push(key, op));
+        context.garbage(false).into_iter().for_each(|op| self.push(key, op));
         self.account_for(key, &context);
     }
 

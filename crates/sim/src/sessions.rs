@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_observed::sessions::{listed, listing};
+use tidewatch_observed::sessions::{listed, listers, listing};
 
 use crate::{Fleet, Violation};
 
@@ -74,6 +74,7 @@ fn keep_list(fleet: &mut Fleet, index: usize) -> Option<bool> {
     let (clock, view) = (host.clock(now), host.replica()?.view());
     let name = &view.roster.get(host.member)?.name;
     let saved = listed(&view, name);
-    let current = host.node_mut()?.sessions(clock, &saved);
-    (current != saved.sessions).then(|| fleet.write_uncounted(index, &[listing(name, &current)]))
+    let current = host.node_mut()?.sessions(clock, &saved, listers(&view));
+    (current != saved.sessions)
+        .then(|| fleet.write_uncounted(index, &[listing(name, &current, &saved, clock.wall)]))
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidewatch_fleet::codec;
 use tidewatch_node::Input;
 use tidewatch_node::presence::Report;
+use tidewatch_node::wire::Message;
 use tidewatch_sim::{Fleet, Layout, Profile, Sessions, Violation};
 
 const PLATFORM: usize = 3;
@@ -81,4 +83,36 @@ fn a_sign_of_a_new_list_makes_no_value_stale_that_had_become_good() -> Result<()
     site.run(5)?;
     assert_eq!(site.run(90)?, 1.0);
     Ok(())
+}
+
+#[test]
+fn a_reader_that_restarts_believes_a_list_only_with_its_authors_sign() -> Result<(), Violation> {
+    for (has_bridge, share) in [(true, 1.0), (false, 0.0)] {
+        let mut site = Site::new()?;
+        (!has_bridge).then(|| site.hold_up_updates());
+        site.has_bridge = has_bridge;
+        site.run(120)?;
+        site.fleet.hosts[0].crash();
+        site.fleet.start(0);
+        site.run(60)?;
+        assert_eq!(site.run(90)?, share);
+    }
+    Ok(())
+}
+
+/// Its votes are passed on, and neither its updates nor its signs, as by neighbours that all lie.
+#[test]
+#[should_panic(expected = "GoodOnSilence")] // Open: docs/known-issues.md
+fn nor_are_a_dead_bridges_values_good_though_its_platforms_signs_are_held_up_too() {
+    let mut site = Site::new().expect("a calm start");
+    site.hold_up_updates();
+    for host in &mut site.fleet.hosts[..PLATFORM] {
+        host.meddler = Some(Box::new(|node, now, input, out| {
+            let is_a_sign = matches!(&input, Input::Received { bytes, .. }
+                if matches!(codec::decode(bytes), Ok(Message::Presence(_))));
+            (!is_a_sign).then(|| node.step(now, input, out));
+        }));
+    }
+    site.has_bridge = false;
+    site.run(180).unwrap();
 }

@@ -6,4 +6,8 @@ Found by an independent tester of observed state and history.
 
 **Cause**, from reading the code of 0.2.0. a scan for one author holds no other's entries (observed/history/scan.rs:266), so it misses the tombstone on that author's unit. Every export is such a scan (api/export.rs:107), and so is every author's answer (api/history.rs:510). By the code, age limits go the same way, and `inherited` is false (history/updates.rs:83).
 
-**Open.** `state_cases.an_export_gives_a_shared_reading_the_unit_that_its_key_had`, `state_cases.history_that_is_fetched_after_a_cut_has_the_unit_that_its_key_had`.
+**Fix.** A bare reading's batch has a *remark* of the unit and age limit that its writer saw, if another member gave them or took them away. It changes no state. See [the design](../../design/standing-and-coverage.md). Also `each_authors_history_has_the_unit_and_the_limit_that_reads_had`.
+
+**Cases.** `state_cases.an_export_gives_a_shared_reading_the_unit_that_its_key_had`, `state_cases.history_that_is_fetched_after_a_cut_has_the_unit_that_its_key_had`.
+
+**Cost.** About 11 bytes for each such word in a batch. What 0.2.0 wrote has no remarks, and is listed as before.

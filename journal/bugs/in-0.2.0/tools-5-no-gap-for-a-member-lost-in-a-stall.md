@@ -8,6 +8,8 @@ is right.
 **Cause.** `Archive::departures` dates a lost member's leaving by the last agreed time, which stood still in the stall. `replica/absences.rs` drops a gap that
 would end before it begins, as in state-8.
 
-**Open.**
+**Fix.** As for state-8. A lost member leaves at the new fleet's first decision, and its gap is open until that is held.
 
 **Case.** `tools_cases.history_has_a_gap_for_a_member_that_was_lost_in_the_stall`.
+
+**Cost.** Until then it is `absent`.

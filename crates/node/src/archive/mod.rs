@@ -22,6 +22,7 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -210,7 +211,8 @@ impl Archive {
     /// When each member that is out of the fleet left it, as far as the successions go.
     pub fn departures(&self) -> BTreeMap<MemberId, Timestamp> {
         let lost = self.founders.iter().filter(|&(id, _)| self.founders.active(id).is_none());
-        let mut left: BTreeMap<_, _> = lost.map(|(id, _)| (id, self.founded)).collect();
+        let resumed = LazyCell::new(|| self.resumed());
+        let mut left = BTreeMap::from_iter(lost.filter_map(|(id, _)| Some((id, (*resumed)?))));
         for succession in &self.successions {
             for (id, is_active) in succession.changed() {
                 match is_active {
@@ -222,6 +224,20 @@ impl Archive {
             }
         }
         left
+    }
+
+    /// The time of the first entry held that is later than the founding. Agreed time stood still in the stall before a
+    /// refounding, so nothing earlier shows how long that took.
+    fn resumed(&self) -> Option<Timestamp> {
+        let (mut positions, mut resumed) = (1..self.order.size() + 1, None);
+        while !positions.is_empty() {
+            let middle = positions.start.midpoint(positions.end);
+            match self.entry_at(middle).map(|it| it.agreed_time).filter(|&it| it > self.founded) {
+                Some(time) => (positions.end, resumed) = (middle, Some(time)),
+                None => positions.start = middle + 1,
+            }
+        }
+        resumed
     }
 
     /// What to propose with under this key. The node must be given it before any later report.

@@ -122,9 +122,9 @@ impl Node {
         self.presence.sources_heard(&self.world(now))
     }
 
-    /// The sessions that this node should list as current, given those that it does.
-    pub fn sessions(&mut self, now: Now, listed: &List) -> BTreeSet<u32> {
-        self.presence.sessions(now.uptime, listed)
+    /// The sessions that this node should list as current, given those that it does, and all who have lists.
+    pub fn sessions(&mut self, now: Now, listed: &List, listers: MemberSet) -> BTreeSet<u32> {
+        self.presence.sessions(now.uptime, listed, listers)
     }
 
     pub(super) fn tick_presence(&mut self, now: Now, out: &mut Vec<Effect>) {

@@ -45,7 +45,7 @@ pub use self::contacts::DARK_AFTER;
 use self::duties::Duties;
 pub use self::duties::vessels_of;
 pub(crate) use self::duties::{platform_of, rows_of};
-use self::listing::{Listing, RETOLD_EVERY};
+use self::listing::{LastSigns, Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
 use self::message::{Body, Message, Sign, Word};
 use self::pace::Pace;
@@ -124,6 +124,7 @@ pub(crate) struct Presence {
     /// When each lockout's word was agreed, and when this node first saw that.
     words_seen: BTreeMap<Hash, (Timestamp, Duration)>,
     listing: Listing,
+    last_signs: LastSigns,
     words: Vec<Word>,
     seed: [u8; 32],
     spent_until: BTreeMap<Spending, Duration>,
@@ -163,7 +164,8 @@ impl Presence {
     }
 
     /// The sessions that this node should list, given those that it does.
-    pub fn sessions(&mut self, now: Duration, listed: &List) -> BTreeSet<u32> {
+    pub fn sessions(&mut self, now: Duration, listed: &List, listers: MemberSet) -> BTreeSet<u32> {
+        self.last_signs.listers = listers;
         self.listing.saved = Some(listed.clone());
         self.watches.sessions(now)
     }
@@ -188,6 +190,9 @@ impl Presence {
         let unsure = if world.is_live { MemberSet::new() } else { self.signs.signing(now) };
         self.contacts.note(now, heard.union(&unsure));
         let wanted = self.note_silences(world).union(&self.duties.vessels.difference(&heard));
+        self.last_signs.keep_only(now, &self.contacts.heard_within(now, SOURCE_SPAN));
+        let for_lists = self.last_signs.wanted(now, &heard);
+        let wanted = if world.is_live { wanted.union(&for_lists) } else { for_lists };
         self.ask_for_missing(world, wanted, rng, &mut out);
         self.show_claims(world, &mut out);
         out
@@ -227,7 +232,7 @@ impl Presence {
         let has_news = is_list_outdated || must_correct || self.listing.is_telling(world.now);
         (!self.words.is_empty() || has_news || has_values())
             .then(|| source_interval(world))
-            .or(self.listing.written.and(Some(RETOLD_EVERY)))
+            .or(self.listing.has_a_list().then_some(RETOLD_EVERY))
     }
 
     fn sign(&mut self, world: &World, rng: &mut impl Rng, out: &mut Vec<Output>) {
@@ -237,6 +242,7 @@ impl Presence {
         let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
         let sign = self.signer.sign(world, say, rng, out);
         sign.iter().for_each(|it| self.signs.claims.note_own(it));
+        sign.iter().for_each(|it| self.last_signs.take(world.now, it, Some(it.body.serial)));
         out.extend(sign.map(|it| Output::Spread(world.me, it)));
     }
 
@@ -251,7 +257,7 @@ impl Presence {
         let now = world.now;
         wanted.remove(world.me);
         let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
-        if world.is_live && !wanted.is_empty() && self.spend(now, Spending::OwnWants, pace) {
+        if !wanted.is_empty() && self.spend(now, Spending::OwnWants, pace) {
             let peer = world.well_linked.iter().choose(rng);
             out.extend(peer.map(|peer| Output::Send(peer, Message::WantSigns(wanted))));
         }
@@ -263,7 +269,7 @@ impl Presence {
             Message::Sign(sign) => self.take_pushed(world, from, sign, &mut out),
             Message::Signs(signs) => {
                 for sign in signs.into_iter().take(SIGNS_IN_AN_ANSWER_MAX) {
-                    // Only a live node asks. So this one is shown for its claims, and may be of any age.
+                    // Only a live node asks for words. So this one is shown for its claims, and may be of any age.
                     let is_shown =
                         !world.is_live && sign.body.words.iter().any(|it| it.0.may_be_a_claim());
                     self.take_sign(world, from, &sign, is_shown);
@@ -277,9 +283,11 @@ impl Presence {
                     true => VESSEL_SIGNS_EVERY,
                     false => source_interval(world),
                 };
-                let signs = authors
-                    .iter()
-                    .filter_map(|id| self.signs.recent(now, id, span(id) + DELAY_MAX));
+                let listers = self.last_signs.listers.intersection(&self.heard(world));
+                let signs = authors.iter().filter_map(|id| {
+                    let last = self.last_signs.get(id).filter(|_| listers.contains(id));
+                    self.signs.recent(now, id, span(id) + DELAY_MAX).or(last)
+                });
                 let signs = signs.choose_multiple(&mut rng, SIGNS_IN_AN_ANSWER_MAX);
                 if !signs.is_empty() {
                     let signs = signs.into_iter().cloned().collect();
@@ -319,6 +327,10 @@ impl Presence {
             && words.len() <= WORDS_MAX
             && self.spend(world.now, Spending::Checks(from), CHECKS_OF_A_NEIGHBOUR)
             && sign.verify(world.crypto, world.roster);
+        if is_sound && !is_own {
+            let head = self.signs.beacons.date(beacons).map(|it| it.head);
+            self.last_signs.take(world.now, sign, head);
+        }
         match is_sound {
             true if is_own => self.signs.claims.replace(sign),
             true if is_shown => self.signs.claims.recall(sign),
@@ -359,9 +371,14 @@ impl Presence {
         if self.listing.saved.is_none() || self.listing.is_outdated(now) {
             heard.remove(world.me);
         }
+        let mut standing = self.last_signs.standing_by_lists();
+        standing.insert(world.me);
+        let dates = self.signs.lists_written().chain(self.last_signs.lists_written());
+        let dates = BTreeSet::from_iter(dates.filter(|it| it.0 != world.me));
         Heard {
-            members: heard.difference(&self.signs.with_outdated_lists(now)),
-            lists_written: self.signs.lists_written().collect(),
+            members: heard.intersection(&standing).difference(&self.signs.with_outdated_lists(now)),
+            lists_written: dates.into_iter().collect(),
+            ..Heard::default()
         }
     }
 

@@ -65,7 +65,10 @@ impl Eras {
             let Some(member) = view.roster.get(author).filter(|_| query.wants(author)) else {
                 continue;
             };
-            let has_key = branches.iter().any(|it| it.contribution.keys.slot(&query.key).is_some());
+            let has_key = branches.iter().any(|it| {
+                let mut keys = it.contribution.keys.keys_from(facts::AFTER_HIDDEN.max(&query.key));
+                keys.next().is_some_and(|it| query.names(it))
+            });
             let (by_key, is_ordered) = eras_of(branches, &KeyId::all_of(member));
             have_key.extend(has_key.then_some(author));
             eras.unordered.extend((has_key && !is_ordered).then_some(author));

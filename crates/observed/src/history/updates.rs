@@ -1,6 +1,7 @@
 //! What clients had asked of some keys, read back from the ops of a run.
 //!
-//! A reading that gave no unit or age limit is listed with those that the key had then, as far as this node knew.
+//! A reading that gave no unit or age limit is listed with those that the key had then: as its writer
+//! [remarked](Remark), or else as far as this node knew.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -14,6 +15,7 @@ use crate::state::dictionary::Slot;
 use crate::state::entry::Body;
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
+use crate::state::remark::Remark;
 use crate::state::run::Run;
 use crate::state::source::{Quality, Source};
 use crate::state::vector::{KeyId, Place};
@@ -105,7 +107,7 @@ pub fn of(
         (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
     while let Ok((batch, _)) = Batch::unpack(&mut rest) {
         (time, place.sequence) = (batch.time(time), place.sequence + 1);
-        let mut session = None;
+        let (mut session, mut remarked) = (None, BTreeMap::<Slot, Source>::new());
         for step in batch.steps {
             if let Step::Tie(id) = step {
                 session = Some(id);
@@ -116,6 +118,17 @@ pub fn of(
             }
             let (kept, given, tie) =
                 by_slot.entry(slot).or_insert_with(|| before(end.keys.key(slot)));
+            match Remark::of(&op) {
+                Some(Remark::Unit(it)) => {
+                    (kept.unit, remarked.entry(slot).or_default().unit) = (None, Some(it));
+                }
+                Some(Remark::AgeLimit(it)) => {
+                    (kept.stale_after_s, remarked.entry(slot).or_default().stale_after_s) =
+                        (None, it);
+                }
+                Some(Remark::ByHand) => session = None,
+                None => {}
+            }
             let unheard_since = Tie::step(tie, &op, (place, time, session));
             let mut is_inherited = false;
             let action = match op {
@@ -127,9 +140,10 @@ pub fn of(
                         words.unit = unit.clone().or(mem::take(&mut words.unit));
                         words.stale_after_s = limit.or(words.stale_after_s);
                     }
-                    let unit = kept.unit.clone().filter(|it| !it.is_empty());
+                    let seen = remarked.get(&slot).cloned().unwrap_or_default();
+                    let unit = kept.unit.clone().or(seen.unit).filter(|it| !it.is_empty());
                     is_inherited = unit.is_some() && unit != given.unit;
-                    let stale_after_s = kept.stale_after_s;
+                    let stale_after_s = kept.stale_after_s.or(seen.stale_after_s);
                     Action::reading(
                         value,
                         Source { unit, stale_after_s, ..source.resolved_at(time) },
@@ -137,6 +151,7 @@ pub fn of(
                 }
                 Op::Delete(_) => {
                     (*given, *kept) = Default::default();
+                    remarked.remove(&slot);
                     Action::Delete
                 }
                 Op::Add(amount) => Action::Add(amount),

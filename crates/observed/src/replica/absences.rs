@@ -1,9 +1,10 @@
-//! The authors whose latest updates may not have come.
+//! The one function that gives a history's coverage: a gap is whatever is not proved covered.
 //!
-//! Only a later snapshot shows what history lacks, and none comes from an author that is out of reach.
-//! So all that follows its last known batch is in doubt, until there has been a route to it for long
-//! enough to hear what neighbours hold of it, and that has been fetched. For an author that has left the
-//! fleet, the doubt ends when it left.
+//! The log accounts for every batch that it knows of. But only a later snapshot shows what it lacks, and none comes from
+//! an author that is out of reach. So all that follows an author's last known batch is a gap, until there has been a
+//! route to it for long enough to hear what neighbours hold of it, that has been fetched, and its present key has
+//! signed. So is all that follows the last known batch of a member that has left, or of a [lost disk](lost_disks).
+//! Clocks only label a gap, and never do away with one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,15 +12,45 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
 
 use super::Replica;
-use crate::history::Query;
+use crate::View;
+use crate::history::{Query, lost_disks};
 use crate::port::Routes;
+use crate::standing::{AHEAD_MAX, FastClocks};
+use crate::state::vector::{KeyId, VersionVector};
 
 /// What is held of an author may be this old, and still be taken to say how things stand.
 const LAG_MAX: Duration = Duration::from_secs(30);
 
 /// By author.
 #[derive(Debug, Default)]
-pub struct Absences(Vec<Contact>);
+pub struct Absences(Vec<Contact>, BTreeMap<MemberId, FastClock>);
+
+/// The last snapshot of an author's that was dated too far ahead, and when that was first held.
+#[derive(Debug)]
+struct FastClock {
+    batches: VersionVector,
+    time: Timestamp,
+    seen: Now,
+}
+
+/// What a query may lack beside the gaps of the log.
+#[derive(Debug)]
+pub struct Coverage {
+    /// The authors that may have written more, and in any span.
+    pub absent: MemberSet,
+    /// One of them is in reach, so its gap may soon close.
+    pub is_returning: bool,
+    tails: Vec<Query>,
+    query: Query,
+    view: View,
+}
+
+impl Coverage {
+    /// It reads each wanted author's facts, which may be a liar's.
+    pub fn gaps(&self) -> Vec<Query> {
+        [lost_disks::gaps(&self.view, &self.query), self.tails.clone()].concat()
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 struct Contact {
@@ -62,6 +93,24 @@ impl Replica {
             });
             it.level_at = if it.is_level { now } else { it.level_at };
         }
+        for holding in self.store.holdings() {
+            let latest = holding.branches().iter().max_by_key(|it| it.contribution.time);
+            if let Some(it) = latest.filter(|it| it.contribution.time > now.wall.after(AHEAD_MAX))
+                && self.absences.1.get(&it.author).is_none_or(|old| old.batches != *it.vector())
+            {
+                let (batches, time) = (it.vector().clone(), it.contribution.time);
+                self.absences.1.insert(it.author, FastClock { batches, time, seen: now });
+            }
+        }
+    }
+
+    pub(crate) fn fast_clocks(&self, now: Duration) -> FastClocks {
+        let read = |it: &FastClock| it.time.after(now.saturating_sub(it.seen.uptime));
+        self.absences
+            .1
+            .iter()
+            .map(|(&author, it)| (author, (it.batches.clone(), read(it))))
+            .collect()
     }
 
     /// The authors that may have written, over half a minute ago, what has yet to come.
@@ -74,31 +123,48 @@ impl Replica {
         self.absences.0.get(author.index()).is_some_and(|it| it.routed_since.is_some())
     }
 
-    /// A gap with no ends for each absent author that `query` wants. A liar can make up a route, so
-    /// one that is no neighbour must also be `in_reach` by the order's evidence.
-    pub fn absences(
+    /// A liar can make up a route, so an author that is no neighbour must also be `in_reach` by the order's evidence.
+    pub fn coverage(
         &self,
         query: &Query,
         in_reach: &MemberSet,
         departures: &BTreeMap<MemberId, Timestamp>,
-    ) -> Vec<Query> {
-        let gap = |author: MemberId| {
+    ) -> Coverage {
+        let (mut absent, mut is_returning, mut tails) = (MemberSet::new(), false, Vec::new());
+        let authors = self.roster.iter().map(|(id, _)| id).filter(|&it| query.wants(it));
+        for author in authors.filter(|&it| !self.is_level_with(it, in_reach)) {
+            let last = self.store.snapshots(Some(author)).map(|it| it.contribution.time).max();
+            let (last, mut to) = (last.unwrap_or_default(), Timestamp(u64::MAX));
+            // Its clock may have been ahead then, and have been set right since.
             let contact = self.absences.0.get(author.index());
-            if !self.store.delayed.0.contains(author)
+            let mut from = contact.map_or(Timestamp(0), |it| it.level_at.wall.min(last));
+            let left = departures.get(&author).filter(|_| self.roster.active(author).is_none());
+            if let Some(&left) = left {
+                let ahead = self.absences.1.get(&author).map(|it| it.time.since(it.seen.wall));
+                let label = lost_disks::label(last, left);
+                (from, to) =
+                    (from.min(label.0), label.1.max(left.after(ahead.unwrap_or_default())));
+            }
+            absent.extend(left.is_none_or(|it| to > it.after(AHEAD_MAX)).then_some(author));
+            let gap = query.gap(author, (from, to));
+            is_returning |= gap.is_some() && self.has_route_to(author);
+            tails.extend(gap);
+        }
+        Coverage { absent, is_returning, tails, query: query.clone(), view: self.view() }
+    }
+
+    fn is_level_with(&self, author: MemberId, in_reach: &MemberSet) -> bool {
+        let contact = self.absences.0.get(author.index());
+        // What a retired key wrote last is shut out until it is vouched for, or its successor signs for it.
+        let present = self.roster.get(author).map(|it| KeyId::of(&it.key));
+        let has_an_heir = self.store.snapshots(Some(author)).any(|it| Some(it.key()) == present);
+        let has_written = self.store.snapshots(Some(author)).next().is_some()
+            || self.claims.shut_out.contains(author);
+        author == self.me
+            || !self.store.delayed.0.contains(author)
+                && self.roster.active(author).is_some()
+                && (has_an_heir || !has_written)
                 && contact
                     .is_some_and(|it| it.is_level && (it.is_linked || in_reach.contains(author)))
-            {
-                return None;
-            }
-            let last = self.store.snapshots(Some(author)).map(|it| it.contribution.time).max();
-            // Its clock may have been ahead then, and have been set right since.
-            let from =
-                last.min(contact.map(|it| it.level_at.wall)).unwrap_or_default().max(query.from);
-            let left = departures.get(&author).filter(|_| self.roster.active(author).is_none());
-            let to = left.map_or(query.to, |&left| left.min(query.to));
-            (from <= to).then(|| Query { author: Some(author), from, to, ..query.clone() })
-        };
-        let authors = self.roster.iter().map(|(id, _)| id);
-        authors.filter(|&it| it != self.me && query.wants(it)).filter_map(gap).collect()
     }
 }

@@ -204,6 +204,14 @@ impl Replica {
         self.ask_for_refreshes(now);
     }
 
+    /// The authors that were taken on a period, and whose updates since then are on their way.
+    pub(super) fn yet_to_wake(&self, routes: &Routes) -> MemberSet {
+        let is_owed = |&(&author, since): &(&MemberId, &Option<Duration>)| {
+            routes.feed(author).is_some() && (since.is_some() || self.claims.get(author).is_some())
+        };
+        self.tiers.waking.iter().filter(is_owed).map(|it| *it.0).collect()
+    }
+
     /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.
     fn review_set_back(&mut self, now: Duration, routes: &Routes) {
         if self.store.set_back.is_empty() || !self.readiness.has_caught_up() {
@@ -217,7 +225,6 @@ impl Replica {
                 || self.plain_branch(author).is_none() && self.claims.get(author).is_some();
             if !is_unheard && !is_owed {
                 self.store.set_back.remove(author);
-                self.store.note_keys_of(now, author);
             }
         }
     }

@@ -11,6 +11,9 @@
 //! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
 //! claimed, once each of them can say the same. That is also the usual way in a large fleet, where a
 //! node's neighbours weigh too little to be enough.
+//!
+//! A neighbour with interests says that it is behind while it fetches what this node has begun to take from it. So
+//! only a neighbour's latest word counts, and one that is given up on while it is behind counts as unheard.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,7 +66,7 @@ pub struct Readiness {
     witnesses: Vec<Witness>,
     /// Those whose claims were not met when it went on without them.
     given_up: Vec<Witness>,
-    /// The neighbours that had not answered then, if those that had may all be liars.
+    /// The neighbours that had not answered then, or were behind, if those that had may all be liars.
     pub unheard: MemberSet,
     /// Whether enough of them had caught up themselves, and whether enough such have their claims met.
     are_sure: bool,
@@ -147,7 +150,7 @@ impl Readiness {
         claimed: &[Claimed],
         store: &Store,
     ) {
-        if self.has_caught_up() && !self.unheard.contains(peer) {
+        if self.has_caught_up() && !(self.unheard.contains(peer) && standing > Standing::Behind) {
             for witness in self.given_up.iter_mut().filter(|it| it.peer == peer) {
                 witness.owed.retain(|author, _| claimed.iter().any(|it| it.0 == *author));
             }
@@ -164,7 +167,12 @@ impl Readiness {
             }
             // A liar's branch may since have been crowded out everywhere. To hold all that the
             // witness has now is as good.
-            Some(witness) => witness.owed.retain(|author, _| owed.contains_key(author)),
+            Some(witness) => {
+                witness.owed.retain(|author, _| owed.contains_key(author));
+                if witness.standing == Standing::Level {
+                    witness.standing = standing;
+                }
+            }
             None => {
                 self.witnesses.push(Witness { peer, standing, heard_at: now, owed });
                 self.moved_at = if self.witnesses.len() <= WITNESSES { now } else { self.moved_at };
@@ -254,7 +262,12 @@ impl Readiness {
         };
         self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
         if has_caught_up {
-            self.unheard = if self.are_content { MemberSet::new() } else { silent };
+            self.unheard = match self.are_content {
+                true => MemberSet::new(),
+                // Every author has spoken for itself.
+                false if neighbours.len() >= others => silent,
+                false => neighbours.difference(&self.heard_of(Standing::Level)),
+            };
             (self.standing, self.given_up) =
                 (Standing::CaughtUp, std::mem::take(&mut self.witnesses));
         }

@@ -48,6 +48,8 @@ pub struct Server {
     shared_bytes: isize,
     /// What answers to probes are to say of this node.
     pub standing: Standing,
+    /// To these it is behind all the same: they take live from it what it had taken on a period.
+    pub behind_for: MemberSet,
 }
 
 impl Server {
@@ -132,7 +134,9 @@ impl Server {
             Request::Probe(probe) => {
                 let members = outbox.routes.feeds.len();
                 outbox.charge_reading(CLASS, members * AUTHOR_BYTES / 16);
-                Reply::Differences(probe::differences(&probe, peer, held), self.standing)
+                let standing =
+                    if self.behind_for.contains(peer) { Standing::Behind } else { self.standing };
+                Reply::Differences(probe::differences(&probe, peer, held), standing)
             }
             Request::Snapshot { author, place, held, mut footings, deltas_bytes_max } => {
                 let holding = store.holding(author);

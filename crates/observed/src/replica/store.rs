@@ -18,6 +18,7 @@ use crate::idempotency::{Entry, Head, Memory};
 use crate::record::{self, Opening, Record};
 use crate::state::contribution::Contribution;
 use crate::state::delta::Delta;
+use crate::state::dictionary::SHARED;
 use crate::state::facts;
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::run::Run;
@@ -107,6 +108,8 @@ pub struct Store {
     stranded_at: BTreeMap<MemberId, Duration>,
     /// The authors whose urgent keys may be older than readers were once shown, since an excerpt has been lost.
     pub set_back: MemberSet,
+    /// Those that streams were last told of.
+    told_set_back: MemberSet,
     /// As the log last said: the authors that it may be behind, and by how long.
     pub delayed: (MemberSet, Duration),
     /// Another disk has been used, and the memory is yet to be told when.
@@ -206,6 +209,7 @@ impl Store {
             touched: MemberSet::new(),
             stranded_at: BTreeMap::new(),
             set_back: delayed.0.clone(),
+            told_set_back: delayed.0.clone(),
             delayed,
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
@@ -320,7 +324,17 @@ impl Store {
     /// Excerpts that nobody reads are not logged, so the next start must know whose urgent keys it may have forgotten.
     pub fn set_delayed(&mut self, now: Duration, authors: MemberSet, period: Duration) {
         let changed = authors.symmetric_difference(&self.delayed.0);
-        changed.iter().for_each(|author| self.note_keys_of(now, author));
+        let turned = self.set_back.symmetric_difference(&self.told_set_back);
+        changed.union(&turned).iter().for_each(|author| self.note_keys_of(now, author));
+        if !turned.is_empty() {
+            // Any of them may have written any shared key.
+            self.told_set_back = self.set_back.clone();
+            let snapshots = self.authors.iter().flat_map(Kept::urgent_snapshots);
+            let shared = snapshots.flat_map(|it| {
+                it.contribution.keys.keys_from(SHARED).take_while(|it| it.starts_with(SHARED))
+            });
+            self.changes.note(now, || Vec::from_iter(BTreeSet::from_iter(shared)));
+        }
         if !changed.is_empty() || !authors.is_empty() && period != self.delayed.1 {
             self.log(record::delayed(&authors, period));
         }
@@ -328,7 +342,7 @@ impl Store {
     }
 
     /// For when readers are to be told something else of an author's age.
-    pub fn note_keys_of(&mut self, now: Duration, author: MemberId) {
+    fn note_keys_of(&mut self, now: Duration, author: MemberId) {
         if let Some(branch) = self.holding(author).branches().first().cloned() {
             self.note_all_keys(now, &branch, &[]);
         }

@@ -136,6 +136,12 @@ impl Subscribers {
         self.recount();
     }
 
+    /// The subscribers that take any of these `authors` live.
+    pub fn taking_live(&self, authors: &MemberSet) -> MemberSet {
+        let takers = self.by_peer.iter().filter(|it| !it.1.live.intersection(authors).is_empty());
+        takers.map(|it| *it.0).collect()
+    }
+
     fn recount(&mut self) {
         self.authors = self.by_peer.values().fold(MemberSet::new(), |all, it| all.union(&it.taken));
         self.drafted_among = None;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tidewatch_fleet::{
-    Crypto, Hash, MemberId, Now, Purpose, Roster, SecretKey, Signature, StartId,
+    Crypto, Hash, MemberId, Now, Purpose, Roster, SecretKey, Signature, StartId, Timestamp,
 };
 
 use self::absorbing::Overlap;
@@ -76,6 +76,8 @@ pub struct Writer {
     met: BTreeSet<Hash>,
     /// The starts that this one knows to have ended and may be yet to name, the latest last.
     heard: Vec<StartId>,
+    /// When other disks' starts last wrote, for its first batch to note.
+    ends: BTreeMap<StartId, Timestamp>,
     presuming: Presuming,
     /// The buckets for which this start has signed a horizon.
     forgotten: Buckets,
@@ -128,6 +130,7 @@ impl Writer {
             met: BTreeSet::new(),
             presuming: Presuming::new(start, &earlier, copied),
             heard: earlier,
+            ends: BTreeMap::new(),
             forgotten: Buckets::default(),
             turns: BTreeMap::new(),
             held_receipts: None,
@@ -281,6 +284,7 @@ impl Writer {
         open.count += 1;
         open.batches.extend(packed);
         self.heard.clear();
+        self.ends.clear();
         self.presuming.signed(self.has_caught_up);
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);

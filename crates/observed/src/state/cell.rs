@@ -273,6 +273,8 @@ impl<'a> Draft<'a> {
                     self.put(entry(Body::Tombstone(tag, takes)));
                 }
             }
+            // History pads the batches that it skims with thousands of these.
+            Op::Prune(positions) if positions.is_empty() => {}
             Op::Prune(positions) => {
                 let (mut listed, mut at) = (positions.iter().peekable(), 0..);
                 self.retain(|_| at.next().and_then(|at| listed.next_if_eq(&&at)).is_none());

@@ -27,6 +27,7 @@ pub mod pack;
 pub mod page;
 pub mod patch;
 pub(crate) mod presumptions;
+pub(crate) mod remark;
 pub mod run;
 pub mod snapshot;
 pub mod source;

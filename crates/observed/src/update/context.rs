@@ -4,11 +4,12 @@
 //! tombstones. Garbage is collected in two steps, and each rides on a write that was being made anyway:
 //!
 //! 1. An author that sees a tombstone for an entry of its own drops that entry.
-//! 2. An author that sees the entry gone drops its tombstone.
+//! 2. An author that sees the entry gone drops its tombstone, and leaves a [`Tally`] for readers that lag.
 //!
 //! Nobody waits for anybody, so a member that is away holds up only the tombstones of its own
 //! writes. All the cells of a set together are thus about as large as the set, however old it is.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -19,13 +20,15 @@ use super::{Action, Author};
 use crate::state::batch::{Op, Same, Trace};
 use crate::state::cell;
 use crate::state::dictionary::SHARED;
-use crate::state::entry::{Body, Entry, Subject, Takes};
+use crate::state::entry::{Body, Entry, Kind, Subject, Takes};
+use crate::state::remark::Remark;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
-use crate::state::usage::{SET_BYTES_MAX, TOMBSTONES_MAX};
+use crate::state::usage::{QUOTA, SET_BYTES_MAX, TOMBSTONES_MAX};
 use crate::state::vector::KeyId;
 use crate::view::rivals::{Graves, Rivals};
+use crate::view::tallies::Tally;
 
 /// Authors' updates reach a reader in any order. One that saw a tombstone go before the write that
 /// it named would show that write again for a moment, so a tombstone outlasts the usual delays.
@@ -33,6 +36,12 @@ pub(crate) const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
 
 /// A cell that is larger forgets its traces, even while a lost disk may yet come back. It fits 8,192 of them.
 const TRACED_BYTES_MAX: usize = SET_BYTES_MAX * 3 / 4;
+
+/// Tallies are kept for a vessel that is dark: the latest so many of a cell, for so long.
+const TALLIES_MAX: usize = 64;
+const TALLIES_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+/// They keep a deleted key in use, and may do so only within one part in so many of their author's room.
+const TALLIED_ONE_IN: usize = 16;
 
 pub struct Context<'a> {
     author: &'a Author<'a>,
@@ -45,12 +54,15 @@ pub struct Context<'a> {
     apart: Vec<Entry<'a>>,
     graves: Graves,
     may_forget: bool,
+    /// The type of the batch's first update of the key that has one, unless a deletion comes before that.
+    pub kind: Option<Kind>,
     /// The rest follows our cell through the batch.
     is_written: bool,
     is_deleted: bool,
     swept: BTreeSet<Subject<'a>>,
     total: i128,
     given: Source,
+    has_remarked: bool,
     /// It needs a horizon.
     pub has_forgotten: bool,
     /// How many other members' values it has replaced.
@@ -104,6 +116,8 @@ impl<'a> Context<'a> {
             apart: cell::join(&author.apart, key),
             graves,
             may_forget: author.may_forget || is_large && author.start.is_some(),
+            kind: None,
+            has_remarked: false,
             is_written: false,
             is_deleted: false,
             swept: BTreeSet::new(),
@@ -118,8 +132,9 @@ impl<'a> Context<'a> {
     pub fn ops(&mut self, action: &'a Action) -> Option<Vec<Op>> {
         let (mut ops, mut tombstones) = (Vec::new(), BTreeMap::new());
         if !self.is_written {
-            ops.extend(self.garbage(Some(action)));
+            ops.extend(self.garbage(true));
         }
+        ops.extend(self.remarks(action).into_iter().map(Remark::op));
         let op = match action {
             Action::Set(value) => Op::plain(value.clone()),
             Action::Measure(value, source) => {
@@ -161,6 +176,48 @@ impl<'a> Context<'a> {
             );
         }
         Some(ops)
+    }
+
+    /// For the batch's first reading: what it keeps that other members have given, or have taken from ours.
+    fn remarks(&mut self, action: &Action) -> Vec<Remark> {
+        let gives = match action {
+            Action::Set(_) => [false; 2],
+            Action::Measure(_, it) => [it.unit.is_some(), it.stale_after_s.is_some()],
+            _ => return Vec::new(),
+        };
+        if mem::replace(&mut self.has_remarked, true) || self.is_deleted || !self.is_shared() {
+            return Vec::new();
+        }
+        let remark = |(subject, _)| {
+            let (me, own) = (self.author.me, cell::on(&self.members[0].1, subject));
+            let ours = own.iter().filter(|it| !self.graves.has(me, it)).map(|it| (me, it));
+            let all = self.others(subject).map(|(tag, it)| (tag.author, it)).chain(ours);
+            match all.max_by_key(|&(author, it)| (it.time, author)) {
+                Some((author, _)) if author == me => None,
+                None if own.is_empty() => None,
+                Some((_, Entry { body: Body::Unit(it), .. })) => Some(Remark::Unit(it.clone())),
+                Some((_, &Entry { body: Body::AgeLimit(it), .. })) => {
+                    Some(Remark::AgeLimit(Some(it)))
+                }
+                _ if subject == Subject::Unit => Some(Remark::Unit(String::new())),
+                _ => Some(Remark::AgeLimit(None)),
+            }
+        };
+        let subjects = [Subject::Unit, Subject::AgeLimit].into_iter().zip(gives);
+        subjects.filter(|it| !it.1).filter_map(remark).collect()
+    }
+
+    /// What a client with no session must tie our part of a set to, since it can't speak for the bridge that wrote
+    /// that. Its write ends the bridge's mark, so a marked part is given a session that never was.
+    pub fn kept_session(&self) -> Option<u32> {
+        let (me, facts) = (self.author.me, self.author.facts);
+        let own = self.members[0].1.iter().chain(&self.apart);
+        let own = own.filter(|it| matches!(it.body, Body::Set(_) | Body::Mark(..) | Body::Deleted));
+        let mut own = Vec::from_iter(own.filter(|it| !self.graves.has(me, it)));
+        own.sort_by_key(|it| Reverse((facts.lineage.turn(it.place().start), it.place())));
+        let last = own.iter().position(|it| !matches!(it.body, Body::Mark(..)))?;
+        let Body::Set(session) = own[last].body else { return None };
+        session.map(|it| if last == 0 { it } else { it.wrapping_add(0x9e37_79b9) })
     }
 
     fn describe(&mut self, mut source: Source) -> (Source, Same) {
@@ -224,7 +281,7 @@ impl<'a> Context<'a> {
                 let lasts = BTreeMap::from_iter(by_stream).into_values();
                 *tombstones = lasts.map(|it| (it, Takes::ALL | Takes::EARLIER)).collect();
             }
-        } else if let Some(kind) = action.kind().filter(|_| !self.is_written) {
+        } else if let Some(kind) = self.kind.filter(|_| !self.is_written) {
             // These would pass for later, and so for the key's type.
             let ahead = others.filter(|&(author, it)| {
                 it.time >= self.now
@@ -246,13 +303,13 @@ impl<'a> Context<'a> {
         })
     }
 
-    /// Drops what nobody needs any more of our cell, in a sweep or before a `write`.
-    pub fn garbage(&mut self, write: Option<&Action>) -> Option<Op> {
-        let (is_for_a_write, kind) = (write.is_some(), write.and_then(Action::kind));
+    /// Drops what nobody needs any more of our cell, in a sweep or before a write.
+    pub fn garbage(&mut self, is_for_a_write: bool) -> Vec<Op> {
+        let kind = self.kind;
         let (me, own) = (self.author.me, &self.members[0].1);
         let rivals = Rivals::new(me, self.author.facts, own);
         let is_marked = |it: &Entry| match it.body {
-            Body::Set(_) => kind.is_none(),
+            Body::Set(_) | Body::Total(_) => kind.is_none(),
             _ => matches!(it.body, Body::Value(_)),
         };
         let has_value = own.iter().any(is_marked);
@@ -271,6 +328,7 @@ impl<'a> Context<'a> {
                 body => body.is_trace() || is_buried(entry),
             };
             let is_gone = match &entry.body {
+                _ if Tally::of(entry).is_some() => false,
                 Body::Tombstone(tag, takes) if tag.author != me => {
                     self.is_spent((tag, *takes), entry.time, &mut writes)
                 }
@@ -296,9 +354,55 @@ impl<'a> Context<'a> {
             left.extend(rivals.of(entry).filter(|it| forgotten.remove(&it.name()).is_some()));
         }
         self.has_forgotten |= !forgotten.is_empty();
+        let tallies = self.renew_tallies(&mut gone);
         gone.extend(forgotten.into_values());
         gone.sort_unstable();
-        (!gone.is_empty()).then_some(Op::Prune(gone))
+        gone.dedup();
+        let prune = (!gone.is_empty()).then_some(Op::Prune(gone));
+        prune.into_iter().chain((!tallies.is_empty()).then_some(Op::Bury(tallies))).collect()
+    }
+
+    /// Those that stand for the tombstones which are `gone`. Adds the positions of those that have served.
+    fn renew_tallies(&self, gone: &mut Vec<u32>) -> Vec<(Tag, Takes)> {
+        let own = &self.members[0].1;
+        let has = |subject| !cell::on(own, subject).is_empty();
+        let mut by_stream = BTreeMap::new();
+        // A value outranks those that it replaced without any.
+        for &at in gone.iter().filter(|_| !has(Subject::Value)) {
+            if let Body::Tombstone(Tag { author, dot }, takes) = own[at as usize].body
+                && author != self.author.me
+                && takes != Takes::NOTHING
+            {
+                by_stream.insert((author, dot.place.start), dot.place);
+            }
+        }
+        let held = own.iter().zip(0..).filter_map(|(it, at)| Some((Tally::of(it)?, it.time, at)));
+        let mut held = Vec::from_iter(held);
+        if held.is_empty() && by_stream.is_empty() {
+            return Vec::new();
+        }
+        let used = self.author.tip.footprint();
+        let has_room = has(Subject::Set)
+            || used.keys * TALLIED_ONE_IN < QUOTA.keys && used.bytes * TALLIED_ONE_IN < QUOTA.bytes;
+        let most = if has_room { TALLIES_MAX } else { 0 };
+        let mut room = most.saturating_sub(by_stream.len());
+        held.sort_by_key(|it| Reverse(it.1));
+        for (Tally { writer, through, .. }, time, at) in held {
+            match by_stream.get_mut(&(writer, through.start)) {
+                Some(renewed) => *renewed = through.max(*renewed),
+                None if room > 0 && self.now.since(time) < TALLIES_KEPT_FOR => {
+                    room -= 1;
+                    continue;
+                }
+                None => {}
+            }
+            gone.push(at);
+        }
+        let take = |((writer, _), through)| {
+            let theirs = self.members.iter().find(|it| it.0 == writer);
+            Tally::take(writer, through, theirs.map_or(&[], |it| &it.1)).tombstone()
+        };
+        by_stream.into_iter().take(most).map(take).collect()
     }
 
     /// Whether a tombstone's write has been dropped by its author. `writes` keeps those that are left.

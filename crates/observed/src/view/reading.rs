@@ -9,12 +9,15 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Timestamp};
 
+use super::View;
 use super::rivals::{Graves, Rivals};
+use super::tallies::Suspects;
 use crate::state::entry::{Body, Entry, Kind};
 use crate::state::facts::Facts;
 use crate::state::source::{Measured, Quality, Source};
 use crate::state::tag::Tag;
 use crate::state::value::Value;
+use crate::state::vector::Place;
 
 /// For a reading that has a source time and no limit of its own. SCADA systems commonly report
 /// every ten minutes at the slowest, so this is one missed report and half of another.
@@ -32,8 +35,10 @@ pub struct Reading {
     /// Who wrote a register's value, or last changed a counter or a set, and when by its clock.
     pub author: MemberId,
     pub time: Timestamp,
-    /// The session that this write was tied to.
-    pub session: Option<u32>,
+    /// The batch that wrote a register's value.
+    pub place: Option<Place>,
+    /// The sessions that it rests on: that of a register's value, or of each author's part of a set.
+    pub sessions: Vec<(MemberId, u32)>,
     /// What was signed does not settle it: it may have been replaced, taken away or counted twice.
     pub in_doubt: bool,
     /// The other values that a register in doubt may have, or those of a set's elements that are in doubt.
@@ -64,10 +69,10 @@ impl Reading {
     /// When it turns stale, if it ever does. A backlog may be stale when it arrives.
     pub fn stale_at(&self) -> Option<Timestamp> {
         let since = self.source.measured(self.time);
-        let is_a_bad_set =
-            matches!(self.content, Content::Set(_)) && self.source.quality == Some(Quality::Bad);
+        let is_marked_bad = !matches!(self.content, Content::Register(_))
+            && self.source.quality == Some(Quality::Bad);
         match self.source.stale_after_s {
-            _ if is_a_bad_set || self.source.quality == Some(Quality::Stale) => Some(since),
+            _ if is_marked_bad || self.source.quality == Some(Quality::Stale) => Some(since),
             Some(0) => None,
             Some(seconds) => Some(since.after(Duration::from_secs(seconds.into()))),
             None => self.source.time.map(|_| since.after(STALE_AFTER)),
@@ -83,20 +88,22 @@ struct Standing<'a> {
     is_in_doubt: bool,
     /// It is a value that another member's had seen. In format 8 that did not always bury it.
     is_outdated: bool,
+    /// Its author is out of the fleet.
+    has_left: bool,
 }
 
 /// What a key holds, given each member's entries for it, in the order of those members.
 pub(super) fn read<'a>(
     key: &str,
     members: &'a [(MemberId, Vec<Entry<'a>>)],
-    graves: &Graves,
-    facts: impl Fn(MemberId) -> &'a Facts,
+    (graves, suspects): (&Graves, &Suspects),
+    view: &'a View,
 ) -> Option<Reading> {
     let mut all = Vec::new();
     for &(author, ref entries) in members {
         let mut left = entries.iter().filter(|it| it.body.is_content() && !graves.has(author, it));
         let Some(first) = left.next() else { continue };
-        let facts = facts(author);
+        let (facts, has_left) = (view.facts(author), view.roster.active(author).is_none());
         let (rivals, is_late) = (Rivals::new(author, facts, entries), facts.lateness(key));
         for entry in [first].into_iter().chain(left).filter(|it| !rivals.is_hidden(it)) {
             // It does not matter which is the later of two that say the same.
@@ -108,10 +115,11 @@ pub(super) fn read<'a>(
             let is_in_doubt = rivals.is_crowded
                 || !rivals.of(entry).all(agrees)
                 || is_late(entry.place())
+                || suspects.has(author, entry)
                 || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
             let is_outdated =
                 matches!(entry.body, Body::Value(_)) && graves.was_seen(author, entry);
-            all.push(Standing { author, facts, entry, is_in_doubt, is_outdated });
+            all.push(Standing { author, facts, entry, is_in_doubt, is_outdated, has_left });
         }
     }
     // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
@@ -162,7 +170,8 @@ impl Standing<'_> {
             source: Source::default(),
             author: self.author,
             time: self.entry.time,
-            session: None,
+            place: None,
+            sessions: Vec::new(),
             in_doubt: false,
             others: Vec::new(),
             conflicts: Vec::new(),
@@ -171,7 +180,10 @@ impl Standing<'_> {
         match &self.entry.body {
             Body::Value(measured) => self.read_register(measured, all, &mut reading),
             Body::Total(_) => read_counter(all, &mut reading),
-            _ => self.read_set(all, &mut reading),
+            _ => read_set(all, &mut reading),
+        }
+        if !matches!(self.entry.body, Body::Value(_)) {
+            self.read_parts(all, &mut reading);
         }
         reading
     }
@@ -219,15 +231,38 @@ impl Standing<'_> {
                 }
             }
         }
-        (reading.content, reading.source, reading.session) =
-            (Content::Register(value), source, session);
+        reading.place = Some(self.entry.place());
+        reading.sessions.extend(session.map(|it| (self.author, it)));
+        (reading.content, reading.source) = (Content::Register(value), source);
     }
 
-    /// A mark holds until its author changes the set again, or if that has no part in it, until anyone does.
-    fn marks_set(&self, last: &Standing, all: &[Standing]) -> bool {
-        let from = &all[all.partition_point(|it| it.author < self.author)..];
-        let own = from.iter().take_while(|it| it.author == self.author);
-        let mut changes = own.filter(|it| matches!(it.entry.body, Body::Set(_))).peekable();
+    /// A set or a counter is made of every author's part, and has the sessions and the worst mark of them all.
+    fn read_parts(&self, all: &[Standing], reading: &mut Reading) {
+        for own in all.chunk_by(|a, b| a.author == b.author) {
+            let shows = |it: &Standing| matches!(it.entry.body, Body::Element(_) | Body::Total(_));
+            // Nothing is left of its part, and it will never speak again.
+            if own[0].has_left && own[0].author != self.author && !own.iter().any(shows) {
+                continue;
+            }
+            for it in own {
+                match it.entry.body {
+                    Body::Set(Some(session)) if self.entry.body.kind() == Some(Kind::Set) => {
+                        reading.sessions.push((it.author, session));
+                    }
+                    Body::Mark(quality, _) if it.marks_its_part(own, self) => {
+                        let worse = reading.source.quality.filter(|&it| it == Quality::Bad);
+                        reading.source.quality = worse.or(Some(quality));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// A mark holds until its author changes its `own` part again, or if that has none, until anyone does.
+    fn marks_its_part(&self, own: &[Standing], last: &Standing) -> bool {
+        let is_a_change = |it: &&Standing| matches!(it.entry.body, Body::Set(_) | Body::Total(_));
+        let mut changes = own.iter().filter(is_a_change).peekable();
         match changes.peek() {
             Some(_) => {
                 !changes.any(|it| self.facts.is_before(self.entry.place(), it.entry.place()))
@@ -235,27 +270,19 @@ impl Standing<'_> {
             None => self.entry.time >= last.entry.time,
         }
     }
+}
 
-    fn read_set(&self, all: &[Standing], reading: &mut Reading) {
-        let (mut elements, mut doubted) = (BTreeSet::new(), BTreeSet::new());
-        for it in all {
-            if let Body::Element(element) = it.entry.body {
-                elements.insert(element);
-                doubted.extend(it.is_in_doubt.then_some(element));
-            }
+fn read_set(all: &[Standing], reading: &mut Reading) {
+    let (mut elements, mut doubted) = (BTreeSet::new(), BTreeSet::new());
+    for it in all {
+        if let Body::Element(element) = it.entry.body {
+            elements.insert(element);
+            doubted.extend(it.is_in_doubt.then_some(element));
         }
-        if let Body::Set(session) = self.entry.body {
-            reading.session = session;
-        }
-        let marks = all.iter().filter_map(|it| match it.entry.body {
-            Body::Mark(quality, _) if it.marks_set(self, all) => Some(quality),
-            _ => None,
-        });
-        reading.source.quality = marks.max_by_key(|&it| it == Quality::Bad);
-        reading.in_doubt = !doubted.is_empty();
-        reading.others = doubted.into_iter().map(|it| Value::Text(it.into())).collect();
-        reading.content = Content::Set(elements.into_iter().map(String::from).collect());
     }
+    reading.in_doubt = !doubted.is_empty();
+    reading.others = doubted.into_iter().map(|it| Value::Text(it.into())).collect();
+    reading.content = Content::Set(elements.into_iter().map(String::from).collect());
 }
 
 fn read_counter(all: &[Standing], reading: &mut Reading) {

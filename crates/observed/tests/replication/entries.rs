@@ -52,13 +52,14 @@ fn a_write_ties_its_keys_to_its_session_or_unties_them_and_a_mark_does_neither()
         network.carry_out(0, out);
         network.run(5.0);
         let view = network.nodes[1].replica.view();
-        ["p001/r", "fleet/s"].map(|key| view.get(key).unwrap().session)
+        ["p001/r", "fleet/s"].map(|key| view.get(key).unwrap().sessions.first().map(|it| it.1))
     };
     let mark = Update { key: "p001/r".into(), action: Action::Mark(Quality::Bad) };
     let same = [set("p001/r", 1), insert("fleet/s", "A")];
     assert_eq!(sessions_after(Some(7), &same), [Some(7); 2]);
     assert_eq!(sessions_after(Some(8), &[mark, remove("fleet/s", "B")]), [Some(7), Some(8)]);
-    assert_eq!(sessions_after(None, &same), [None; 2]);
+    assert_eq!(sessions_after(None, &same), [None, Some(8)], "the rest of a set is the bridge's");
+    assert_eq!(sessions_after(None, &[delete("fleet/s"), insert("fleet/s", "A")]), [None; 2]);
 }
 
 #[test]

@@ -174,8 +174,9 @@ fn asking_for_history_brings_its_author_level_and_until_then_there_is_a_gap() {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
     let query = Query { from, to, ..Query::of(SPEED, Some(id(0))) };
     let in_reach = MemberSet::from_iter([id(0)]);
-    let gaps =
-        |it: &Network| it.nodes[READER].replica.absences(&query, &in_reach, &[].into()).len();
+    let gaps = |it: &Network| {
+        it.nodes[READER].replica.coverage(&query, &in_reach, &[].into()).gaps().len()
+    };
     assert_eq!(gaps(&network), 1);
     network.nodes[READER].replica.attend(network.uptime, &query);
     network.run(0.2);

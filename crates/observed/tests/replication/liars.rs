@@ -434,6 +434,16 @@ fn reads_that_open_while_a_few_honest_neighbours_are_silent_say_so_until_they_la
     assert!(replica.unheard().is_empty() && replica.incomplete().is_empty());
 }
 
+/// In a large fleet no node's neighbours weigh a third, so this is just like any honest start there.
+#[test]
+#[should_panic(expected = "on the word of liars alone")] // Open: docs/known-issues.md
+fn so_do_reads_that_open_with_no_honest_neighbour_at_all() {
+    let network = empty_disk_beside_liars((22, 6), 6, 60.0);
+    let replica = &network.nodes[0].replica;
+    let is_sure = replica.progress().has_caught_up && replica.unheard().is_empty();
+    assert!(!is_sure || !replica.incomplete().is_empty(), "on the word of liars alone");
+}
+
 /// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it
 /// is behind, claims a state that it never gives, and links anew every 20 s.
 #[test]

@@ -27,6 +27,7 @@ mod rotation;
 mod saved;
 mod shared;
 mod showing;
+mod standing;
 mod starts;
 mod starved;
 mod thin_links;

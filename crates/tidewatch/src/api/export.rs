@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
+use tidewatch_fleet::{MemberId, Timestamp, codec};
 use tidewatch_observed::Value;
 use tidewatch_observed::history::Query as Question;
 use tidewatch_observed::state::dictionary::SHARED;
@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
-use super::history::{ANSWER_WITHIN, Position, read_on, resume};
+use super::history::{self, ANSWER_WITHIN, Position, read_on, resume};
 use super::trend::Format;
 use super::{Api, Gap, History, PastUpdate, Problem, Quality, Scalar, Time, Update, csv, observed};
 
@@ -49,8 +49,7 @@ pub struct Selection {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// A digest of what was asked, and of whom.
-    selection: Option<[u8; 8]>,
+    selection: history::Selection,
     /// Those before it are done.
     author: u16,
     position: Position,
@@ -76,7 +75,7 @@ pub async fn export(
         return Err(Problem::invalid("`from` must not be after `to`"));
     }
     observed::await_freshness(&api, staleness, &asked.prefix).await?;
-    let (me, roster) = api.node.with(|it, _, _| (it.me(), it.latest_roster().clone())).await?;
+    let roster = api.node.with(|it, _, _| it.latest_roster().clone()).await?;
     let unknown = |name| Problem::not_found(format!("no member is called {name:?}"));
     let only = asked.author.as_ref().map(|it| roster.by_name(it).ok_or_else(|| unknown(it)));
     let all =
@@ -90,12 +89,8 @@ pub async fn export(
     }
 
     let mut progress: Progress = resume(asked.after.as_deref())?;
-    let selection = Hash::of("export", &(me, &all)).0.first_chunk().copied();
-    if asked.after.is_some() && progress.selection != selection {
-        return Err(Problem::invalid(
-            "`after` is from another node, prefix, author or span of time",
-        ));
-    }
+    let resumed = asked.after.as_ref().map(|_| progress.selection);
+    let selection = history::selection(&api, &all, resumed).await?;
     let incomplete = observed::incomplete(&api, &roster, &asked.prefix);
     let (mut page, began) = (History { incomplete, ..History::default() }, Instant::now());
     while let Some(&author) = authors.iter().find(|it| it.0 >= progress.author) {
@@ -121,12 +116,30 @@ pub async fn export(
         Some(Format::Csv) => {
             let columns = if asked.after.is_none() { EXPORT_COLUMNS } else { "" };
             let rows = String::from(columns) + &page.to_csv();
+            let warnings = warnings(&page.absent, &page.incomplete, &page.unordered);
             let next = page.next.map(|it| [(NEXT_HEADER, it)]);
-            ([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], next, rows).into_response()
+            ([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], next, warnings, rows)
+                .into_response()
         }
         Some(Format::Json) | None => Json(page).into_response(),
     })
     .await
+}
+
+/// What JSON says in fields, and CSV has no row for.
+pub(super) fn warnings(
+    absent: &[String],
+    incomplete: &[String],
+    unordered: &[String],
+) -> AppendHeaders<Vec<(&'static str, String)>> {
+    let all = [
+        ("tidewatch-absent", absent),
+        ("tidewatch-incomplete", incomplete),
+        ("tidewatch-unordered", unordered),
+    ];
+    // Their names could be more than a proxy takes in a header.
+    let given = all.into_iter().filter(|it| !it.1.is_empty());
+    AppendHeaders(given.map(|(name, members)| (name, members.len().to_string())).collect())
 }
 
 impl History {

@@ -7,9 +7,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
+use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp, codec};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Timestamp, codec};
 use tidewatch_observed::history::{
     self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan, QUESTIONS_MAX,
 };
@@ -41,7 +42,8 @@ const STEPS_MAX: usize = 6;
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
 const COPIES_MAX: Duration = Duration::from_secs(5);
-/// Between answers to other nodes, so that their questions can't keep a core busy.
+/// Between answers to other nodes, so that their questions can't keep a core busy. It goes by processor time: a node
+/// that is starved would otherwise rest for longer than the next question lasts.
 const REST_SHARE: u32 = 4;
 /// For what an author saved while it was away, once it is in reach again.
 const RETURN_WAIT: Duration = Duration::from_secs(3);
@@ -60,6 +62,8 @@ pub struct Shared {
     files: Arc<Mutex<()>>,
     is_closed: AtomicBool,
     is_expiry_due: AtomicBool,
+    /// The processor time that work on the files has taken.
+    worked_us: AtomicU64,
     /// Bytes of updates that may come before the disk is measured again.
     allowance: AtomicU64,
     /// What that was at the last measurement, if there has been one.
@@ -133,7 +137,7 @@ pub struct Span {
     /// Likewise, to the end.
     #[param(value_type = Option<String>, format = DateTime)]
     to: Option<Time>,
-    /// The `next` of the page before.
+    /// The `next` of the page before, which the same node gave for the same query.
     after: Option<String>,
 }
 
@@ -230,7 +234,8 @@ pub async fn history(
     let from = span.from.map_or(Timestamp(0), Into::into);
     let times = (from, span.to.map_or(Timestamp(u64::MAX), Into::into));
     let (query, roster) = query(&api, staleness, &span.key, span.author.as_deref(), times).await?;
-    let mut position = resume(span.after.as_deref())?;
+    let (earlier, mut position) = resume(span.after.as_deref())?;
+    let selection = selection(&api, &query, span.after.and(Some(earlier))).await?;
     let mut answer = History {
         incomplete: observed::incomplete(&api, &roster, &span.key),
         ..History::default()
@@ -243,7 +248,22 @@ pub async fn history(
         (&mut answer, STEPS_MAX * PAGE_BYTES_MAX),
     )
     .await?;
-    Ok(Json(History { next: has_more.then(|| hex::encode(codec::encode(&position))), ..answer }))
+    let next = has_more.then(|| hex::encode(codec::encode(&(selection, position))));
+    Ok(Json(History { next, ..answer }))
+}
+
+/// A digest of what was asked, and of whom. A `next` bears it, since it means nothing to another query or node.
+pub(super) type Selection = Option<[u8; 8]>;
+
+pub(super) async fn selection(
+    api: &Api,
+    query: &history::Query,
+    resumed: Option<Selection>,
+) -> Result<Selection, Problem> {
+    let me = api.node.with(|it, _, _| it.me()).await?;
+    let selection = Hash::of("export", &(me, query)).0.first_chunk().copied();
+    let detail = "`after` is from another node, prefix, key, author or span of time";
+    resumed.is_none_or(|it| it == selection).then_some(selection).ok_or(Problem::invalid(detail))
 }
 
 pub(super) fn resume<T: Default + Serialize + DeserializeOwned>(
@@ -360,20 +380,16 @@ pub(super) async fn await_disk(
             (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
         let look = api.node.telemetry().with(move |replica, now, _| {
             replica.attend(now.uptime, &query);
-            let gaps = replica.absences(&query, &in_reach, &departures);
-            // One that has left is absent too, but only until then.
-            let ever = history::Query { from: Timestamp(0), to: Timestamp(u64::MAX), ..query };
-            let ever = replica.absences(&ever, &in_reach, &departures).into_iter();
-            let absent = ever.filter(|it| it.to == Timestamp(u64::MAX)).filter_map(|it| it.author);
-            let is_returning =
-                gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it));
-            (is_returning, absent.collect(), gaps)
+            replica.coverage(&query, &in_reach, &departures)
         });
-        let (is_returning, absent, gaps) = look.await?;
-        if !is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
-            return await_flush(api)
-                .await
-                .map(|()| (absent, gaps.into_iter().map(Item::Gap).collect()));
+        let coverage = look.await?;
+        if !coverage.is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
+            await_flush(api).await?;
+            return observed::aside(move || {
+                let gaps = coverage.gaps().into_iter().map(Item::Gap).collect();
+                (coverage.absent, gaps)
+            })
+            .await;
         }
         sleep(LOOK_EVERY).await;
     }
@@ -443,10 +459,17 @@ pub(super) async fn with_files<T: Send + 'static>(
 ) -> Result<T, Problem> {
     let turn = api.history.queue.clone().lock_owned().await;
     let (files, segments) = (api.history.files.clone().lock_owned().await, segments(api));
+    let history = api.history.clone();
     // The locks go with the work, which carries on if the client hangs up.
     let done = spawn_blocking(move || {
-        let _held = (turn, files);
-        work(segments)
+        let worked =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (_held, before) = ((turn, files), worked());
+        let done = work(segments);
+        history
+            .worked_us
+            .fetch_add(worked().saturating_sub(before).as_micros() as u64, Ordering::Relaxed);
+        done
     });
     done.await.map_err(|error| Problem::unavailable("stopping", error))
 }
@@ -512,7 +535,8 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
             Err(RecvError::Lagged(_)) => continue,
             Err(RecvError::Closed) => return Ok(()),
         };
-        let began = Instant::now();
+        let worked = || Duration::from_micros(api.history.worked_us.load(Ordering::Relaxed));
+        let before = worked();
         let (query, telemetry) = (question.query.clone(), api.node.telemetry());
         if question.is_for_a_carrier() {
             let records = with_files(&api, move |it| it.carried(&query)).await?;
@@ -525,7 +549,7 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
             };
             telemetry.with(move |replica, _, _| replica.answer(&question, &page)).await?;
         }
-        sleep(began.elapsed() * REST_SHARE).await;
+        sleep((worked() - before) * REST_SHARE).await;
     }
 }
 

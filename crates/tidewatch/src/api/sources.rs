@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::MemberId;
-use tidewatch_observed::sessions::{Heard, listed, listing};
+use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_observed::sessions::{Heard, listed, listers, listing};
+use tidewatch_observed::standing::{FastClocks, Standing};
 use tidewatch_observed::state::dictionary::SHARED;
 use tidewatch_observed::{Reading, View};
 use tokio::task::JoinHandle;
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 
 use super::record::name;
 use super::{Api, Problem};
+use crate::clock;
 use crate::runtime::Sender;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -26,7 +28,7 @@ const WRITER: &str = "node";
 
 /// The sessions that are current, of the members that may have written keys that begin in some way.
 #[derive(Clone, Default, PartialEq)]
-pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>);
+pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>, FastClocks);
 
 impl Sources {
     pub fn of(view: &View, heard: &Heard, keys: &str) -> Sources {
@@ -34,16 +36,18 @@ impl Sources {
         let named = heard.members.iter().map(|it| (it, name(&view.roster, it)));
         let writers = named.filter(|(_, name)| owner.is_none_or(|owner| owner == name));
         let lists = writers.map(|(member, _)| (member, heard.sessions(view, member)));
-        Sources(lists.filter(|(_, list)| !list.is_empty()).collect())
+        Sources(lists.filter(|(_, list)| !list.is_empty()).collect(), heard.fast_clocks.clone())
     }
 
-    pub fn is_current(&self, author: MemberId, session: u32) -> bool {
-        self.0.get(&author).is_some_and(|list| list.contains(&session))
+    pub fn standing(&self, reading: &Reading) -> Standing {
+        let is_current = |author, id| self.0.get(&author).is_some_and(|list| list.contains(&id));
+        Standing::of(reading, (clock::wall(), &self.1), is_current)
     }
 
     /// Zero if no session is current.
     pub fn digest(&self) -> u32 {
-        self.0.values().flatten().fold(0, |sum, &session| sum.wrapping_add(session))
+        let [a, b, c, d, ..] = Hash::of("current sessions", &self.0).0;
+        if self.0.is_empty() { 0 } else { u32::from_le_bytes([a, b, c, d]).max(1) }
     }
 
     /// The keys with this prefix that have turned stale or fresh since `before`, though nobody wrote them.
@@ -60,11 +64,7 @@ impl Sources {
             keys.extend(both.into_iter().flat_map(|it| view.keys(it, "", SCANNED_KEYS_MAX + 1)));
             (keys.len() <= SCANNED_KEYS_MAX).then_some(())?;
         }
-        let has_turned = |it: &Reading| {
-            it.session.is_some_and(|id| {
-                self.is_current(it.author, id) != before.is_current(it.author, id)
-            })
-        };
+        let has_turned = |it: &Reading| self.standing(it).unheard != before.standing(it).unheard;
         Some(
             keys.into_iter()
                 .filter_map(|key| view.get(key))
@@ -89,12 +89,13 @@ pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
     let mut writing: Option<JoinHandle<()>> = None;
     loop {
         sleep(LOOK_EVERY).await;
-        let view = api.node.telemetry().glance().view;
-        let Some(saved) = view.map(|view| listed(&view, &own)) else { continue };
-        let shown = saved.clone();
-        let current = api.node.with(move |node, now, _| node.sessions(now, &shown)).await?;
+        let Some(view) = api.node.telemetry().glance().view else { continue };
+        let saved = listed(&view, &own);
+        let (shown, listers) = (saved.clone(), listers(&view));
+        let current =
+            api.node.with(move |node, now, _| node.sessions(now, &shown, listers)).await?;
         if current != saved.sessions && writing.as_ref().is_none_or(JoinHandle::is_finished) {
-            let update = listing(&own, &current);
+            let update = listing(&own, &current, &saved, clock::wall());
             let (api, batch) = (api.clone(), || Ok::<_, Problem>((vec![update], None)));
             // A task of its own, since the disk may hang.
             writing = Some(tokio::spawn(async move {

@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::history::Filling;
-use super::{Api, Problem, Time, csv, history, observed};
+use super::{Api, Problem, Time, csv, export, history, observed};
 use crate::clock;
 
 /// More than a screen has pixels across, and a quarter of a megabyte of JSON.
@@ -63,6 +63,9 @@ pub struct Trend {
     /// another, an empty one stands for readings that had none.
     pub units: Vec<String>,
     pub bucket_s: u32,
+    /// As in history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<String>,
     /// As in a page of values.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete: Vec<String>,
@@ -108,7 +111,7 @@ pub async fn trend(
     let written = (from, Timestamp(from.0 + width_ms * count - 1).after(late));
     let (query, roster) =
         history::query(&api, staleness, &asked.key, asked.author.as_deref(), written).await?;
-    let (_, absences) = history::await_disk(&api, staleness, &query).await?;
+    let (absent, absences) = history::await_disk(&api, staleness, &query).await?;
 
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
     absences.into_iter().for_each(|gap| found.take(gap));
@@ -150,9 +153,13 @@ pub async fn trend(
     let units = found.units().map(String::from).collect();
     let (incomplete, buckets) =
         (observed::incomplete(api, &roster, &asked.key), found.buckets().map(bucket).collect());
-    let trend = Trend { key: asked.key, units, bucket_s, incomplete, buckets };
+    let absent = observed::names(&roster, &absent);
+    let warnings = export::warnings(&absent, &incomplete, &[]);
+    let trend = Trend { key: asked.key, units, bucket_s, absent, incomplete, buckets };
     Ok(match asked.format {
-        Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], trend.to_csv()).into_response(),
+        Some(Format::Csv) => {
+            ([(header::CONTENT_TYPE, "text/csv")], warnings, trend.to_csv()).into_response()
+        }
         Some(Format::Json) | None => Json(trend).into_response(),
     })
 }

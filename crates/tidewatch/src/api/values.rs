@@ -11,7 +11,6 @@ use utoipa::ToSchema;
 use super::record::name;
 use super::sources::Sources;
 use super::{Problem, Time};
-use crate::clock;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -113,9 +112,13 @@ pub struct Reading {
     pub quality: Option<Quality>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unit: Option<String>,
-    /// It is too old by this node's clock, or its bridge's session is not heard to go on. Absent for a value that never turns stale.
+    /// It is too old, or dated in the future, or a bridge's session that it rests on is not heard to go on.
+    /// Absent for a value that never turns stale.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
+    /// Of a set that several members' bridges write, those whose sessions are not heard to go on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stale_authors: Vec<String>,
     /// When it turns stale unless it is written again. No event is sent for that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale_at: Option<Time>,
@@ -317,13 +320,10 @@ impl From<observed::Quality> for Quality {
 
 impl Reading {
     pub(super) fn of(view: &View, sources: &Sources, key: &str) -> Option<Reading> {
-        let mut reading = view.get(key)?;
-        let is_unheard = reading.session.map(|it| !sources.is_current(reading.author, it));
-        let stale_at = reading.stale_at();
-        let is_good = matches!(reading.source.quality, None | Some(observed::Quality::Good));
-        if is_unheard == Some(true) && is_good && matches!(reading.content, Content::Register(_)) {
-            reading.source.quality = Some(observed::Quality::Stale);
-        }
+        let reading = view.get(key)?;
+        let (standing, stale_at) = (sources.standing(&reading), reading.stale_at());
+        let is_shared = reading.sessions.iter().any(|it| it.0 != reading.author);
+        let unheard = standing.unheard.iter().filter(|_| is_shared);
         let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } =
             reading;
         let (kind, value) = typed(content);
@@ -342,11 +342,10 @@ impl Reading {
             author: name(&view.roster, author),
             time: time.into(),
             source_time: source.time.map(Into::into),
-            quality: source.quality.map(Into::into),
+            quality: standing.quality.map(Into::into),
             unit: source.unit,
-            stale: stale_at
-                .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale))
-                .max(is_unheard),
+            stale: standing.is_stale,
+            stale_authors: unheard.map(|it| name(&view.roster, it)).collect(),
             stale_at: stale_at.map(Into::into),
             conflicts: conflicts.into_iter().map(typed).map(conflict).collect(),
             in_doubt,

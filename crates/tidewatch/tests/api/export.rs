@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::commands::{command, run};
 use crate::http::Caller;
-use crate::support::{Fleet, Process, until};
+use crate::support::{Fleet, Process, eventually, until};
 
 fn write(fleet: &Fleet, node: usize, updates: Value) {
     fleet.client(node).post::<Value>("/v1/observed", &json!({"updates": updates})).unwrap();
@@ -42,16 +42,31 @@ fn an_export_has_each_authors_updates_fills_what_it_can_and_lists_the_rest_as_ga
         done.exits(0);
         (rows(&fs::read(fleet.dir.path().join(file)).unwrap()), printed)
     };
-    let (all, _) = export(&fleet, "p00", "all.csv");
-    let listed = all.iter().filter(|it| &it[3] != "gap" || ["p001", "p002"].contains(&&it[1]));
-    let expected = ["p001", "p002"]
-        .map(|name| (0..6000).map(move |it| format!("{name}/k{} {it}", it % 200 % 3)));
-    let mut listed = Vec::from_iter(listed.map(|it| format!("{} {}", &it[2], &it[5])));
-    // So soon after a start, what an author may have written since its last known write is a gap too.
-    listed.retain(|it| it != " ");
-    let (count, gaps) = (listed.len(), Vec::from_iter(all.iter().filter(|it| &it[3] == "gap")));
-    assert!(listed.into_iter().eq(expected.into_iter().flatten()), "{count} rows, and {gaps:?}");
-    let (shared, _) = export(&fleet, "fleet/", "shared.csv");
+    // An author that is starved, or to which there is no route yet, leaves a gap. No row may be missing without one.
+    let filled = |prefix, file, expected: &dyn Fn(&str) -> Vec<String>| {
+        eventually("every gap is filled", || {
+            let _ = fs::remove_file(fleet.dir.path().join(file));
+            let (gaps, updates): (Vec<_>, Vec<_>) =
+                export(&fleet, prefix, file).0.into_iter().partition(|it| &it[3] == "gap");
+            let (mut listed, mut is_whole) = (updates.iter().peekable(), true);
+            for name in ["p001", "p002"] {
+                let has_gap = gaps.iter().any(|it| &it[1] == name && !it[9].is_empty());
+                for row in expected(name) {
+                    let is_next = |it: &&csv::StringRecord| {
+                        &it[1] == name && format!("{} {}", &it[2], &it[5]) == row
+                    };
+                    let is_listed = listed.next_if(is_next).is_some();
+                    assert!(is_listed || has_gap, "{row} is in none of {gaps:?}");
+                    is_whole &= is_listed;
+                }
+            }
+            assert_eq!(listed.next(), None, "it was not written, or not there");
+            is_whole.then_some(updates)
+        })
+    };
+    let own = |name: &str| (0..6000).map(|it| format!("{name}/k{} {it}", it % 200 % 3)).collect();
+    filled("p00", "all.csv", &own);
+    let shared = filled("fleet/", "shared.csv", &|_| vec!["fleet/n 1".into(); 30]);
     assert_eq!(shared.iter().filter(|it| &it[3] == "add").count(), 60);
     assert!(run(&fleet, "observed export p00 all.csv").exits(1).contains("exists"));
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, StartId, Timestamp};
 
 use super::Writer;
+use crate::history::lost_disks::{self, ENDS};
 use crate::replica::store::Store;
 use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
@@ -202,10 +203,13 @@ impl Writer {
         {
             return;
         }
+        let end = (branch.seal.place.start, branch.contribution.time);
         // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
         if !self.has_begun() && branch.vector().covers_all(&self.tip.vector) {
             if !is_former || leaves_room(&branch.contribution, false) {
                 (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
+                let is_anothers = store.memory.is_new || store.memory.lost_at() >= Some(end.1);
+                self.ends.extend(is_anothers.then_some(end));
                 (self.turns, self.held_receipts) = Default::default();
             }
             return;
@@ -225,6 +229,7 @@ impl Writer {
             return;
         };
         let mut notes = Composer::new(&joined, time);
+        notes.note(ENDS, lost_disks::ends(&[end].into()));
         self.note_repeats(&branch.contribution, &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewatch_fleet::Timestamp;
 
 use super::Writer;
+use crate::history::lost_disks::{self, ENDS};
 use crate::replica::store::Store;
 use crate::state::batch::Op;
 use crate::state::cell;
@@ -100,6 +101,9 @@ impl Writer {
                 composer.note(STARTS, Fact::After(unnamed));
                 has_facts = true;
             }
+        }
+        if !self.ends.is_empty() {
+            composer.note(ENDS, lost_disks::ends(&self.ends));
         }
         if is_upgrade || !self.forgotten.has(forgotten) {
             self.sign_horizon(forgotten, composer, store);

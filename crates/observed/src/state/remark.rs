@@ -1,0 +1,45 @@
+//! What a writer saw as it wrote, for whoever reads its history without the other members'.
+//!
+//! A remark must change no state: a unit that is only repeated must never outrank one that was given. So it is
+//! packed as a `Prune` whose first position no cell has, which every release folds to nothing.
+
+use super::batch::Op;
+use super::limits::UNIT_BYTES_MAX;
+
+const NOWHERE: u32 = u32::MAX;
+const UNIT: u32 = 0;
+const AGE_LIMIT: u32 = 1;
+const BY_HAND: u32 = 2;
+
+/// It holds for its key, in the rest of its batch.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Remark {
+    /// Another member has given the key this unit, or has taken the writer's away.
+    Unit(String),
+    AgeLimit(Option<u32>),
+    /// A client with no session changes a bridge's set. The tie is only kept, and says nothing of the source.
+    ByHand,
+}
+
+impl Remark {
+    pub fn op(self) -> Op {
+        let (code, rest) = match self {
+            Remark::Unit(unit) => (UNIT, unit.bytes().map(u32::from).collect()),
+            Remark::AgeLimit(seconds) => (AGE_LIMIT, Vec::from_iter(seconds)),
+            Remark::ByHand => (BY_HAND, Vec::new()),
+        };
+        Op::Prune([vec![NOWHERE, code], rest].concat())
+    }
+
+    pub fn of(op: &Op) -> Option<Remark> {
+        let Op::Prune(numbers) = op else { return None };
+        match &numbers[..] {
+            [NOWHERE, UNIT, rest @ ..] if rest.len() <= UNIT_BYTES_MAX => {
+                String::from_utf8(rest.iter().map(|&it| it as u8).collect()).ok().map(Remark::Unit)
+            }
+            [NOWHERE, AGE_LIMIT, rest @ ..] => Some(Remark::AgeLimit(rest.first().copied())),
+            [NOWHERE, BY_HAND] => Some(Remark::ByHand),
+            _ => None,
+        }
+    }
+}

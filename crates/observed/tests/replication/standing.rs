@@ -1,0 +1,243 @@
+//! A value is good, and a history whole, only on proof.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberSet, Roster, Timestamp};
+use tidewatch_observed::history::{Item, Query};
+use tidewatch_observed::sessions::{Heard, listed, listing};
+use tidewatch_observed::standing::Standing;
+use tidewatch_observed::{Client, Coverage, Quality, Reading, Source};
+
+use super::history::{all_of, local};
+use super::network::{Disk, Network, id};
+use super::rotation::give_a_new_key;
+use super::*;
+
+const ALARMS: &str = "fleet/alarms";
+
+fn measure(key: &str, unit: Option<&str>, stale_after_s: Option<u32>) -> Update {
+    let source = Source { unit: unit.map(Into::into), stale_after_s, ..Source::default() };
+    Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }
+}
+
+fn mark(key: &str) -> Update {
+    Update { key: key.into(), action: Action::Mark(Quality::Stale) }
+}
+
+fn spread(network: &mut Network, (node, session): (usize, Option<u32>), updates: &[Update]) {
+    let (client, now, mut out) = (Client { session, ..Client::default() }, network.now(), vec![]);
+    network.nodes[node].replica.write_for(Some(client), now, updates, &mut out).unwrap();
+    network.carry_out(node, out);
+    network.run(5.0);
+}
+
+fn reading(network: &Network, node: usize, key: &str) -> Reading {
+    network.nodes[node].replica.view().get(key).unwrap()
+}
+
+/// At the second member, while these sessions go on.
+fn standing(network: &Network, key: &str, current: &[u32]) -> Standing {
+    let heard = network.nodes[1].replica.believed(network.uptime, Heard::default());
+    let clocks = (network.now().wall, &heard.fast_clocks);
+    Standing::of(&reading(network, 1, key), clocks, |_, it| current.contains(&it))
+}
+
+/// Of the first member's updates, at the second.
+fn coverage(network: &Network, left: Option<Timestamp>) -> Coverage {
+    let departures = left.map(|it| (id(0), it)).into_iter().collect();
+    let query = Query::of("p001/r", Some(id(0)));
+    network.nodes[1].replica.coverage(&query, &MemberSet::new(), &departures)
+}
+
+fn spans(coverage: &Coverage) -> Vec<(Timestamp, Timestamp)> {
+    coverage.gaps().iter().map(|it| (it.from, it.to)).collect()
+}
+
+#[test]
+fn each_authors_history_has_the_unit_and_the_limit_that_reads_had() {
+    let (mut network, key, mut rng) =
+        (Network::ring(3, &[1]), "fleet/power", ChaCha8Rng::seed_from_u64(1));
+    let mut shown = [vec![], vec![], vec![]];
+    for _ in 0..200 {
+        let (node, unit) = (rng.random_range(0..3), ["kW", "MW", ""][rng.random_range(0..3)]);
+        let update = match rng.random_range(0..8) {
+            0 => delete(key),
+            1 | 2 => measure(key, Some(unit), None),
+            3 => measure(key, None, Some(rng.random_range(0..3))),
+            _ => set(key, 6),
+        };
+        spread(&mut network, (node, None), &[update]);
+        let read = network.nodes[node].replica.view().get(key);
+        shown[node].extend(read.map(|it| (it.source.unit, it.source.stale_after_s)));
+    }
+    for (node, only) in (0..3).flat_map(|it| [(it, Some(id(it))), (it, None)]) {
+        let items = local(&network, node, &Query { author: only, ..all_of(key) });
+        let own = items.into_iter().filter(|it| it.author() == Some(id(node)));
+        let words = own.filter_map(|it| match it {
+            Item::Update { action: Action::Measure(_, it), .. } => {
+                Some((it.unit, it.stale_after_s))
+            }
+            Item::Update { action: Action::Set(_), .. } => Some((None, None)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(words), shown[node], "{only:?}");
+    }
+}
+
+#[test]
+fn what_was_removed_comes_back_only_in_doubt_at_a_reader_that_has_its_remover_and_not_its_writer() {
+    for (write, takes) in [
+        (insert(ALARMS, "GAS"), remove(ALARMS, "GAS")),
+        (insert(ALARMS, "GAS"), delete(ALARMS)),
+        (set(ALARMS, 1), delete(ALARMS)),
+        (add(ALARMS, 7), delete(ALARMS)),
+    ] {
+        let mut network = Network::ring(3, &[1]);
+        spread(&mut network, (0, None), &[write]);
+        spread(&mut network, (1, None), std::slice::from_ref(&takes));
+        network.cut_off(|node| node == 2);
+        network.run(30.0);
+        spread(&mut network, (0, None), &noise(0, 10_000, 60, 0));
+        spread(&mut network, (0, None), &[delete(ALARMS)]);
+        spread(&mut network, (1, None), &[takes]);
+        network.link(vec![(0, 1), (1, 2)]);
+        let mut doubts = 0;
+        for _ in 0..500 {
+            network.tick();
+            let shown = network.nodes[2].replica.view().get(ALARMS);
+            if let Some(it) = shown.filter(|it| Some(&it.content) != elements(&[]).as_ref()) {
+                assert!(it.in_doubt, "{it:?}");
+                doubts += 1;
+            }
+        }
+        assert!((1..500).contains(&doubts), "it was in doubt for {doubts} ticks");
+    }
+}
+
+#[test]
+fn an_older_alarm_that_stands_is_not_doubted_for_one_that_was_removed() {
+    let mut network = Network::ring(3, &[1]);
+    spread(&mut network, (0, None), &[insert(ALARMS, "DOOR"), insert(ALARMS, "GAS")]);
+    for _ in 0..5 {
+        spread(&mut network, (1, None), &[remove(ALARMS, "GAS")]);
+        assert_eq!(network.shown(2, ALARMS), sure(elements(&["DOOR"])));
+        spread(&mut network, (0, None), &[insert(ALARMS, "GAS")]);
+    }
+}
+
+#[test]
+fn a_set_rests_on_every_bridge_that_has_a_part_in_it_whoever_wrote_last() {
+    let mut network = Network::ring(3, &[1]);
+    spread(&mut network, (0, Some(7)), &[insert(ALARMS, "GAS"), insert(ALARMS, "DOOR")]);
+    spread(&mut network, (2, Some(8)), &[insert(ALARMS, "FOG")]);
+    spread(&mut network, (0, None), &[remove(ALARMS, "DOOR"), set("p001/r", 1)]);
+    assert_eq!(standing(&network, ALARMS, &[7, 8]).is_stale, Some(false));
+    assert_eq!(standing(&network, "p001/r", &[]).is_stale, None);
+    for (current, dead) in [(7, 2), (8, 0)] {
+        let Standing { is_stale, unheard, .. } = standing(&network, ALARMS, &[current]);
+        assert_eq!((is_stale, Vec::from_iter(unheard.iter())), (Some(true), vec![id(dead)]));
+    }
+    spread(&mut network, (0, Some(7)), &[mark(ALARMS)]);
+    spread(&mut network, (0, None), &[remove(ALARMS, "GAS")]);
+    assert_eq!(standing(&network, ALARMS, &[7, 8]).is_stale, Some(true));
+    spread(&mut network, (0, Some(7)), &[insert(ALARMS, "GAS")]);
+    assert_eq!(standing(&network, ALARMS, &[7, 8]).is_stale, Some(false));
+}
+
+#[test]
+fn a_counter_that_is_marked_is_stale_until_its_author_adds_again() {
+    let mut network = Network::ring(2, &[1]);
+    for (update, is_stale) in
+        [(add("p001/n", 1), None), (mark("p001/n"), Some(true)), (add("p001/n", 1), None)]
+    {
+        spread(&mut network, (0, None), &[update]);
+        assert_eq!(standing(&network, "p001/n", &[]).is_stale, is_stale);
+    }
+}
+
+#[test]
+fn a_reading_from_a_fast_clock_is_not_fresh_when_its_date_comes_round() {
+    let mut network = Network::ring(2, &[1]);
+    let update = [measure("p001/r", None, Some(60))];
+    network.nodes[0].clock_ahead = Duration::from_secs(300);
+    network.write(0, &update);
+    network.nodes[0].clock_ahead = Duration::ZERO;
+    for _ in 0..40 {
+        network.run(5.0);
+        spread(&mut network, (0, None), &[set("p001/other", 1)]);
+        assert_eq!(standing(&network, "p001/r", &[]).is_stale, Some(true));
+    }
+    spread(&mut network, (0, None), &update);
+    assert_eq!(standing(&network, "p001/r", &[]).is_stale, Some(false));
+}
+
+#[test]
+fn each_list_of_sessions_is_dated_after_the_last_whatever_the_clock_did() {
+    let mut network = Network::ring(2, &[1]);
+    let list = |it: &Network| listed(&it.nodes[0].replica.view(), "p001");
+    for (session, behind_s) in [(1, 0), (2, 600), (3, 1200), (4, 0)] {
+        network.nodes[0].clock_behind = Duration::from_secs(behind_s);
+        let (last, now) = (list(&network), Timestamp(network.now().wall.0 - behind_s * 1000));
+        network.write(0, &[listing("p001", &[session].into(), &last, now)]);
+        assert!(list(&network).written > last.written);
+        assert_eq!(list(&network).sessions, [session].into());
+    }
+}
+
+#[test]
+fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none() {
+    for (is_lost, restarts) in [(false, true), (true, false), (true, true)] {
+        let mut network = Network::ring(3, &[1]);
+        spread(&mut network, (0, None), &[set("p001/r", 0)]);
+        let last = network.now().wall;
+        spread(&mut network, (0, None), &[set("p001/r", 1)]);
+        is_lost.then(|| network.restart_on(0, Disk::default()));
+        network.run(20.0);
+        restarts.then(|| network.restart(0));
+        let first = network.now().wall;
+        (2..6).for_each(|it| spread(&mut network, (0, None), &[set("p001/r", it)]));
+        let coverage = coverage(&network, None);
+        assert_eq!(spans(&coverage), Vec::from_iter(is_lost.then_some((last, first))));
+        assert!(coverage.absent.is_empty());
+    }
+}
+
+#[test]
+fn a_member_that_has_left_has_a_gap_whatever_its_clock_said() {
+    for ahead_s in [0, 20, 40, 600] {
+        let mut network = Network::ring(3, &[1]);
+        network.nodes[0].clock_ahead = Duration::from_secs(ahead_s);
+        network.write(0, &[set("p001/r", 1)]);
+        network.run(5.0);
+        network.cut_off(|node| node == 0);
+        network.write(0, &[set("p001/r", 90)]);
+        let mut roster = Roster::clone(&network.roster);
+        roster.members[0].standing = tidewatch_fleet::Standing::Removed;
+        roster.epoch += 1;
+        network.roster = Arc::new(roster);
+        network.run(1.0);
+        let (lost, left) = (reading(&network, 0, "p001/r").time, network.now().wall);
+        let spans = spans(&coverage(&network, Some(left)));
+        assert!(matches!(spans[..], [(from, to)] if from <= lost && lost <= to && to.0 < u64::MAX));
+    }
+}
+
+#[test]
+fn a_retired_keys_last_writes_are_in_a_gap_until_they_have_come() {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    spread(&mut network, (0, None), &[set("p001/r", 1)]);
+    network.cut_off(|node| node == 0);
+    spread(&mut network, (0, None), &[set("p001/r", 90)]);
+    give_a_new_key(&mut network);
+    (1..3).for_each(|node| network.restart(node));
+    network.link(links);
+    network.run(30.0);
+    assert_eq!(network.read(1, "p001/r"), register(1));
+    assert_eq!(spans(&coverage(&network, None)).len(), 1);
+    network.restart(0);
+    network.run(30.0);
+    assert_eq!(network.read(1, "p001/r"), register(90));
+    assert_eq!(spans(&coverage(&network, None)), []);
+}
