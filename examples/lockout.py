@@ -6,6 +6,7 @@
 In a fleet with a register a supervisor signs each step, and whatever follows the crew is passed to `tidewatch sign`.
 """
 
+import http.client
 import json
 import os
 import subprocess
@@ -17,6 +18,22 @@ import uuid
 from typing import Any
 
 Json = dict[str, Any]
+
+
+class Refusal(Exception):
+    """The node's answer, which asking again would not change."""
+
+    def __init__(self, status: int, text: str) -> None:
+        super().__init__(text)
+        self.status = status
+
+
+def explain(error: urllib.error.HTTPError) -> str:
+    try:
+        problem = json.load(error)
+        return f"{problem['code']}: {problem['detail']}"
+    except (OSError, http.client.HTTPException, ValueError, KeyError):
+        return str(error)  # A proxy's own page.
 
 
 def call(path: str, body: Json | None = None, headers: dict[str, str] | None = None) -> Json:
@@ -31,11 +48,10 @@ def call(path: str, body: Json | None = None, headers: dict[str, str] | None = N
             with urllib.request.urlopen(request, timeout=40) as response:
                 return dict(json.load(response))
         except urllib.error.HTTPError as error:
-            problem = json.load(error)
-            if error.code not in (429, 503):
-                sys.exit(f"{problem['code']}: {problem['detail']}")
-            print("waiting:", problem["detail"], file=sys.stderr)
-        except OSError as error:
+            if error.code not in (429, 502, 503, 504):
+                raise Refusal(error.code, explain(error)) from None
+            print("waiting:", explain(error), file=sys.stderr)
+        except (OSError, http.client.IncompleteRead, http.client.BadStatusLine) as error:
             print("waiting:", error, file=sys.stderr)
         time.sleep(1)
 
@@ -47,7 +63,13 @@ def propose(decision: Json, key: str) -> Json:
         # The node may be captured, so its challenge must not be signed as it comes. The command works that out from
         # the request, shows the signer what it means, and keeps the key out of this program.
         subprocess.run(["tidewatch", "sign", draft["id"], *sys.argv[3:]], stdout=sys.stderr, check=False)
-        draft = call(f"/v1/drafts/{draft['id']}")
+        try:
+            draft = call(f"/v1/drafts/{draft['id']}")
+        except Refusal as refusal:
+            if refusal.status != 404:
+                raise
+            # A draft does not outlive its node. The key gives the decision that it became, or else a new draft.
+            return propose(decision, key)
     if not draft["decision"]:
         sys.exit(f"the {decision['kind']} is not proposed: it needs {' and '.join(draft['needs'])} to sign")
     return call(f"/v1/decisions/{draft['decision']}")
@@ -67,9 +89,15 @@ def decide(**decision: str) -> str:
     return str(record["id"])
 
 
-if __name__ == "__main__":
-    turbine, crew = sys.argv[1:3]
+def work_on(turbine: str, crew: str) -> None:
     lockout = decide(kind="lockout", turbine=turbine, reason="gearbox inspection")
     dispatch = decide(kind="dispatch", lockout=lockout, crew=crew)
     decide(kind="clear", dispatch=dispatch)
     decide(kind="release", lockout=lockout)
+
+
+if __name__ == "__main__":
+    try:
+        work_on(*sys.argv[1:3])
+    except Refusal as refusal:
+        sys.exit(str(refusal))

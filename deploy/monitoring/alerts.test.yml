@@ -122,3 +122,15 @@ tests:
       - { expr: *pages, eval_time: 5m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: *pages, eval_time: 18m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: *pages, eval_time: 25m, exp_samples: [] }
+
+  - name: a certificate is told of two weeks before its end
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_certificate_end_timestamp_seconds{instance="plain"}', values: 0x5 }
+      - { series: 'tidewatch_certificate_end_timestamp_seconds{instance="soon"}', values: 1000000x5 }
+      - { series: 'tidewatch_certificate_end_timestamp_seconds{instance="later"}', values: 2000000x5 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewatchCertificateEnds"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{instance="soon"}', value: 1 }

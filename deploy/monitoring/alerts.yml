@@ -109,6 +109,13 @@ groups:
           summary: "{{ $labels.instance }} has taken updates under a key that was retired long before."
           action: "`tidewatch status` names who vouched for them. Unless that was dark meanwhile, the key was stolen."
 
+      - alert: TidewatchCertificateEnds
+        expr: (tidewatch_certificate_end_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The API's certificate at {{ $labels.instance }} has expired, or will within two weeks."
+          action: Renew it, then restart the node. Once it has expired, no client can even say NOT isolated there.
+
       - alert: TidewatchClockWrong
         # Agreed time trails true time by a few rounds, and stands still on a node that is cut off.
         expr: |

@@ -103,6 +103,12 @@ impl FleetClock {
         earliest >= Timestamp::UNKNOWN || earliest <= self.read(now).max(agreed).after(LAG_MAX)
     }
 
+    /// The most that the fleet's time can be, if the evidence of the last proof is of this age.
+    pub fn at_most(&self, proof_age: Duration) -> Option<Timestamp> {
+        let is_known = self.upper != Timestamp::default() && self.upper < Timestamp::UNKNOWN;
+        is_known.then(|| self.upper.after(proof_age))
+    }
+
     /// The wall clock, unless that can be seen to be wrong.
     pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
         let reading = self.read(now.uptime);

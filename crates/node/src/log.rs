@@ -90,6 +90,12 @@ pub enum StartError {
         "key {0} belongs to no member of this fleet. Once it is admitted, run `tidewatch join`."
     )]
     NotAMember(PublicKey),
+    #[error(
+        "the key in this folder was {0}'s, and has been replaced since. Put back the folder that has its \
+         present key. If that is lost, run `tidewatch new key`, have the stewards pass `rotate {0}`, and \
+         copy in a successions.json from after that."
+    )]
+    KeyReplaced(String),
     #[error("the chain of rosters from joining does not hold ({0}). Run `tidewatch join` again.")]
     BadChain(#[from] CertificateError),
     #[error(
@@ -98,6 +104,14 @@ pub enum StartError {
          it on an empty one."
     )]
     Diverged(u64),
+}
+
+impl StartError {
+    /// For a key that no member has in this roster.
+    pub fn unlisted(key: PublicKey, roster: &tidewatch_fleet::Roster) -> StartError {
+        let holder = roster.members.iter().find(|it| it.has_held(&key));
+        holder.map_or(StartError::NotAMember(key), |it| StartError::KeyReplaced(it.name.clone()))
+    }
 }
 
 pub fn first_record(genesis: &Genesis, key: &PublicKey) -> Vec<u8> {

@@ -29,13 +29,23 @@ const LEAD_MAX: Duration = tidewatch_ledger::LEAD_MAX.saturating_add(NEAR);
 /// Any less may be a clock that was put right, and was too near the fleet's time for that to show.
 const STEP_TOLD: Duration = Duration::from_secs(35);
 
-/// How a wall clock stands to the time that its node signs.
+/// How a wall clock stands to the fleet's time.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Skew {
     #[default]
     None,
     Ahead,
     Behind,
+}
+
+impl Skew {
+    pub(crate) fn of(wall: Timestamp, fleets: Timestamp) -> Skew {
+        match fleets {
+            time if apart(time, wall) <= STEP_TOLD => Skew::None,
+            time if time < wall => Skew::Ahead,
+            _ => Skew::Behind,
+        }
+    }
 }
 
 /// What a node knows of the fleet's time.
@@ -74,14 +84,6 @@ impl SteadyClock {
 
     pub fn is_held(&self) -> bool {
         self.held.is_some()
-    }
-
-    pub fn skew(&self, now: Now) -> Skew {
-        match self.read(now) {
-            time if apart(time, now.wall) <= STEP_TOLD => Skew::None,
-            time if time < now.wall => Skew::Ahead,
-            _ => Skew::Behind,
-        }
     }
 
     /// To be called before each event is signed. Gives how much it has lost by slewing.
@@ -195,9 +197,9 @@ mod tests {
     fn a_step_that_makes_up_for_lost_uptime_is_followed_once_the_fleet_bears_it_out() {
         let (mut clock, now) = (running(0), Now { wall: at(3600), uptime: Duration::from_secs(1) });
         clock.step(now, Bearings { reached: at(-3), round: None });
-        assert_eq!(clock.skew(now), Skew::Ahead);
+        assert_eq!(Skew::of(now.wall, clock.read(now)), Skew::Ahead);
         clock.step(now, Bearings { reached: at(3596), round: None });
-        assert_eq!((clock.read(now), clock.skew(now)), (at(3600), Skew::None));
+        assert_eq!((clock.read(now), Skew::of(now.wall, clock.read(now))), (at(3600), Skew::None));
     }
 
     #[test]

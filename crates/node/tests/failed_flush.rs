@@ -92,3 +92,24 @@ fn a_retraction_that_goes_ahead_of_the_archive_has_its_key_and_its_repeat_is_a_r
     assert!(first.asked_under().is_some() && repeat.asked_under().is_none());
     assert_eq!(repeat.request().reason, Some(format!("repeat of {}", first.id())));
 }
+
+#[test]
+fn a_proposal_whose_flush_fails_or_hangs_is_in_doubt_until_it_is_saved() {
+    for fails in [true, false] {
+        let ((mut node, _), mut now, out) = (lone_node(), Now::default(), &mut Vec::new());
+        let request = Request::by("ada", Decision::Lockout { turbine: "T042".into() });
+        let id = node.propose(now, request, None, out).unwrap();
+        assert_eq!(node.in_doubt(now).count(), 0);
+        if fails {
+            node.step(now, Input::FlushFailed("EIO".into()), out);
+        } else {
+            now.uptime += std::time::Duration::from_secs(11);
+        }
+        assert_eq!(Vec::from_iter(node.in_doubt(now).map(|it| it.id())), [id]);
+        assert_eq!(node.undecided(&id), None);
+        if !fails {
+            node.step(now, Input::Flushed(Ticket(1000)), out);
+            assert!(node.in_doubt(now).count() == 0 && node.undecided(&id).is_some());
+        }
+    }
+}

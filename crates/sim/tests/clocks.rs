@@ -112,6 +112,22 @@ fn one_clock_that_steps_is_blamed_alone() -> Outcome {
 }
 
 #[test]
+fn so_is_one_that_is_under_a_minute_fast_as_its_node_starts() -> Outcome {
+    for (ahead_s, told) in [(55, Some(false)), (30, None)] {
+        let mut fleet = running()?;
+        set_clocks(&mut fleet, &[2], ahead_s);
+        restart(&mut fleet, &[2]);
+        settle(&mut fleet)?;
+        for _ in 0..10 {
+            run(&mut fleet, 7)?;
+            let alarms = ALL.map(|it| alarm(&fleet, it).map(|it| it.is_shared));
+            assert_eq!(alarms, [None, None, told, None]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn nor_does_it_though_every_node_is_restarted_or_suspended_in_turn_meanwhile() -> Outcome {
     [YEAR_S, 240, -240, -YEAR_S].into_par_iter().try_for_each(|step_s| {
         let mut fleet = running()?;

@@ -6,8 +6,8 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** An entry that cites an ended grant has no scope. `with_turbines` mends only the turbine, and does not look inside a withdrawal, whose enclosed decision has the later entry.
 
-**Open.** The filter could take turbine and crew from the signed consent, or from the cited grant's entry.
+**Fix.** `api/traces.rs` gives an entry the turbine and crew of the grant that it cites, or that the proposal which it withdraws cites.
 
-**Case.** `clients_cases.record_lacks_what_cites_an_ended_dispatch`.
+**Test.** `clients_cases.record_lacks_what_cites_an_ended_dispatch`. Its control once showed the bug too: by the code, its clear had been ordered before the withdrawal, and so ended the dispatch. A lock now keeps that dispatch live.
 
-Its control once showed the bug too. By the code, its clear had been ordered before the withdrawal, and so ended the dispatch. A lock now keeps that dispatch live.
+**Cost.** A filter by crew looks up grants, so it too can answer `history_missing` for what lies before `from`.

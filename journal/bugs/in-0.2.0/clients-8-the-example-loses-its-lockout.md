@@ -6,6 +6,6 @@ Found by an independent tester of the clients and connectors.
 
 **Cause.** `propose` reads the draft again after `tidewatch sign`, and a draft does not outlive its node.
 
-**Open.** It could post the draft again under its key, which gives the decision.
+**Fix.** If the draft is gone, the example posts it again under its key. That gives the decision, or a new draft to sign.
 
-**Case.** `clients_cases.example_loses_its_lockout_in_a_restart`.
+**Test.** `clients_cases.example_loses_its_lockout_in_a_restart`.

@@ -6,6 +6,6 @@ Found by an independent tester of the operator's tools.
 
 **Cause.** It looks at the disk with no limit on time, and prints only once every check has ended.
 
-**Open.**
+**Fix.** The checks run side by side, each on a thread, and are printed in turn as they end. One that has not ended in 30 s fails, and blames the disk.
 
-**Case.** `tools_cases.doctor_names_a_disk_that_hangs`.
+**Test.** `tools_cases.doctor_names_a_disk_that_hangs`.

@@ -6,4 +6,8 @@ Found by an independent tester of a first week by the manual.
 
 **Cause**, from reading the code of 0.2.0. api/search.rs:57 knows only `lock_on` and `lock_off`, and :96 takes the members from today's register.
 
-**Open.** `week_cases.the_record_of_a_crew_has_the_end_of_each_of_its_locks`.
+**Fix.** `api/traces.rs` follows a lock-off or an override back to each lock that it ends, and gives it the crew that was aboard when that went on. The order alone settles that.
+
+**Test.** `week_cases.the_record_of_a_crew_has_the_end_of_each_of_its_locks`, `a_crew_boards_is_relieved_loses_its_vessel_and_is_overridden`.
+
+**Cost.** An override reads the order back to its locks. A lock that went on while its person's crew was not aboard still goes by today's register, since no entry says whose crew they were in.

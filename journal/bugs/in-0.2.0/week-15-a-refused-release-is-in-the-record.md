@@ -6,4 +6,8 @@ Found by an independent tester of a first week by the manual.
 
 **Cause**, from reading the code of 0.2.0. a 409 is never signed. **Cure:** say that only what the order refused is there, or keep a node's own record of them.
 
-**Open.** `week_cases.a_refused_release_is_in_the_record`.
+**Fix.** The page was wrong, and now says which refusals the record has. A 409 promises that nothing was signed, and to order each would let any token fill the fleet's order with what it may not do.
+
+**Test.** `week_cases.a_refused_release_is_in_the_record`, which only checks that the claim is gone.
+
+**Cost.** There is still no record of what a node turns away.

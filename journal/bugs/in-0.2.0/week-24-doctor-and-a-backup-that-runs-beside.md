@@ -6,4 +6,6 @@ Found by an independent tester of a first week by the manual.
 
 **Cause**, from reading the code of 0.2.0. cli/doctor.rs never reads `observed_twin`, nor `observed_late_authors`. **Cure:** a check for each alert of a node.
 
-**Open.** `week_cases.doctor_and_a_backup_that_runs_beside_its_original`.
+**Fix.** Its check `key` fails for a twin, and notes late updates under a retired key.
+
+**Test.** `week_cases.doctor_and_a_backup_that_runs_beside_its_original`.

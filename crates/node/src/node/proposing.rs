@@ -17,6 +17,8 @@ use crate::{Effect, ProposeError, Ticket};
 
 /// A bid has won by then, unless something is amiss.
 const BID_WAIT_MAX: Duration = Duration::from_secs(6);
+/// No sound disk takes this long, and a client may soon give up.
+const FLUSH_DOUBTED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "it is made for one answer, and never stored")]
@@ -238,6 +240,18 @@ impl Node {
             .chain(&self.proposals.unchecked)
             .map(Arc::as_ref)
             .chain(self.proposals.forwarding.being_restored(self.ledger()))
+    }
+
+    /// This node's own whose flush has failed, or hangs. They are neither saved nor sent, but the disk may
+    /// have them all the same, and then they will be. So people must be shown them.
+    pub fn in_doubt(&self, now: Now) -> impl Iterator<Item = &Proposal> {
+        self.proposals.unflushed().map(Arc::as_ref).filter(move |it| {
+            let waited = self.date_for(now, it.decision()).since(it.made());
+            (self.log.failure.is_some() || waited >= FLUSH_DOUBTED_AFTER)
+                && !it.decision().is_unasked()
+                && !self.ledger().is_spent(it)
+                && self.undecided(&it.id()).is_none()
+        })
     }
 
     pub(super) fn release_proposals(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {

@@ -40,7 +40,9 @@ impl Node {
         let mut chain = Chain::found(&genesis);
         chain.extend(&crypto, successions)?;
         let roster = chain.roster().clone();
-        let me = roster.by_key(&key.public()).ok_or(StartError::NotAMember(key.public()))?;
+        let me = roster
+            .by_key(&key.public())
+            .ok_or_else(|| StartError::unlisted(key.public(), &roster))?;
         let member = &roster.members[me.index()];
         let (records, disk) = recovered.read(crypto.fleet(), member, Hash::of("disk", &seed))?;
         let mut archive = Archive::open(store, &genesis, crypto.clone());

@@ -94,7 +94,7 @@ impl Node {
             bodies: whole.bodies,
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
-            reachable_weight: roster.weight_of(&self.in_reach(now)),
+            reachable_weight: roster.weight_of(&self.counted_on(now)),
             signing_weight: roster.weight_of(whole.signers),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
@@ -111,7 +111,18 @@ impl Node {
         }
     }
 
-    /// Whom people may count on before they take a node down. Routes show a loss within seconds,
+    /// Whom people may count on before they take a node down. This node is one of them on the same terms
+    /// as any other. Until it is live it can't tell whether it will vote, unless its disk has failed.
+    pub fn counted_on(&self, now: Now) -> MemberSet {
+        let mut members = self.in_reach(now);
+        let can_tell = self.log.failure.is_some() || self.state(now) == State::Live;
+        if can_tell && !self.is_voting(now) && self.agreement.roster().weight(self.me) > 0 {
+            members.remove(self.me);
+        }
+        members
+    }
+
+    /// Whom this node hears, itself included. Routes show a loss within seconds,
     /// but a liar can make them up, so where they promise a quorum a voter counts only if it is
     /// also seen to sign. A node with no current rounds to look at has only its routes.
     pub fn in_reach(&self, now: Now) -> MemberSet {

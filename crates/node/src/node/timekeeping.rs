@@ -66,12 +66,26 @@ impl Node {
         Now { wall: self.clock.steady.read(now), ..now }
     }
 
+    /// What the wall clock is held against. The steady clock may have begun at one that was up to a minute
+    /// fast, which only the voters' clocks can show.
+    fn yardstick(&self, now: Now) -> Timestamp {
+        let proven = self.freshness.proven().filter(|_| self.freshness.is_current(now.uptime));
+        let most = proven.and_then(|at| self.clock.at_most(now.uptime.saturating_sub(at)));
+        let steady = self.steadied(now).wall;
+        let is_blind = Skew::of(now.wall, steady) == Skew::None;
+        most.filter(|&most| is_blind && most < steady).unwrap_or(steady)
+    }
+
+    pub(super) fn skew(&self, now: Now) -> Skew {
+        Skew::of(now.wall, self.yardstick(now))
+    }
+
     pub fn clock_step(&self, now: Now) -> Option<ClockStep> {
-        let skew = Some(self.clock.steady.skew(now)).filter(|&it| it != Skew::None)?;
+        let skew = Some(self.skew(now)).filter(|&it| it != Skew::None)?;
         let neighbours = Vec::from_iter(self.neighbours.responsive(&self.mesh));
         let alike = neighbours.iter().filter(|(_, summary)| summary.skew == skew).count();
         Some(ClockStep {
-            lead_s: (now.wall.0 as i64 - self.steadied(now).wall.0 as i64) / 1000,
+            lead_s: (now.wall.0 as i64 - self.yardstick(now).0 as i64) / 1000,
             // A lone member is the whole fleet.
             is_shared: alike * 2 > neighbours.len() || self.latest_roster().members.len() == 1,
         })

@@ -112,7 +112,7 @@ impl Replica {
         self.is_disk_stuck(now.uptime).then_some(Err(Unkept))
     }
 
-    pub(super) fn is_disk_stuck(&self, now: Duration) -> bool {
+    pub fn is_disk_stuck(&self, now: Duration) -> bool {
         self.disk_failure.is_some() || self.store.saving_for(now) >= FLUSH_WAIT
     }
 

@@ -236,7 +236,7 @@ pub struct Record {
     /// With `repeated`, another proposal under its idempotency key was judged first, and may have been granted.
     /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,
-    /// Why it was refused, for people.
+    /// Why it was refused, or that it is pending but not saved, for people.
     pub detail: Option<String>,
     /// The decision that it lost to.
     #[schema(value_type = Option<String>)]

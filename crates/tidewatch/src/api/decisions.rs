@@ -27,6 +27,9 @@ pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 /// A longer wait is cut to this, and the client asks again.
 pub const WAIT_MAX: Duration = Duration::from_secs(300);
 
+const IN_DOUBT: &str = "it is NOT saved, since this node's disk has failed or hangs. It may yet be \
+                        sent and granted, once the disk is sound";
+
 /// Propose a decision.
 ///
 /// It is taken in a cut too, unless the node has lost its disk. It grants nothing until its `status` is
@@ -204,7 +207,8 @@ pub async fn decision(
                 return lateness.mark(&api, record).await.map(Json);
             }
             Ok(None) if is_over => {
-                return Err(Problem::not_found("this node has no such decision"));
+                let otherwise = Problem::not_found("this node has no such decision");
+                return Err(doubt_of(&api, id).await?.unwrap_or(otherwise));
             }
             Err(missing) if is_over => return Err(missing.into()),
             _ => {}
@@ -238,10 +242,19 @@ pub async fn keyed(
     let id = api.node.recalling(key, |_, _, id| id).await?;
     let id =
         id.ok_or_else(|| Problem::not_found("this node knows of no decision with that key"))?;
-    let record = record(&api, id).await?.ok().flatten();
-    record.map(Json).ok_or_else(|| {
+    if let Ok(Some(record)) = record(&api, id).await? {
+        return Ok(Json(record));
+    }
+    Err(doubt_of(&api, id).await?.unwrap_or_else(|| {
         Problem::unavailable("history_missing", format!("it was signed as {id}; ask again"))
-    })
+    }))
+}
+
+/// A record would be taken to mean that it is saved, and a 404 that it can never be granted.
+async fn doubt_of(api: &Api, id: Hash) -> Result<Option<Problem>, Problem> {
+    let is_in_doubt = api.node.with(move |node, now, _| node.in_doubt(now).any(|it| it.id() == id));
+    let detail = format!("it was signed as {id}, but {IN_DOUBT}");
+    Ok(is_in_doubt.await?.then(|| Problem::unavailable("disk_failed", detail)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -253,6 +266,8 @@ pub struct AfterId {
 }
 
 /// The proposals that this node has heard of and that are not yet ordered, by id.
+///
+/// One of its own whose flush has failed or hangs is among them, with a `detail` that says so.
 #[utoipa::path(
     get, path = "/v1/pending", tag = "decisions", params(AfterId, Staleness),
     responses((status = OK, body = PendingPage)),
@@ -262,15 +277,21 @@ pub async fn pending(
     Query(AfterId { after }): Query<AfterId>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<PendingPage>, Problem> {
-    let copy = api
-        .read(Tense::Past, staleness, |node, _, _| Ok(node.pending().cloned().collect::<Vec<_>>()));
+    let copy = api.read(Tense::Past, staleness, |node, _, now| {
+        Ok(Vec::from_iter(node.pending().chain(node.in_doubt(now)).cloned()))
+    });
     let mut proposals = copy.await?;
     proposals.retain(|proposal| Some(proposal.id()) > after);
     proposals.sort_by_cached_key(Proposal::id);
     let next = (proposals.len() > PAGE_RECORDS_MAX).then(|| proposals[PAGE_RECORDS_MAX - 1].id());
     proposals.truncate(PAGE_RECORDS_MAX);
     let page = api.node.with(move |node, now, _| {
-        proposals.iter().map(|proposal| pending_record(proposal, node, now)).collect()
+        let in_doubt = Vec::from_iter(node.in_doubt(now).map(Proposal::origin));
+        let record = |it: &Proposal| Record {
+            detail: in_doubt.contains(&it.origin()).then(|| IN_DOUBT.into()),
+            ..pending_record(it, node, now)
+        };
+        proposals.iter().map(record).collect()
     });
     Ok(Json(PendingPage { pending: page.await?, next }))
 }

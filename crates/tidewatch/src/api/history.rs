@@ -371,22 +371,22 @@ impl History {
 pub(super) async fn await_disk(
     api: &Api,
     staleness: Staleness,
-    query: &history::Query,
+    wanted: &history::Query,
 ) -> Result<(MemberSet, Vec<Item>), Problem> {
     let began = Instant::now();
     loop {
         let departures = api.node.archive(|it| it.departures()).await?;
         let (in_reach, query) =
-            (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
+            (api.node.with(|it, now, _| it.in_reach(now)).await?, wanted.clone());
         let look = api.node.telemetry().with(move |replica, now, _| {
             replica.attend(now.uptime, &query);
             replica.coverage(&query, &in_reach, &departures)
         });
         let coverage = look.await?;
         if !coverage.is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
-            await_flush(api).await?;
+            let unflushed = await_flush(api, staleness, wanted).await?;
             return observed::aside(move || {
-                let gaps = coverage.gaps().into_iter().map(Item::Gap).collect();
+                let gaps = coverage.gaps().into_iter().chain(unflushed).map(Item::Gap).collect();
                 (coverage.absent, gaps)
             })
             .await;
@@ -396,18 +396,24 @@ pub(super) async fn await_disk(
 }
 
 /// History is read from the disk, which is up to a second behind what has come.
-async fn await_flush(api: &Api) -> Result<(), Problem> {
+/// A `stale` read does not wait for one that has failed or hangs. All that it asks for is then a gap.
+async fn await_flush(
+    api: &Api,
+    staleness: Staleness,
+    query: &history::Query,
+) -> Result<Option<history::Query>, Problem> {
     let look = || {
-        api.node
-            .telemetry()
-            .with(|replica, _, _| (replica.progress(), replica.disk_failure().cloned()))
+        api.node.telemetry().with(|it, now, _| {
+            (it.progress(), it.disk_failure().cloned(), it.is_disk_stuck(now.uptime))
+        })
     };
-    let (began, _) = look().await?;
+    let (began, ..) = look().await?;
     loop {
         match look().await? {
-            (now, _) if now.flushes >= began.flushes + began.flushes_owed => return Ok(()),
-            (_, Some(failure)) => return Err(Problem::unavailable("disk_failed", failure)),
-            (_, None) => sleep(LOOK_EVERY / 10).await,
+            (now, ..) if now.flushes >= began.flushes + began.flushes_owed => return Ok(None),
+            (.., true) if staleness.stale => return Ok(Some(query.clone())),
+            (_, Some(failure), _) => return Err(Problem::unavailable("disk_failed", failure)),
+            (_, None, _) => sleep(LOOK_EVERY / 10).await,
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,13 +23,15 @@ use rustix::net::{Shutdown, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tidewatch_fleet::Timestamp;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
+use webpki::{EndEntityCert, KeyUsage};
 
 use super::Problem;
 use super::connections::{Connection, Connections};
@@ -70,6 +73,11 @@ pub struct Listener {
 impl Listener {
     pub fn open(folder: &Folder, config: &Config) -> Result<Listener> {
         let tls = security(folder, config)?;
+        if certificate_dates(folder, config).is_some_and(|it| !it.contains(&crate::clock::wall())) {
+            tracing::warn!(
+                "clients will refuse the API's certificate for its dates. Run `tidewatch doctor`"
+            );
+        }
         let socket = inherited(config.api).map_or_else(|| TcpListener::bind(config.api), Ok);
         let socket = socket.with_context(|| {
             let path = folder.config_path();
@@ -225,6 +233,25 @@ pub fn security(folder: &Folder, config: &Config) -> Result<Option<TlsAcceptor>>
         folder.config_path().display()
     );
     config.tls.as_ref().map(|tls| load(folder, tls)).transpose()
+}
+
+/// When the API's own certificate holds, as its file now stands.
+pub fn certificate_dates(folder: &Folder, config: &Config) -> Option<RangeInclusive<Timestamp>> {
+    let pem = files::read(&folder.path().join(&config.tls.as_ref()?.certificate)).ok()?;
+    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+    let certificate = EndEntityCert::try_from(&der).ok()?;
+    // The library checks the dates first, and gives them only in its refusals.
+    let limit_near = |seconds| {
+        let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+        let usage = KeyUsage::server_auth();
+        let limit = match certificate.verify_for_usage(&[], &[], &[], time, usage, None, None) {
+            Err(webpki::Error::CertNotValidYet { not_before, .. }) => not_before,
+            Err(webpki::Error::CertExpired { not_after, .. }) => not_after,
+            _ => time,
+        };
+        Timestamp(limit.as_secs() * 1000)
+    };
+    Some(limit_near(0)..=limit_near(u32::MAX.into()))
 }
 
 fn load(folder: &Folder, tls: &Tls) -> Result<TlsAcceptor> {

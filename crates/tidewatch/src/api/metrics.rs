@@ -91,6 +91,12 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         scrape.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
         scrape.gauge("disk_size_bytes", "The size of the disk that holds the data", size as f64);
     }
+    if let Some(mark) = api.folder_mark {
+        scrape.gauge("folder", "A number by which doctor knows the node's folder", mark.into());
+    }
+    let help = "When the certificate that the API serves expires. 0 with no TLS";
+    let end_s = api.certificate_end.map_or(0, |it| it.0 / 1000);
+    scrape.gauge("certificate_end_timestamp_seconds", help, end_s as f64);
     scrape.choice(
         "build",
         "The version that is running",
@@ -164,7 +170,7 @@ impl Scrape {
         scrape.gauge("clock_lead_seconds", help, lead);
         let (step, is_shared) =
             status.clock_step.map_or((0, false), |it| (it.lead_s, it.is_shared));
-        let help = "The node's clock less the time that it signs, if they are over 35 s apart";
+        let help = "The node's clock less the fleet's time, if they are over 35 s apart";
         scrape.gauge("clock_step_seconds", help, step as f64);
         let help = "1 while most of its neighbours' clocks are off the same way";
         scrape.gauge("clock_step_shared", help, u8::from(is_shared).into());

@@ -44,6 +44,7 @@ mod short_id;
 pub mod sources;
 mod status;
 mod time;
+mod traces;
 mod traffic;
 mod trend;
 mod unheeded;
@@ -73,7 +74,7 @@ pub use self::decisions::{IDEMPOTENCY_KEY_BYTES_MAX, WAIT_MAX};
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::export::EXPORT_COLUMNS;
 pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
-pub use self::listen::{Listener, security};
+pub use self::listen::{Listener, certificate_dates, security};
 pub use self::listening::{ANY_TURBINE, LISTENING_EVERY, Listened, Listening};
 pub use self::lockouts::{Hold, HoldKind, Lockout, Lockouts, Situation};
 pub use self::paths::{LAN, LinkPath, Paths, Uplink};
@@ -117,6 +118,9 @@ pub struct Api {
     unheeded: Arc<unheeded::Follower>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
+    /// As they were at the start.
+    folder_mark: Option<u32>,
+    certificate_end: Option<tidewatch_fleet::Timestamp>,
 }
 
 /// Answers clients `until` that has come, and then those whose calls are under way.
@@ -137,6 +141,8 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let api = Api {
         node,
         late: late::Notes::open(&folder).into(),
+        folder_mark: folder.mark(),
+        certificate_end: certificate_dates(&folder, &config).map(|it| *it.end()),
         folder,
         tokens,
         time_to_order: metrics::time_to_order(),

@@ -3,11 +3,12 @@
 //! There is no index. Unless the stewards have set the time, it never goes back, so `from` is found by
 //! halving. The rest is read a page at a time, between the node's own steps.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_ledger::{Person, is_same_name};
 use utoipa::IntoParams;
@@ -15,12 +16,18 @@ use utoipa::IntoParams;
 use super::access::authenticate;
 use super::extract::Query;
 use super::freshness::{Staleness, Tense};
+use super::limits::Limits;
 use super::order::whole_page;
+use super::traces::{Traced, trace};
 use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time, csv};
 use crate::cli::print;
+use crate::folder::tokens::Bearer;
 
 /// How much of the order one answer reads: about an hour of it.
 const PAGES_READ_MAX: usize = 64;
+
+/// Of a file that is made before it is sent: some 50,000 rows, and a quarter of the API's memory.
+const WHOLE_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, IntoParams, clap::Args)]
 #[into_params(parameter_in = Query)]
@@ -28,7 +35,8 @@ pub struct Filter {
     /// Only what concerns this turbine.
     #[arg(long)]
     pub turbine: Option<String>,
-    /// Only what sent this crew, or happened on a turbine while it was there, and its people's locks.
+    /// Only what sent this crew, or happened on a turbine while it was there, the end of each
+    /// lock that went on meanwhile, and the locks of those who are now of it.
     #[arg(long)]
     pub crew: Option<String>,
     /// Only what this person, or a token of this name, asked for or is named in. Their full name in
@@ -45,7 +53,12 @@ pub struct Filter {
 
 impl Filter {
     /// `namesakes` are those whose full name it was given, and `members` those who are now of its crew.
-    fn admits(&self, record: &Record, namesakes: &[String], members: &[String]) -> bool {
+    fn admits(
+        &self,
+        Traced { record, crews }: &Traced,
+        namesakes: &[String],
+        members: &[String],
+    ) -> bool {
         fn has<'a>(wanted: &Option<String>, mut names: impl Iterator<Item = &'a String>) -> bool {
             wanted.as_ref().is_none_or(|wanted| names.any(|name| is_same_name(name, wanted)))
         }
@@ -55,10 +68,13 @@ impl Filter {
         let token = record.signed_by.is_empty().then_some(&record.operator);
         let mut people = people.iter().chain(&record.signed_by).chain(&rows.people);
         let is_a_members_lock = matches!(&*record.kind, "lock_on" | "lock_off")
-            && record.subject.person.as_ref().is_some_and(|it| members.contains(it));
+            && record.subject.person.as_ref().is_some_and(|it| members.contains(it))
+            || record.subject.remove.iter().any(|it| members.contains(it));
         has(&self.turbine, turbine.iter().chain(&rows.turbines).chain(retracted))
-            && (has(&self.crew, crew.iter().chain(relieved).chain(aboard).chain(&rows.crews))
-                || is_a_members_lock)
+            && (has(
+                &self.crew,
+                crew.iter().chain(relieved).chain(aboard).chain(&rows.crews).chain(crews),
+            ) || is_a_members_lock)
             && (has(&self.person, people.clone().chain(token))
                 || people.any(|it| namesakes.contains(it)))
             && record.agreed_time >= self.from
@@ -99,14 +115,14 @@ impl Filter {
             let Some(after) = found.next.filter(|_| found.entries.len() < PAGE_RECORDS_MAX) else {
                 break;
             };
-            let OrderPage { mut entries, next } = whole_page(api, after, staleness).await?;
-            if self.turbine.is_some() {
-                entries = with_turbines(api, entries).await?;
-            }
+            let OrderPage { entries, next } = whole_page(api, after, staleness).await?;
             found.next = next.filter(|_| !is_by_time || !entries.iter().any(|it| self.is_past(it)));
-            found.entries.extend(
-                entries.into_iter().filter(|record| self.admits(record, &namesakes, &members)),
-            );
+            let mut entries = Vec::from_iter(entries.into_iter().map(Traced::from));
+            if self.turbine.is_some() || self.crew.is_some() {
+                entries = trace(api, entries, self.crew.is_some()).await?;
+            }
+            entries.retain(|it| self.admits(it, &namesakes, &members));
+            found.entries.extend(entries.into_iter().map(|it| it.record));
         }
         Ok(found)
     }
@@ -131,26 +147,11 @@ impl Filter {
     }
 }
 
-/// What cites a grant that had ended has no turbine of its own, but that grant's entry has one.
-async fn with_turbines(api: &Api, mut records: Vec<Record>) -> Result<Vec<Record>, Problem> {
-    let named = api.node.archive(move |archive| {
-        for Record { subject, position, .. } in &mut records {
-            let cited = subject.lockout.or(subject.dispatch).or(subject.lock).or(subject.grant);
-            let cited = cited.or(subject.decision);
-            if let Some(id) = cited.filter(|_| subject.turbine.is_none()) {
-                let grant = archive.find(&id)?.filter(|grant| Some(grant.position) < *position);
-                subject.turbine = grant.and_then(|grant| grant.scope.turbine);
-            }
-        }
-        Ok(records)
-    });
-    named.await?
-}
-
 /// The order, or the part of it that a filter picks, as one CSV file.
 ///
 /// If history turns out to be missing, or the token is revoked, the connection is broken off. So a
-/// file that ends is whole.
+/// file that ends is whole. In HTTP/1.0, which nginx speaks unless told, only a length can show that. So
+/// there the file is made first, and one of over 16 MB is 413 `too_large`.
 #[utoipa::path(
     get, path = "/v1/order.csv", tag = "order", params(Filter, Staleness),
     responses((status = OK, body = String, content_type = "text/csv")),
@@ -159,10 +160,13 @@ pub async fn order_csv(
     State(api): State<Api>,
     Query(filter): Query<Filter>,
     Query(staleness): Query<Staleness>,
+    Extension(bearer): Extension<Bearer>,
+    version: Version,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let rows = |page: &OrderPage| page.entries.iter().map(csv_row).collect::<String>();
     let first = filter.page(&api, 0, staleness).await?;
+    let limits = api.limits.clone();
     let rest = stream::try_unfold(first.next, move |next| {
         let (api, filter, headers) = (api.clone(), filter.clone(), headers.clone());
         async move {
@@ -172,8 +176,30 @@ pub async fn order_csv(
             Ok(Some((rows(&page), page.next)))
         }
     });
-    let body = Body::from_stream(stream::iter([Ok(csv_header() + &rows(&first))]).chain(rest));
+    let parts = stream::iter([Ok(csv_header() + &rows(&first))]).chain(rest);
+    let body = match version {
+        Version::HTTP_10 => whole(parts, &limits, &bearer).await?.into(),
+        _ => Body::from_stream(parts),
+    };
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
+}
+
+async fn whole(
+    parts: impl Stream<Item = Result<String, Problem>>,
+    limits: &Limits,
+    bearer: &Bearer,
+) -> Result<String, Problem> {
+    let (mut parts, mut file, mut claims) = (std::pin::pin!(parts), String::new(), Vec::new());
+    while let Some(part) = parts.try_next().await? {
+        if file.len() + part.len() > WHOLE_BYTES_MAX {
+            let detail = "this is too much to send whole in HTTP/1.0. Ask for less, with `from` and \
+                          `to`, or have the proxy speak 1.1: `proxy_http_version 1.1` in nginx";
+            return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
+        }
+        claims.push(limits.claim(&bearer.name, part.len())?);
+        file += &part;
+    }
+    Ok(file)
 }
 
 pub fn csv_header() -> String {

@@ -43,7 +43,11 @@ impl ShortId {
         if !self.is_whole() {
             // In this order, one that is ordered meanwhile is found twice and not never.
             let (id, range) = (self.clone(), self.range());
-            found.extend(api.node.with(move |node, _, _| id.live_ids(node)).await?);
+            let held = api.node.with(move |node, now, _| {
+                let in_doubt = node.in_doubt(now).map(Proposal::id).filter(|it| id.0.contains(it));
+                Vec::from_iter(in_doubt.chain(id.live_ids(node)))
+            });
+            found.extend(held.await?);
             let is_live = !found.is_empty();
             let ordered = api.node.archive(move |archive| match is_live {
                 true => Ok(archive.ids_in(&range)),

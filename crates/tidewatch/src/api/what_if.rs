@@ -59,7 +59,7 @@ pub async fn what_if(
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<WhatIf>, Problem> {
     let look = api.read(Tense::Present, staleness, |node, status, now| {
-        Ok((node.ledger().roster().clone(), node.in_reach(now), status.state, status.as_of))
+        Ok((node.ledger().roster().clone(), node.counted_on(now), status.state, status.as_of))
     });
     let (roster, heard, state, as_of) = look.await?;
     let dark = outage.members(&roster)?;

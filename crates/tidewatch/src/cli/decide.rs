@@ -38,7 +38,8 @@ const SEND_TRIES: usize = 3;
 const CATCHING_UP_MAX: Duration = Duration::from_secs(15);
 /// The failures of a node that come before it signs anything.
 const NEVER_SIGNED: [&str; 3] = ["not_current", "overloaded", "tokens_unreadable"];
-const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log`, at a live node";
+const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log` at this same node, once it is \
+                        live: no other may have heard of it";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -1,6 +1,9 @@
 //! `tidewatch doctor`: looks over a node's folder, its machine and the running node, and says what
 //! to do about what it finds. It reads the node's metrics, so it needs no token and sees what the
 //! alerts see. It never takes the folder's lock, which could keep a node from starting.
+//!
+//! It believes only the process that runs on this very folder. A disk may hang, so whatever reads one does
+//! so on a thread of its own, and fails if that does not come back.
 
 use std::collections::HashMap;
 use std::fs;
@@ -8,30 +11,35 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use tidewatch_fleet::{Genesis, Rules};
-use tidewatch_node::ClockStep;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewatch_fleet::{Genesis, Rules, Timestamp};
+use tidewatch_node::{ClockStep, StartError};
 use ureq::Agent;
 use ureq::tls::TlsConfig;
 
 use super::print;
 use crate::disk::{Limit, Outlook, Segments};
 use crate::folder::tokens::Tokens;
-use crate::folder::{Config, Folder};
+use crate::folder::{Config, Folder, read_key};
 use crate::transport::Surveyor;
 use crate::{api, clock, cryptography, disk, release};
 
-/// The shipped alert rules have these four limits too.
+/// The shipped alert rules have these five limits too.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 const CLOCK_LEAD_MAX_S: f64 = 60.;
 const CLOCK_LAG_MAX_S: f64 = 10.;
 const MARGIN_SHARE_MIN: f64 = 0.05;
+const CERTIFICATE_NOTICE: Duration = Duration::from_secs(14 * 86_400);
 
 /// A round waits for a flush, so a slower disk keeps this node's votes from counting.
 const FLUSH_MAX_S: f64 = 0.5;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
+/// For all checks together, which run side by side.
+const HANG_MAX_S: u64 = 30;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "It exits 1 if any check fails.")]
@@ -49,50 +57,130 @@ enum Finding {
 
 use Finding::{Note, Sound};
 
+type Findings = Vec<(&'static str, Result<Finding>)>;
+type Check = fn(&Folder, &Config) -> Findings;
+
 pub fn command(args: &Args) -> Result<ExitCode> {
-    let folder = Folder::new(&args.dir);
-    let config = folder.config()?;
-    let mut findings = vec![
-        ("folder", files(&folder)),
-        ("secrets", secrets(&folder, &config)),
-        ("api", exposure(&folder, &config)),
-        ("disk", space(&folder)),
-        ("history", history(&folder, &config)),
+    let (folder, mut patience_s) = (Folder::new(&args.dir), HANG_MAX_S);
+    let reader = folder.clone();
+    let config = outcome(&aside(move || reader.config()), &mut patience_s)??;
+    let checks: [(_, Check); 7] = [
+        ("folder", |folder, _| vec![("folder", files(folder))]),
+        ("secrets", |folder, config| vec![("secrets", secrets(folder, config))]),
+        ("api", |folder, config| vec![("api", exposure(folder, config))]),
+        ("disk", |folder, _| vec![("disk", space(folder))]),
+        ("history", |folder, config| vec![("history", history(folder, config))]),
+        ("config", |folder, config| {
+            Vec::from_iter(stray_interests(folder, config).map(|it| ("config", Ok(it))))
+        }),
+        ("node", running_node),
     ];
-    findings.extend(stray_interests(&folder, &config).map(|it| ("config", Ok(it))));
-    match Metrics::scrape(&config) {
-        Ok(metrics) => findings.extend([
-            ("flushes", flushes(&metrics)),
-            ("version", version(&metrics)),
-            ("paths", paths(&metrics, &folder, &config)),
-            ("fleet", reach(&metrics, &config)),
-            ("clock", clock_against_fleet(&metrics)),
-        ]),
-        Err(silence) => findings.extend([
-            ("node", explain(silence, &folder, &config)),
-            ("clock", clock_against_genesis(&folder)),
-        ]),
+    let checks = checks.map(|(subject, check)| {
+        let (folder, config) = (folder.clone(), config.clone());
+        (subject, aside(move || check(&folder, &config)))
+    });
+    let mut has_failed = false;
+    for (subject, check) in checks {
+        let findings = outcome(&check, &mut patience_s);
+        for (subject, finding) in findings.unwrap_or_else(|it| vec![(subject, Err(it))]) {
+            has_failed |= finding.is_err();
+            let (mark, text) = match finding {
+                Ok(Sound(text)) => ("ok", text),
+                Ok(Note(text)) => ("note", text),
+                Err(failure) => ("FAIL", format!("{failure:#}")),
+            };
+            print::line(format!("{mark:4}  {subject:7}  {}", print::plain(&text)));
+        }
     }
-    for (subject, finding) in &findings {
-        let (mark, text) = match finding {
-            Ok(Sound(text)) => ("ok", text.clone()),
-            Ok(Note(text)) => ("note", text.clone()),
-            Err(failure) => ("FAIL", format!("{failure:#}")),
-        };
-        print::line(format!("{mark:4}  {subject:7}  {}", print::plain(&text)));
+    Ok(ExitCode::from(u8::from(has_failed)))
+}
+
+fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Receiver<T> {
+    let (tell, told) = mpsc::channel();
+    thread::spawn(move || tell.send(work()));
+    told
+}
+
+/// It waits a second at a time, so that a pause of the whole process counts for one.
+fn outcome<T>(work: &Receiver<T>, patience_s: &mut u64) -> Result<T> {
+    loop {
+        match work.recv_timeout(Duration::from_secs(1)) {
+            Err(RecvTimeoutError::Timeout) if *patience_s > 0 => *patience_s -= 1,
+            Err(RecvTimeoutError::Timeout) => {
+                bail!(
+                    "the disk has given no answer in {HANG_MAX_S} s. See `dmesg`, and repair or replace it"
+                )
+            }
+            outcome => return outcome.context("this check has crashed"),
+        }
     }
-    Ok(ExitCode::from(u8::from(findings.iter().any(|(_, finding)| finding.is_err()))))
+}
+
+fn running_node(folder: &Folder, config: &Config) -> Findings {
+    let absence = match Metrics::scrape(config) {
+        Ok(metrics) if metrics.may_be_of(folder) => {
+            let mut findings = vec![
+                ("flushes", flushes(&metrics)),
+                ("version", version(&metrics)),
+                ("paths", paths(&metrics, folder, config)),
+                ("fleet", reach(&metrics, config)),
+                ("key", use_of_keys(&metrics)),
+                ("clock", clock_against_fleet(&metrics)),
+            ];
+            findings.extend(old_certificate(&metrics, folder, config).map(|it| ("tls", it)));
+            return findings;
+        }
+        Ok(_) => Err(anyhow!(
+            "the node that answers at {} runs on another folder. Stop that one, or change `api` in {}",
+            config.api,
+            folder.config_path().display()
+        )),
+        Err(silence) => explain(silence, folder, config),
+    };
+    vec![("node", absence), ("clock", clock_against_genesis(folder))]
 }
 
 fn files(folder: &Folder) -> Result<Finding> {
     let (genesis, key) = (folder.genesis()?, folder.key()?.public());
     genesis.check_possession()?;
-    folder.chain(&genesis)?;
+    let roster = folder.chain(&genesis)?.roster().clone();
     let fleet = format!("fleet {} ({})", genesis.name, print::short(genesis.fleet()));
-    Ok(Sound(match genesis.members.iter().find(|member| member.key == key) {
-        Some(member) => format!("{} of {fleet}", member.name),
-        None => format!("{fleet}, with a key that is newer than its genesis"),
-    }))
+    let next = read_key(&folder.next_key_path()).ok().map(|it| it.public());
+    let me = roster.members.iter().find(|it| it.key == key || Some(it.key) == next);
+    let me = me.ok_or_else(|| StartError::unlisted(key, &roster))?;
+    Ok(Sound(format!("{} of {fleet}", me.name)))
+}
+
+fn use_of_keys(metrics: &Metrics) -> Result<Finding> {
+    ensure!(
+        metrics.get("observed_twin") == 0.,
+        "ANOTHER MACHINE is writing with this node's key. Stop one of the two. If the other is not \
+         yours, change the key"
+    );
+    Ok(match metrics.get("observed_late_authors") {
+        0. => Sound("no other machine is seen to write with it".into()),
+        _ => Note(
+            "updates have come under a key that was retired long before. See `tidewatch status`"
+                .into(),
+        ),
+    })
+}
+
+/// A node reads its certificate only as it starts.
+fn old_certificate(metrics: &Metrics, folder: &Folder, config: &Config) -> Option<Result<Finding>> {
+    let served = Timestamp(metrics.get("certificate_end_timestamp_seconds") as u64 * 1000);
+    let is_other = served.0 != 0 && served != *api::certificate_dates(folder, config)?.end();
+    let text = "the node still serves the certificate that it started with";
+    is_other.then(|| expiry(text, served, "Restart the node"))
+}
+
+fn expiry(text: &str, end: Timestamp, remedy: &str) -> Result<Finding> {
+    let (now, date) = (clock::wall(), api::Time::from(end));
+    ensure!(now <= end, "{text}, which expired at {date}, so clients refuse it. {remedy}");
+    Ok(match end.since(now) < CERTIFICATE_NOTICE {
+        true => Note(format!("{text}, which expires at {date}. {remedy}")),
+        false => Sound(format!("{text}, which holds for two weeks or more")),
+    })
 }
 
 /// A start can't refuse these, since the member may yet join.
@@ -122,6 +210,15 @@ fn secrets(folder: &Folder, config: &Config) -> Result<Finding> {
 fn exposure(folder: &Folder, config: &Config) -> Result<Finding> {
     let address = config.api;
     Ok(match api::security(folder, config)? {
+        Some(_) if let Some(dates) = api::certificate_dates(folder, config) => {
+            let text = format!("{address}, with TLS under a certificate");
+            ensure!(
+                *dates.start() <= clock::wall(),
+                "{text} that holds only from {}. Check this clock, and that of its maker",
+                api::Time::from(*dates.start())
+            );
+            expiry(&text, *dates.end(), "Renew it, and restart the node")?
+        }
         Some(_) => Sound(format!("{address}, with TLS")),
         None if address.ip().is_loopback() => Sound(format!("{address}, for this machine only")),
         None => Note(format!("{address}, with no TLS: tokens can be read off the network")),
@@ -357,6 +454,11 @@ impl Metrics {
         let metrics = Metrics(samples.collect());
         ensure!(metrics.choice("state").is_some(), "what answers there is not a node");
         Ok(metrics)
+    }
+
+    /// Release 0.2.0 does not say which folder it runs on.
+    fn may_be_of(&self, folder: &Folder) -> bool {
+        self.0.get("folder").zip(folder.mark()).is_none_or(|(&said, mark)| said == f64::from(mark))
     }
 
     fn get(&self, name: &str) -> f64 {

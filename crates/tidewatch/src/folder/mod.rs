@@ -26,6 +26,7 @@ pub mod trial;
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -188,6 +189,12 @@ impl Folder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Tells it from any other folder on this machine, a copy of it included, by whatever path.
+    pub fn mark(&self) -> Option<u32> {
+        let it = fs::metadata(&self.path).ok()?;
+        Some(crc32fast::hash([it.dev(), it.ino()].map(u64::to_le_bytes).as_flattened()))
     }
 
     pub fn config_path(&self) -> PathBuf {

@@ -229,6 +229,33 @@ fn tls_is_served_and_the_commands_check_its_certificate() {
 }
 
 #[test]
+fn the_doctor_fails_an_expired_certificate_until_the_node_serves_a_new_one() {
+    let mut fleet = Fleet::found(1);
+    let certify = |fleet: &Fleet, from, to| {
+        let (key, mut it) =
+            (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
+        [it.not_before, it.not_after] = [from, to].map(|year| rcgen::date_time_ymd(year, 1, 1));
+        fs::write(fleet.folder(0).join("api.pem"), it.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(fleet.folder(0).join("api.key"), key.serialize_pem()).unwrap();
+    };
+    let fails = |fleet: &Fleet, subject: &str, saying: &str| {
+        let printed = run(fleet, "doctor --dir p001").printed;
+        printed.lines().any(|it| it.starts_with(&format!("FAIL  {subject}")) && it.contains(saying))
+    };
+    let tls = r#"tls = { certificate = "api.pem", key = "api.key" }"#;
+    configure(&fleet, |config| format!("{tls}\n{config}"));
+    certify(&fleet, 2100, 2101);
+    assert!(fails(&fleet, "api", "only from 2100"));
+    certify(&fleet, 2000, 2001);
+    assert!(fails(&fleet, "api", "expired at 2001"));
+    fleet.start(0);
+    until("the node", || run(&fleet, "doctor --dir p001").printed.contains("it is live"));
+    certify(&fleet, 2000, 2100);
+    assert!(!fails(&fleet, "api", ""));
+    until("word of the old one", || fails(&fleet, "tls", "Restart the node"));
+}
+
+#[test]
 fn a_flood_of_idle_connections_leaves_the_node_its_file_descriptors() {
     let fleet = Fleet::found(1);
     let mut limited = Command::new("sh");

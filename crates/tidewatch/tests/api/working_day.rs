@@ -131,7 +131,7 @@ fn a_crew_boards_is_relieved_loses_its_vessel_and_is_overridden() {
     assert_eq!(column("--person bo", 4), ["lock_on", "override"]);
     assert_eq!(
         column("--crew c3", 4),
-        ["dispatch", "isolation", "lock_on", "lock_on", "relieve", "lock_off"]
+        ["dispatch", "isolation", "lock_on", "lock_on", "relieve", "lock_off", "override"]
     );
     assert_eq!(column("--turbine T43", 4), [""; 0]);
     assert_eq!(column("--turbine T42", 11)[0], "'=gearbox");
