@@ -17,7 +17,9 @@ A running turbine says `false` every ten seconds for ever, and the order can't t
 
 The bridge asks for a proof only when a `true` waits behind a repeat, or when its file can't be written. The first costs about one finality before "safe". To let that `true` cancel the repeat is wrong: a proving that the bridge has not seen would outlive the `false`.
 
-A running turbine keeps its note, so repeats cost no writes. The price is that a bridge that stops and comes back retracts that turbine once, though people may have proved it dead meanwhile.
+A running turbine keeps its note, so repeats cost no writes. The price is that a bridge that is killed and comes back retracts that turbine once, though people may have proved it dead meanwhile.
+
+We had thought that a repeat under a standing bar changes nothing. But it would void a proving that is on its way. So the last repeat is ordered once the plant falls silent.
 
 ## When to acknowledge
 
@@ -35,4 +37,4 @@ Documented plants send no time, and must go on working. A probe dates a message 
 
 A plant that says `false` until it is isolated keeps its beat, and loses no time.
 
-**What this can't tell.** A backlog that a second broker delivers in parts, 2 to 20 s apart, is the same bytes at the same times as a living plant. So is a retained word on a link that flaps that fast, in MQTT 3.1.1, which clears the flag. A `timestamp` in the word closes both, and is checked if it is there.
+**What this can't tell.** A backlog that a second broker delivers a few words at a time, 2 to 20 s apart, is the same bytes at the same times as a living plant. So is a retained word on a link that flaps that fast, in MQTT 3.1.1, which clears the flag. A `timestamp` in the word closes both, and is checked if it is there.

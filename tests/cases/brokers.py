@@ -1,4 +1,4 @@
-"""Stories of brokers that do what the standard allows, and Mosquitto does not. Played on the site of edges.py.
+"""Stories of what a broker may do within the standard, and of what it forgets. Played on the site of edges.py.
 
 unshare -nm sh -c 'ip link set lo up; python3 brokers.py BIN_DIR [CASE...]'
 """
@@ -65,6 +65,45 @@ cases(
     queued_false_comes_after_the_grant={"welcome": b""},
     queued_false_of_a_broker_with_no_subscription_ids={"welcome": b"\x29\0"},
 )
+
+
+def unqueued_story(site):
+    """While the bridge is away the plant retains a NOT isolated, which the broker does not queue, and goes back to its
+    earlier word."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    word = true_for(site.crew_sent("T042", "C3"))
+    site.repeat("isolated/T042", word)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", FALSE, "-r")
+    site.repeat("isolated/T042", word)
+    site.start_bridge(*WORDS)
+    return bool(within(60, lambda: retractions(site))), f"the retractions are {retractions(site)}"
+
+
+cases(unqueued_story, retained_false_that_was_not_queued={})
+
+
+def forgotten_story(site):
+    """T044 needs no word and is in nobody's list. Its plant speaks and dies, and its bridge is restarted."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.publish("isolated/T044", b"offline", "-q", "1")
+    until("the bridge to hear it", lambda: site.value("p001/mqtt/malformed"))
+    within(10, lambda: list(site.dir.rglob("*.plants")))
+    site.end("bridge", signal.SIGTERM)
+    site.start_bridge(*WORDS)
+    time.sleep(35)
+    site.crew_sent("T044", "C3")
+    time.sleep(10)
+    is_unknown = within(30, lambda: site.isolation("T044")[0] == "unknown")
+    return bool(is_unknown), f"its plant is dead, and p002 has {site.isolation('T044')}"
+
+
+cases(forgotten_story, plant_that_an_earlier_start_heard={})
 
 
 def keep_alive_story(site, seconds):

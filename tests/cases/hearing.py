@@ -37,11 +37,15 @@ def stays_isolated(site, after):
 
 @case
 def mqtt_bridge_restart_beside_an_old_retained_false(site):
-    lockout = edges.isolated_over_mqtt(site)
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.publish("isolated/T042", b'{"isolated": false}', "-q", "1", "-r")
+    until("its retraction", lambda: site.plants_retractions("T042"))
+    site.repeat("isolated/T042", json.dumps({"lockout": site.crew_sent("T042", "C3"), "isolated": True}))
+    until("the plant's word", lambda: site.is_safe("T042"))
     board(site)
     site.end("bridge", signal.SIGTERM)
-    site.publish("isolated/T042", b'{"isolated": false}', "-r")
-    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "isolated": True}))
     site.start_bridge(*WORDS)
     return stays_isolated(site, "after a restart, with the plant repeating its true")
 

@@ -307,7 +307,7 @@ def play(site, seed, episodes):
 
 CASES = {
     "quick_faults": lambda site: play(site, 0, QUICK),
-    "drawn_faults": lambda site: play(site, int(os.environ.get("SEED", random.randrange(10**9))), QUICK * 2 + SLOW),
+    "drawn_faults": lambda site: play(site, int(os.environ.get("SEED", random.randrange(10**9))), QUICK * 4 + SLOW * 2),
 }
 
 if __name__ == "__main__":

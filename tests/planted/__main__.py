@@ -5,6 +5,7 @@ build with no bug turned on. Exits 0 if every bug was caught by every test named
 
 With --search, the simulator's adversary is set on each bug instead, and must find it by itself.
 With --stories, so must the drawn stories of `boarding`.
+With --cases, the real programs have each bug that names a `case`, and that case must be broken.
 """
 
 import argparse
@@ -135,6 +136,24 @@ def tell_stories(program, bugs, seed, count):
     return missed
 
 
+def play_cases(bugs: dict[str, str], programs: Path, jobs: int) -> list[str]:
+    """Gives the bugs that their cases did not find. A case counts only if it holds with no bug turned on."""
+
+    def play(bug: str, case: str) -> str:
+        command = [sys.executable, REPOSITORY / "tests/cases", "--programs", programs, case]
+        environment = os.environ | {"TIDEWATCH_PLANTED": bug}
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
+
+    sound = {case for case in set(bugs.values()) if play("", case).startswith("ok")}
+    missed = []
+    with ThreadPoolExecutor(jobs) as pool:
+        for bug, printed in zip(bugs, pool.map(play, bugs, bugs.values()), strict=True):
+            found = re.search(r"BROKEN +(.*)", printed) if bugs[bug] in sound else None
+            print(f"{'caught' if found else 'MISSED':12} {bug}: {found[1] if found else printed}", flush=True)
+            missed += [] if found else [bug]
+    return missed
+
+
 def check_anchors(bugs):
     sources = b"".join(text for name, text in planted(bugs).items() if name.endswith(".rs")).decode()
     words = set(re.findall(r"\w+", sources))
@@ -148,6 +167,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--search", type=int, metavar="PLANS", help="how many the adversary may play against each")
     parser.add_argument("--stories", type=int, help="how many `boarding` may play against each")
+    parser.add_argument("--cases", action="store_true", help="play the case of each bug that names one")
     parser.add_argument("--seed", type=int, default=0, help="of that search")
     parser.add_argument("--anchors", action="store_true", help="only check that each bug's code and tests are there")
     options = parser.parse_args()
@@ -164,6 +184,13 @@ def main():
         cargo("build", "--profile=swarm", "--package=tidewatch-sim", "--bin=boarding")
         missed = tell_stories(TARGET / "swarm/boarding", names, options.seed, options.stories)
         sys.exit(f"the stories missed: {', '.join(missed)}" if missed else 0)
+    if options.cases:
+        names = options.bugs or [name for name, bug in bugs.items() if "case" in bug]
+        mirror(planted({name: bugs[name] for name in names}))
+        cargo("build", "--workspace")
+        missed = play_cases({name: bugs[name]["case"] for name in names}, TARGET / "debug", options.jobs)
+        sys.exit(f"the cases missed: {', '.join(missed)}" if missed else 0)
+    bugs = {name: bug for name, bug in bugs.items() if bug["caught_by"] or "case" not in bug}
     mirror(planted(bugs))
     tests = build()
     pairs = [(bug, test) for bug in options.bugs or bugs for test in bugs[bug]["caught_by"]]

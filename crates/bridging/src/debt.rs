@@ -3,6 +3,9 @@
 //! One retraction that is asked for after them pays for them all. A running plant repeats its `false` for
 //! ever, so a *repeat* is instead dropped once an order that was proved current after it shows the bar: to
 //! order it then would have changed nothing. It falls due if the bar is gone, or if no proof comes.
+//!
+//! But a proving may be on its way, from a node that is cut off. So once the plant falls silent, its last
+//! repeat is ordered after all. No proving from before that word names this retraction.
 
 use std::time::Duration;
 
@@ -39,6 +42,8 @@ pub(crate) struct Debt {
     receipt: Option<Receipt>,
     /// The first and the last that no proof covers.
     repeats: Option<(Duration, Duration)>,
+    /// The last repeat, if no retraction and no `true` has followed it.
+    last_word: Option<Duration>,
 }
 
 impl Debt {
@@ -59,6 +64,23 @@ impl Debt {
 
     pub fn repeat(&mut self, now: Duration) {
         self.repeats = Some((self.repeats.map_or(now, |(first, _)| first), now));
+        self.last_word = Some(now);
+    }
+
+    /// The plant has said `true`. If that does not count yet, its next may.
+    pub fn hear_true(&mut self, now: Duration, counts: bool) {
+        self.last_word = self.last_word.and(Some(now)).filter(|_| !counts);
+    }
+
+    /// Nothing was heard after `silent_since`.
+    pub fn close(&mut self, now: Duration, silent_since: Duration) {
+        if self.last_word.take_if(|at| *at <= silent_since).is_some() {
+            self.owe(now);
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.last_word.is_some()
     }
 
     /// `sight` must have all that the bridge has proposed.
@@ -95,6 +117,7 @@ impl Debt {
         if is_due && self.repeats.take().is_some() {
             self.receipt.take_if(|it| *it != Receipt::Failed);
         }
+        self.last_word.take_if(|_| is_due);
         self.is_asking |= is_due;
         is_due
     }

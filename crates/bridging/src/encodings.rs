@@ -1,4 +1,7 @@
 //! Looking for a `false` in bytes of any encoding, so that nothing else in a message can hide it.
+//!
+//! Only two things excuse a word that may be false, and each takes a name that is plainly its own: it is said
+//! of the link, or it is a mere 0 or `no` of something else, where each field on isolation says otherwise.
 
 /// Beside any number that is 0.
 const FALSE: [&str; 5] = ["false", "no", "off", "f", "n"];
@@ -17,26 +20,48 @@ pub fn may_be_false(payload: &[u8]) -> bool {
         && str::from_utf8(&bytes).is_err()
         || bytes.windows(4).any(|it| matches!(it, b"ted\xf4" | b"ted\xc2"));
     let text = String::from_utf8_lossy(&bytes);
-    let parts = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '.');
-    let words =
-        Vec::from_iter(parts.map(|it| it.trim_end_matches('.')).filter(|it| !it.is_empty()));
-    let after = |at: usize| words.get(at.wrapping_sub(1)).copied();
+    is_binary || is_packed || says_false(&words(&text))
+}
+
+#[derive(Clone, Copy)]
+struct Word<'a> {
+    text: &'a str,
+    before: &'a str,
+    /// The word before is its name, and not a neighbour in a list, or the end of a header.
+    is_named: bool,
+}
+
+fn words(text: &str) -> Vec<Word<'_>> {
+    let is_in_a_word = |it: char| it.is_ascii_alphanumeric() || it == '.';
+    let (mut all, mut rest) = (Vec::<Word>::new(), text);
+    while let Some(at) = rest.find(is_in_a_word) {
+        let (between, from) = rest.split_at(at);
+        let text;
+        (text, rest) = from.split_at(from.find(|it| !is_in_a_word(it)).unwrap_or(from.len()));
+        let (text, before) = (text.trim_end_matches('.'), all.last().map_or("", |it| it.text));
+        let is_named = !between.contains([',', ';', '|', '\n', '\r', '{', '[']);
+        all.extend((!text.is_empty()).then_some(Word { text, before, is_named }));
+    }
+    all
+}
+
+fn says_false(words: &[Word]) -> bool {
     let is_its_name = |word: &str| word.contains("isolat");
-    let says =
-        |it| (0..words.len()).any(|at| words[at] == it && after(at).is_some_and(is_its_name));
-    let (says_true, says_null) = (says("true"), says("null"));
-    let says_false = |(at, word): (usize, &&str)| {
-        let is_false = FALSE.contains(word) || word.parse::<f64>().is_ok_and(|it| it == 0.0);
-        match after(at) {
-            _ if ["notisolat", "unisolat", "deisolat"].iter().any(|it| word.starts_with(it)) => {
+    let is_otherwise = |it: &Word| it.is_named && ["true", "null"].contains(&it.text);
+    let mut of_isolation = words.iter().filter(|it| is_its_name(it.before));
+    let says_otherwise =
+        of_isolation.clone().any(|it| it.before == "isolated") && of_isolation.all(is_otherwise);
+    words.iter().any(|&Word { text, before, is_named }| {
+        let is_false = FALSE.contains(&text) || text.parse::<f64>().is_ok_and(|it| it == 0.0);
+        match before {
+            _ if ["notisolat", "unisolat", "deisolat"].iter().any(|it| text.starts_with(it)) => {
                 true
             }
-            Some("not" | "de" | "un") => is_its_name(word),
-            Some(name) if is_its_name(name) => is_false,
-            Some(name) if says_true || OF_THE_LINK.contains(&name) => false,
-            Some(name) if says_null && !VALUE.contains(&name) => *word == "false",
+            "not" | "de" | "un" if is_its_name(text) => true,
+            _ if !is_named || is_its_name(before) || VALUE.contains(&before) => is_false,
+            _ if OF_THE_LINK.contains(&before) => false,
+            _ if says_otherwise => text == "false",
             _ => is_false,
         }
-    };
-    is_binary || is_packed || words.iter().enumerate().any(says_false)
+    })
 }

@@ -6,7 +6,7 @@
 //! A `true` is passed on with the retraction that it names, so the order refuses one that was overtaken. It
 //! waits for a current node, and for every earlier `false` to be paid.
 //!
-//! Silence orders nothing. It ends the *connection* that is reported, and the fleet then calls the turbine
+//! Silence orders nothing that was not said. It ends the *connection* that is reported, and the fleet then calls the turbine
 //! unknown until the plant has said `true` afresh.
 
 use std::time::Duration;
@@ -174,6 +174,14 @@ impl Speaker {
         self.stranger.is_some()
     }
 
+    /// Its `false` is heeded under another name. So it waits, in case this one turns out to be a turbine too.
+    pub fn set_aside(&mut self) {
+        if self.stranger.is_some() {
+            (self.stranger, self.debt, self.old_false) =
+                (Some(REFUSALS_MAX), Debt::default(), None);
+        }
+    }
+
     /// The turbine is this platform's after all.
     pub fn adopt(&mut self, now: Duration) {
         if self.stranger.take() >= Some(REFUSALS_MAX) {
@@ -193,11 +201,18 @@ impl Speaker {
             }
             Heard::OldFalse => _ = self.old_false.get_or_insert((now, REPEAT_WAIT)),
             Heard::UndatedTrue => {
+                if self.false_at().is_some() {
+                    self.debt.hear_true(now, false);
+                }
                 self.word.take_if(|it| matches!(it, Word::False { .. }));
                 // The next may show that the plant lives.
                 self.old_false = self.old_false.map(|(at, _)| (at, REPEAT_WAIT * 2));
             }
             Heard::Nothing { until } => {
+                // A variable has turned true with no lockout.
+                if self.false_at().is_some() {
+                    self.debt.hear_true(now, true);
+                }
                 (self.word, self.is_connected) = (None, true);
                 self.said_after = self.said_after.max(until);
             }
@@ -230,6 +245,7 @@ impl Speaker {
         if self.confirms().is_some_and(|last| last != lockout) {
             self.end_connection();
         }
+        self.debt.hear_true(said, true);
         let word = Word::True { lockout, answers };
         let is_change = self.word.replace(word) != Some(word);
         self.said_after = if is_change { said } else { self.said_after.max(said) };
@@ -279,6 +295,7 @@ impl Speaker {
             matches!(self.word, Some(Word::False { at, is_repeat: true }) if now <= at + SILENCE);
         self.debt.unsaved_since().is_some_and(|since| now >= since + wait)
             || self.debt.has_repeats()
+            || self.debt.is_open()
             || self.old_false.is_some()
             || repeats && self.stranger < Some(REFUSALS_MAX)
     }
@@ -288,12 +305,22 @@ impl Speaker {
         self.is_hurried = true;
     }
 
+    /// The bridge is about to end, and will hear no more.
+    pub fn stop(&mut self, now: Duration) {
+        self.debt.close(now, now);
+        self.hurry();
+    }
+
     /// `told` is the turbine's connection in the last report that the node took.
     pub fn step(&mut self, now: Duration, sight: Option<&Sight>, told: Option<u32>) -> Vec<Ask> {
         let has_word = |it: &Sight| it.lockout.is_some_and(|live| live.word == Some(true));
         let may_be_answered = self.stranger.is_none() && sight.is_none_or(has_word);
         if self.old_false.is_some_and(|(at, wait)| !may_be_answered || now >= at + wait) {
             self.hear_false(now);
+        }
+        // Those that no proof covers fall due by themselves.
+        if !self.debt.has_repeats() {
+            self.debt.close(now, now.saturating_sub(SILENCE));
         }
         let seen = sight.map(|it| it.position);
         self.awaited.retain(|it| it.position.is_none() || it.position > seen);

@@ -77,6 +77,10 @@ impl Topic {
         Topic { plant_since, is_subscribed: false, beat: None, counted: None, has_old_false: false }
     }
 
+    pub fn expect_plant(&mut self, now: Duration) {
+        self.plant_since = self.plant_since.or(Some(now));
+    }
+
     /// Call it in every round while subscribed. All that reached the broker `until` then has come.
     pub fn listen(&mut self, until: Duration) -> Option<Heard> {
         let is_new = !std::mem::replace(&mut self.is_subscribed, true);

@@ -55,6 +55,8 @@ pub struct Variable {
     answered: Option<Answered>,
     /// A lockout, and whether the turbine has answered every retraction from before it.
     earlier: Option<(Hash, bool)>,
+    /// It has been nothing but false since a good `false`.
+    is_still_false: bool,
 }
 
 /// If the turbine is true now, it has answered every retraction up to here.
@@ -83,6 +85,10 @@ impl Variable {
         is_own: impl FnMut(Span) -> Option<bool>,
     ) -> Heard {
         let live = sight.and_then(|it| it.lockout);
+        match reading {
+            Reading::DoubtfulFalse => self.hear_doubtful_false(),
+            _ => self.is_still_false = reading == Reading::Good(false),
+        }
         if reading == Reading::Good(false) {
             let retraction = live.and_then(|it| it.retraction);
             self.answered = sight.map(|it| Answered { position: it.position, retraction });
@@ -100,6 +106,18 @@ impl Variable {
                 None => Heard::StillTrue { lockout: live.id, said_after: asked },
             },
         }
+    }
+
+    /// It brings a retraction that no earlier good `false` can answer.
+    pub fn hear_doubtful_false(&mut self) {
+        if !self.is_still_false {
+            (self.answered, self.earlier) = (None, self.earlier.map(|(id, _)| (id, false)));
+        }
+    }
+
+    pub fn lose_source(&mut self) -> Heard {
+        self.is_still_false = false;
+        Heard::Gap
     }
 
     /// Whether what was just `heard` is a `true` that can never give this lockout its word.

@@ -172,6 +172,39 @@ fn a_proving_stands_only_over_a_plant_that_has_fallen_silent() {
 }
 
 #[test]
+fn a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.repeat(FALSE, 9).asked.len(), 1);
+    assert_eq!(rig.say(Said::Unreadable).wait(99).asked.len(), 2);
+    assert!(!rig.speaker.needs_note(rig.now));
+    let now = rig.repeat(FALSE, 9).now;
+    rig.say(Said::Unreadable).speaker.stop(now);
+    assert_eq!(rig.wait(1).asked.len(), 4);
+    assert!(!rig.speaker.needs_note(rig.now));
+    let word = Said::True { lockout: LOCKOUT, after: rig.repeat(FALSE, 9).live.retraction };
+    assert_eq!(rig.repeat(word, 2).wait(99).asked[4..], [false, true]);
+}
+
+#[test]
+fn a_variables_true_answers_no_retraction_of_a_doubtful_false() {
+    let answers = |readings: &[Reading]| {
+        let mut variable = Variable::default();
+        let mut read = |reading, position| {
+            let lockout = Some(Locked { retraction: Some(position), ..Rig::new().live });
+            let sight =
+                Sight { position, is_current: true, proven: None, bar: Bar::Stands, lockout };
+            variable.read((reading, SECOND), Some(&sight), |_| Some(true))
+        };
+        readings.iter().for_each(|&reading| _ = read(reading, 1));
+        matches!(read(Reading::Good(true), 2), Heard::True { after: Some(2), .. })
+    };
+    assert!(answers(&[Reading::Good(false), Reading::DoubtfulFalse]));
+    for between in [Reading::Good(true), Reading::Unreadable] {
+        assert!(!answers(&[Reading::Good(false), between, Reading::DoubtfulFalse]));
+    }
+}
+
+#[test]
 fn a_word_is_given_again_once_a_proving_has_lapsed() {
     let mut rig = Rig::new();
     rig.repeat(TRUE, 2).prove_dead().repeat(TRUE, 2).live.has_lapsed = true;

@@ -32,7 +32,7 @@ impl<'a> Follower<'a> {
         let word = IsolationWord::on(turbine, Speaker::new(rand::random()), to);
         let (variable, changes) = (Variable::default(), Changes::new());
         let mut follower = Follower { to, turbine, address, variable, changes, word };
-        if to.owed.has(turbine) {
+        if to.owed.notes.has(turbine) {
             follower.hear(Heard::False, None);
             follower.lose_source();
         }
@@ -41,14 +41,24 @@ impl<'a> Follower<'a> {
 
     /// After each session that ends, or does not begin.
     pub fn lose_source(&mut self) {
-        self.hear_changes();
+        self.hear_changes(false);
         self.changes.lose_session();
-        self.hear(Heard::Gap, self.sight());
+        let gap = self.variable.lose_source();
+        self.hear(gap, self.sight());
     }
 
-    fn hear_changes(&mut self) {
-        if self.changes.take().iter().any(is_false) {
-            self.hear(Heard::False, None);
+    fn hear_changes(&mut self, is_running: bool) {
+        for data in self.changes.take() {
+            self.hear_if_false(reading(&data, is_running), None);
+        }
+    }
+
+    fn hear_if_false(&mut self, reading: Reading, sight: Option<Sight>) {
+        if reading == Reading::DoubtfulFalse {
+            self.variable.hear_doubtful_false();
+        }
+        if matches!(reading, Reading::DoubtfulFalse | Reading::Good(false)) {
+            self.hear(Heard::False, sight);
         }
     }
 
@@ -69,16 +79,14 @@ impl<'a> Follower<'a> {
             let (sight, asked) = (self.sight(), uptime());
             let data = browse::read(session, &id, AttributeId::Value).await?;
             // The session may end at the next question.
-            if is_false(&data) {
-                self.hear(Heard::False, sight);
-            }
+            self.hear_if_false(reading(&data, true), sight);
             if let Err(error) = self.changes.subscribe_if_due(session, &id).await {
                 tracing::warn!(turbine, %error, "with no subscription, a false between two reads is missed");
             }
             let (named, is_running) =
                 tokio::try_join!(self.address.resolve(session), browse::is_running(session))?;
             ensure!(named == id, "it has numbered its namespaces anew");
-            self.hear_changes();
+            self.hear_changes(is_running);
             let reading = reading(&data, is_running);
             let heard =
                 self.variable.read((reading, asked), sight.as_ref(), |it| self.word.is_own(it));
@@ -110,7 +118,7 @@ pub async fn until_stopping(to: &Outlets) -> Result<Infallible> {
 pub fn retract_former(turbine: &str, to: &Outlets) {
     let mut word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), to);
     word.hear(Heard::False);
-    while to.owed.has(turbine) {
+    while to.owed.notes.has(turbine) {
         if let Some(error) = word.take_answers() {
             tracing::warn!(turbine, %error, "the node refuses a retraction that was owed");
         }

@@ -83,8 +83,7 @@ fn run(args: &Args) -> Result<()> {
     let writer = &Writer::new(node, reporter, dropped_key, *stale_after_s);
     let speaking = sources.iter().filter(|it| it.isolated.is_some());
     let speaking = Vec::from_iter(speaking.map(|it| it.name.clone()));
-    let owed = Owed::open(pki.join("owed.json"), &speaking);
-    owed.settle_before_stopping()?;
+    let owed = Owed::open(pki.join("owed.json"), &speaking)?;
     let to =
         &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
 
@@ -96,7 +95,7 @@ fn run(args: &Args) -> Result<()> {
             };
             threads.spawn(move || for_ever("serving", run));
         }
-        for turbine in to.owed.all().into_keys().filter(|it| !speaking.contains(it)) {
+        for turbine in to.owed.notes.all().into_keys().filter(|it| !speaking.contains(it)) {
             threads.spawn(move || isolation::retract_former(&turbine, to));
         }
         for source in sources {

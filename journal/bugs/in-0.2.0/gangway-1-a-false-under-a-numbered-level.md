@@ -8,6 +8,8 @@
 
 **Cause.** Names ignore punctuation, so `T042/1` is T421. `Isolations::hear` in `mqtt/turbines.rs` looks at the levels only if the whole topic names no registered turbine.
 
-**Open.**
+**Fix.** A `false` is for every turbine that its topic or any of its levels may mean, unless the topic is spelt exactly as a row of the register.
 
 **Test.** `gangway_cases.false_of_a_numbered_isolator`.
+
+**Cost.** A plant that calls `WF1/T01` by another spelling also retracts this platform's `T01`.

@@ -6,8 +6,8 @@
 
 **Cause.** `Speaker::needs_note` keeps a running plant's note for its repeats, and no stop settles them. A start hears any note as a new `false`, of whatever age.
 
-**Fix.** A bridge that is told to stop hears no more, asks its node for a proof, and drops each note that this covers.
+**Fix.** A bridge that is told to stop hears no more, has its node save each plant's last `false`, and drops those notes.
 
 **Test.** `owed_cases.opcua_bridge_retracts_what_was_paid`.
 
-**Cost.** A stop beside a running turbine takes a proof, and at most 30 s. A bridge that is killed still retracts at its next start. Its last `false` may have followed a proving, and the same note is left either way.
+**Cost.** A stop beside a running turbine orders one more retraction, and takes at most 30 s. A bridge that is killed still retracts at its next start. Its last `false` may have followed a proving, and the same note is left either way.

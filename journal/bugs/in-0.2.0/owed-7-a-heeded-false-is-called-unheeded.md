@@ -6,6 +6,8 @@
 
 **Cause.** `Isolations::hear` retracts the turbine that the topic mentions, and also proposes `T042/state` as a stranger. A node that is not live sends that on, and the order refuses it as `unknown_turbine`.
 
-**Open.**
+**Fix.** A `false` that is heeded for a turbine in one of its levels is not proposed under the whole topic. The bridge keeps it, in case the register gives the platform a turbine of that name.
 
 **Case.** `owed_cases.heeded_false_is_called_unheeded`.
+
+**Cost.** It keeps that only in memory.

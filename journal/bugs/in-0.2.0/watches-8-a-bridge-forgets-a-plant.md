@@ -7,4 +7,8 @@ hand, the next lockout is safe with no word. With no restart it is `unknown`. 0.
 
 **Cause.** `Topic::plant_since` is only in memory. Without it the bridge reports the broker's `quiet_s`, which the node can't tell from a plant's.
 
-**Open.** Shown by `watches_cases.restarted_bridge_forgets_that_there_is_a_plant`.
+**Fix.** The node names its `plants` to its bridges, and the MQTT bridge notes on disk each plant that it has heard. Their silence counts from its start.
+
+**Test.** `watches_cases.restarted_bridge_forgets_that_there_is_a_plant`. Also `brokers.plant_that_an_earlier_start_heard`.
+
+**Cost.** A plant that is taken away for good must be taken out of the bridge's file `*.plants`.

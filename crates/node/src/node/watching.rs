@@ -32,6 +32,10 @@ impl Node {
         self.presence.tell().declare_plants(turbines);
     }
 
+    pub fn declared_plants(&self) -> &[String] {
+        self.presence.declared_plants()
+    }
+
     /// Says whether the bridge is new to a turbine. If so, its answer should wait while
     /// [`Node::has_unsaved_doubts`].
     pub fn take_bridge_report(&mut self, now: Now, report: Report) -> Result<bool, ReportTooLarge> {

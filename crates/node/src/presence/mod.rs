@@ -163,6 +163,10 @@ impl Presence {
         &mut self.watches
     }
 
+    pub fn declared_plants(&self) -> &[String] {
+        self.watches.declared_plants()
+    }
+
     /// The sessions that this node should list, given those that it does.
     pub fn sessions(&mut self, now: Duration, listed: &List, listers: MemberSet) -> BTreeSet<u32> {
         self.last_signs.listers = listers;

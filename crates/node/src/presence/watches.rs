@@ -185,6 +185,10 @@ impl Watches {
         self.kept.keys().iter().for_each(|key| self.miss_unheard_plant(key));
     }
 
+    pub fn declared_plants(&self) -> &[String] {
+        &self.plants
+    }
+
     fn has_a_plant(&self, key: &Key) -> bool {
         self.plants.iter().any(|it| it == ANY_TURBINE || is_same_name(it, &key.turbine))
     }

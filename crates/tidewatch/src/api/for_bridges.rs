@@ -17,6 +17,9 @@ pub struct ForBridges {
     pub time: Time,
     /// The turbines with a retraction that nothing has answered, whether or not they are locked out.
     pub retracted: BTreeSet<String>,
+    /// The node's setting: the turbines that have a plant, or `*`.
+    #[serde(default)]
+    pub plants: Vec<String>,
 }
 
 impl ForBridges {
@@ -26,6 +29,7 @@ impl ForBridges {
             proof_age_ms: age.map(|it| it.as_millis() as u64 + 1),
             time: now.wall.max(node.ledger().agreed_time()).into(),
             retracted: node.ledger().bars().map(|(turbine, _)| turbine.clone()).collect(),
+            plants: node.declared_plants().into(),
         }
     }
 }

@@ -169,6 +169,11 @@ impl Chain {
         }
     }
 
+    /// It would be good until it was marked.
+    pub fn is_too_old(&self, date: Duration, now: Duration) -> bool {
+        !self.age_max.is_zero() && now >= date + self.slack() + self.age_max
+    }
+
     /// A message that should have had this key came without it.
     pub fn miss(&mut self, key: &str, now: Duration) {
         if let Some((_, due)) = self.keys.get_mut(key).and_then(|it| it.vouched.as_mut()) {

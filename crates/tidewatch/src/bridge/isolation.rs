@@ -135,7 +135,7 @@ impl IsolationWord {
     pub fn ask(&mut self, sight: Option<&Sight>) {
         let Caller { to, turbine, .. } = &self.caller;
         if to.owed.is_stopping() {
-            self.speaker.hurry();
+            self.speaker.stop(uptime());
         }
         for ask in self.speaker.step(uptime(), sight, to.reporter.told(turbine)) {
             let (caller, answers) = (self.caller.clone(), self.answers.0.clone());
@@ -156,9 +156,9 @@ impl IsolationWord {
         let Caller { to, turbine, said_as } = &self.caller;
         let is_needed =
             self.speaker.needs_note(uptime()) || self.speaker.is_retracting() && !is_queued;
-        let is_kept = self.speaker.is_retracting() && to.owed.has(turbine);
-        to.owed.set(turbine, (is_needed || is_kept).then_some(said_as));
-        self.speaker.is_with_the_node() || to.owed.is_flushed(turbine)
+        let is_kept = self.speaker.is_retracting() && to.owed.notes.has(turbine);
+        to.owed.notes.set(turbine, (is_needed || is_kept).then_some(said_as));
+        self.speaker.is_with_the_node() || to.owed.notes.is_flushed(turbine)
     }
 
     /// [`Span::is_own`]. The node must read its disk, so ask again until it can tell.

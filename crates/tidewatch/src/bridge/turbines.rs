@@ -151,6 +151,16 @@ impl View {
         self.answer.registered.is_some() && self.rows(name) > 0
     }
 
+    /// Spelt just so.
+    pub fn is_a_row(&self, name: &str) -> bool {
+        self.answer.registered.as_ref().is_some_and(|all| all.contains(name))
+    }
+
+    pub fn declares_a_plant(&self, turbine: &str) -> bool {
+        let mut plants = self.answer.for_bridges.iter().flat_map(|it| &it.plants);
+        plants.any(|it| it == crate::api::ANY_TURBINE || is_same_name(it, turbine))
+    }
+
     pub fn sight(&self, turbine: &str) -> Sight {
         let alike = self.retracted.get(&Vec::from_iter(skeleton(turbine)));
         // A node of 0.2.0 does not say, and then only a lockout can show that the bar is gone.

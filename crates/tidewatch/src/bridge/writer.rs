@@ -476,6 +476,7 @@ impl Writer {
     }
 
     fn push(&self, batch: &mut Batch, mut write: Write) -> i64 {
+        write.date.take_if(|date| self.session().chain.is_too_old(*date, uptime()));
         let (update, mut dropped) = (&mut write.update, 0);
         // The empty one takes away an earlier unit, which may be another.
         if let Some(unit) = update.unit.as_mut().filter(|it| it.len() > UNIT_BYTES_MAX) {

@@ -26,14 +26,15 @@ pub struct Notes {
     saved: Saved,
     laps: Laps,
     copies: Copies,
-    may_probe: bool,
+    /// How many connections in a row have had no probe back.
+    unprobed: u32,
     has_subscribed: bool,
 }
 
 impl Notes {
     pub fn new(saved: Saved, laps: Laps) -> Notes {
         let has_subscribed = !saved.is_blank();
-        Notes { saved, laps, copies: Copies::default(), may_probe: true, has_subscribed }
+        Notes { saved, laps, copies: Copies::default(), unprobed: 0, has_subscribed }
     }
 }
 
@@ -48,18 +49,19 @@ enum Due<'a> {
 
 /// A broker that crashed has gone back in its count, and the next number can't be known until a
 /// message has come. So each connection begins with a [probe](super::level). A broker may
-/// hang up on that, so one that never came back is not followed by another at once.
+/// hang up on that, so after two that never came back, the next connection sends none.
 ///
 /// No broker says whether it has lost messages, so each connection is a new session.
 pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
-    Notes { saved, laps, copies, may_probe, has_subscribed }: &mut Notes,
+    Notes { saved, laps, copies, unprobed, has_subscribed }: &mut Notes,
 ) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
     let (own, connected) = (broker.own_topic(), uptime());
-    let is_probing = std::mem::replace(may_probe, !*may_probe);
+    *unprobed = (*unprobed + 1) % 3;
+    let is_probing = *unprobed != 0;
     let mut level = Level::new(broker, is_probing, writer.slack());
     let filters = mapping::filters(map).into_iter().chain(level.filters()).collect();
     match session.welcome.has_subscription_ids {
@@ -112,7 +114,9 @@ pub fn save_messages(
             due.push(Due::Break);
         }
         laps.pass(news.into_iter());
-        *may_probe |= level.is_probed;
+        if level.is_probed {
+            *unprobed = 0;
+        }
         saved.note_ahead();
         writer.apply_dated(due.iter().flat_map(|due| changes(writer, map, due, &mut doubts)));
         saved.note();
@@ -201,6 +205,9 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
         for (topic, command) in group.rebirths(Instant::now()) {
             session.requests.publish(&topic, command, Delivery::AtMostOnce)?;
         }
+        if group.take_break() {
+            writer.apply([Change::Break]);
+        }
         let messages = session.messages(Duration::from_secs(1))?;
         let hear = |message: &Message| {
             let changes = group.hear(&message.topic, message.payload());
@@ -211,7 +218,6 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
         writer.apply_dated(messages.iter().filter(|it| !it.retention.is_flagged()).flat_map(hear));
         if session.take_overflow(messages.last()) {
             group.doubt_all();
-            writer.apply([Change::Break]);
         }
         session.acknowledge(&messages)?;
     }

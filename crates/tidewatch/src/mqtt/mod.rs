@@ -13,6 +13,7 @@ mod level;
 pub mod mapping;
 pub mod outbound;
 pub mod payload;
+mod plants;
 mod probes;
 mod replays;
 pub mod sparkplug;
@@ -36,6 +37,7 @@ use self::inbound::Notes;
 use self::laps::Laps;
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
+use self::plants::Plants;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
 use crate::bridge::{self, Elements, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever};
@@ -207,8 +209,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let (writer, counter) = (&writer(), &writer());
     let open_owed =
         |_| Owed::open(note_file(&folder, served.first_fleet, &bridge, "owed"), turbines);
-    let owed = args.isolation.as_ref().map(open_owed);
-    owed.iter().try_for_each(Owed::settle_before_stopping)?;
+    let owed = args.isolation.as_ref().map(open_owed).transpose()?;
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
@@ -254,8 +255,10 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         }
         if let Some((prefix, owed)) = args.isolation.as_ref().zip(owed) {
             let (node, watch, reporter) = (node.clone(), watch.clone(), reporter.clone());
+            let heard = note_file(&folder, served.first_fleet, &bridge, "plants");
+            let heard = Plants::open(heard, turbines);
             let mut isolations =
-                Isolations::of(ours, broker, Outlets { node, watch, reporter, owed });
+                Isolations::of(ours, broker, Outlets { node, watch, reporter, owed }, heard);
             let run = move || isolations.follow(counter, broker, prefix);
             threads.spawn(|| counter.count_for_ever());
             threads.spawn(|| for_ever("bringing word of isolation", run));

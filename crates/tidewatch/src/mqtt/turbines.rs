@@ -13,6 +13,7 @@ use tidewatch_bridging::{self as bridging, Hearing, Said, Speaker, Topic};
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
 use super::broker::{Broker, Message, OnDisconnect};
+use super::plants::Plants;
 use super::probes::Probes;
 use super::words;
 use crate::api::ANY_TURBINE;
@@ -123,16 +124,17 @@ pub struct Isolations<'a> {
     /// The connection to the broker, and until when all that reached it has come.
     broker: Hearing,
     probes: Probes,
+    heard: Plants,
     /// The turbines whose word has changed in this round.
     changed: BTreeSet<String>,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets) -> Isolations<'a> {
+    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Plants) -> Isolations<'a> {
         let (probes, owed) =
-            (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.all());
+            (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
         let (plants, broker, changed) = Default::default();
-        let mut all = Isolations { plants, ours, to, broker, probes, changed };
+        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed };
         // The node knows them by these spellings, whatever the plant's are.
         ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
         owed.iter().for_each(|(turbine, name)| all.plant_of(turbine).1.owe(name));
@@ -145,7 +147,7 @@ impl<'a> Isolations<'a> {
             let word =
                 IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
             let mut plant = Plant {
-                topic: Topic::new(uptime(), self.ours.is_named(turbine)),
+                topic: Topic::new(uptime(), self.ours.is_named(turbine) || self.heard.has(turbine)),
                 word,
                 has_warned: false,
             };
@@ -164,8 +166,13 @@ impl<'a> Isolations<'a> {
     /// Proposes what is due, and says whether every `false` so far is with the node or on disk.
     fn give(&mut self, writer: &Writer, is_hurried: bool) -> bool {
         self.ours.names().iter().for_each(|turbine| _ = self.plant_of(turbine));
-        self.plants.values_mut().for_each(|plant| plant.listen(self.broker));
         let (view, changed) = (self.to.watch.view(), std::mem::take(&mut self.changed));
+        for (turbine, plant) in &mut self.plants {
+            if view.as_ref().is_some_and(|it| it.declares_a_plant(turbine)) {
+                plant.topic.expect_plant(uptime());
+            }
+            plant.listen(self.broker);
+        }
         // After a pause, its retraction or the end of the connection may be right behind a new word.
         let sight = |it: &String| Some(view.as_ref().filter(|_| !changed.contains(it))?.sight(it));
         let words = self.plants.iter_mut().map(|(turbine, it)| (turbine, &mut it.word));
@@ -231,7 +238,7 @@ impl<'a> Isolations<'a> {
             }
             self.broker.said_after = self.probes.published_after.unwrap_or(self.broker.said_after);
             let is_hurried = withheld_since.is_some_and(|it| uptime() >= it + NOTE_WAIT);
-            let is_all_kept = self.give(writer, is_hurried || self.to.owed.is_failing());
+            let is_all_kept = self.give(writer, is_hurried || self.to.owed.notes.is_failing());
             writer.note_dropped(&dropped);
             unacknowledged.extend(messages.iter().map(|it| it.id).filter(|&id| id != 0));
             withheld_since = (!is_all_kept).then(|| withheld_since.unwrap_or_else(uptime));
@@ -245,21 +252,22 @@ impl<'a> Isolations<'a> {
         let named = message.topic.strip_prefix(prefix).unwrap_or_default();
         let read = words::read(message.payload().ok(), jiff::Timestamp::now());
         let is_false = matches!(read, Ok(Said::False));
-        // A `false` from the queue is never taken for an old one.
-        let is_retained = message.retention.is_flagged() && !(is_false && message.may_be_queued);
-        let probed = self.probes.published_after;
-        let message_of = |said| bridging::Message { said, is_retained, probed };
         let mut meant = self.ours.meant_by(named);
-        if meant.is_empty() && !view.is_some_and(|it| it.is_registered(named)) {
+        // Names ignore punctuation, so `T042/1` is `T421` too. A `false` is for all that it may mean.
+        let is_a_name = match is_false {
+            true => view.is_some_and(|it| it.is_a_row(named)),
+            false => !meant.is_empty() || view.is_some_and(|it| it.is_registered(named)),
+        };
+        let mut mentioned = if is_a_name { BTreeSet::new() } else { self.ours.mentioned_in(named) };
+        mentioned.retain(|it| !meant.contains(it));
+        for turbine in &mentioned {
             let said = if is_false { Said::False } else { Said::Aside };
-            for turbine in self.ours.mentioned_in(named) {
-                self.plant_of(&turbine).1.hear(&turbine, message_of(said), view);
-            }
+            self.tell((turbine, turbine), (message, said), view);
         }
         if self.plants.len() >= WORDS_MAX {
             let Isolations { plants, ours, to, .. } = self;
             plants.retain(|turbine, it| {
-                ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.has(turbine)
+                ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.notes.has(turbine)
             });
         }
         let may_be_ours = self.ours.may_gain(named) && self.plants.len() < WORDS_MAX;
@@ -270,14 +278,38 @@ impl<'a> Isolations<'a> {
             Ok(said)
         });
         let said = read.as_ref().copied().unwrap_or(Said::Unreadable);
+        let is_heeded = is_false && meant.is_empty() && !mentioned.is_empty();
         if meant.is_empty() || matches!(said, Said::True { .. }) && meant.len() > 1 {
             meant = vec![named.into()];
         }
         for turbine in &meant {
-            let (turbine, plant) = self.plant_of(turbine);
-            let changed = plant.hear(named, message_of(said), view).then(|| turbine.clone());
-            self.changed.extend(changed);
+            let plant = self.tell((turbine, named), (message, said), view);
+            if is_heeded {
+                plant.word.speaker().set_aside();
+            }
         }
         read.map(drop).context("its isolation is unknown until it speaks again")
+    }
+
+    /// Gives one turbine a message that came under some `name`.
+    fn tell(
+        &mut self,
+        (turbine, name): (&str, &str),
+        (message, said): (&Message, Said),
+        view: Option<&View>,
+    ) -> &mut Plant {
+        let turbine = &self.plant_of(turbine).0.clone();
+        let probed = self.probes.published_after;
+        // A `false` is never taken for an old one if it is from the queue, or was not there before.
+        let is_news = message.may_be_queued || self.heard.retained_no_false(turbine);
+        let is_retained = message.retention.is_flagged() && !(said == Said::False && is_news);
+        if self.ours.has(turbine) {
+            self.heard.note(turbine, (said, message.retention), probed.is_some());
+        }
+        let message = bridging::Message { said, is_retained, probed };
+        if self.plant_of(turbine).1.hear(name, message, view) {
+            self.changed.insert(turbine.clone());
+        }
+        self.plant_of(turbine).1
     }
 }

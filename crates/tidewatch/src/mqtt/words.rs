@@ -39,6 +39,7 @@ pub fn read(payload: Option<&[u8]>, now: jiff::Timestamp) -> Result<Said> {
     let exact = serde_json::from_str::<Exact>(&text).context("it is not an exact `true`");
     if let Ok(Exact { isolated: true, lockout, after, .. }) = exact
         && whole.is_object()
+        && !(whole["reason"].is_object() && may_be_false(whole["reason"].to_string().as_bytes()))
     {
         let is_good = quality.is_none_or(payload::is_plainly_good);
         ensure!(is_good, "its `quality` is not plainly good");
@@ -90,6 +91,13 @@ mod tests {
             br#"{"isolated":false,"quality":"uncertain"}"#,
             br#"{"isolated":false,"quality":0}"#,
             br#"{"isolated":false,"timestamp":1}"#,
+            br#"{"isolationCommanded":true,"isolated":{"value":false}}"#,
+            br#"{"isolationCommanded":true,"feedback":0}"#,
+            br#"{"wanted":{"isolated":true},"actual":false}"#,
+            br#"{"isolated":true,"isolation":{"breaker":0}}"#,
+            br#"{"connected":[false]}"#,
+            b"isolated,quality\nfalse,good",
+            b"wanted,isolated\r\ntrue,0",
             b"<isolated>false</isolated>",
             b"NOT ISOLATED",
             b"not_isolated",
@@ -107,6 +115,7 @@ mod tests {
             assert_eq!(said(payload), Some(Said::False), "{}", payload.escape_ascii());
         }
         assert_eq!(true_with(r#","isolated":false"#), Some(Said::False));
+        assert_eq!(true_with(r#","reason":{"isolated":false}"#), Some(Said::False));
         assert_eq!(read(None, jiff::Timestamp::UNIX_EPOCH).unwrap(), Said::False);
     }
 

@@ -30,6 +30,10 @@ const REBIRTH_EVERY: Duration = Duration::from_secs(5);
 
 /// A birth that was asked for may be dropped too. It is asked for again after this, and then after twice as long.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// An edge node with more gaps in a row has a fault of its own, such as a device that may not be read.
+const GAPS_MAX: u8 = 3;
+/// They are in a row until it has had none for this long. The group is then doubted once more.
+const CALM: Duration = Duration::from_secs(30);
 /// Data does not name its birth, so one that was lost with no gap in the numbers shows only by the next.
 const ALIASES_LIFE: Duration = Duration::from_secs(3600);
 
@@ -71,8 +75,7 @@ struct Edge {
 #[derive(Default, Clone, Copy)]
 struct Lasting {
     last_asked: Option<Instant>,
-    /// The numbers around its last gap. One that each life has is the birth of a device that may not be read.
-    gap: Option<(Option<u8>, Option<u8>)>,
+    gaps: u8,
 }
 
 impl Edge {
@@ -145,9 +148,10 @@ impl Group {
         let all = self.edges.values_mut().flat_map(|edge| edge.born.values_mut());
         all.for_each(Metrics::make_stale);
         self.want_all_births();
+        self.is_broken = true;
     }
 
-    /// Says once that the last message showed as much.
+    /// Says that once.
     pub fn take_break(&mut self) -> bool {
         std::mem::take(&mut self.is_broken)
     }
@@ -163,7 +167,15 @@ impl Group {
 
     /// The commands that are due, with their topics.
     pub fn rebirths(&mut self, now: Instant) -> Vec<(String, Vec<u8>)> {
-        let mut commands = Vec::new();
+        let (mut commands, mut has_calmed) = (Vec::new(), false);
+        for Edge { lasting, .. } in self.edges.values_mut().filter(|it| !it.wants_birth) {
+            if lasting.last_asked.is_some_and(|at| now >= at + CALM) {
+                has_calmed |= std::mem::take(&mut lasting.gaps) > GAPS_MAX;
+            }
+        }
+        if has_calmed {
+            self.doubt_all();
+        }
         for (name, edge) in &mut self.edges {
             if edge.is_due(now) {
                 let longer = edge.answer_wait.filter(|_| !edge.wants_birth).map(|it| it * 2);
@@ -220,10 +232,9 @@ impl Group {
         let seq = payload.seq.map(|seq| seq as u8);
         let missed = edge.next_seq.zip(seq).map_or(0, |(expected, seq)| seq.wrapping_sub(expected));
         if missed > edge.unread {
-            let gap = (edge.next_seq, seq);
-            if edge.lasting.gap.replace(gap) != Some(gap) {
+            edge.lasting.gaps = edge.lasting.gaps.saturating_add(1);
+            if edge.lasting.gaps <= GAPS_MAX {
                 self.doubt_all();
-                self.is_broken = true;
                 edge = self.edge(name)?;
             }
             let former = edge.born.remove(&None).or(edge.former.take());

@@ -95,13 +95,15 @@ fn whatever_was_missed_is_counted_and_a_birth_is_asked_for_now_and_then() {
 #[test]
 fn a_gap_breaks_the_whole_group_unless_each_life_has_it() {
     let (mut group, now, birth) = (group(), Instant::now(), [life(1)]);
-    for (turn, is_new) in [(0, true), (1, false)] {
+    for (turn, is_new) in (0..).zip([true, true, true, false]) {
         hear(&mut group, "NBIRTH/e", 0, &birth);
         hear(&mut group, "NBIRTH/busy", 0, &birth);
         hear(&mut group, "DBIRTH/busy/d", 2, &[]);
         assert_eq!(group.take_break(), is_new);
         assert_eq!(group.rebirths(now + REBIRTH_EVERY * turn).len(), 1 + usize::from(is_new));
     }
+    assert_eq!(group.rebirths(now + CALM * 2).len(), 2);
+    assert!(group.take_break());
 }
 
 #[test]
