@@ -1,6 +1,7 @@
 //! A client's updates, and how they become the next batch of this node's stream.
 
 mod context;
+mod others;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
 use self::context::Context;
 pub(crate) use self::context::TOMBSTONE_AGE_MIN;
+pub(crate) use self::others::Unpacked;
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::contribution::Contribution;
@@ -107,7 +109,7 @@ pub enum WriteError {
         retry_after.as_secs() + 1
     )]
     TooOften { key: String, retry_after: Duration },
-    #[error("the disk is behind with earlier writes; try again shortly")]
+    #[error("this node or its disk is behind with earlier writes; try again shortly")]
     Overloaded,
     #[error(
         "this node has been removed or expelled, or its key replaced, or that is being decided. No other node \
@@ -167,7 +169,7 @@ pub fn compose<'a>(
     };
     let sharers = |key: &str| others(key).into_iter().filter(|it| it.author != me).collect();
     let mut composer = Composer::new(own, time);
-    composer.write((&author, name), updates, sharers)?;
+    composer.write((&author, name), updates, sharers, &mut Unpacked::default())?;
     Ok(composer.finish())
 }
 
@@ -222,6 +224,7 @@ impl<'a> Composer<'a> {
         (author, name): (&Author, &str),
         updates: &'a [Update],
         sharers: impl Fn(&str) -> Vec<&'s Snapshot>,
+        unpacked: &mut Unpacked,
     ) -> Result<(), WriteError> {
         if !(1..=BATCH_UPDATES_MAX).contains(&updates.len()) {
             return Err(WriteError::BatchSize(updates.len()));
@@ -243,7 +246,8 @@ impl<'a> Composer<'a> {
         self.only_frees = updates.iter().all(|it| it.action.takes_away());
         for (key, positions) in by_key {
             let snapshots = sharers(key);
-            let mut context = Context::new(author, key, self.time, &snapshots);
+            let others = unpacked.take(key, &snapshots);
+            let mut context = Context::new(author, key, self.time, &snapshots, &others);
             let actions = || positions.iter().map(|&at| &updates[at].action);
             context.kind = actions().take_while(|&it| *it != Action::Delete).find_map(Action::kind);
             if !is_tied
@@ -263,6 +267,7 @@ impl<'a> Composer<'a> {
                 ops.insert(at, said);
             }
             self.account_for(key, &context);
+            unpacked.keep(key, self.time, others);
         }
         self.batch.steps.reserve(updates.len());
         // A tie holds to the end of its batch, so the updates that keep one come last.
@@ -284,7 +289,8 @@ impl<'a> Composer<'a> {
 
     /// Drops what nobody needs any more of one key.
     pub fn sweep(&mut self, author: &Author, key: &'a str, sharers: &[&Snapshot]) {
-        let mut context = Context::new(author, key, self.time, sharers);
+        let others = Unpacked::default().take(key, sharers);
+        let mut context = Context::new(author, key, self.time, sharers, &others);
         context.garbage(false).into_iter().for_each(|op| self.push(key, op));
         self.account_for(key, &context);
     }

@@ -33,6 +33,7 @@ pub mod transport;
 pub mod clock;
 pub mod cryptography;
 pub mod files;
+mod inert;
 pub mod logging;
 pub mod meters;
 mod month;

@@ -6,4 +6,8 @@ Found by an independent tester of floods.
 
 **Cause**, from reading the code of 0.2.0. By a profile, 88% of that is `Context::new` (`observed/src/update/context.rs`), which unpacks the whole cell, with every author's tombstones, for each write. One thread does it, so every other key waits.
 
-**Open.** `flood_cases.shared_alarms_slow_every_write`.
+**Fix.** Others' cells of a large shared key stay unpacked between writes, with an index of their tombstones, and only those that have changed are unpacked again. A node whose writes have waited long answers 429 `overloaded`. [The design](../../design/a-write-costs-what-it-touches.md) has the figures.
+
+**Test.** `flood_cases.shared_alarms_slow_every_write`, and `what_is_kept_is_what_unpacking_would_give_and_only_changed_cells_are_unpacked` and `a_node_that_is_behind_refuses_at_once_and_takes_writes_again_when_it_is_not`.
+
+**Cost.** Up to 32 MiB beside the key that was written last, until a minute after the last write.

@@ -2,6 +2,10 @@
 //!
 //! This only says what is wanted and who claims it. Whom to ask, how much at once and when to try
 //! elsewhere is the mesh's [`Fetcher`].
+//!
+//! A thin link first asks only for deltas that it can carry in a moment, since it can't tell how long they will be.
+//! Pages take several times the bytes of a patch. So once a manifest has told the size, it asks once for a *long patch*,
+//! which is paced as such. Pages are for when that fails: they can be resumed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,11 +31,18 @@ const SPANS_WANTED: usize = 8;
 /// So many times more is asked at once of a holder with a wide uplink. While an author writes, no
 /// two others hold the same of it, and on a lossy double hop an answer takes seconds.
 const WIDE_TIMES: usize = 3;
+/// In round trips of telemetry's share: what deltas may take at first, and what a long patch may.
+const DELTAS_TRIPS: u32 = 2;
+const LONG_PATCH_TRIPS: u32 = 16;
+/// A patch of readings takes about one part in so many of the pages that it changes.
+const PATCH_ONE_IN: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Want {
     /// A manifest may come in their place.
     Deltas(MemberId),
+    /// Likewise, and of about so many bytes.
+    LongPatch(MemberId, usize),
     Manifest(MemberId),
     Pages(Span),
 }
@@ -40,9 +51,18 @@ impl fetch::Want for Want {
     fn answer_bytes(&self) -> usize {
         match self {
             Want::Deltas(_) | Want::Manifest(_) => 2 * AUTHOR_BYTES,
+            Want::LongPatch(_, bytes) => *bytes,
             Want::Pages(span) => span.bytes as usize,
         }
     }
+}
+
+/// It is asked only of the peer that gave the manifest. To ask another when it is late would bring it twice.
+#[derive(Debug)]
+struct LongPatch {
+    peer: MemberId,
+    want: Want,
+    is_asked: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +72,9 @@ pub struct Fetching {
     assemblies: BTreeMap<MemberId, Assembly>,
     /// From assemblies that were cut short.
     spare_pages: BTreeMap<MemberId, BTreeMap<PageId, Page>>,
+    long_patches: BTreeMap<MemberId, LongPatch>,
+    /// The authors that have had their one try at that, since they last moved on.
+    tried_long: MemberSet,
 }
 
 impl Fetching {
@@ -63,6 +86,8 @@ impl Fetching {
     /// A snapshot has come, so pages from before it are of no more use.
     pub fn admitted(&mut self, author: MemberId, is_superseded: impl Fn(&Assembly) -> bool) {
         self.spare_pages.remove(&author);
+        self.long_patches.remove(&author);
+        self.tried_long.remove(author);
         if self.assemblies.get(&author).is_some_and(is_superseded) {
             self.assemblies.remove(&author);
         }
@@ -73,8 +98,9 @@ impl Fetching {
         peer: MemberId,
         author: MemberId,
     ) -> Option<fetch::Receipt<Want>> {
-        let deltas = self.fetcher.answered(peer, &Want::Deltas(author));
-        deltas.or_else(|| self.fetcher.answered(peer, &Want::Manifest(author)))
+        let long = self.long_patches.get(&author).map(|it| it.want.clone());
+        let mut wants = [Want::Deltas(author), Want::Manifest(author)].into_iter().chain(long);
+        wants.find_map(|want| self.fetcher.answered(peer, &want))
     }
 
     fn abandon(&mut self, author: MemberId) {
@@ -87,6 +113,7 @@ impl Fetching {
 struct Holders<'a> {
     claims: &'a Claims,
     assemblies: &'a BTreeMap<MemberId, Assembly>,
+    long_patches: &'a BTreeMap<MemberId, LongPatch>,
     routes: &'a Routes,
     cadence: &'a Cadence,
 }
@@ -114,6 +141,10 @@ impl Sources<Want> for Holders<'_> {
     fn holders(&self, want: &Want) -> MemberSet {
         let holders = match want {
             Want::Deltas(author) | Want::Manifest(author) => self.claims.claimants(*author),
+            Want::LongPatch(author, _) => {
+                let unasked = self.long_patches.get(author).filter(|it| !it.is_asked);
+                unasked.map(|it| it.peer).into_iter().collect()
+            }
             Want::Pages(span) => {
                 let Some(assembly) = self.assemblies.get(&span.author) else {
                     return MemberSet::new();
@@ -134,15 +165,16 @@ impl Replica {
         self.give_up(outbox.routes);
         let is_due = |(author, claim)| self.is_due(now, author, claim).then_some(author);
         let due: MemberSet = self.claims.iter().filter_map(is_due).collect();
-        let Fetching { fetcher, peers, assemblies, .. } = &mut self.fetching;
-        let snapshot = |author| match self.claims.need_pages.contains(author) {
-            true => Want::Manifest(author),
-            false => Want::Deltas(author),
+        let Fetching { fetcher, peers, assemblies, long_patches, .. } = &mut self.fetching;
+        let snapshot = |author| match long_patches.get(&author) {
+            Some(long) => long.want.clone(),
+            None if self.claims.need_pages.contains(author) => Want::Manifest(author),
+            None => Want::Deltas(author),
         };
         let wanted = SPANS_WANTED * breadth(assemblies, outbox.routes);
         let spans = || assemblies.values().flat_map(|it| it.spans.iter().take(wanted));
         fetcher.retain(|want| match want {
-            Want::Deltas(author) | Want::Manifest(author) => {
+            Want::Deltas(author) | Want::LongPatch(author, _) | Want::Manifest(author) => {
                 due.contains(*author) && *want == snapshot(*author)
             }
             Want::Pages(span) => {
@@ -155,11 +187,16 @@ impl Replica {
             return;
         }
         let (claims, routes, cadence) = (&self.claims, outbox.routes, &self.cadence);
-        let holders = Holders { claims, assemblies, routes, cadence };
+        let holders = Holders { claims, assemblies, long_patches, routes, cadence };
         for fetch::Request { peer, want, .. } in fetcher.ask(now, &holders, peers, &mut self.rng) {
             let request = match want {
                 Want::Deltas(author) | Want::Manifest(author) => {
-                    self.snapshot_request(author, peer)
+                    self.snapshot_request(author, peer, DELTAS_TRIPS)
+                }
+                Want::LongPatch(author, _) => {
+                    self.fetching.long_patches.entry(author).and_modify(|it| it.is_asked = true);
+                    self.fetching.tried_long.insert(author);
+                    self.snapshot_request(author, peer, LONG_PATCH_TRIPS)
                 }
                 Want::Pages(span) => Some(Request::Pages(span)),
             };
@@ -182,11 +219,16 @@ impl Replica {
 
     /// Lets go of what every holder has failed to give. A probe brings back a claim that is true.
     fn give_up(&mut self, routes: &Routes) {
-        let Fetching { fetcher, assemblies, .. } = &self.fetching;
+        let Fetching { fetcher, assemblies, long_patches, .. } = &mut self.fetching;
+        long_patches.retain(|&author, it| match it.is_asked {
+            true => fetcher.unanswered().any(|asked| asked.want == it.want),
+            false => self.claims.claimants(author).intersection(&routes.ready).contains(it.peer),
+        });
         let (claims, cadence) = (&self.claims, &self.cadence);
-        let holders = Holders { claims, assemblies, routes, cadence };
+        let holders = Holders { claims, assemblies, long_patches, routes, cadence };
         let hopeless = fetcher.exhausted().filter(|&want| match want {
             Want::Deltas(_) | Want::Manifest(_) => true,
+            Want::LongPatch(..) => false,
             // Its holders may only be busy, so we stay unless somebody has another snapshot.
             Want::Pages(span) => !claims.claimants(span.author).is_subset(&holders.holders(want)),
         });
@@ -194,21 +236,25 @@ impl Replica {
             match want {
                 Want::Deltas(author) if self.claims.need_pages.contains(author) => {}
                 Want::Deltas(author) | Want::Manifest(author) => self.claims.withdraw_all(author),
+                Want::LongPatch(..) => {}
                 Want::Pages(span) => self.fetching.abandon(span.author),
             }
         }
     }
 
-    fn snapshot_request(&self, author: MemberId, peer: MemberId) -> Option<Request> {
+    fn reply_bytes_in(&self, round_trips: u32) -> usize {
+        self.cadence.bytes_in(self.cadence.round_trip * round_trips).min(REPLY_BYTES_MAX)
+    }
+
+    fn snapshot_request(&self, author: MemberId, peer: MemberId, trips: u32) -> Option<Request> {
         let (claim, holding) = (self.claims.get(author)?, self.store.holding(author));
         let place = self.claims.lacking(author, claim.by_peer.get(&peer)?, holding)?;
         // A place that we have reached is wanted only across a fork, where no delta can lead.
-        let deltas_bytes_max = match self.claims.need_pages.contains(author)
-            || holding.covers(place)
-        {
-            true => 0,
-            false => self.cadence.bytes_in(self.cadence.round_trip * 2).min(REPLY_BYTES_MAX) as u32,
-        };
+        let deltas_bytes_max =
+            match self.claims.need_pages.contains(author) || holding.covers(place) {
+                true => 0,
+                false => self.reply_bytes_in(trips) as u32,
+            };
         let held = holding.branches_near(place).map(|branch| branch.seal).collect();
         Some(Request::Snapshot {
             author,
@@ -286,7 +332,19 @@ impl Replica {
         let span_bytes = self.cadence.bytes_in(self.cadence.round_trip * 2) / SPANS_WANTED;
         let span_bytes = span_bytes.clamp(PACKET_BYTES, REPLY_BYTES_MAX / SPANS_WANTED) as u32;
         let assembly = Assembly::new(peer, (manifest, seal), held, span_bytes);
-        self.fetching.assemblies.insert(author, assembly);
+        let lacking: usize = assembly.spans.iter().map(|it| it.bytes as usize).sum();
+        let [short, long] = [DELTAS_TRIPS, LONG_PATCH_TRIPS].map(|it| self.reply_bytes_in(it));
+        if short < long
+            && (short..long * PATCH_ONE_IN).contains(&lacking)
+            && !self.claims.need_pages.contains(author)
+            && !self.fetching.tried_long.contains(author)
+        {
+            self.readiness.fetched(now, author);
+            let want = Want::LongPatch(author, short.max(lacking / PATCH_ONE_IN));
+            self.fetching.long_patches.insert(author, LongPatch { peer, want, is_asked: false });
+        } else {
+            self.fetching.assemblies.insert(author, assembly);
+        }
         self.settle(receipt, Verdict::Good);
         self.finish_assembly(now, author);
     }

@@ -110,7 +110,7 @@ fn is_under(branch: &Snapshot, keys: &[KeyId]) -> bool {
 fn renamed(
     branch: &Snapshot,
     name: &impl Fn(StartId) -> StartId,
-    graves: impl Fn(&str) -> Graves,
+    graves: impl Fn(&str) -> Graves<'static>,
 ) -> Result<Contribution, Flaw> {
     let old = &branch.contribution;
     let places = old.vector.places().iter().map(|&it| Place { start: name(it.start), ..it });

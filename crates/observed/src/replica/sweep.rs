@@ -38,6 +38,7 @@ pub struct Sweep {
 
 impl Replica {
     pub(super) fn sweep(&mut self, now: Now) {
+        self.writer.unpacked.drop_idle(now.wall);
         let is_small = |it: &Snapshot| {
             let used = it.contribution.footprint();
             used.keys * USED_ONE_IN < QUOTA.keys && used.bytes * USED_ONE_IN < QUOTA.bytes

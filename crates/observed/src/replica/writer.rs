@@ -39,7 +39,7 @@ use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::{QUOTA, Usage};
 use crate::state::vector::{KeyId, Place};
-use crate::update::{Action, Composer, Update, WriteError};
+use crate::update::{Action, Composer, Unpacked, Update, WriteError};
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
 const OPEN_BYTES_MAX: usize = 1 << 20;
@@ -87,6 +87,7 @@ pub struct Writer {
     held_receipts: Option<BTreeMap<String, Vec<(Request, Place)>>>,
     receipts: u64,
     rates: Rates,
+    pub unpacked: Unpacked,
     /// A branch that was too large may now fit, and the uptime before which that is not tried.
     has_freed: bool,
     retry_at: Duration,
@@ -136,6 +137,7 @@ impl Writer {
             held_receipts: None,
             receipts: 0,
             rates: Rates::default(),
+            unpacked: Unpacked::default(),
             has_freed: false,
             retry_at: Duration::ZERO,
             overlap: Overlap::None,
@@ -186,9 +188,13 @@ impl Writer {
 
         let mut composer = Composer::new(&self.tip, now.wall);
         client.and_then(|it| it.session).inspect(|&session| composer.tie(session));
+        let mut unpacked = mem::take(&mut self.unpacked);
         let author =
             (&self.author(&others, now.wall, store), &*roster.members[self.me.index()].name);
-        composer.write(author, updates, |key| sharers(self.me, store, key))?;
+        let written =
+            composer.write(author, updates, |key| sharers(self.me, store, key), &mut unpacked);
+        self.unpacked = unpacked;
+        written?;
         self.rates.check(now.uptime, &composer.displaced)?;
         let has_facts = self.sign_facts(&mut composer, store);
         receipt.iter().for_each(|(_, key, op)| composer.push(key, op.clone()));

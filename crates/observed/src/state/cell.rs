@@ -7,7 +7,9 @@
 //!
 //! Any other form is one of format 8. Authors that are gone can't sign again, so those are read as they are.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use tidewatch_fleet::{StartId, Timestamp};
 
@@ -26,6 +28,9 @@ use crate::format8;
 
 /// A changed cell is copied and hashed whole on every node, so this bounds what one update costs.
 pub const CELL_BYTES_MAX: usize = 1 << 20;
+
+/// With more changes than these, it is quicker to sort a cell again.
+const SPLICES_MAX: usize = 16;
 
 const EMPTY: u8 = VALUE_TAGS + 2;
 const ENTRIES: u8 = 32;
@@ -57,6 +62,15 @@ impl<'a> Cell<'a> {
     }
 
     pub fn unpack(bytes: &'a [u8], vector: &VersionVector) -> Result<Cell<'a>, Flaw> {
+        Cell::unpack_until(bytes, vector, |_| false)
+    }
+
+    /// May stop at the first entry that `is_past` what is wanted, and then says nothing of the rest.
+    pub(super) fn unpack_until(
+        bytes: &'a [u8],
+        vector: &VersionVector,
+        is_past: impl Fn(&Entry) -> bool,
+    ) -> Result<Cell<'a>, Flaw> {
         if bytes.len() > CELL_BYTES_MAX {
             return Err(Flaw::Malformed);
         }
@@ -66,7 +80,10 @@ impl<'a> Cell<'a> {
         if let [ENTRIES, rest @ ..] = from.0 {
             from.0 = rest;
             entries.reserve_exact((rest.len() / 8 + 2).min(64));
-            while !from.is_empty() {
+            while !from.is_empty() && !entries.last().is_some_and(&is_past) {
+                if entries.len() == 256 {
+                    entries.reserve_exact(from.0.len() * 256 / (rest.len() - from.0.len()));
+                }
                 entries.push(Entry::unpack(last, vector, &mut from)?);
             }
         } else if from.0 != [EMPTY] {
@@ -87,9 +104,17 @@ impl<'a> Cell<'a> {
     }
 
     pub(super) fn is_well_formed(&self) -> bool {
-        let is_crowded = |it: &[Entry]| it[0].subject() == it[RIVALS_MAX].subject();
-        self.entries.is_sorted_by(|a, b| a.name() < b.name())
-            && !self.entries.windows(RIVALS_MAX + 1).any(is_crowded)
+        let mut names = self.entries.iter().map(Entry::name);
+        let (Some(mut last), mut rivals) = (names.next(), 1) else { return true };
+        for name in names {
+            match last.0.cmp(&name.0) {
+                Ordering::Less => rivals = 1,
+                Ordering::Equal if last.1 < name.1 && rivals < RIVALS_MAX => rivals += 1,
+                _ => return false,
+            }
+            last = name;
+        }
+        true
     }
 }
 
@@ -161,13 +186,24 @@ pub fn join<'a>(branches: &[&'a Contribution], key: &str) -> Vec<Entry<'a>> {
     if let [only] = branches {
         return only.entries_of(key);
     }
-    let mut all = Vec::from_iter(branches.iter().flat_map(|it| it.entries_of(key)));
+    join_entries(branches.iter().map(|it| (it.entries_of(key), &it.vector)))
+}
+
+/// The same, given each branch's entries with its vector.
+pub fn join_entries<'a>(
+    branches: impl Iterator<Item = (Vec<Entry<'a>>, &'a VersionVector)>,
+) -> Vec<Entry<'a>> {
+    let (mut cells, vectors): (Vec<_>, Vec<_>) = branches.unzip();
+    if let [only] = &mut cells[..] {
+        return std::mem::take(only);
+    }
+    let mut all = Vec::from_iter(cells.into_iter().flatten());
     all.sort_by_key(Entry::name);
     let mut reached = BTreeMap::<StartId, Vec<u64>>::new();
     let left = all.chunk_by(|a, b| a.name() == b.name()).filter(|copies| {
         let Place { start, sequence } = copies[0].place();
         let reached = reached.entry(start).or_insert_with(|| {
-            let mut reached = Vec::from_iter(branches.iter().map(|it| it.vector.reached(start)));
+            let mut reached = Vec::from_iter(vectors.iter().map(|it| it.reached(start)));
             reached.sort_unstable();
             reached
         });
@@ -294,6 +330,12 @@ impl<'a> Draft<'a> {
     /// In the order of their names.
     pub fn entries(self) -> Vec<Entry<'a>> {
         let Draft { settled: mut entries, changed, .. } = self;
+        if changed.len() <= SPLICES_MAX {
+            for (subject, entry) in changed {
+                entries.splice(span(&entries, subject), entry);
+            }
+            return entries;
+        }
         let mut subjects = changed.keys().peekable();
         entries.retain(|entry| {
             while subjects.next_if(|&&it| it < entry.subject()).is_some() {}
@@ -326,6 +368,15 @@ impl<'a> Draft<'a> {
 
 /// Those of some `entries`, which are in order, that are on one subject.
 pub fn on<'e, 'a>(entries: &'e [Entry<'a>], subject: Subject) -> &'e [Entry<'a>] {
-    let rest = &entries[entries.partition_point(|it| it.subject() < subject)..];
-    &rest[..rest.iter().take_while(|it| it.subject() == subject).count()]
+    &entries[span(entries, subject)]
+}
+
+fn span(entries: &[Entry], subject: Subject) -> Range<usize> {
+    let first = entries.partition_point(|it| it.subject() < subject);
+    first..first + entries[first..].iter().take_while(|it| it.subject() == subject).count()
+}
+
+/// Those of some `entries`, which are in order, that readers may be shown. They come first.
+pub fn content<'e, 'a>(entries: &'e [Entry<'a>]) -> &'e [Entry<'a>] {
+    &entries[..entries.partition_point(|it| it.body.is_content())]
 }

@@ -31,7 +31,7 @@ use super::vector::{Place, VersionVector};
 /// Making a patch reads every cell, so a larger contribution is left to its pages.
 pub(crate) const PATCHABLE_BYTES_MAX: usize = 512 << 10;
 /// Each is compared with dozens of others.
-const NEW_KEYS_MAX: usize = 2048;
+const NEW_KEYS_MAX: usize = 4096;
 /// What a patch takes on the wire beside its changes and places, at most, and what a place does.
 const FRAME_BYTES: usize = 136;
 const PLACE_BYTES: usize = 14;

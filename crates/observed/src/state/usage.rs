@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, StartId};
 
 use super::Flaw;
-use super::cell;
+use super::cell::{self, Cell};
 use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
 use super::dictionary::{KEYS_MAX, SHARED};
 use super::entry::Body;
@@ -33,6 +33,9 @@ const TOMBSTONES_ROOM: usize = (cell::CELL_BYTES_MAX - SET_BYTES_MAX) / 32;
 const TOMBSTONES_RESERVED: usize = 4096;
 /// The rest. A deletion that would need more names only the last write of each stream.
 pub(crate) const TOMBSTONES_MAX: usize = TOMBSTONES_ROOM - TOMBSTONES_RESERVED;
+
+/// A packed tombstone has a stream's name, and five numbers.
+const TOMBSTONE_BYTES_MIN: usize = 13;
 
 /// What pages take beside a key's text and its cell, at most.
 const ENTRY_BYTES: usize = 6;
@@ -92,8 +95,11 @@ impl Contribution {
             _ => 0,
         };
         // Each takes several bytes, so most cells need not be read.
-        self.packed_cell(key).len() > SET_BYTES_MAX / INSERTION_BYTES
-            && self.entries_of(key).iter().map(|it| bytes(&it.body)).sum::<usize>() > SET_BYTES_MAX
+        let packed = self.packed_cell(key);
+        packed.len() > SET_BYTES_MAX / INSERTION_BYTES
+            && Cell::unpack_until(packed, &self.vector, |it| !it.body.is_content()).is_ok_and(
+                |cell| cell.entries.iter().map(|it| bytes(&it.body)).sum::<usize>() > SET_BYTES_MAX,
+            )
     }
 
     /// Whether `key` has gained tombstones since `before` that take what is kept for other `members`.
@@ -108,7 +114,7 @@ impl Contribution {
             counts
         };
         // Each takes several bytes, so most cells need not be read.
-        self.packed_cell(key).len() > TOMBSTONES_MAX && {
+        self.packed_cell(key).len() > TOMBSTONES_MAX * TOMBSTONE_BYTES_MIN && {
             let (now, before) = (by_author(self), by_author(before));
             let is_over = |(author, count): (&MemberId, &usize)| {
                 *count > TOMBSTONES_RESERVED / members && Some(count) > before.get(author)

@@ -9,6 +9,7 @@
 //! Nobody waits for anybody, so a member that is away holds up only the tombstones of its own
 //! writes. All the cells of a set together are thus about as large as the set, however old it is.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Timestamp};
 
+use super::others::Others;
 use super::{Action, Author};
 use crate::state::batch::{Op, Same, Trace};
 use crate::state::cell;
@@ -48,11 +50,11 @@ pub struct Context<'a> {
     key: &'a str,
     now: Timestamp,
     /// Our tip's entries as they were before the batch, and then every other member's, by member.
-    members: Vec<(MemberId, Vec<Entry<'a>>)>,
+    members: Vec<(MemberId, Cow<'a, [Entry<'a>]>)>,
     snapshots: &'a [&'a Snapshot],
     /// Those of our branches that the tip has not absorbed.
     apart: Vec<Entry<'a>>,
-    graves: Graves,
+    graves: Graves<'a>,
     may_forget: bool,
     /// The type of the batch's first update of the key that has one, unless a deletion comes before that.
     pub kind: Option<Kind>,
@@ -70,28 +72,24 @@ pub struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    /// `snapshots` are other members', in their order.
+    /// `snapshots` are other members', in their order, and `others` is what they hold of the key.
     pub fn new(
         author: &'a Author<'a>,
         key: &'a str,
         now: Timestamp,
         snapshots: &'a [&'a Snapshot],
+        others: &'a Others,
     ) -> Self {
-        let mut members = vec![(author.me, author.tip.entries_of(key))];
-        for own in snapshots.chunk_by(|a, b| a.author == b.author) {
-            let entries = match own {
-                [only] => only.contribution.entries_of(key),
-                _ => cell::join(&Vec::from_iter(own.iter().map(|it| &it.contribution)), key),
-            };
-            members.extend((!entries.is_empty()).then_some((own[0].author, entries)));
-        }
-        let graves = Graves::of(&members).with_wholes(&members, |member| {
+        let mut members = vec![(author.me, Cow::from(author.tip.entries_of(key)))];
+        members.extend(others.members().map(|(member, entries)| (member, entries.into())));
+        let graves = Graves::with_counted(&members, 1, Some(&others.tombstones));
+        let graves = graves.with_wholes(&members, |member| {
             let theirs = snapshots.iter().filter(|it| it.author == member);
-            let ours = (member == author.me).then_some(author.tip);
-            theirs.map(|it| &it.contribution).chain(ours).map(|it| it.entries_of(key)).collect()
+            (theirs.clone().count() > 1)
+                .then(|| theirs.map(|it| it.contribution.entries_of(key)).collect())
         });
         let (mut total, mut given) = (0, Source::default());
-        for entry in members[0].1.iter().filter(|it| !graves.has(author.me, it)) {
+        for entry in cell::content(&members[0].1).iter().filter(|it| !graves.has(author.me, it)) {
             let is_ours = Some(entry.place().start) == author.start;
             match &entry.body {
                 Body::Unit(unit) if is_ours => given.unit = Some(unit.clone()),
@@ -265,8 +263,8 @@ impl<'a> Context<'a> {
             *takes = *takes | Takes::only(&entry.body);
         }
         let (own, others) = self.members.split_first().expect("ours come first");
-        let others = others.iter().flat_map(|it| it.1.iter().map(|entry| (it.0, entry)));
-        let others = others.filter(|it| it.1.body.is_content());
+        let others =
+            others.iter().flat_map(|it| cell::content(&it.1).iter().map(|entry| (it.0, entry)));
         if *action == Action::Delete {
             let ours = Graves::of(std::slice::from_ref(own));
             // A counter's writer might get our deletion and not another's, and add to what both took.
@@ -320,7 +318,13 @@ impl<'a> Context<'a> {
         // Our write changes the name of our cell as a whole, so what was taken by that must go first.
         let is_taken_whole = self.graves.wholes.iter().any(|it| it.author == me);
         let (mut writes, mut gone, mut forgotten) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let young = TOMBSTONE_AGE_MIN.as_millis() as u64;
         for (entry, at) in own.iter().zip(0..) {
+            if matches!(entry.body, Body::Tombstone(tag, _) if tag.author != me)
+                && self.now.0.abs_diff(entry.time.0) < young
+            {
+                continue;
+            }
             // Each of these shows nothing, and is kept only to hide what a lost disk may bring back.
             let is_forgettable = match &entry.body {
                 Body::Tombstone(tag, _) => tag.author == me,
@@ -330,7 +334,7 @@ impl<'a> Context<'a> {
             let is_gone = match &entry.body {
                 _ if Tally::of(entry).is_some() => false,
                 Body::Tombstone(tag, takes) if tag.author != me => {
-                    self.is_spent((tag, *takes), entry.time, &mut writes)
+                    self.is_spent((tag, *takes), &mut writes)
                 }
                 Body::Total(_) if is_forgettable => true,
                 _ if is_for_a_write => rivals.is_hidden(entry),
@@ -409,15 +413,14 @@ impl<'a> Context<'a> {
     fn is_spent(
         &self,
         (tag, takes): (&Tag, Takes),
-        since: Timestamp,
         writes: &mut BTreeMap<MemberId, BTreeMap<Dot, Takes>>,
     ) -> bool {
         let from = self.snapshots.partition_point(|it| it.author < tag.author);
         let mut branches = self.snapshots[from..].iter().take_while(|it| it.author == tag.author);
         let held = || {
             let mut held = BTreeMap::<_, Takes>::new();
-            let own = self.members.iter().filter(|it| it.0 == tag.author).flat_map(|it| &it.1);
-            for it in own.filter(|it| it.body.is_content()) {
+            let own = self.members.iter().filter(|it| it.0 == tag.author);
+            for it in own.flat_map(|it| cell::content(&it.1)) {
                 let left = held.entry(it.dot).or_default();
                 *left = *left | Takes::only(&it.body);
             }
@@ -425,7 +428,6 @@ impl<'a> Context<'a> {
         };
         self.author.may_drop_tombstones
             && !self.graves.wholes.contains(tag)
-            && self.now.since(since).max(since.since(self.now)) >= TOMBSTONE_AGE_MIN
             // That we don't see a write is not enough: we may be yet to fetch it.
             && branches.any(|it| it.vector().covers(tag.dot.place))
             && !writes.entry(tag.author).or_insert_with(held).get(&tag.dot).is_some_and(|&it| takes.meets(it))

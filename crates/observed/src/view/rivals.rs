@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewatch_fleet::{MemberId, StartId};
 
 use crate::format8;
+use crate::state::cell;
 use crate::state::entry::{self, Body, Entry, Subject, Takes};
 use crate::state::facts::Facts;
 use crate::state::tag::{Dot, Tag};
@@ -41,7 +42,17 @@ impl<'e, 'a> Rivals<'e, 'a> {
             is_crowded: false,
         };
         let is_one_start = entries.iter().all(|it| it.place().start == entries[0].place().start);
-        for same in entries.chunk_by(|a, b| a.subject() == b.subject()) {
+        // Those for other members' writes may be thousands, and bear on nothing here.
+        let (rest, stones) =
+            entries.split_at(entries.partition_point(|it| it.subject() <= Subject::Deleted));
+        let of = |it: &Entry| {
+            if let Body::Tombstone(tag, _) = it.body { Some(tag.author) } else { None }
+        };
+        let stones = &stones[stones.partition_point(|it| of(it).is_some_and(|it| it < member))..];
+        let own = &stones[..stones.partition_point(|it| of(it) == Some(member))];
+        for same in
+            [rest, own].into_iter().flat_map(|it| it.chunk_by(|a, b| a.subject() == b.subject()))
+        {
             match same[0].subject() {
                 Subject::Tombstone(tag, Takes::ALL) if tag.author == member => {
                     let keys = same.iter().map(|it| lineage.seniority(it.place().start));
@@ -120,70 +131,128 @@ impl<'e, 'a> Rivals<'e, 'a> {
     }
 }
 
-/// What members have taken of each other's entries for one key.
-#[derive(Debug, Default)]
-pub(crate) struct Graves {
-    named: BTreeMap<Tag, Takes>,
-    /// Streams that are taken up to a sequence.
-    through: BTreeMap<(MemberId, StartId), u64>,
-    /// Tombstones of format 8 that take all of a cell which is still held.
-    pub wholes: BTreeSet<Tag>,
+/// Those of a member's `entries` that name other members' writes, in order.
+pub(crate) fn tombstones(by: MemberId, entries: &[Entry]) -> impl Iterator<Item = (Tag, Takes)> {
+    entries.iter().filter_map(move |it| match it.body {
+        Body::Tombstone(tag, takes) if tag.author != by => Some((tag, takes)),
+        _ => None,
+    })
 }
 
-impl Graves {
-    pub fn of(members: &[(MemberId, Vec<Entry>)]) -> Graves {
-        let mut graves = Graves::default();
-        for (by, entries) in members {
-            for entry in entries {
-                if let Body::Tombstone(tag, takes) = entry.body
-                    && tag.author != *by
-                {
-                    graves.dig(tag, takes);
-                }
-            }
+/// Some members' tombstones, with how many there are of each, so that it can follow their changes.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Tombstones {
+    counts: BTreeMap<(Tag, Takes), u32>,
+    taking_earlier: usize,
+}
+
+impl Tombstones {
+    pub fn add(&mut self, tombstone: (Tag, Takes)) {
+        self.taking_earlier += usize::from(tombstone.1.has(Takes::EARLIER));
+        *self.counts.entry(tombstone).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, tombstone: (Tag, Takes)) {
+        self.taking_earlier -= usize::from(tombstone.1.has(Takes::EARLIER));
+        if let Some(count @ 2..) = self.counts.remove(&tombstone) {
+            self.counts.insert(tombstone, count - 1);
         }
-        if graves.named.values().any(|it| it.has(Takes::EARLIER)) {
-            for (author, entry) in members.iter().flat_map(|it| it.1.iter().map(|e| (it.0, e))) {
-                if graves.takes(author, entry).is_some_and(|it| it.has(Takes::EARLIER)) {
-                    let Place { start, sequence } = entry.dot.place;
-                    let through = graves.through.entry((author, start)).or_default();
-                    *through = sequence.max(*through);
+    }
+}
+
+/// What members have taken of each other's entries for one key.
+#[derive(Debug, Default)]
+pub(crate) struct Graves<'t> {
+    /// In order.
+    named: Vec<(Tag, Takes)>,
+    counted: Option<&'t Tombstones>,
+    /// Streams that are taken up to a sequence.
+    through: BTreeMap<(MemberId, StartId), u64>,
+    /// Tombstones of format 8 that take all of a cell which is still held, and the writes in those cells.
+    pub wholes: BTreeSet<Tag>,
+    in_wholes: BTreeSet<Tag>,
+}
+
+impl<'t> Graves<'t> {
+    /// Each member's entries are in the order of their names.
+    pub fn of<'a>(members: &[(MemberId, impl AsRef<[Entry<'a>]>)]) -> Self {
+        Graves::with_counted(members, members.len(), None)
+    }
+
+    /// The same, if the tombstones of all but the first `uncounted` of the members have been `counted`.
+    pub fn with_counted<'a>(
+        members: &[(MemberId, impl AsRef<[Entry<'a>]>)],
+        uncounted: usize,
+        counted: Option<&'t Tombstones>,
+    ) -> Self {
+        let named = members[..uncounted].iter().flat_map(|it| tombstones(it.0, it.1.as_ref()));
+        let mut graves = Graves { counted, ..Graves::default() };
+        let sizes = members[..uncounted].iter().map(|it| it.1.as_ref());
+        graves.named.reserve(sizes.map(|it| it.len() - cell::content(it).len()).sum());
+        named.for_each(|it| graves.named.push(it));
+        (uncounted > 1).then(|| graves.named.sort());
+        if graves.named.iter().any(|it| it.1.has(Takes::EARLIER))
+            || counted.is_some_and(|it| it.taking_earlier > 0)
+        {
+            for &(author, ref entries) in members {
+                for entry in cell::content(entries.as_ref()) {
+                    if graves.takes(author, entry).is_some_and(|it| it.has(Takes::EARLIER)) {
+                        let Place { start, sequence } = entry.dot.place;
+                        let through = graves.through.entry((author, start)).or_default();
+                        *through = sequence.max(*through);
+                    }
                 }
             }
         }
         graves
     }
 
-    /// Heeds tombstones of format 8 for whole cells. `cells` gives a member's entries on each of its branches.
-    pub fn with_wholes<'a>(
+    /// Heeds tombstones of format 8 for whole cells. `cells` gives a member's entries on each of its branches,
+    /// unless those are just the ones in `members`.
+    pub fn with_wholes<'a, 'b>(
         mut self,
-        members: &[(MemberId, Vec<Entry>)],
-        cells: impl Fn(MemberId) -> Vec<Vec<Entry<'a>>>,
-    ) -> Graves {
+        members: &[(MemberId, impl AsRef<[Entry<'a>]>)],
+        cells: impl Fn(MemberId) -> Option<Vec<Vec<Entry<'b>>>>,
+    ) -> Self {
+        if self.named.is_empty() && self.counted.is_none_or(|it| it.counts.is_empty()) {
+            return self;
+        }
         for &(author, ref entries) in members {
             let may_be_named = |last: Dot| {
                 let [low, high] = [format8::WHOLE, u32::MAX]
                     .map(|nonce| Tag { author, dot: Dot { nonce, ..last } });
-                self.named.range(low..=high).any(|it| it.0.dot != last)
+                self.between(low, high).any(|it| it.0.dot != last)
             };
-            if self.named.is_empty() || !format8::last_writes(entries).any(may_be_named) {
-                continue;
-            }
-            for cell in cells(author) {
-                let mut names = format8::wholes(&cell).map(|dot| Tag { author, dot });
-                if let Some(whole) = names.find(|it| self.named.get(it) == Some(&Takes::ALL)) {
-                    self.wholes.insert(whole);
-                    let taken = cell.iter().filter(|it| it.body.is_content());
-                    taken.for_each(|it| self.dig(Tag { author, dot: it.dot }, Takes::ALL));
+            let content = cell::content(entries.as_ref());
+            if format8::last_writes(content).any(may_be_named) {
+                match cells(author) {
+                    Some(all) => all.iter().for_each(|it| self.heed(author, cell::content(it))),
+                    None => self.heed(author, content),
                 }
             }
         }
         self
     }
 
-    fn dig(&mut self, tag: Tag, takes: Takes) {
-        let named = self.named.entry(tag).or_default();
-        *named = *named | takes;
+    fn heed(&mut self, author: MemberId, content: &[Entry]) {
+        let mut names = format8::wholes(content).map(|dot| Tag { author, dot });
+        if let Some(whole) = names.find(|&it| self.taken_of(it) == Some(Takes::ALL)) {
+            self.wholes.insert(whole);
+            self.in_wholes.extend(content.iter().map(|it| Tag { author, dot: it.dot }));
+        }
+    }
+
+    fn between(&self, low: Tag, high: Tag) -> impl Iterator<Item = (Tag, Takes)> {
+        let is_within = move |it: &(Tag, Takes)| it.0 <= high;
+        let named = self.named[self.named.partition_point(|it| it.0 < low)..].iter().copied();
+        let counted = self.counted.map(|it| it.counts.range((low, Takes::NOTHING)..));
+        let counted = counted.into_iter().flatten().map(|it| *it.0);
+        named.take_while(is_within).chain(counted.take_while(is_within))
+    }
+
+    fn taken_of(&self, tag: Tag) -> Option<Takes> {
+        let whole = self.in_wholes.contains(&tag).then_some(Takes::ALL);
+        self.between(tag, tag).map(|it| it.1).chain(whole).reduce(|a, b| a | b)
     }
 
     pub fn has(&self, author: MemberId, entry: &Entry) -> bool {
@@ -199,6 +268,6 @@ impl Graves {
     }
 
     fn takes(&self, author: MemberId, entry: &Entry) -> Option<Takes> {
-        self.named.get(&Tag { author, dot: entry.dot }).copied().filter(|_| entry.body.is_content())
+        entry.body.is_content().then(|| self.taken_of(Tag { author, dot: entry.dot })).flatten()
     }
 }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{MemberId, StartId};
 
+use crate::state::cell;
 use crate::state::entry::{Body, Entry, Takes};
 use crate::state::tag::{Dot, Tag};
 use crate::state::vector::Place;
@@ -76,7 +77,8 @@ impl Suspects {
 fn places(entries: &[Entry]) -> Vec<Place> {
     let counts =
         |it: &&Entry| matches!(it.body, Body::Value(_) | Body::Element(_) | Body::Total(_));
-    let mut places = Vec::from_iter(entries.iter().filter(counts).map(|it| it.dot.place));
+    let mut places =
+        Vec::from_iter(cell::content(entries).iter().filter(counts).map(|it| it.dot.place));
     places.sort_unstable();
     places
 }

@@ -4,6 +4,8 @@
 //! the room to themselves, and a new one is never turned away, for it may be a crew: when that
 //! room is full, the address that holds most of it loses its oldest. An eighth is set
 //! aside in equal parts for the tokens that a node can have, and they share the rest.
+//! Where a low limit on files makes those parts too small, a token's first connections are served
+//! all the same, in the strangers' room if there is no other.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -15,9 +17,14 @@ use tokio::sync::Notify;
 use crate::folder::tokens::TOKENS_MAX;
 use crate::share::{Claim, Pool};
 
+/// For one stream, and for requests.
+const RESERVE: usize = 2;
+
 pub struct Connections {
     strangers: Mutex<Strangers>,
     tokens: Pool,
+    /// Counts each token's first connections, if its part is less than the reserve.
+    firsts: Pool,
 }
 
 #[derive(Default)]
@@ -33,6 +40,7 @@ pub struct Connection {
     address: IpAddr,
     evicted: Arc<Notify>,
     holder: Mutex<Holder>,
+    first: Mutex<Option<Claim>>,
 }
 
 enum Holder {
@@ -46,6 +54,7 @@ impl Connections {
         let floor = room / 8 / TOKENS_MAX;
         Arc::new(Connections {
             tokens: Pool::new(room - strangers.room - floor * TOKENS_MAX, floor),
+            firsts: Pool::new(0, if floor < RESERVE { RESERVE } else { 0 }),
             strangers: strangers.into(),
         })
     }
@@ -53,7 +62,7 @@ impl Connections {
     pub fn accept(self: &Arc<Self>, address: IpAddr) -> Connection {
         let evicted = Arc::default();
         let holder = locked(&self.strangers).add(address, &evicted).into();
-        Connection { all: self.clone(), address, evicted, holder }
+        Connection { all: self.clone(), address, evicted, holder, first: Mutex::default() }
     }
 }
 
@@ -71,8 +80,11 @@ impl Connection {
             return true;
         }
         let claim = token.and_then(|token| self.all.tokens.claim(token, 1));
-        let (is_within_share, mut strangers) =
-            (claim.is_some() || token.is_none(), locked(&self.all.strangers));
+        let mut first = locked(&self.first);
+        drop(first.take());
+        *first = token.and_then(|token| self.all.firsts.claim(token, 1));
+        let is_within_share = claim.is_some() || first.is_some() || token.is_none();
+        let mut strangers = locked(&self.all.strangers);
         match (claim, &*holder) {
             (Some(claim), was) => {
                 strangers.remove(self.address, was);
@@ -133,6 +145,20 @@ mod tests {
 
     fn is_evicted(connection: &Connection) -> bool {
         connection.evicted().now_or_never().is_some()
+    }
+
+    #[test]
+    fn every_token_has_its_reserve_however_small_the_room() {
+        for room in [16, 512, 2048, 4096] {
+            let (all, address, mut held) = (Connections::new(room), [10, 0, 0, 1].into(), vec![]);
+            for token in (0..TOKENS_MAX).map(|it| it.to_string()) {
+                let before = held.len();
+                let opened = (0..room).map(|_| all.accept(address));
+                held.extend(opened.take_while(|it| it.assign(Some(&token))));
+                assert!((RESERVE..room / 2).contains(&(held.len() - before)), "{token} of {room}");
+            }
+            assert!(held.iter().filter(|it| !is_evicted(it)).count() <= room);
+        }
     }
 
     #[test]

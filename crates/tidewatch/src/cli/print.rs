@@ -4,12 +4,13 @@
 use std::io::Write;
 use std::time::Duration;
 
-use comfy_table::{Table, presets};
 use serde::Serialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Act;
+use unicode_width::UnicodeWidthStr;
 
 use crate::api::{ID_DIGITS_MIN, Outcome, Record, Subject, Time};
+use crate::inert;
 
 /// Enough to tell decisions apart by eye, and to cite one in a command.
 const SHORT_ID_DIGITS: usize = 12;
@@ -17,9 +18,12 @@ const SHORT_ID_DIGITS: usize = 12;
 /// What a shell reports for a program whose reader went away.
 const BROKEN_PIPE: i32 = 141;
 
+/// A wider cell pushes the rest of its own row aside, and no other row is padded to it.
+const COLUMN_WIDTH_MAX: usize = 160;
+
 /// `println!` would panic under `| head`.
 pub fn line(text: impl std::fmt::Display) {
-    if writeln!(std::io::stdout(), "{text}").is_err() {
+    if writeln!(std::io::stdout(), "{}", inert::lines(&text.to_string())).is_err() {
         std::process::exit(BROKEN_PIPE);
     }
 }
@@ -29,13 +33,26 @@ pub fn json(value: &impl Serialize) {
 }
 
 pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header);
-    table.add_rows(rows.into_iter().map(|row| row.map(|cell| plain(&cell))));
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
-    }
-    line(table.trim_fmt());
+    aligned(header, rows).for_each(line);
+}
+
+fn aligned<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> impl Iterator<Item = String> {
+    let rows = rows.into_iter().map(|row| row.map(|cell| plain(&cell)));
+    let rows = Vec::from_iter([header.map(String::from)].into_iter().chain(rows));
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        let widths = rows.iter().map(|row| row[column].width());
+        widths.filter(|&it| it <= COLUMN_WIDTH_MAX).max().unwrap_or(0)
+    });
+    rows.into_iter().map(move |row| {
+        let padded = row.into_iter().zip(widths).map(|(cell, width)| {
+            let gap = " ".repeat(width.saturating_sub(cell.width()) + 2);
+            cell + &gap
+        });
+        String::from_iter(padded).trim_end().into()
+    })
 }
 
 pub fn plain(text: &str) -> String {
@@ -146,6 +163,14 @@ fn log_line(cells: [String; 6]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wide_cell_widens_only_its_own_row() {
+        let wide = "x".repeat(100_000);
+        let rows = [["風車", "1"], [&wide, "2"], ["Søren", ""]].map(|it| it.map(String::from));
+        let lines = Vec::from_iter(aligned(["KEY", "VALUE"], rows));
+        assert_eq!(lines, ["KEY    VALUE", "風車   1", &format!("{wide}  2"), "Søren"]);
+    }
 
     #[test]
     fn hostile_text_can_not_drive_the_terminal() {

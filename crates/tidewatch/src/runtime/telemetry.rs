@@ -9,26 +9,26 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_observed::{
     Briefing, Chore, Config, Done, Errand, IdempotencyKey, Output, Progress, Question, Receipt,
     Recovered, Replica, Report, Showing, Taken, Ticket, Unkept, Update, View, WriteError,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::sync::{Mutex, Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 use tracing::{error, warn};
 
 use super::Stopped;
+use super::queue::Queue;
 use crate::clock::Clock;
 use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Starts, Writer};
 use crate::folder;
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
 const NICENESS: i32 = 10;
-/// Writes that wait for the thread. A briefing or a read waits behind no more of them.
-const WRITES_MAX: usize = 2;
-/// All other calls that wait for it. Callers past this wait their turn.
+/// Calls that wait for the thread, other than writes. Callers past this wait their turn.
 const CALLS_MAX: usize = 256;
 /// Older ones go unanswered, for their askers will have given up.
 const QUESTIONS_UNREAD_MAX: usize = 8;
@@ -85,7 +85,7 @@ pub struct Telemetry {
     errands: Arc<Mutex<UnboundedReceiver<Errand>>>,
     glance: watch::Sender<Glance>,
     calls: Arc<Semaphore>,
-    writes: Arc<Semaphore>,
+    writes: Arc<Queue>,
 }
 
 impl Telemetry {
@@ -99,7 +99,7 @@ impl Telemetry {
         &self,
         call: impl FnOnce(&mut Replica, Now, &mut Vec<Output>) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        self.call(&self.calls, |it, now| call(&mut it.replica, now, &mut it.outputs)).await
+        self.call(|it, now| call(&mut it.replica, now, &mut it.outputs)).await
     }
 
     /// Returns once the batch is saved. `parse` gives its updates, and any session that they are tied to. Even that
@@ -114,7 +114,8 @@ impl Telemetry {
             let _ = timeout(RECEIPTS_WAIT_MAX, glances.wait_for(|it| it.takes_keyed_writes)).await;
         }
         let (tell, saved) = oneshot::channel();
-        let written = self.call(&self.writes, move |worker, now| {
+        let turn = self.writes.turn().await.ok_or(WriteError::Overloaded)?;
+        let written = self.call_in(turn, move |worker, now| {
             let (updates, session) = parse()?;
             if worker
                 .replica
@@ -145,8 +146,7 @@ impl Telemetry {
     /// Returns once all that has been read of the `keys` that begin so may be shown, since it would outlast a crash.
     pub async fn keep(&self, keys: &str) -> Result<Result<(), Unkept>, Stopped> {
         let (keys, (tell, kept)) = (keys.to_owned(), oneshot::channel());
-        self.call(&self.calls, move |it, _| it.unkept.push((it.replica.showing(&keys), tell)))
-            .await?;
+        self.call(move |it, _| it.unkept.push((it.replica.showing(&keys), tell))).await?;
         kept.await.map_err(|_| Stopped)
     }
 
@@ -166,10 +166,16 @@ impl Telemetry {
 
     async fn call<T: Send + 'static>(
         &self,
-        turns: &Arc<Semaphore>,
         call: impl FnOnce(&mut Worker, Now) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let turn = turns.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        self.call_in(self.calls.clone().acquire_owned().await.map_err(|_| Stopped)?, call).await
+    }
+
+    async fn call_in<T: Send + 'static>(
+        &self,
+        turn: OwnedSemaphorePermit,
+        call: impl FnOnce(&mut Worker, Now) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
         let (tell, answer) = oneshot::channel();
         let call = move |worker: &mut Worker, now| {
             let _ = tell.send(call(worker, now));
@@ -211,13 +217,14 @@ impl Thread {
             questions: broadcast::Sender::new(QUESTIONS_UNREAD_MAX),
             glance: watch::Sender::default(),
             calls: Semaphore::new(CALLS_MAX).into(),
-            writes: Semaphore::new(WRITES_MAX).into(),
+            writes: Arc::default(),
         };
         let Disk { log, contents, starts, next_key, segments, shares, on_failure, on_resuming } =
             disk;
         let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
         let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
+        let writes = telemetry.writes.clone();
         let work = move || {
             // On Linux this is the thread's own.
             if let Err(error) = rustix::process::nice(NICENESS) {
@@ -250,7 +257,7 @@ impl Thread {
                 unkept: Vec::new(),
                 next_key,
             };
-            worker.run(clock, &inbox, &report);
+            worker.run(clock, &inbox, &report, &writes);
         };
         let thread =
             thread::Builder::new().name("telemetry".into()).spawn(work).expect("a thread starts");
@@ -301,9 +308,14 @@ impl Worker {
         clock: Clock,
         inbox: &mpsc::Receiver<Message>,
         reports: &mpsc::Sender<Report>,
+        writes: &Queue,
     ) {
         self.publish(clock.now());
+        let worked =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let replaying = worked();
         for message in inbox {
+            writes.note_work(worked().saturating_sub(replaying));
             let now = clock.now();
             match message {
                 Message::Brief(briefing) => {

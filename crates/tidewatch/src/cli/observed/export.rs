@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{RETRY_PAUSE, View, caught_up, path, print, warn_of_gaps};
 use crate::api::{EXPORT_COLUMNS, History};
 use crate::client::{Client, ClientError};
-use crate::files;
+use crate::{files, inert};
 
 /// For a link that drops, or a node that restarts.
 const RETRYING_MAX: Duration = Duration::from_secs(60);
@@ -126,5 +126,6 @@ impl Export {
 
 fn json_lines(page: &History) -> serde_json::Result<String> {
     let gaps = page.gaps.iter().map(|gap| Ok(serde_json::json!({"gap": gap}).to_string()));
-    page.updates.iter().map(serde_json::to_string).chain(gaps).map(|it| Ok(it? + "\n")).collect()
+    let lines = page.updates.iter().map(serde_json::to_string).chain(gaps);
+    lines.map(|it| Ok(inert::lines(&it?) + "\n")).collect()
 }
