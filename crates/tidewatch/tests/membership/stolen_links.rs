@@ -4,7 +4,7 @@ use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewatch::folder::Folder;
 use tidewatch::transport::{Station, Transport};
 use tidewatch_fleet::codec;
@@ -18,9 +18,16 @@ const SECRET: &str = "for members only";
 /// Past every timeout of a dial or a link.
 const LONG_AFTER: Duration = Duration::from_secs(30);
 
-/// The stewards replace the key of p004 as stolen, and `pause` later the thief begins to answer.
-/// Gives the members that ever speak to it of anything but successions, and whether it hears a later lockout.
-fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Moment {
+    /// The key may still link then, so only links that last are counted.
+    Ordered,
+    Certified,
+}
+
+/// The stewards replace the key of p004 as stolen, and `pause` after that `moment` the thief begins to answer.
+/// Gives the members that speak to it of anything but successions, and whether it hears a later lockout.
+fn thief_answers_after(moment: Moment, pause: Duration) -> (Vec<u16>, bool) {
     let mut fleet = Fleet::live(4);
     let dir = fleet.dir.path().to_owned();
     let run = |line: &str| {
@@ -41,7 +48,10 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     run("motion propose m --fleet . --node p001");
     for node in 0..3 {
         let folder = Folder::new(fleet.folder(node));
-        until("the new roster's certificate", || folder.successions().unwrap().len() == 1);
+        until("the new roster", || match moment {
+            Moment::Ordered => fleet.client(node).get::<Value>("/v1/status").unwrap()["epoch"] == 1,
+            Moment::Certified => folder.successions().unwrap().len() == 1,
+        });
     }
     sleep(pause);
 
@@ -55,6 +65,9 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
     while !later.is_finished() {
         let now = Instant::now();
         for input in thief.receive(now, |key| roster.by_key(key)) {
+            if let (Input::Disconnected(peer), Moment::Ordered) = (&input, moment) {
+                linked.retain(|it| *it != peer.0);
+            }
             // It passes for a neighbour by saying back what it is told.
             let Input::Received { peer, bytes } = input else { continue };
             has_heard |= bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
@@ -81,11 +94,20 @@ fn is_of_successions(message: &Message) -> bool {
 }
 
 #[test]
+fn a_stolen_key_keeps_no_link_that_it_got_between_the_order_and_the_certificate() {
+    assert_eq!(thief_answers_after(Moment::Ordered, Duration::ZERO), (vec![], false));
+}
+
+#[test]
 fn a_stolen_key_gets_no_link_by_answering_a_dial_that_began_before_it_was_replaced() {
-    assert_eq!(thief_answers_after(Duration::ZERO), (vec![], false), "its links, and if it heard");
+    assert_eq!(
+        thief_answers_after(Moment::Certified, Duration::ZERO),
+        (vec![], false),
+        "its links, and if it heard"
+    );
 }
 
 #[test]
 fn a_stolen_key_gets_no_link_by_answering_later_dials() {
-    assert_eq!(thief_answers_after(Duration::from_secs(12)), (vec![], false));
+    assert_eq!(thief_answers_after(Moment::Certified, Duration::from_secs(12)), (vec![], false));
 }
