@@ -1,0 +1,13 @@
+# mooring-3: a motion undoes a row that was changed twice
+
+**Found by** an independent tester of decisions, disks and keys.
+
+**The promise.** `docs/membership.md`: a motion is refused if one of its rows changes meanwhile.
+
+**How it showed.** Stewards signed that T1 needs no word. Before their motion was proposed, controllers made that change themselves, and then had T1 need a word again. The motion was granted, and T1 was safe to board with no word.
+
+**Cause**, from reading the code. `Amendment::premise` hashes only what the rows hold, so a row that is changed back passes for one that was never changed.
+
+It is open.
+
+**Test.** `mooring_cases.motion_undoes_a_row_that_was_changed_twice`.

@@ -1,0 +1,179 @@
+#!/usr/bin/env python3
+"""Old disks in small fleets, changes that wait, withdrawals and the alarm `unheeded`, on real processes.
+
+    python3 mooring_cases.py BIN_DIR CASE
+
+Run it in a network namespace of its own. It needs `iptables` and libfaketime.
+"""
+
+import copy
+import os
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import rosters
+from operator_cases import WORK_ORDER, ask, first_try_comes_late, install
+from rosters import by, cut, heal, holds, poll, shown, until, verdict
+from tools_cases import get, start
+from yard_cases import clocks_off_by, is_safe, leave_pending, plant_makes_safe, put_the_clocks_right
+
+CASES = {}
+
+
+def with_control(story):
+    CASES[story.__name__] = lambda fleet: story(fleet, True)
+    CASES[f"{story.__name__}_control"] = lambda fleet: story(fleet, False)
+    return story
+
+
+def has_expelled(node):
+    return any(it["kind"] == "expel" for it in node.order())
+
+
+@with_control
+def volume_is_mounted_again_in_a_fleet_of_three(fleet, is_small):
+    """mooring-1. p1 loses its uplink and restarts with no data/, which is then put back. The control has four."""
+    p1, p2, *_ = fleet.found(3 if is_small else 4)
+    p1.grant(kind="lockout", turbine="T1")
+    subprocess.run(["iptables", "-A", "INPUT", "-p", "udp", "-s", "127.1.0.1", "-j", "DROP"], check=True)
+    until("p1 to lose its links", lambda: p1.status().get("peers") == 0)
+    p1.end(), heal()
+    volume = (p1.dir / "data").rename(fleet.dir / "volume")
+    start(p1), p1.await_voting()
+    p2.grant(kind="lockout", turbine="T2")
+    p1.lose_disk()
+    volume.rename(p1.dir / "data")
+    p1.start()
+    holds(
+        not poll(lambda: has_expelled(p2), 60),
+        f"p1 is expelled, though only one process ever ran under its key. The order is {rosters.verdicts(p2)}",
+    )
+    p1.grant(kind="lockout", turbine="T3")
+
+
+def unheeded(node):
+    alarms = until("current alarms", lambda: (it := get(node, "/v1/alarms"))["current"] and it, 120)["alarms"]
+    return [it["turbine"] for it in alarms if it["kind"] == "unheeded"]
+
+
+@with_control
+def unheeded_alarm_after_yesterdays_motion_sets_the_time(fleet, is_yesterdays):
+    """mooring-2. The fleet is five minutes fast. Its stewards take 13 hours to sign, or in the control one."""
+    with clocks_off_by(fleet, 300):
+        p1, *_, p4 = fleet.found(4)
+    put_the_clocks_right(fleet)
+    with clocks_off_by(fleet, -3600 * (13 if is_yesterdays else 1), "earlier"):
+        fleet.run("motion", "draft", *p1.flags(), "time.json", "set-time")
+    fleet.approve("motion", "time.json", fleet.stewards)
+    assert p1.call("/v1/decisions", {"kind": "isolation", "isolated": False, "lockout": "ab" * 32})[0] == 202
+    until("the alarm", lambda: unheeded(p4), 120)
+    fleet.run("motion", "propose", "time.json", *p1.flags())
+    p1.grant(kind="lockout", turbine="T1")
+    get(p4, "/v1/lockouts"), p4.await_certificate()
+    p4.stop(), start(p4)
+    holds(
+        unheeded(p4), f"p1 has {len(unheeded(p1))} unheeded of a minute ago, and p4 calls its alarms current with none"
+    )
+
+
+@with_control
+def motion_undoes_a_row_that_was_changed_twice(fleet, is_put_back):
+    """mooring-3. Stewards sign that T1 needs no word. Meanwhile controllers do that, and then have it need one again.
+    In the control they also correct its position."""
+
+    def sheet(needs_a_word, latitude=54.3):
+        (fleet.dir / "change").mkdir(exist_ok=True)
+        rows = f"name,latitude,longitude,platform,needs_isolation\nT1,{latitude},6.2,p4,{needs_a_word}\n"
+        (fleet.dir / "change/turbines.csv").write_text(rows)
+        return "--register", "change"
+
+    p1, *_ = rosters.found_with_a_register(fleet)
+    change = lambda *row: by(fleet, "cat", "cy")(p1, "register", "change", *sheet(*row))
+    change("true")
+    fleet.run("motion", "draft", *p1.flags(), "rows.json", "register", *sheet("false"))
+    fleet.approve("motion", "rows.json", fleet.stewards)
+    change("false"), change("true", 54.3 if is_put_back else 54.31)
+    code, _ = shown(fleet, "motion", "propose", "rows.json", *p1.flags())
+    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
+    holds(
+        code == 3,
+        f"the row has changed twice, and the motion gets exit {code}. "
+        f"Safe with no word: {bool(poll(lambda: is_safe(p1, 'T1'), 10))}",
+    )
+
+
+@with_control
+def proving_is_withdrawn_after_an_earlier_try_was_granted(fleet, is_earlier):
+    """mooring-4. One try is granted at p1, and one is withdrawn at p2 in a cut. In the control p2's is made first."""
+    p1, p2, *_ = rosters.found_with_a_register(fleet)
+    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
+    by(fleet, "ann")(p1, "isolated", "T1", "--no-longer")
+    live = get(p2, "/v1/lockouts/T1")["lockout"]
+    cut(p2), until("p2 to lose its links", lambda: p2.status().get("peers") == 0)
+    proving = "prove-dead", live["id"], "--for", 240, "--after", live["retraction"], "--key", "sam"
+    if is_earlier:
+        by(fleet, "cat")(p1, *proving)
+        time.sleep(20)  # A node in a cut dates its requests some seconds early.
+    pending = leave_pending(fleet, p2, "cat", *proving)
+    if not is_earlier:
+        by(fleet, "cat")(p1, *proving)
+    withdrawal = leave_pending(fleet, p2, "sam", "withdraw", pending)
+    heal()
+    outcome = verdict(p2, withdrawal)
+    holds(
+        outcome == "too_late" or not is_safe(p1, "T1"), f"the withdrawal is {outcome}, and T1 is safe on the other try"
+    )
+
+
+@with_control
+def operators_retraction_and_a_proving_from_before_rules_7(fleet, is_proved):
+    """mooring-5. T1 is proved dead and released under rules 6. The control has no proving."""
+    new, fleet.bin = fleet.bin, Path(os.environ["EARLIER"], "released")
+    p1, _, _, p4 = nodes = rosters.found_with_a_register(fleet)
+    install(new, nodes)
+    by(fleet, "sam")(p1, "lockout", "T1")
+    get(p4, "/v1/lockouts"), by(fleet)(p4, "isolated", "T1", "--no-longer")
+    if is_proved:
+        after = get(p1, "/v1/lockouts/T1")["lockout"]["retraction"]
+        by(fleet, "sam", "cat")(p1, "prove-dead", "T1", "--for", 240, "--after", after)
+    by(fleet, "sam")(p1, "release", "T1")
+    until("all to be ready", lambda: all(it["rules"] == 7 for it in get(p1, "/v1/members")["members"]))
+    fleet.motion(p1, "rules", 7)()
+    until("p4 to look back", (p4.dir / "data/old-bars-claimed.json").exists)
+    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C2")
+    holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
+
+
+@with_control
+def repeat_is_answered_with_a_first_try_that_came_too_late(fleet, by_backup):
+    """mooring-6. A lockout is granted. Its first try comes 4,300 decisions later, from a backup or a neighbour."""
+    first_try_comes_late(fleet, 4300, by_backup)
+    repeat = lambda: (it := ask(fleet.nodes[3], "/v1/decisions", WORK_ORDER, "work-order-17"))[0] == 202 and it[1]
+    answer = until("a verdict", lambda: (it := repeat()) and it["status"] != "pending" and it, 120)
+    holds(answer["status"] == "final", f"its lockout was granted, and a repeat is answered {answer['code']}")
+
+
+@with_control
+def signer_withdraws_a_draft_that_another_began(fleet, has_her_own_token):
+    """mooring-7. Cat signs Ann's enrolment, and withdraws it before Cy signs. The control uses Ann's token."""
+    p1, p2, *_ = rosters.found_with_a_register(fleet)
+    ann, cat = copy.copy(p1), copy.copy(p1)
+    for it, name in (ann, "ann"), (cat, "cat"):
+        it.token = fleet.run("token", "issue", name, "--role", "person", "--dir", p1.dir).split()[0]
+    fleet.run("new", "person", "fresh")
+    fleet.run("register", "offer", "ann", "fresh.pub", *p2.flags())
+    until("the offer", lambda: get(cat, "/v1/register")["offers"])
+    _, said = shown(fleet, "register", "enrol", "ann", "fresh.pub", "--key", "fresh", "--wait", 1, *ann.flags())
+    draft = re.search(r"tidewatch sign (\w+)", said)[1]
+    leave_pending(fleet, cat, "cat", "sign", draft, "--yes")
+    _, said = shown(fleet, "withdraw", draft, "--key", "cat", *(cat if has_her_own_token else ann).flags())
+    code, _ = shown(fleet, "sign", draft, "--yes", "--key", "cy", *p1.flags())
+    holds(code not in (0, 4), f"Cy could still complete the enrolment. Cat's withdrawal got: {said}")
+
+
+if __name__ == "__main__":
+    rosters.CASES, rosters.CASE_SECONDS_MAX = CASES, 800
+    sys.exit(rosters.play(Path(sys.argv[1]).resolve(), sys.argv[2]) if sys.argv[2:] else __doc__)
