@@ -15,7 +15,7 @@ At the end all must *stay* live for a minute. That last demand decided the desig
 | Before | 66 |
 | With wants for candidacies, pleas, attestations and offers to every neighbour, and roll calls with no routes | 35 |
 | And lifelines | 11 |
-| And the first two of [what it then found](../bugs/in-0.2.0/unhealed-1-to-3-what-the-oracle-found.md), and one fault of its own | 7 |
+| And the first two of [what it then found](../bugs/in-0.2.0/unhealed-1-to-5-what-the-oracle-found.md), and one fault of its own | 7 |
 
 Six of those seven were faults of keys and of shedding links, which are mended elsewhere. The parts of the second row were not measured one by one.
 
@@ -33,6 +33,8 @@ satellite links then took 5 s a round. Evidence lapses in 25 s, so 19 of the 35 
 | The node has had to ask, or is being asked | Bad weather does that to a whole fleet. And it ends as soon as it has helped, so the node would lapse again. |
 
 A node counts whose beats were *pushed* to it over three rounds, however late. Loss does not keep a member out of that, and a torn grid does. Lifelines have their own message, so the count goes on while they are open.
+
+In a chain of ten those three rounds took over a minute. So a node with few links does not wait for them, if its round has stalled for 8 s while beats trickle in from beyond its neighbours.
 
 **Markers have the same trap.** A plea that was heard ends the need to plead. So a plea carries a hash of the marker, which proves as much. Its author sees which of the two was carried, and stops after the grid has brought eight in a row.
 Pleas are signed, since they go to everyone. They are dated by round, so no clock can silence one.

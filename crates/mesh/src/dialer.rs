@@ -117,7 +117,11 @@ impl Dialer {
         if probing {
             let every = if outlook.has_quorum { PROBE_EVERY } else { PROBE_WITHOUT_QUORUM_EVERY };
             self.probe_at = now + every.mul_f64(rng.random_range(0.5..1.5));
-            let drawn = draw(outlook.roster, outlook.dialable, rng);
+            // The only way to a quorum may be a member with no weight.
+            let weightless = outlook.dialable.difference(&outlook.roster.voters());
+            let is_theirs = !outlook.has_quorum && !weightless.is_empty() && rng.random();
+            let drawn =
+                draw(outlook.roster, if is_theirs { &weightless } else { outlook.dialable }, rng);
             let is_unreached = |member| outlook.doubts_routes || !outlook.reached.contains(member);
             chosen.extend(drawn.filter(|&it| is_unreached(it) && free.remove(it)));
         }

@@ -29,6 +29,11 @@ impl Mesh {
         self.links.iter().filter(knows).map(|link| link.peer).collect()
     }
 
+    /// How many neighbours a neighbour says that it has.
+    pub fn links_of(&self, peer: MemberId) -> usize {
+        self.position(peer).map_or(0, |at| self.links[at].reach.neighbours.len())
+    }
+
     /// The last roster that a neighbour says it can prove.
     pub fn proven(&self, peer: MemberId) -> Epoch {
         let terms = self.position(peer).and_then(|at| self.links[at].terms);

@@ -15,8 +15,12 @@ use crate::wire::Post;
 impl Node {
     pub(super) fn tick_sync(&mut self, now: Now, out: &mut Vec<Effect>) {
         let now = self.steadied(now);
-        let neighbour =
-            |(peer, summary)| Neighbour { peer, proven: self.mesh.proven(peer), summary };
+        let neighbour = |(peer, summary)| Neighbour {
+            peer,
+            proven: self.mesh.proven(peer),
+            links: self.mesh.links_of(peer),
+            summary,
+        };
         let mut listeners =
             self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
         listeners.extend(self.rounds.host());

@@ -94,6 +94,7 @@ pub(crate) struct Neighbour {
     pub peer: MemberId,
     /// The last roster that it can prove.
     pub proven: Epoch,
+    pub links: usize,
     pub summary: Summary,
 }
 

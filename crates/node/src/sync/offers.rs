@@ -1,5 +1,6 @@
 //! The slow, sure way that notes spread: each overdue one is offered by its id to a few neighbours
-//! at a time, and one that lacks it fetches it from any that offered.
+//! at a time, and one that lacks it fetches it from any that offered. That counts on each having several
+//! neighbours to hear from. So the *leaves*, which have hardly any, also take quick turns of their own.
 //!
 //! All that waits for room on the uplink. So a lean node also repeats its oldest proposals, whole and
 //! whether or not there is room, while they stay pending: they may be nowhere else.
@@ -24,6 +25,9 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 const FANOUT: usize = 6;
 /// One of them then makes way for another, so that liars can't keep those places.
 const ROTATE_EVERY: Duration = Duration::from_secs(3);
+/// A neighbour is a leaf once it has had no more links than this, for longer than a start takes.
+const LEAF: (usize, Duration) = (2, Duration::from_secs(10));
+const LEAVES_FANOUT: usize = 3;
 const IDS_MAX: usize = 128;
 /// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 8;
@@ -45,6 +49,8 @@ pub(super) struct Offers {
     lacking: BTreeMap<NoteId, (MemberId, MemberSet)>,
     /// Those that are being offered to, the longest first.
     audience: VecDeque<MemberId>,
+    /// When each neighbour with few links is next to have a turn.
+    leaves: BTreeMap<MemberId, Duration>,
     rotate_at: Duration,
     due: Duration,
     repeat_at: Duration,
@@ -113,11 +119,25 @@ impl Offers {
         self.due = now + OFFER_INTERVAL;
         self.rotate(now, &context.those(|it| context.listeners.contains(it.peer)), rng);
         self.repeat_own(context, rng, post);
-        for &peer in &self.audience {
+        let leaves = self.next_leaves(now, context);
+        for &peer in self.audience.iter().chain(&leaves) {
             if post.has_room_for(peer, Class::DecisionCatchUp) {
                 self.links.entry(peer).or_default().offer(peer, context, post);
             }
         }
+    }
+
+    fn next_leaves(&mut self, now: Duration, context: &Context) -> Vec<MemberId> {
+        let few = context.those(|it| it.links <= LEAF.0);
+        self.leaves.retain(|&peer, _| few.contains(peer));
+        let turns = few.iter().map(|peer| (*self.leaves.entry(peer).or_insert(now + LEAF.1), peer));
+        let mut due = Vec::from_iter(turns.filter(|(at, peer)| {
+            now >= *at && context.listeners.contains(*peer) && !self.audience.contains(peer)
+        }));
+        due.sort_unstable();
+        due.truncate(LEAVES_FANOUT);
+        self.leaves.extend(due.iter().map(|&(_, peer)| (peer, now)));
+        due.into_iter().map(|(_, peer)| peer).collect()
     }
 
     fn repeat_own(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {

@@ -160,7 +160,7 @@ impl Peer {
     fn seen_as(&self, peer: MemberId) -> Neighbour {
         let summary =
             Summary { certified: self.agreement.certified_height(), ..Summary::default() };
-        Neighbour { peer, proven: self.sync.trust.roster().epoch, summary }
+        Neighbour { peer, proven: self.sync.trust.roster().epoch, links: 1, summary }
     }
 
     /// Gives what it sends.

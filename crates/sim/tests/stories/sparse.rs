@@ -89,6 +89,30 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
     );
 }
 
+/// Nothing is pushed to guests, and the hub is the only one to offer them the words of the roll call.
+#[test]
+fn a_star_of_many_guests_starts_from_cold() -> Outcome {
+    let mut fleet = Fleet::found(layout(&[1; 40], 39, Profile::GEO), 1);
+    fleet.hosts.iter_mut().for_each(|host| host.paths.is_metered = true);
+    (0..40).for_each(|host| fleet.start(host));
+    while status(&fleet, 0).round == 0 {
+        assert!(fleet.now() < seconds(60), "there has been no round");
+        fleet.run(seconds(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_vessel_finds_the_one_platform_in_its_reach_though_that_has_no_weight() -> Outcome {
+    let (weights, vessel) = ([[0].as_slice(), &[1; 30]].concat(), 30);
+    let mut fleet = Fleet::found(layout(&weights, 1, Profile::GEO), 1);
+    fleet.hosts[vessel].paths.is_metered = true;
+    [0, vessel].into_iter().for_each(|host| fleet.start(host));
+    fleet.run(seconds(60))?;
+    assert_eq!(status(&fleet, vessel).peers, 1);
+    Ok(())
+}
+
 /// The slowest of some lockouts, once `liars` have claimed for a while to be far ahead.
 fn slowest_beside_bluffers(
     weights: &[u32],
