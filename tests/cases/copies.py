@@ -3,7 +3,9 @@
 python3 copies.py BIN_DIR CASE
 """
 
+import os
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -91,6 +93,22 @@ def the_unused_data_under_a_volume_never_signs_twice(fleet):
         node.end(), shutil.rmtree(node.dir / "data"), (original / "data").rename(node.dir / "data")
 
     restore_in_a_stall(nodes, fail_to_mount)
+
+
+@case
+def a_backup_that_is_killed_leaves_nothing_under_its_name(fleet):
+    """It waits for ever to read a pipe in the node's folder."""
+    [node], shelf = join(fleet, 1), fleet.dir / "shelf"
+    os.mkfifo(node.dir / "pipe"), shelf.mkdir()
+    backup = subprocess.Popen([fleet.bin / "tidewatch", "backup", "--dir", node.dir, shelf / "monday"])
+    try:
+        until("it to begin", lambda: os.listdir(shelf), 300)
+    finally:
+        backup.kill(), backup.wait()
+    holds(not (shelf / "monday").exists(), "half a backup has the name of a whole one")
+    (node.dir / "pipe").unlink()
+    fleet.run("backup", "--dir", node.dir, f"{shelf}/monday/")
+    holds((shelf / "monday/node.key").exists(), "the second backup lacks the key")
 
 
 if __name__ == "__main__":

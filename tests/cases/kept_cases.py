@@ -131,6 +131,16 @@ def withdrawn_draft_has_another_try_at_a_second_node(site, trigger):
 
 
 @on_a_site
+def persons_token_ends_a_controllers_draft(site, trigger):
+    """saved-1. The control's token is an operator's."""
+    found(site)
+    aboard(site, "T043", "bo")
+    path = f"/v1/drafts/{half_signed_override(site, 'p001')}/withdrawal"
+    status = site.call("POST", path, {}, token=site.token("bo", "person" if trigger else "operator"))[0]
+    return status == (403 if trigger else 200), f"the withdrawal got {status}"
+
+
+@on_a_site
 def person_says_not_isolated_at_the_turbines_path(site, trigger):
     """kept-5. A `person` token may say NOT isolated. The control sends it as a decision."""
     site.found(4, register=True)

@@ -211,6 +211,39 @@ def operators_retraction_from_before_rules_7(fleet, is_said_first):
     holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
 
 
+@with_control
+def dark_survivors_bar_from_before_rules_7(fleet, is_brought_first):
+    """yard-4. Ann's key is one that the new fleet lacks, so only the bar that p3 brings can count."""
+    new, fleet.bin = fleet.bin, Path(os.environ["EARLIER"], "released")
+
+    def work():
+        _, p2, _, p4, _ = fleet.nodes
+        fleet.run("new", "person", "phone")
+        fleet.run("register", "offer", "ann", "phone.pub", *p4.flags())
+        get(p2, "/v1/lockouts")
+        by(fleet, "phone", "cat", "cy")(p2, "register", "enrol", "ann", "phone.pub")
+        by(fleet, "phone")(p2, "isolated", "T1", "--no-longer")
+
+    def bring_p3():
+        assert adopt_late(fleet, p3).returncode == 0
+        start(p3)
+        until("its bar", lambda: any(kind == "doubt" for kind, _, _ in rosters.verdicts(p1)))
+
+    def bring_in_rules_7():
+        until("p1 to be ready", lambda: get(p1, "/v1/members")["members"][0]["rules"] == 7)
+        fleet.motion(p1, "rules", 7)()
+        until("rules 7", lambda: get(p1, "/v1/members")["rules"] == 7)
+
+    p1, p3 = refound_without_p3(fleet, work, before=lambda: install(new, fleet.nodes[:2] + fleet.nodes[3:]))
+    for step in (bring_p3, bring_in_rules_7) if is_brought_first else (bring_in_rules_7, bring_p3):
+        step()
+    by(fleet, "sam")(p1, "lockout", "T1")
+    holds(
+        poll(lambda: get(p1, "/v1/lockouts/T1")["lockout"].get("reported_by"), 60),
+        "under rules 7 Ann's bar is a plant's",
+    )
+
+
 # Setting the time -----------------------------------------------------------------------------------
 
 

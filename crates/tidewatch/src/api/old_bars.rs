@@ -2,7 +2,8 @@
 //!
 //! Rules 6 note no person for a word that nobody has signed, so its bar would stay a plant's, which a plant can
 //! lift. Only the order shows whose it was. So once rules 7 are in, each node looks back through that, and says
-//! again what its own operators said and no word has answered. It does so once for each disk.
+//! again what its own operators said, or it brought from before a refounding, and no word has answered. It does so
+//! once for each disk.
 
 use std::collections::BTreeSet;
 
@@ -66,12 +67,16 @@ fn nobodys_bars(node: &Node) -> BTreeSet<String> {
 /// Takes entries from the latest back, and strikes off each turbine that one settles.
 fn to_say_again(entry: &Entry, me: MemberId, unclaimed: &mut BTreeSet<String>) -> Vec<Request> {
     let (Entry { proposal, refusal, scope, .. }, first) = (entry, entry.proposal.request());
-    let is_own = first.is_by_a_person() && proposal.author() == me;
+    let is_a_persons = first.is_by_a_person() || first.lost_bar().is_some();
+    let is_own = is_a_persons && proposal.author() == me;
     let lifts = matches!(first.decision, Decision::Isolation { .. } | Decision::ProveDead { .. });
     let turbines = scope.turbine.iter().chain(&scope.retracted);
     let settled = turbines
         .filter(|it| refusal.is_none() && (is_own || lifts) && unclaimed.remove(&canonical(it)));
     let again = |turbine: &String| {
+        if first.lost_bar().is_some() {
+            return first.clone();
+        }
         let word = Decision::Retraction(Retracted::Turbine(turbine.clone()));
         let reason = Some(format!("repeat of {}", proposal.id()));
         Request { reason, ..Request::by(&first.operator, word) }.by_hand()

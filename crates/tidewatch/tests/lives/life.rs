@@ -238,8 +238,9 @@ impl Life {
     fn repeat_orders(&mut self) {
         for (key, granted) in &self.orders {
             if let Some(id) = self.fleet.host(OURS).propose(lockout(key), Some(key.clone())) {
+                let is_new = !self.ordered.contains(&id) && !self.saved.contains(&id);
                 assert!(
-                    self.looks_unused || !granted || self.ordered.contains(&id),
+                    !(is_new && *granted) || self.looks_unused,
                     "a repeat of {key} was taken for new"
                 );
                 self.saved.push(id);

@@ -230,7 +230,8 @@ async function gather(self, draft) {
       const last = await post(`drafts/${draft.id}/withdrawal`);
       if (last.decision) return take(last);
       isGone = true;
-      conclude(self, ["normal", "Ended", "Nothing was proposed, and nobody can sign this draft now."]);
+      const others = last.signed_by.length ? " A try at another node still stands: end it there too." : "";
+      conclude(self, ["normal", "Ended", `Nothing was proposed, and nobody can sign this draft now.${others}`]);
     } catch (error) {
       if (isOpen()) self.tell("warning", "Not ended", `It may still be signed. ${complaint(error)}`);
     }
