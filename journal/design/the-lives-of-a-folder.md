@@ -25,7 +25,10 @@ Only a counter outside the disk could tell them apart. It does wait for straggle
 
 ## A lost disk among three
 
-The others can make no round, so no marker clears it (week-26). To skip the rounds that it may have signed is no way out, since each round needs it. It now [calls the roll of all](../../docs/safety.md#8-coming-back).
+The others can make no round, so no marker clears it (week-26). To skip the rounds that it may have signed is no way out, since each round needs it.
 
-We first believed that it would then never sign twice. The simulator showed otherwise in three seeds of twelve, where all lost power with its last beat in flight. That beat reached nobody, and is signed afresh.
-We kept the cure, since the other choice is a fleet that never decides again. A fleet with a member of no weight does not get it, for that member might hold the beat and is not asked.
+We built a cure, and undid it (it is in f8a49949). The old disk resumed once *all* the others had answered it from sound disks, and signed only above what they held. The order stays safe, since any one of them is in every quorum.
+But it signs afresh an event that reached nobody, which the simulator showed in three seeds of twelve. We thought that harmless. A tester then mounted the true volume again: it sent that event, and an honest member was expelled (mooring-1).
+That volume could have been made to drop its events. A whole original folder that returns could not, since it knows of no stand-in.
+
+So there are two histories that no running node can tell apart: the true disk is gone for good, or it holds an unheard vote and will return. It stays a limit. `doctor` names the cause at that member, and at the others says that no round ends.

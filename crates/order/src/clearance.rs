@@ -9,7 +9,7 @@
 //!   closed the epoch and let it sign in the next.
 //! - The fleet is stalled, perhaps for want of this member, and a roll call shows nothing of its own
 //!   that the disk lacks. A disk that is known to be empty, copied or damaged is *suspect*, and may
-//!   not take this way, unless every quorum is the whole fleet and all the others have answered.
+//!   not take this way.
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Epoch, Height, MemberId, Purpose, Round};
@@ -167,14 +167,6 @@ impl Clearance {
     pub fn clear_by_roll_call(&mut self) -> bool {
         self.is_cleared |= self.may_call_roll();
         self.is_cleared
-    }
-
-    /// Clears a member, on any disk, of a fleet whose only quorum is all of it. Each of the others must have
-    /// answered its roll call, from a sound disk. Whatever else it had signed has then reached nobody. Should
-    /// that surface even so, any one of the others is an honest member of every quorum.
-    pub fn clear_by_all_others(&mut self, answers: impl IntoIterator<Item = (Lane, Height)>) {
-        answers.into_iter().for_each(|(lane, fence)| self.fences.raise(lane, fence));
-        (self.is_cleared, self.is_suspect) = (true, false);
     }
 
     /// Gives up every place below a head that the member has ordered. No round needs those any more.

@@ -1,10 +1,9 @@
 //! How the [`Verdict`] on the disk changes while the node runs.
 
-use tidewatch_fleet::{Height, Now, Roster};
-use tidewatch_order::{Clearance, Fences};
+use tidewatch_fleet::Height;
+use tidewatch_order::Clearance;
 
 use super::Node;
-use crate::pool::Verified;
 use crate::provenance::{LastDisks, Verdict};
 use crate::voting::twin::TwinWatch;
 use crate::{Effect, Record};
@@ -25,7 +24,7 @@ impl Node {
         let has_begun = self.agreement.head() > Height::default() || self.latest_roster().epoch > 0;
         let verdict = match self.disk.verdict {
             _ if self.is_suspect() => Verdict::Unknown,
-            Verdict::Successor | Verdict::Unknown if !self.has_been_live() => Verdict::Successor,
+            Verdict::Successor if !self.has_been_live() => Verdict::Successor,
             Verdict::UnusedCopy if !self.clearance.is_cleared() && has_begun => {
                 self.distrust_unused_copy(out);
                 Verdict::Unknown
@@ -42,43 +41,7 @@ impl Node {
     /// Whether its disk keeps it from voting until the others make rounds, which they can't without it.
     pub(super) fn is_stranded_by_its_disk(&self) -> bool {
         let roster = self.latest_roster();
-        self.is_suspect()
-            && roster.total_weight() - roster.weight(self.me) < roster.quorum()
-            && !is_unanimous(roster)
-    }
-
-    /// The way back for a suspect disk in a fleet of two or three, which no marker can clear.
-    pub(super) fn call_roll_of_all(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let roster = self.agreement.roster();
-        if !self.is_suspect()
-            || !self.has_vote()
-            || !is_unanimous(roster)
-            || roster.epoch < self.sync.trust.roster().epoch
-        {
-            return;
-        }
-        // Answers from before it had signed, or had seen a twin sign, say nothing of that.
-        if self.has_been_live() || self.twin.is_likely(now.uptime) {
-            return;
-        }
-        match self.roll_call.answers_of_all(roster) {
-            Some(answers) if answers.iter().all(|(_, it)| it.epoch == roster.epoch) => {
-                self.clearance.clear_by_all_others(answers);
-                self.save_fences(out);
-            }
-            _ if self.rounds.progress.is_stalled(now) && !self.neighbours.members().is_empty() => {
-                // Or a fleet that was put back whole would go on from its backups, and lose what was final.
-                self.roll_call.answer_nobody();
-                self.roll_call.keep_time(now.wall);
-                let from = Some(Fences::default());
-                let call =
-                    self.roll_call.speak(now.uptime, &self.key, &self.agreement, from, || None);
-                if let Some(word) = call {
-                    self.take_note(now, Some(self.me), Verified::Word(word.into()));
-                }
-            }
-            _ => {}
-        }
+        self.is_suspect() && roster.total_weight() - roster.weight(self.me) < roster.quorum()
     }
 
     fn distrust_unused_copy(&mut self, out: &mut Vec<Effect>) {
@@ -91,10 +54,4 @@ impl Node {
         self.log.append(&self.fences(), out);
         self.doubt_own_words(out);
     }
-}
-
-/// Whether there are several members, and no quorum without each of them.
-fn is_unanimous(roster: &Roster) -> bool {
-    let spare = roster.total_weight() - roster.quorum();
-    roster.all_active().count() > 1 && roster.all_active().all(|(id, _)| roster.weight(id) > spare)
 }

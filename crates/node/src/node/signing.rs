@@ -17,7 +17,7 @@ impl Node {
         self.clearance.is_cleared() && !self.twin.is_likely(now.uptime) && self.has_vote()
     }
 
-    pub(super) fn has_vote(&self) -> bool {
+    fn has_vote(&self) -> bool {
         let me = self.agreement.roster().get(self.me);
         self.log.failure.is_none()
             && self.has_rules()

@@ -47,6 +47,8 @@ pub struct Status {
     pub voting: bool,
     /// Its disk is old or empty, and the others can't make a quorum without it. Waiting will not help.
     pub is_stranded_by_its_disk: bool,
+    /// Since it last saw a round end, or else since it started.
+    pub round_age_s: u64,
     /// Its link is lean and has fallen behind the rounds, so for now it has only certified checkpoints.
     pub following: bool,
     /// It has left its partners, for a thin link or to save bytes.
@@ -101,6 +103,7 @@ impl Node {
             voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
             following: self.mesh.is_lean() && self.is_behind() && self.state(now) != State::Live,
             is_stranded_by_its_disk: self.is_stranded_by_its_disk(),
+            round_age_s: now.uptime.saturating_sub(self.rounds.progress.since).as_secs(),
             lean: self.mesh.is_lean(),
             host: self.rounds.host(),
             fetching: self.sync.progress(),

@@ -368,23 +368,6 @@ impl RollCall {
         content.map(|(&member, _)| member).chain([self.me]).collect()
     }
 
-    /// For a node that calls, and whose disk can't bear witness for others.
-    pub fn answer_nobody(&mut self) {
-        self.owed.clear();
-    }
-
-    /// Once all the other voters have answered: for each and each lane, a height that all it holds of ours is below.
-    pub fn answers_of_all(&self, roster: &Roster) -> Option<Vec<(Lane, Height)>> {
-        let mut all = Vec::new();
-        for voter in roster.voters().iter().filter(|&it| it != self.me) {
-            let &(floor, roll) = self.answers.get(&voter)?;
-            let below =
-                roll.map(|rounds| Height { round: floor.round.saturating_add(rounds), ..floor });
-            all.extend(Lane::ALL.into_iter().zip(below));
-        }
-        Some(all)
-    }
-
     /// Whether the roll call allows signing from `fences` on.
     pub fn allows(&mut self, now: Duration, roster: &Roster, fences: Fences) -> bool {
         self.read_crowds(now);

@@ -129,6 +129,7 @@ impl Scrape {
                 is_member.into(),
             ),
             ("voting", "1 while the node signs events", status.voting.into()),
+            ("round_age_seconds", "Since the node last saw a round end", status.round_age_s),
             (
                 "disk_halts_fleet",
                 "1 if its disk is old or empty, and there is no quorum without it",

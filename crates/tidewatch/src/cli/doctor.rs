@@ -32,6 +32,8 @@ use crate::{api, clock, cryptography, disk, release};
 const FREE_BYTES_MIN: u64 = 1 << 30;
 const CLOCK_LEAD_MAX_S: f64 = 60.;
 const CLOCK_LAG_MAX_S: f64 = 10.;
+/// Far more than the worst weather, or a roll call, takes.
+const ROUND_AGE_MAX_S: f64 = 60.;
 const MARGIN_SHARE_MIN: f64 = 0.05;
 const CERTIFICATE_NOTICE: Duration = Duration::from_secs(14 * 86_400);
 
@@ -395,6 +397,13 @@ fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
         reachable >= needed,
         "no supermajority in reach ({weight}). See `tidewatch members --stale`"
     );
+    let round_age_s = metrics.get("round_age_seconds");
+    if round_age_s > ROUND_AGE_MAX_S {
+        bail!(
+            "no round has ended for {round_age_s} s, though a supermajority is in reach ({weight}). A \
+             member that is needed may not be voting: run `tidewatch doctor` at each"
+        );
+    }
     bail!("it hears the fleet, but has not caught up. Give it two minutes")
 }
 

@@ -264,6 +264,14 @@ impl Life {
             .unwrap();
         let kind = *[Kind::Backup, Kind::FolderCopy, Kind::DataCopy].choose(&mut self.rng).unwrap();
         println!("  a {kind:?} is kept, and then {mishap:?} in a {weather:?}");
+        if !self.fleet.is_running(OURS) {
+            self.keep(Kind::Backup);
+            if self.rng.random() {
+                self.fleet.islands = [0, 0, 0, 1];
+                self.fleet.start_all();
+                self.repeat_orders();
+            }
+        }
         self.brew(weather);
         self.keep(kind);
         self.fleet.stop(OURS);
@@ -287,7 +295,7 @@ impl Life {
             self.fleet.settle();
             self.fleet.islands = [0, 0, 0, 1];
             self.order_work();
-            self.fleet.run(25);
+            self.fleet.run(60);
             if weather == Weather::Stall {
                 self.fleet.islands = [0, 0, 1, 1];
                 self.fleet.run(40);
@@ -317,10 +325,14 @@ impl Life {
                 self.saved.clear();
             }
             Mishap::Restore => {
-                // Volumes are few, and are the only ones that come back as the very same files.
+                // A volume comes back as the very same files, and the oldest folders claim the least.
                 let volume = self.shelf.iter().position(|it| it.kind == Kind::Volume);
                 let any = self.rng.random_range(0..self.shelf.len());
-                let chosen = volume.filter(|_| self.rng.random()).unwrap_or(any);
+                let oldest_folders =
+                    (0..self.shelf.len()).filter(|&it| self.shelf[it].has_the_key()).take(2);
+                let likeliest =
+                    Vec::from_iter(volume.into_iter().chain(oldest_folders).chain([any]));
+                let chosen = *likeliest.choose(&mut self.rng).unwrap();
                 self.put_back(chosen);
             }
         }
