@@ -190,6 +190,17 @@ mod tests {
     }
 
     #[test]
+    fn an_old_disk_is_no_first_disk_of_a_new_fleet() {
+        for (old, new) in
+            [(Provenance::default(), Verdict::Same), (stand_in(), Verdict::UnusedCopy)]
+        {
+            let first =
+                [unused(), vec![Record::Provenance(old.in_a_new_fleet())], unused()].concat();
+            assert_eq!(verdict(&first, None), new);
+        }
+    }
+
+    #[test]
     fn a_new_machine_under_an_old_name_is_a_successor() {
         let found = Findings { has_former_key: true, ..Findings::default() };
         assert_eq!(Provenance::judge(&unused(), found, 9).verdict, Verdict::Successor);

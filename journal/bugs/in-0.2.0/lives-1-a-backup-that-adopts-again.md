@@ -8,4 +8,4 @@
 
 **Fix.** The log of a copy says that it is an unused copy. It can still help the new fleet to begin.
 
-**Test.** `drawn_lives_of_a_folder_hold`, with the planted bug `backup_that_adopts_again_is_trusted`.
+**Test.** `an_old_disk_is_no_first_disk_of_a_new_fleet`. The fault is argued from the code: with the fix undone, twelve lives did not show it.

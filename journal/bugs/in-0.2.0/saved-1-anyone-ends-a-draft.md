@@ -6,6 +6,6 @@
 
 **Cause.** The withdrawal asked only for the role.
 
-**Fix.** Only an operator's token ends another's draft. People who share a token still share its drafts.
+**Open.** We let such a token end only its own drafts, and undid that. A signer could then not end a draft that another token had begun, and it was granted (mooring-7). A token does not say whose it is, so the cure is a signed withdrawal.
 
 **Test.** `kept_cases.persons_token_ends_a_controllers_draft`.

@@ -280,7 +280,7 @@ impl Work {
                 live.isolation.as_ref().is_some_and(|it| it.isolated && it.said > asked)
             }
             (ProveDead { .. }, Some(live)) => {
-                live.proved_dead.as_ref().is_some_and(|it| it.since > asked)
+                live.proved_dead.as_ref().is_some_and(|it| it.until > asked)
             }
             (
                 LockOff { .. } | Clear { .. } | Release { .. } | Relieve { .. } | EndHold { .. },

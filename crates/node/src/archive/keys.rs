@@ -16,7 +16,7 @@ impl Archive {
     }
 
     /// The disk on which it was made may be lost.
-    pub(super) fn note_key(&mut self, Entry { position, proposal, scope, .. }: &Entry) {
+    pub(super) fn note_key(&mut self, Entry { position, proposal, scope, refusal, .. }: &Entry) {
         let is_own = self.owner == Some(proposal.author());
         let Some(key) = proposal.asked_under().filter(|_| is_own) else { return };
         // Another survivor may have brought what this one left out.
@@ -28,7 +28,15 @@ impl Archive {
                 && it.was_for(proposal.request())
                 && self.comes_after(it, *position)
         };
-        if noted.is_none_or(|it| is_back(it) || is_renewal(it)) {
+        // An old disk may have noted a try that is refused for coming after this one.
+        let has_lost = |it: Keyed| {
+            refusal.is_none()
+                && proposal.key().is_some()
+                && it.id != keyed.id
+                && it.was_for(proposal.request())
+                && self.comes_after(it, *position)
+        };
+        if noted.is_none_or(|it| is_back(it) || is_renewal(it) || has_lost(it)) {
             self.tables.put(Key::Idempotency(key), &keyed);
         }
         let Some(earlier) = scope.earlier_keyed else { return };

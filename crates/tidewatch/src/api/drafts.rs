@@ -602,9 +602,6 @@ pub async fn withdraw(
 ) -> Result<Json<Draft>, Problem> {
     carries_signatures(&bearer)?;
     let held = api.drafts.get(&id).await?;
-    if bearer.role != tokens::Role::Operator && bearer.name != held.operator {
-        return Err(Problem::forbidden("this token's role may withdraw only its own drafts"));
-    }
     let (shown, mut proposed) = (held.withdraw(&api).await?, None);
     let all = Vec::from_iter(api.drafts.by_challenge.lock().await.values().cloned());
     for other in all.iter().filter(|it| it.operator == held.operator && !it.retracts) {

@@ -69,7 +69,7 @@ fn to_say_again(entry: &Entry, me: MemberId, unclaimed: &mut BTreeSet<String>) -
     let (Entry { proposal, refusal, scope, .. }, first) = (entry, entry.proposal.request());
     let is_a_persons = first.is_by_a_person() || first.lost_bar().is_some();
     let is_own = is_a_persons && proposal.author() == me;
-    let lifts = matches!(first.decision, Decision::Isolation { .. } | Decision::ProveDead { .. });
+    let lifts = matches!(first.decision, Decision::Isolation { .. });
     let turbines = scope.turbine.iter().chain(&scope.retracted);
     let settled = turbines
         .filter(|it| refusal.is_none() && (is_own || lifts) && unclaimed.remove(&canonical(it)));

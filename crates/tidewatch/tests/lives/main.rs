@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::thread;
 
 fn seeds() -> Range<u64> {
-    let Ok(given) = std::env::var("LIVES") else { return 0..4 };
+    let Ok(given) = std::env::var("LIVES") else { return 8..12 };
     let (first, end) = given.split_once("..").expect("LIVES is a range");
     first.parse().unwrap()..end.parse().unwrap()
 }
