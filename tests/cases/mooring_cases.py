@@ -42,8 +42,11 @@ def volume_is_mounted_again_in_a_fleet_of_three(fleet, is_small):
     until("p1 to lose its links", lambda: p1.status().get("peers") == 0)
     p1.end(), heal()
     volume = (p1.dir / "data").rename(fleet.dir / "volume")
-    start(p1), p1.await_voting()
-    p2.grant(kind="lockout", turbine="T2")
+    p1.start()
+    # Among three the stand-in must not vote, and so is not waited for.
+    if not is_small or poll(lambda: p1.status().get("voting"), 30):
+        p1.await_voting()
+        p2.grant(kind="lockout", turbine="T2")
     p1.lose_disk()
     volume.rename(p1.dir / "data")
     p1.start()

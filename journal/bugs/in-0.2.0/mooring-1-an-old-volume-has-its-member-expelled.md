@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `Node::call_roll_of_all` lets the empty disk sign afresh a round whose first event reached nobody. The true disk still has that event, and brings it back when it starts.
 
-It is open.
+**Fix.** That cure is [undone](../../design/the-lives-of-a-folder.md#a-lost-disk-among-three), so a lost disk halts a fleet of three again.
 
 **Test.** `mooring_cases.volume_is_mounted_again_in_a_fleet_of_three`.

@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `Work::is_done` counts only a proving that was granted after the withdrawn one was asked for. It treats a word of isolation alike.
 
-It is open.
+**Fix.** The withdrawal is too late while any proving stands. So is that of a renewal, though it still voids the renewal.
 
 **Test.** `mooring_cases.proving_is_withdrawn_after_an_earlier_try_was_granted`.

@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `to_say_again` in `api/old_bars.rs` takes a proving for an answer, though it only suspends a bar.
 
-It is open.
+**Open.** It no longer does, and that was not enough. Rules 6 delete the bar at a proving, and the node looks only for turbines that have one.
 
 **Test.** `mooring_cases.operators_retraction_and_a_proving_from_before_rules_7`.

@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `Archive::recall` goes back to a key's first entry only from a refusal as `Repeated`, and `note_key` keeps whichever entry it met first.
 
-It is open.
+**Fix.** The archive notes a key's granted entry in place of a later try.
 
 **Test.** `mooring_cases.repeat_is_answered_with_a_first_try_that_came_too_late`.

@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `withdraw` in `api/drafts.rs` lets a `person` token end only the drafts that it began, whoever has signed them.
 
-It is open.
+**Fix.** That cure is undone, so [saved-1](saved-1-anyone-ends-a-draft.md) is open.
 
 **Test.** `mooring_cases.signer_withdraws_a_draft_that_another_began`.
