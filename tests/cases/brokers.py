@@ -8,6 +8,7 @@ import sys
 import time
 
 import edges
+from bridges import follow_wind, metric, send_metrics
 from connectors_cases import FALSE, MAP, lines, passes_for_good, prove_dead, retractions, shown, true_for
 from edges import WORDS, until, within
 from field_cases import Link
@@ -123,6 +124,26 @@ cases(
     broker_with_a_keep_alive_of_an_hour={"seconds": 3600},
     broker_with_no_keep_alive={"seconds": 0},
 )
+
+
+def overflow_story(site):
+    """The node is paused while far more comes than the bridge keeps. The broker drops the rest, and a quiet edge node's
+    last message with it. No later number shows that."""
+    follow_wind(site, queue_max=5)
+    gas = lambda: shown(site, "p001/wind/gw/Gas")
+    until("the birth", lambda: send_metrics(site, "NBIRTH", 0, metric(b"Gas", 1, 0)) or passes_for_good(gas()))
+    site.running["p001"].send_signal(signal.SIGSTOP)
+    for _ in range(70):
+        site.publish("spBv1.0/wind/NBIRTH/busy", metric(b"Wind", 1, 7) + edges.field(5, bytes(1_000_000)))
+    send_metrics(site, "NDATA", 1, metric(alias=1, value=90))
+    site.running["p001"].send_signal(signal.SIGCONT)
+    marker = lambda: site.publish("spBv1.0/wind/NBIRTH/marker", metric(b"Up", 1, 1))
+    until("a later birth", lambda: marker() or passes_for_good(shown(site, "p001/wind/marker/Up")))
+    is_right = within(60, lambda: (it := gas())["value"] == 90 or not passes_for_good(it))
+    return bool(is_right), f"gas rose to 90, and the node shows {gas()}"
+
+
+cases(overflow_story, sparkplug_overflow_that_no_number_shows={})
 
 
 def parts_story(site, together):
