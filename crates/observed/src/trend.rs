@@ -54,17 +54,19 @@ type Measurement = (Timestamp, u64, bool);
 #[derive(Debug, Default)]
 struct Recent {
     written: Timestamp,
-    /// Those of an author's last batch, and the one that stood before that.
+    /// Those of an author's last batch, the one that stood before that, and its newest.
     known: BTreeSet<Measurement>,
     last: Option<Measurement>,
+    newest: Option<Measurement>,
 }
 
 impl Recent {
     fn is_new(&mut self, written: Timestamp, measurement: Measurement) -> bool {
         if std::mem::replace(&mut self.written, written) != written {
-            self.known = BTreeSet::from_iter(self.last);
+            self.known = self.last.into_iter().chain(self.newest).collect();
         }
         self.last = Some(measurement);
+        self.newest = self.newest.filter(|it| it.0 > measurement.0).or(self.last);
         self.known.insert(measurement)
     }
 }
@@ -124,7 +126,7 @@ impl Trend {
                 Action::Mark(quality) => {
                     (time, Value::Int(0), Source { quality: Some(quality), ..Source::default() })
                 }
-                Action::Insert(_) | Action::Remove(_) | Action::Delete => return,
+                Action::Insert(_) | Action::Remove(_) | Action::Delete | Action::Vacate => return,
             },
         };
         let measured = source.measured(written);

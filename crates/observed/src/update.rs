@@ -45,6 +45,9 @@ pub enum Action {
     Delete,
     /// Gives a register's last value this quality, whichever value that turns out to be.
     Mark(Quality),
+    /// Removes what this node had put into a set before this batch, and no other member's insertions. History
+    /// lists those removals, so it is never sent.
+    Vacate,
 }
 
 impl Action {
@@ -52,7 +55,7 @@ impl Action {
         match self {
             Action::Set(_) | Action::Measure(..) => Some(Kind::Register),
             Action::Add(_) => Some(Kind::Counter),
-            Action::Insert(_) | Action::Remove(_) => Some(Kind::Set),
+            Action::Insert(_) | Action::Remove(_) | Action::Vacate => Some(Kind::Set),
             Action::Delete | Action::Mark(_) => None,
         }
     }
@@ -62,7 +65,7 @@ impl Action {
             Action::Set(value) => limits::reading(value, &Source::default()),
             Action::Measure(value, source) => limits::reading(value, source),
             Action::Insert(element) | Action::Remove(element) => limits::text(element),
-            Action::Add(_) | Action::Delete | Action::Mark(_) => Ok(()),
+            Action::Add(_) | Action::Delete | Action::Mark(_) | Action::Vacate => Ok(()),
         }
     }
 

@@ -88,7 +88,7 @@ impl Act {
                 Action::Set(_) | Action::Measure(..) => 0,
                 Action::Add(_) => 1,
                 Action::Insert(_) | Action::Remove(_) => 2,
-                Action::Delete | Action::Mark(_) => self.time as usize % 3,
+                Action::Delete | Action::Mark(_) | Action::Vacate => self.time as usize % 3,
             };
             let kind = (kind + if lying { self.author } else { 0 }) % 3;
             let space = if *shared { "fleet" } else { NAMES[self.author] };
@@ -236,6 +236,7 @@ proptest! {
                     Action::Insert(it) => drop(sets.entry((key, act.author)).or_default().insert(it)),
                     Action::Remove(it) => drop(sets.entry((key, act.author)).or_default().remove(&it)),
                     Action::Mark(_) => {}
+                    Action::Vacate => unreachable!("none is drawn"),
                     Action::Delete => {
                         let own = (key, act.author);
                         drop((registers.remove(&own), counters.remove(&own), sets.remove(&own)));

@@ -149,6 +149,16 @@ impl<'a> Context<'a> {
             Action::Insert(element) => Op::Insert(element.clone()),
             Action::Remove(element) => Op::Remove(element.clone(), self.trace()),
             Action::Delete => Op::Delete(self.trace()),
+            Action::Vacate => {
+                let own = self.members[0].1.iter().chain(&self.apart);
+                let own = BTreeSet::from_iter(own.filter_map(|entry| match entry.body {
+                    Body::Element(element) => Some(element.to_owned()),
+                    _ => None,
+                }));
+                ops.extend(own.into_iter().map(|element| Op::Remove(element, self.trace())));
+                self.is_written |= !ops.is_empty();
+                return Some(ops);
+            }
             Action::Mark(quality) => {
                 let values = self.others(Subject::Value).filter(|it| it.1.time >= self.now);
                 Op::Mark(*quality, values.map(|it| it.0).collect())
@@ -247,7 +257,7 @@ impl<'a> Context<'a> {
             Action::Mark(_) if self.others(Subject::Set).next().is_some() => Vec::new(),
             Action::Mark(_) => vec![Subject::Mark],
             Action::Remove(element) => vec![Subject::Element(element)],
-            Action::Add(_) | Action::Insert(_) | Action::Delete => Vec::new(),
+            Action::Add(_) | Action::Insert(_) | Action::Delete | Action::Vacate => Vec::new(),
         };
         if let Action::Measure(_, Source { unit, stale_after_s, .. }) = action {
             subjects.extend(unit.as_ref().map(|_| Subject::Unit));

@@ -267,7 +267,7 @@ fn first_wrong<'a>(
                 false => !may_be_taken(it) && !alike.any(|by| by.node == it.node && by.follows(it)),
             }
         }
-        (Action::Remove(_) | Action::Delete | Action::Mark(_), _) => false,
+        (Action::Remove(_) | Action::Delete | Action::Mark(_) | Action::Vacate, _) => false,
     })
 }
 

@@ -22,7 +22,7 @@ pub struct Batch {
     pub session: Option<u32>,
 }
 
-/// A key and exactly one of `set`, `add`, `insert`, `remove`, `delete` and `mark`.
+/// A key and exactly one of `set`, `add`, `insert`, `remove`, `delete`, `vacate` and `mark`.
 ///
 /// A `set` may also say what its source knows. The `source_time` and `quality` are of that reading
 /// alone. The key keeps its `unit` and `stale_after_s` until it is given others.
@@ -48,6 +48,9 @@ pub struct Update {
     /// `true` deletes the key, as far as this node has seen it written, and frees its room.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub delete: bool,
+    /// `true` takes out of a set what this node had put in before this batch, and leaves other members' insertions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vacate: bool,
     /// Gives a register's last value the quality `bad` or `stale`, even one that this node has yet to
     /// learn of: its own from a lost disk, or another member's that is older than the mark.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -247,6 +250,12 @@ impl TryFrom<Update> for observed::Update {
         let invalid = |detail| Err(Problem::invalid(format!("{key:?} {detail}")));
         let action = match (set, add, insert, remove, delete) {
             (None, None, None, None, false)
+                if update.vacate && update.mark.is_none() && source.is_empty() =>
+            {
+                Action::Vacate
+            }
+            _ if update.vacate => return invalid("can have vacate only by itself"),
+            (None, None, None, None, false)
                 if let Some(mark @ (Quality::Bad | Quality::Stale)) = update.mark
                     && source.is_empty() =>
             {
@@ -291,6 +300,7 @@ impl From<observed::Update> for Update {
             Action::Insert(element) => Update { insert: Some(element), ..update },
             Action::Remove(element) => Update { remove: Some(element), ..update },
             Action::Delete => Update { delete: true, ..update },
+            Action::Vacate => Update { vacate: true, ..update },
             Action::Mark(quality) => Update { mark: Some(quality.into()), ..update },
         }
     }

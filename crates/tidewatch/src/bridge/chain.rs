@@ -110,6 +110,11 @@ impl Chain {
         self.is_from_the_start = true;
     }
 
+    /// It may have been followed before after all.
+    pub fn doubt_start(&mut self) {
+        self.is_from_the_start = false;
+    }
+
     /// Anything may have been missed.
     pub fn break_all(&mut self) {
         self.is_from_the_start = false;

@@ -21,7 +21,7 @@ use super::aside::Aside;
 use super::chain::{Date, Write};
 use super::session::Session;
 use super::{Backoff, LOOK_EVERY, RETRY, Reporter, Sets, uptime};
-use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
+use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Time, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -34,6 +34,8 @@ const BATCH_UPDATES_MAX: usize = 1000;
 const BATCH_BYTES_MAX: usize = 256 << 10;
 /// Of those that were set aside. With the longest texts they make a batch's bytes.
 const ASIDE_UPDATES_MAX: usize = BATCH_BYTES_MAX / TEXT_BYTES_MAX;
+/// For a node that started with its bridge. It is waited once.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(40);
 const LISTING_WAIT: Duration = Duration::from_secs(3);
 const LOGGED_CHARS_MAX: usize = 256;
 
@@ -57,6 +59,10 @@ pub enum Change {
     Absent(String),
     /// Some readings of this key were lost here, so history is to have a gap before its next.
     Missed(String),
+    /// This set was changed before its source was followed.
+    Preceded(String),
+    /// As [`Change::Down`], at this time of its source.
+    Failed(String, Time),
     /// Anything may have been missed here.
     Break,
     /// The part of the source whose keys have this prefix has gone, so their last values are stale.
@@ -304,6 +310,13 @@ impl Writer {
                 }
                 Change::Absent(key) => _ = batch.absent.insert(key),
                 Change::Missed(key) => dropped += self.add(&mut batch, marked(key, Quality::Stale)),
+                Change::Preceded(key) => _ = self.session().chain.break_key(&key),
+                Change::Failed(key, time) => {
+                    let null = Update { key, source_time: Some(time), ..Update::default() };
+                    let key = self.hear(null, date).update.key;
+                    self.session().chain.break_key(&key);
+                    dropped += self.add(&mut batch, marked(key, Quality::Bad));
+                }
                 Change::Break => {
                     // First, or what came just before the loss would be good for a moment.
                     self.session().end(&self.reporter);
@@ -346,10 +359,25 @@ impl Writer {
     fn hear(&self, update: Update, date: Date) -> Write {
         let (mut write, clock) = (Write { update, date }, jiff::Timestamp::now());
         let is_needed = self.session().chain.needs_earlier(&write, clock);
+        if is_needed && write.update.source_time.is_none() && !self.catches_up() {
+            self.session().chain.doubt_start();
+        }
         let earlier = is_needed.then(|| self.value(&write.update.key)).flatten();
         let own = earlier.filter(|it| it.author == self.node_name());
         self.session().chain.hear(&mut write, own.as_ref(), clock);
         write
+    }
+
+    /// Until then, a node on a new disk looks like one that never had a bridge.
+    fn catches_up(&self) -> bool {
+        let deadline = uptime() + CATCH_UP_WAIT;
+        while !self.has_caught_up() {
+            if uptime() >= deadline {
+                return false;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        true
     }
 
     /// History is made of writes, and the last write stands. So each batch ends with the present value.

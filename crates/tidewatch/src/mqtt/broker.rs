@@ -387,6 +387,10 @@ impl Session {
         };
         let retention = match message.retention {
             fetched if message.subscription_id == Some(id) => fetched,
+            // An earlier connection fetched it, and ended before it was acknowledged.
+            Retention::Stored if message.subscription_id.is_some() => {
+                return Message { may_be_queued: true, ..message };
+            }
             Retention::Stored => Retention::Published,
             // Some brokers keep the terms that a session's subscription had first, which an earlier release made.
             _ if self.keeps_flags.get() || !self.welcome.is_resumed => Retention::Unretained,

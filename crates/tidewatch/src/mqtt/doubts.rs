@@ -77,8 +77,8 @@ impl Doubts {
 }
 
 /// An old null must not mark what another node has written since.
-pub fn weigh_null(Null { key, is_timed }: Null) -> Option<Change> {
-    (!is_timed).then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
+pub fn weigh_null(Null { key, time }: Null) -> Option<Change> {
+    time.is_none().then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
 }
 
 pub fn weigh_whole(key: &str, elements: BTreeSet<String>) -> Vec<Change> {

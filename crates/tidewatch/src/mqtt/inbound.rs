@@ -12,9 +12,10 @@ use super::copies::Copies;
 use super::doubts::{Doubts, is_shared, weigh_null, weigh_whole};
 use super::laps::Laps;
 use super::level::{Level, QUIET};
-use super::mapping::{self, Mapping, Said};
+use super::mapping::{self, Mapping, Null, Said};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
+use crate::api::Update;
 use crate::bridge::{Change, Date, Writer, uptime};
 
 const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
@@ -43,6 +44,8 @@ enum Due<'a> {
     /// With its date, and with the one that it has if it gives no time of its own.
     New(&'a Message, [Date; 2]),
     InDoubt(&'a Message),
+    /// Saving it would put it after later ones.
+    Stored(&'a Message),
     /// The broker has dropped some here.
     Break,
 }
@@ -102,8 +105,7 @@ pub fn save_messages(
             let dates = [level.date, copies.date(message, level.date)];
             has_unnumbered |= message.id == 0;
             due.extend(match verdict {
-                // Saving it would put it after later ones.
-                _ if message.retention == Retention::Stored => None,
+                _ if message.retention == Retention::Stored => Some(Due::Stored(message)),
                 Verdict::New => Some(Due::New(message, dates)),
                 Verdict::InDoubt => Some(Due::InDoubt(message)),
                 Verdict::Old => None,
@@ -128,8 +130,9 @@ pub fn save_messages(
             );
         }
         if writer.take_loss() || is_broken {
-            level.cue(&session)?;
+            level.want_cue();
         }
+        level.cue_if_due(&session)?;
         // Its probe came behind the queue, and shows that the broker lets it publish there.
         if level.is_probed {
             laps.publish(broker, &session, level.probes_sent)?;
@@ -151,6 +154,16 @@ fn changes(
     let (message, is_in_doubt, [date, untimed]) = match *due {
         Due::New(message, dates) => (message, false, dates),
         Due::InDoubt(message) => (message, true, [None; 2]),
+        Due::Stored(message) => {
+            let said = message.payload().and_then(|it| mapping::read(map, &message.topic, it));
+            let of_a_set = |said| match said {
+                Said::Whole { key, .. } | Said::Update(Update { key, set: None, .. }) => {
+                    Some((Change::Preceded(key), None))
+                }
+                _ => None,
+            };
+            return said.into_iter().flatten().filter_map(of_a_set).collect();
+        }
         Due::Break => return vec![(Change::Break, None)],
     };
     if !is_in_doubt {
@@ -172,13 +185,14 @@ fn changes(
         Said::Update(update) if is_in_doubt => doubts.weigh(writer, update),
         Said::Update(update) => vec![Change::Said(update)],
         Said::Null(null) if is_in_doubt => Vec::from_iter(weigh_null(null)),
+        Said::Null(Null { key, time: Some(time) }) => vec![Change::Failed(key, time)],
         Said::Null(null) => vec![Change::Down(null.key)],
         Said::Whole { key, elements } if is_in_doubt => weigh_whole(&key, elements),
         Said::Whole { key, elements } => vec![Change::Whole { key, elements }],
         Said::Absent(key) => vec![Change::Absent(key)],
     };
     let dated = |change| match &change {
-        Change::Said(update) if update.source_time.is_some() => (change, date),
+        Change::Said(update) if update.source_time.is_some() => (change, untimed.and(date)),
         _ => (change, untimed),
     };
     said.into_iter().flat_map(change).map(dated).collect()

@@ -40,6 +40,9 @@ pub struct Level {
     quiet_since: Duration,
     /// The numbered messages since the last quiet.
     burst: usize,
+    /// When the last cue after a loss was due, and how long the next must wait behind it.
+    cued: (Duration, Duration),
+    wants_cue: bool,
 }
 
 impl Level {
@@ -55,6 +58,8 @@ impl Level {
             awaited: None,
             quiet_since: uptime(),
             burst: 0,
+            cued: Default::default(),
+            wants_cue: false,
         }
     }
 
@@ -65,6 +70,20 @@ impl Level {
     /// Asks the plant to say everything again.
     pub fn cue(&mut self, session: &Session) -> Result<()> {
         self.probe(session, true)
+    }
+
+    /// The plant's answer may itself overflow the broker's queue. So cues that follow each other grow rare.
+    pub fn want_cue(&mut self) {
+        if !std::mem::replace(&mut self.wants_cue, true) {
+            let ((last, pause), now) = (self.cued, uptime());
+            let pause = if now < last + WAIT_MAX { pause } else { Duration::ZERO };
+            self.cued = (now.max(last + pause), (pause * 2).clamp(QUIET, WAIT_MAX));
+        }
+    }
+
+    pub fn cue_if_due(&mut self, session: &Session) -> Result<()> {
+        let is_due = uptime() >= self.cued.0 && std::mem::take(&mut self.wants_cue);
+        if is_due { self.cue(session) } else { Ok(()) }
     }
 
     fn probe(&mut self, session: &Session, is_cue: bool) -> Result<()> {

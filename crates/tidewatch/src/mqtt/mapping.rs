@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::payload::{self, quality, time};
-use crate::api::{Scalar, Update};
+use crate::api::{Scalar, Time, Update};
 
 const TOPIC_BYTES_MAX: usize = 256;
 
@@ -33,7 +33,7 @@ pub enum Said {
 #[derive(Debug)]
 pub struct Null {
     pub key: String,
-    pub is_timed: bool,
+    pub time: Option<Time>,
 }
 
 /// Topics under one prefix become keys under another. The rest are JSON pointers into an object.
@@ -122,7 +122,7 @@ impl Mapping {
         let (mut said, mut absent) = (Vec::new(), Vec::new());
         for (pointer, key) in self.picks(key) {
             if is_null(object, pointer) {
-                said.push(Said::Null(Null { key, is_timed: source_time.is_some() }));
+                said.push(Said::Null(Null { key, time: source_time }));
             } else if let Some(value) = at(pointer) {
                 let set = Scalar::deserialize(value).with_context(|| format!("at {pointer}"))?;
                 let unit = unit.filter(|_| *pointer == self.value).map(String::from);

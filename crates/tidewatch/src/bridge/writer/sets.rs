@@ -69,6 +69,8 @@ impl Writer {
         elements: &BTreeSet<String>,
         date: Date,
     ) -> Vec<Write> {
+        // Until it has caught up, the node may not know all of its own part.
+        let date = date.filter(|_| !key.starts_with(SHARED) || self.has_caught_up());
         let shown = self.value(key);
         let is_a_set = shown.as_ref().is_none_or(|it| it.kind == Kind::Set);
         let is_sure = shown.as_ref().is_some_and(|it| !it.in_doubt && it.quality.is_none());
@@ -78,6 +80,7 @@ impl Writer {
         if let Some(mut sets) = self.sets() {
             sets.overflow.of(key).iter().for_each(|text| sets.overflow.remove(key, text));
             raised = sets.raised.of(key);
+            raised.difference(elements).for_each(|text| sets.raised.remove(key, text));
         }
         let chain = &mut self.session().chain;
         let is_current = is_a_set && is_sure && chain.is_whole(key) && chain.is_vouched_for(key);
@@ -87,9 +90,14 @@ impl Writer {
         // A deletion also takes what a lost disk had, and the node has yet to learn of.
         let mut updates = match is_a_set && !is_current && !key.starts_with(SHARED) {
             true => vec![Update { delete: true, ..update.clone() }],
+            // A removal would take another plant's alarm of that name too.
+            false if key.starts_with(SHARED) && !(is_current && own.is_subset(elements)) => {
+                vec![Update { vacate: true, ..update.clone() }]
+            }
             false => own.difference(elements).map(remove).collect(),
         };
-        let is_there = |text: &String| is_current && own.contains(text) && held.contains(text);
+        let is_kept = is_current && !updates.iter().any(|it| it.vacate);
+        let is_there = |text: &String| is_kept && own.contains(text) && held.contains(text);
         let new = elements.iter().filter(|text| !is_there(text)).cloned();
         updates.extend(new.map(|text| Update { insert: Some(text), ..update.clone() }));
         match date {
@@ -101,7 +109,8 @@ impl Writer {
             None => _ = chain.break_key(key),
         }
         // A removal that finds nothing makes an empty set.
-        let last = updates.pop_if(|it| !it.delete).unwrap_or_else(|| remove(&String::new()));
+        let last =
+            updates.pop_if(|it| !it.delete && !it.vacate).unwrap_or_else(|| remove(&String::new()));
         updates.into_iter().map(Write::undated).chain([Write { update: last, date }]).collect()
     }
 }
