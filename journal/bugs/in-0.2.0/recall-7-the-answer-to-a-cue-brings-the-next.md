@@ -4,7 +4,7 @@
 
 **Promise.** `docs/mqtt.md`: values are stale until said again, so the plant is to repeat everything on any message at `tidewatch-probe/+`. It asks for a queue that fits an outage, and does not say that one answer must fit.
 
-**How it showed.** A plant with 5,000 tags answered each cue at once, through Mosquitto with its default queue of 1,000. With no fault it was cued twenty times in a row, where the case stops. With 3,000 tags there were 35 and 140 cues in 40 s.
+**How it showed.** A plant with 20,000 tags answered each cue at once, through Mosquitto with its default queue of 1,000. With no fault it was cued twenty times in a row, where the case stops. It is a race: with 5,000 tags the cues ended after 1 to 16.
 
 **Cause.** The answer overflows the queue. `save_messages` in `mqtt/inbound.rs` sees the skipped numbers, ends the session and cues again at once.
 
