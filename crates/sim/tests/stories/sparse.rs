@@ -58,11 +58,8 @@ fn relays_behind_nat_decide_through_metered_platforms() {
 /// Each has whole rounds from its host, which has them only by way of the other guest.
 #[test]
 fn two_halves_stay_live_though_they_meet_only_at_two_guests() {
-    play(
-        layout(&[1; 8], 0, Profile::GEO),
-        &[4, 5, 6, 7],
-        vec![vec![Blow::chain([0, 4, 1, 5, 6, 2, 7, 3])]],
-    );
+    let cut = vec![Blow::Kill(vec![9]), Blow::chain([0, 7, 1, 6, 5, 2, 8, 4, 3])];
+    play(layout(&[2, 2, 1, 4, 1, 4, 1, 4, 2, 3], 2, Profile::GEO), &[4, 5, 6, 7, 8], vec![cut]);
 }
 
 #[test]
