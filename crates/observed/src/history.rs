@@ -18,6 +18,7 @@
 mod carried;
 mod forks;
 pub(crate) mod lost_disks;
+mod outages;
 mod pager;
 mod scan;
 mod shelf;

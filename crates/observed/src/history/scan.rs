@@ -407,8 +407,8 @@ impl Author {
             let (author, rest) = (run.author, keys.key(slot)[query.key.len()..].into());
             let gap = unheard_since.map(|since| Query {
                 author: Some(author),
-                // Its clock may have been set back meanwhile.
-                from: since.min(time).max(query.from),
+                // Its clock may have been set back meanwhile. A sequel must see how long before its span this began.
+                from: since.min(time),
                 to: since.max(time).min(query.to),
                 after: None,
                 through: None,

@@ -46,6 +46,11 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// They tell whether its span ends in an outage of a source.
+    pub fn sequels(&self) -> Vec<Query> {
+        self.query.sequels(&self.view)
+    }
+
     /// It reads each wanted author's facts, which may be a liar's.
     pub fn gaps(&self) -> Vec<Query> {
         [lost_disks::gaps(&self.view, &self.query), self.tails.clone()].concat()

@@ -15,7 +15,7 @@ use tidewatch_observed::history::{
     self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan, QUESTIONS_MAX,
 };
 use tidewatch_observed::state::dictionary::{is_well_formed, may_write};
-use tidewatch_observed::{Enquiry, Update};
+use tidewatch_observed::{Action, Enquiry, Update};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
@@ -38,6 +38,8 @@ const ALLOWANCE_MIN: u64 = 1 << 20;
 const INDEX_NEEDS_BYTES: u64 = 64 << 20;
 /// Pages of the disk's or of an author's that one answer may take.
 const STEPS_MAX: usize = 6;
+/// A few updates.
+const SEQUEL_BYTES: usize = 256;
 /// An answer ends once it has taken this long.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
@@ -149,6 +151,31 @@ pub(super) struct Position {
     plan: Option<Plan>,
     here: Option<Bookmark>,
     gap: Filling,
+}
+
+impl Position {
+    /// The next page of the gap, or else of the disk. Any gaps in it are final.
+    async fn step(
+        &mut self,
+        api: &Api,
+        (query, eras): (&history::Query, Option<&Eras>),
+        (bytes_max, until): (usize, Option<Instant>),
+    ) -> Result<Vec<Item>, Problem> {
+        if !self.gap.is_done() {
+            return self.gap.step(api, until).await;
+        }
+        let Page { mut items, next } =
+            read(api, (query.clone(), eras.cloned()), self.here.take(), bytes_max).await?;
+        self.here = next;
+        if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
+            self.gap = Filling::of(gap);
+        }
+        Ok(items)
+    }
+
+    fn is_done(&self) -> bool {
+        self.here.is_none() && self.gap.is_done()
+    }
 }
 
 /// What is left to ask about a gap, and how far each has been read.
@@ -302,22 +329,15 @@ pub(super) async fn read_on(
     changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &query.key, roster));
     let (absent, began, mut bytes) = (answer.gaps.len(), Instant::now(), 0);
     for _ in 0..STEPS_MAX {
-        let items = match position.gap.is_done() {
-            false => position.gap.step(api, None).await?,
-            true => {
-                let Page { mut items, next } =
-                    read(api, (query.clone(), Some(eras.clone())), position.here.take(), bytes_max)
-                        .await?;
-                position.here = next;
-                if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
-                    position.gap = Filling::of(gap);
-                }
-                items
-            }
-        };
+        let mut items = position.step(api, (query, Some(&eras)), (bytes_max, None)).await?;
         bytes += codec::encoded_len(&items);
+        for item in &mut items {
+            if let Item::Gap(gap) = item {
+                gap.from = gap.from.max(query.from);
+            }
+        }
         items.into_iter().for_each(|item| answer.add(item, &query.key, roster));
-        if position.here.is_none() && position.gap.is_done() {
+        if position.is_done() {
             return Ok(false);
         }
         // An author that gave no answer may have kept the client waiting already.
@@ -385,14 +405,40 @@ pub(super) async fn await_disk(
         let coverage = look.await?;
         if !coverage.is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
             let unflushed = await_flush(api, staleness, wanted).await?;
-            return observed::aside(move || {
-                let gaps = coverage.gaps().into_iter().chain(unflushed).map(Item::Gap).collect();
-                (coverage.absent, gaps)
-            })
-            .await;
+            let read = move || (coverage.gaps(), coverage.sequels(), coverage.absent);
+            let (mut gaps, sequels, absent) = observed::aside(read).await?;
+            let until = Instant::now() + ANSWER_WITHIN;
+            for sequel in sequels {
+                let since = outage_before(api, &sequel, until).await?.filter(|&it| it < wanted.to);
+                let (author, from) = (sequel.author, since.map(|it| it.max(wanted.from)));
+                gaps.extend(from.map(|from| history::Query { author, from, ..wanted.clone() }));
+            }
+            return Ok((absent, gaps.into_iter().chain(unflushed).map(Item::Gap).collect()));
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// When the outage began, if there is one that the first reading of a `sequel` ends. Its author is asked `until` then.
+async fn outage_before(
+    api: &Api,
+    sequel: &history::Query,
+    until: Instant,
+) -> Result<Option<Timestamp>, Problem> {
+    let mut position = Position::default();
+    for _ in 0..STEPS_MAX {
+        for item in position.step(api, (sequel, None), (SEQUEL_BYTES, Some(until))).await? {
+            match item {
+                Item::Gap(gap) if gap.from < sequel.from => return Ok(Some(gap.from)),
+                Item::Gap(_) | Item::Update { action: Action::Mark(_), .. } => {}
+                Item::Update { .. } => return Ok(None),
+            }
+        }
+        if position.is_done() {
+            break;
+        }
+    }
+    Ok(None)
 }
 
 /// History is read from the disk, which is up to a second behind what has come.
