@@ -50,8 +50,15 @@ fn an_export_has_each_authors_updates_fills_what_it_can_and_lists_the_rest_as_ga
                 export(&fleet, prefix, file).0.into_iter().partition(|it| &it[3] == "gap");
             let (mut listed, mut is_whole) = (updates.iter().peekable(), true);
             for name in ["p001", "p002"] {
-                let has_gap = gaps.iter().any(|it| &it[1] == name && !it[9].is_empty());
-                for row in expected(name) {
+                let _ = fs::remove_file(fleet.dir.path().join("own.csv"));
+                let line =
+                    format!("observed export {prefix} own.csv --author {name} --node {name}");
+                run(&fleet, &line).exits(0);
+                let written = rows(&fs::read(fleet.dir.path().join("own.csv")).unwrap());
+                assert_eq!(written.len(), expected(name).len());
+                for (row, time) in expected(name).into_iter().zip(written.iter().map(|it| &it[0])) {
+                    let has_gap =
+                        gaps.iter().any(|it| &it[1] == name && (&it[0]..=&it[9]).contains(&time));
                     let is_next = |it: &&csv::StringRecord| {
                         &it[1] == name && format!("{} {}", &it[2], &it[5]) == row
                     };
