@@ -10,4 +10,4 @@ Found by an independent tester of suspected faults.
 
 **Test.** `leads_cases.history_has_no_gap_for_readings_that_the_bridge_lost` and `numbered.quick_faults`.
 
-**Cost.** Each restart of a bridge is a gap, though the broker may have kept everything. The gap is listed with the update that ends it, so a span that lacks that update does not have it.
+**Cost.** Each restart of a bridge is a gap, though the broker may have kept everything. The gap is listed only once an update has ended it.

@@ -8,6 +8,6 @@ Found by an independent tester of observed state and history.
 
 **Fix.** A host tells `Behind` to a neighbour that takes live an author which the host is still fetching after a period. A starting node goes by a witness's latest word, and lists one that it gives up on while behind as `incomplete`.
 
-**Cases.** `state_cases.a_node_that_starts_behind_one_with_interests_calls_no_old_value_good`.
+**Tests.** `a_node_that_starts_behind_a_host_with_interests_calls_nothing_good_that_is_a_period_old`, `state_cases.a_node_that_starts_behind_one_with_interests_calls_no_old_value_good`.
 
 **Cost.** Reads at a node that starts behind such a host wait for its fetch, or about 30 s. A second host with interests further up, on a slow link, is not waited for.

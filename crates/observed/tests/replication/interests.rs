@@ -395,3 +395,35 @@ fn an_old_snapshot_from_a_neighbour_on_a_period_does_not_put_off_the_latest() {
         assert_eq!(network.read(READER, SPEED), register(value));
     }
 }
+
+#[test]
+fn a_node_that_starts_behind_a_host_with_interests_calls_nothing_good_that_is_a_period_old() {
+    for keys in [2_000, 10_000] {
+        let (mut network, host, vessel) = (Network::ring(4, &[]), 2, 3);
+        network.link(vec![(0, 1), (1, host), (host, vessel)]);
+        network.write(0, &[set("p001/gas", 0)]);
+        network.run(20.0);
+        network.cut_off(|node| node == vessel);
+        take_only(&mut network, host, &["p002/"], 36_000.0);
+        network.run(10.0);
+        network.write(0, &noise(0, keys, 60, 0));
+        network.write(0, &[set("p001/gas", 90)]);
+        network.run(10.0);
+        assert_eq!(network.read(host, "p001/gas"), register(0));
+        network.capacities.insert(host, Capacity { down_bits_s: 32_000, ..super::network::VESSEL });
+        network.link(vec![(0, 1), (1, host), (host, vessel)]);
+        network.restart(vessel);
+        let mut is_sure = false;
+        for tick in 0..240 * 25 {
+            network.tick();
+            let replica = &network.nodes[vessel].replica;
+            is_sure = replica.progress().has_caught_up
+                && replica.unheard().union(&replica.incomplete()).is_empty();
+            assert!(
+                !is_sure || network.read(vessel, "p001/gas") == register(90),
+                "{keys} at {tick}"
+            );
+        }
+        assert!(is_sure);
+    }
+}
