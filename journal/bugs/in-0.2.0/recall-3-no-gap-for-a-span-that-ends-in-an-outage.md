@@ -8,6 +8,8 @@
 
 **Cause.** `history/scan.rs` gives the gap only with the update that follows it, and that is outside the span.
 
-**Open.**
+**Fix.** A query with an end also reads the next update of each session's oldest key, and lists the part of that one's outage that lies in its span.
 
 **Test.** `recall_cases.span_that_ends_in_an_outage_has_no_gap`.
+
+**Cost.** One more reading of a segment for each session, and sixteen at most. An outage that has yet to end is still not listed, nor one whose end only an absent author has.
