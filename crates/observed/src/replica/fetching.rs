@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Now};
-use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Sources, Verdict};
+use tidewatch_mesh::{Class, RELAY_BITS_S};
 
 use super::Replica;
 use super::assembly::Assembly;
@@ -36,6 +36,8 @@ const DELTAS_TRIPS: u32 = 2;
 const LONG_PATCH_TRIPS: u32 = 16;
 /// A patch of readings takes about one part in so many of the pages that it changes.
 const PATCH_ONE_IN: usize = 3;
+/// An author that is fetched so soon after it last moved on here is outrunning its pushes.
+const AGAIN_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Want {
@@ -45,6 +47,15 @@ enum Want {
     LongPatch(MemberId, usize),
     Manifest(MemberId),
     Pages(Span),
+}
+
+impl Want {
+    fn author(&self) -> MemberId {
+        match self {
+            Want::Deltas(author) | Want::LongPatch(author, _) | Want::Manifest(author) => *author,
+            Want::Pages(span) => span.author,
+        }
+    }
 }
 
 impl fetch::Want for Want {
@@ -263,6 +274,27 @@ impl Replica {
             footings: holding.footings(),
             deltas_bytes_max,
         })
+    }
+
+    /// On a narrow link, fetching can take the place of pushes for good. It is then as much of a strain.
+    pub(super) fn weigh_answer(
+        &mut self,
+        now: Duration,
+        (peer, routes): (MemberId, &Routes),
+        (author, bytes): (MemberId, usize),
+    ) {
+        let moved_at = self.feeds.admitted_at(author);
+        if routes.link.down.capacity_bits_s < RELAY_BITS_S
+            && !moved_at.is_zero()
+            && now < moved_at + AGAIN_WITHIN
+            && self
+                .fetching
+                .fetcher
+                .unanswered()
+                .any(|it| (it.peer, it.want.author()) == (peer, author))
+        {
+            self.tiers.strain.pushed(bytes.min(REPLY_BYTES_MAX), true);
+        }
     }
 
     pub(super) fn take_fetched_deltas(

@@ -22,7 +22,7 @@ const RETRY: Duration = Duration::from_secs(1800);
 #[derive(Debug, Default)]
 pub struct Strain {
     window_began: Duration,
-    /// What feeds have pushed in this window, and how much of that skipped updates.
+    /// What was pushed in this window, or fetched in place of pushes, and how much of that skipped updates.
     pushed_bytes: usize,
     patch_bytes: usize,
     /// Windows in a row that spoke for a step.
