@@ -15,9 +15,10 @@ pub(crate) use self::context::TOMBSTONE_AGE_MIN;
 pub(crate) use self::others::Unpacked;
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
+use crate::state::cell::{Cell, LARGE_CELL_BYTES};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{self, Definition, Dictionary, KEY_BYTES_MAX, SHARED, Slot};
-use crate::state::entry::Kind;
+use crate::state::entry::{Body, Entry, Kind};
 use crate::state::facts::{Buckets, Fact, Facts};
 use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use crate::state::remark::Remark;
@@ -27,6 +28,8 @@ use crate::state::value::Value;
 
 /// A batch is folded in one go. This keeps that to milliseconds.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
+
+const TOMBSTONES_READ_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Update {
@@ -188,6 +191,33 @@ pub(crate) struct Author<'a> {
     pub may_drop_tombstones: bool,
 }
 
+impl<'a> Author<'a> {
+    /// Of a large cell, the tombstones are read only now and then. A write that goes without them drops none,
+    /// and at worst names a write that one of them names already.
+    fn part_of_set(
+        &self,
+        key: &str,
+        now: Timestamp,
+        read_at: &mut Option<Timestamp>,
+    ) -> Vec<Entry<'a>> {
+        let packed = self.tip.packed_cell(key);
+        if read_at.is_none_or(|it| now.since(it).max(it.since(now)) >= TOMBSTONES_READ_EVERY) {
+            // Format 8 left tombstones for our own writes too, and those bear on what we may drop.
+            let is_of_ours =
+                |it: &Entry| matches!(it.body, Body::Tombstone(tag, _) if tag.author == self.me);
+            let entries = self.tip.entries_of(key);
+            *read_at =
+                (packed.len() > LARGE_CELL_BYTES && !entries.iter().any(is_of_ours)).then_some(now);
+            return entries;
+        }
+        let is_tombstone = |it: &Entry| matches!(it.body, Body::Tombstone(..));
+        let cell = Cell::unpack_until(packed, &self.tip.vector, is_tombstone);
+        let mut entries = cell.map(|it| it.entries).unwrap_or_default();
+        entries.truncate(entries.partition_point(|it| !is_tombstone(it)));
+        entries
+    }
+}
+
 /// The steps of a batch, with a definition before each key's first use.
 pub(crate) struct Composer<'a> {
     keys: Arc<Dictionary>,
@@ -249,9 +279,13 @@ impl<'a> Composer<'a> {
         self.only_frees = updates.iter().all(|it| it.action.takes_away());
         for (key, positions) in by_key {
             let snapshots = sharers(key);
-            let others = unpacked.take(key, &snapshots);
-            let mut context = Context::new(author, key, self.time, &snapshots, &others);
+            let mut others = unpacked.take(key, &snapshots);
             let actions = || positions.iter().map(|&at| &updates[at].action);
+            let own = match actions().all(|it| it.kind() == Some(Kind::Set)) {
+                true => author.part_of_set(key, self.time, &mut others.own_read_at),
+                false => author.tip.entries_of(key),
+            };
+            let mut context = Context::new(author, key, self.time, &snapshots, (own, &others));
             context.kind = actions().take_while(|&it| *it != Action::Delete).find_map(Action::kind);
             if !is_tied
                 && context.kind == Some(Kind::Set)
@@ -293,7 +327,8 @@ impl<'a> Composer<'a> {
     /// Drops what nobody needs any more of one key.
     pub fn sweep(&mut self, author: &Author, key: &'a str, sharers: &[&Snapshot]) {
         let others = Unpacked::default().take(key, sharers);
-        let mut context = Context::new(author, key, self.time, sharers, &others);
+        let own = author.tip.entries_of(key);
+        let mut context = Context::new(author, key, self.time, sharers, (own, &others));
         context.garbage(false).into_iter().for_each(|op| self.push(key, op));
         self.account_for(key, &context);
     }

@@ -11,3 +11,5 @@ Found by an independent tester of floods.
 **Test.** `flood_cases.shared_alarms_slow_every_write`, and `what_is_kept_is_what_unpacking_would_give_and_only_changed_cells_are_unpacked` and `a_node_that_is_behind_refuses_at_once_and_takes_writes_again_when_it_is_not`.
 
 **Cost.** Up to 32 MiB beside the key that was written last, until a minute after the last write.
+
+**What is left.** The case holds at four times the first cost, of the five that it allows, so it is played after the crowd of others.

@@ -7,6 +7,8 @@
 //!
 //! Any other form is one of format 8. Authors that are gone can't sign again, so those are read as they are.
 
+pub(super) mod streaming;
+
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,6 +30,9 @@ use crate::format8;
 
 /// A changed cell is copied and hashed whole on every node, so this bounds what one update costs.
 pub const CELL_BYTES_MAX: usize = 1 << 20;
+
+/// A write does not unpack the tombstones of a larger one all at once, if it can help it.
+pub const LARGE_CELL_BYTES: usize = 16 << 10;
 
 /// With more changes than these, it is quicker to sort a cell again.
 const SPLICES_MAX: usize = 16;
@@ -66,7 +71,7 @@ impl<'a> Cell<'a> {
     }
 
     /// May stop at the first entry that `is_past` what is wanted, and then says nothing of the rest.
-    pub(super) fn unpack_until(
+    pub(crate) fn unpack_until(
         bytes: &'a [u8],
         vector: &VersionVector,
         is_past: impl Fn(&Entry) -> bool,
@@ -104,17 +109,27 @@ impl<'a> Cell<'a> {
     }
 
     pub(super) fn is_well_formed(&self) -> bool {
-        let mut names = self.entries.iter().map(Entry::name);
-        let (Some(mut last), mut rivals) = (names.next(), 1) else { return true };
-        for name in names {
-            match last.0.cmp(&name.0) {
-                Ordering::Less => rivals = 1,
-                Ordering::Equal if last.1 < name.1 && rivals < RIVALS_MAX => rivals += 1,
-                _ => return false,
-            }
-            last = name;
+        let mut order = Order::default();
+        self.entries.iter().all(|it| order.admits(it))
+    }
+}
+
+/// Checks that entries come in the order of their names, and not too many on one subject.
+#[derive(Default)]
+struct Order<'a> {
+    last: Option<(Subject<'a>, Place)>,
+    rivals: usize,
+}
+
+impl<'a> Order<'a> {
+    fn admits(&mut self, entry: &Entry<'a>) -> bool {
+        let (subject, place) = entry.name();
+        match self.last.replace((subject, place)).map(|it| (it.0.cmp(&subject), it.1)) {
+            None | Some((Ordering::Less, _)) => self.rivals = 1,
+            Some((Ordering::Equal, last)) if last < place => self.rivals += 1,
+            _ => return false,
         }
-        true
+        self.rivals <= RIVALS_MAX
     }
 }
 

@@ -11,7 +11,7 @@ use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
 
 use super::Flaw;
 use super::batch::{Batch, Op, Step};
-use super::cell::{self, CELL_BYTES_MAX, Cell, Draft, Misfit, Occasion};
+use super::cell::{self, CELL_BYTES_MAX, Cell, Draft, LARGE_CELL_BYTES, Misfit, Occasion};
 use super::dictionary::{Dictionary, Owner, Slot};
 use super::effort::Effort;
 use super::entry::{self, Entry};
@@ -276,6 +276,7 @@ impl Contribution {
             effort.spend(rest.0.len())?;
             let mut next_slot = at * CELLS_PER_PAGE;
             page.clear();
+            page.reserve(rest.0.len() + rest.0.len() / 8);
             while let Some(writes) = writes.next_if(|it| it[0].slot as usize / CELLS_PER_PAGE == at)
             {
                 let slot = writes[0].slot as usize;
@@ -284,6 +285,7 @@ impl Contribution {
                 let old = next_cell(&mut rest).unwrap_or_default();
                 effort.spend(old.len() * (8 + self.vector.places().len() / 16))?;
                 packed.clear();
+                packed.reserve(old.len() + old.len() / 8);
                 rewrite(self, old, writes, effort, &mut packed)?;
                 page.chunk(&packed);
             }
@@ -313,13 +315,37 @@ impl Contribution {
             cell::pack_plain(value, (place, time), &self.vector, to);
             return Ok(());
         }
-        let entries = Cell::unpack(old, &self.vector).map(|it| it.entries);
-        let (mut draft, mut grown) = (Draft::new(entries.unwrap_or_default()), 0);
+        let (ops, mut tried) = (writes.iter().map(|it| &it.op), *effort);
+        let apply = |entries| self.applied((old.len(), entries), writes, &mut tried).ok();
+        if old.len() > LARGE_CELL_BYTES
+            && cell::streaming::rewrite((old, &self.vector), ops, apply, (place, time), to)
+                .is_some()
+        {
+            *effort = tried;
+        } else {
+            let entries = Cell::unpack(old, &self.vector).map(|it| it.entries).unwrap_or_default();
+            let entries = self.applied((old.len(), entries), writes, effort)?;
+            to.clear();
+            Cell { place, time, entries }.pack(&self.vector, to);
+        }
+        if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key())) } else { Ok(()) }
+    }
+
+    /// What the `writes` to one slot make of the `entries` of a cell of so many `bytes`.
+    fn applied<'a>(
+        &self,
+        (bytes, entries): (usize, Vec<Entry<'a>>),
+        writes: &'a [Write],
+        effort: &mut Effort,
+    ) -> Result<Vec<Entry<'a>>, Flaw> {
+        let slot = writes[0].slot;
+        let (is_shared, key) = (self.keys.is_shared(slot), || self.keys.key(slot).into());
+        let (mut draft, mut grown) = (Draft::new(entries), 0);
         for Write { op, occasion, .. } in writes {
             // Only these read the whole cell again, as the ops before them have left it.
             grown += op.entries();
             if matches!(op, Op::Prune(_) | Op::Delete(_)) {
-                effort.spend(2 * old.len() + 32 * grown)?;
+                effort.spend(2 * bytes + 32 * grown)?;
             }
             let mut occasion = *occasion;
             occasion.dot.nonce *= u32::from(is_shared);
@@ -329,8 +355,7 @@ impl Contribution {
                 Misfit::NotGiven => Flaw::Malformed,
             })?;
         }
-        Cell { place, time, entries: draft.entries() }.pack(&self.vector, to);
-        if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key())) } else { Ok(()) }
+        Ok(draft.entries())
     }
 
     pub(crate) fn within_bounds(self) -> Result<Contribution, Flaw> {

@@ -72,15 +72,15 @@ pub struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
-    /// `snapshots` are other members', in their order, and `others` is what they hold of the key.
+    /// `snapshots` are other members', in their order. `own` and `others` are what we and they hold of the key.
     pub fn new(
         author: &'a Author<'a>,
         key: &'a str,
         now: Timestamp,
         snapshots: &'a [&'a Snapshot],
-        others: &'a Others,
+        (own, others): (Vec<Entry<'a>>, &'a Others),
     ) -> Self {
-        let mut members = vec![(author.me, Cow::from(author.tip.entries_of(key)))];
+        let mut members = vec![(author.me, Cow::from(own))];
         members.extend(others.members().map(|(member, entries)| (member, entries.into())));
         let graves = Graves::with_counted(&members, 1, Some(&others.tombstones));
         let graves = graves.with_wholes(&members, |member| {

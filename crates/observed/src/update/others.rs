@@ -38,6 +38,8 @@ pub struct Others {
     /// Of the snapshots that those were last held against.
     contents: Vec<(MemberId, Hash)>,
     pub tombstones: Tombstones,
+    /// When a write last went through all of our own cell, if that is large.
+    pub own_read_at: Option<Timestamp>,
     bytes: usize,
 }
 
@@ -62,7 +64,7 @@ impl Unpacked {
     }
 
     pub fn keep(&mut self, key: &str, now: Timestamp, others: Others) {
-        if others.bytes < BYTES_FEW {
+        if others.bytes < BYTES_FEW && others.own_read_at.is_none() {
             return;
         }
         while self.bytes > BYTES_MAX
