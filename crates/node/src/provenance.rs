@@ -85,7 +85,7 @@ impl Provenance {
             (false, false) if saved.verdict != Verdict::Successor => Verdict::Same,
             (false, _) => Verdict::Successor,
         };
-        let is_another = found.is_suspect || is_unused_copy || is_a_new_machines;
+        let is_another = found.is_suspect || is_unused_copy || is_a_new_machines || was_outvoted;
         Provenance { id: if is_another { DiskId(drawn) } else { saved.id }, verdict }
     }
 

@@ -9,3 +9,5 @@
 **Fix.** A log of a former key, in a folder with no note, knows no earlier word or request. A new machine's first disk draws a name.
 
 **Tests.** `drawn_lives_of_a_folder_hold`, `the_old_machines_volume_does_not_pass_for_the_new_ones`.
+
+Life 1152, alone of 302 fresh ones, then signed twice. The old machine's volume voted again under the first name, and the new machine's unused one came back with that name too. So a disk that has been outvoted also draws a new one.

@@ -8,13 +8,12 @@ mod host;
 mod life;
 mod shelf;
 
-use std::ops::Range;
 use std::thread;
 
-fn seeds() -> Range<u64> {
-    let Ok(given) = std::env::var("LIVES") else { return 8..12 };
+fn seeds() -> Vec<u64> {
+    let Ok(given) = std::env::var("LIVES") else { return vec![8, 9, 10, 11, 1152] };
     let (first, end) = given.split_once("..").expect("LIVES is a range");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse::<u64>().unwrap()..end.parse().unwrap()).collect()
 }
 
 #[test]
@@ -23,5 +22,9 @@ fn drawn_lives_of_a_folder_hold() {
         let life = thread::Builder::new().name(format!("life {seed}"));
         life.spawn(move || life::Life::play(seed)).unwrap().join().is_ok()
     };
-    assert_eq!(Vec::from_iter(seeds().filter(|&it| !holds(it))), [0; 0], "these lives failed");
+    assert_eq!(
+        Vec::from_iter(seeds().into_iter().filter(|&it| !holds(it))),
+        [0; 0],
+        "these lives failed"
+    );
 }
