@@ -29,3 +29,7 @@ MQTT orders messages only within a topic. A probe dates another topic's only if 
 A set is taken for whole in a bridge's very first session, though an alarm may have been raised before that.
 
 The bridge publishes no Sparkplug `STATE` and waits for no message that is out of order, though the specification asks both of a host. Neither gives a wrong value: the second costs a rebirth.
+
+## The oracle
+
+In `tests/cases/numbered.py` sources count through a fault and then fall silent, so what is wrong stays wrong. On real processes it found each of the ten bugs that were planted in the bridge, in one run each. Two more are listed, in history and trends, and were not played. With none, two runs of 32 episodes held, of about four minutes each. It has one plant and no node with interests, so it missed what a tester then found with two plants in one set.
