@@ -58,6 +58,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A median stands only if known clocks bear it out](design/a-median-that-known-clocks-bear-out.md)
 - [Signs date the list of sessions](design/signs-date-the-list-of-sessions.md)
 - [How the example client signs](design/an-example-that-signs.md)
+- [A change names what it replaces](design/a-change-names-what-it-replaces.md)
+- [One key, one grant](design/one-key-one-grant.md)
+- [A crew's record, by its grants](design/a-crews-record-by-its-grants.md)
 
 ## The mesh
 
@@ -72,6 +75,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Paths at size: the seeds, the eight scenarios, and a gentler outage that was taken out](design/paths-at-size.md)
 - [Runs and misses before 0.2.0](design/runs-and-misses-before-0.2.0.md)
 - [What if these members go dark](design/what-if-members-go-dark.md)
+- [Keys and dials on any graph](design/keys-and-dials-on-any-graph.md)
 
 ## Coming back
 
@@ -89,6 +93,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [A ceiling on the downlink](design/a-ceiling-on-the-downlink.md). *Superseded* by [measuring the link](design/measuring-the-link.md).
 - [A node on a lost disk takes no proposal](design/a-lost-disk-waits.md)
 - [A host for a thin link, and for a node that comes back](design/a-host-for-a-thin-link.md)
+- [The lives of a folder](design/the-lives-of-a-folder.md)
 
 ## Observed state
 
@@ -113,6 +118,10 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
 - [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)
 - [What telemetry costs a processor](design/what-telemetry-costs-a-processor.md)
+- [A write costs what it touches](design/a-write-costs-what-it-touches.md)
+- [An unbroken, dated chain](design/an-unbroken-dated-chain.md)
+- [A value's standing, and a history's coverage](design/standing-and-coverage.md)
+- [What goes for room comes back](design/what-goes-for-room-comes-back.md)
 
 ## Liars
 
