@@ -378,15 +378,15 @@ fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
     }
     ensure!(metrics.get("member") == 1., "it was removed or expelled. The stewards can readmit it");
     ensure!(
-        metrics.get("disk_halts_fleet") != 1.,
-        "its disk is old, empty or a copy, so it may not vote, and the others are no quorum without it. \
-         Waiting will not help. Put back the very data/ that it last ran on, or see `tidewatch refound`"
-    );
-    ensure!(
         peers > 0.,
         "no peer answers. Check the link, that UDP passes at {}, and that other nodes list this \
          one as active",
         config.peer
+    );
+    ensure!(
+        metrics.get("disk_halts_fleet") != 1.,
+        "its disk is old, empty or a copy, so it may not vote, and the others are no quorum without it. \
+         Waiting will not help. Put back the very data/ that it last ran on, or see `tidewatch refound`"
     );
     ensure!(
         metrics.get("following") == 0.,
