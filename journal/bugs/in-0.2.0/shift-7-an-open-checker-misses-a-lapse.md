@@ -1,0 +1,13 @@
+# shift-7: a checker that is left open misses the end of a proving
+
+**Found by** an independent tester of what people and operators use.
+
+**Promise.** `docs/promises.md`: no permit outlasts its proving.
+
+**How it showed.** A permit on a proving of three minutes was checked on a phone, whose clock was then put past the lapse. The page still said "The fleet granted this 3 min ago", where a fresh check says that it does NOT hold. That lasts until five minutes after the grant.
+
+**Cause**, from reading the code. The timer in `check.js` calls `judge`, which looks only at the age. The lapse is checked once, in `verifyPermit`.
+
+**Fix.** None yet.
+
+**Test.** `shift_cases.checker_is_left_open_past_a_provings_end`.

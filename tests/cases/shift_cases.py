@@ -1,0 +1,194 @@
+"""What people and operators use: a node's settings, backups, keys, the commands that look, and the console.
+
+python3 shift_cases.py BIN_DIR [CASE...]
+
+Each case needs a network namespace of its own.
+"""
+
+import contextlib
+import json
+import re
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import console_cases
+import edges
+from edges import until, within
+from leads_cases import never_safe
+from people import keys
+from week_cases import ROOT, aboard, cut, found, last
+
+CASES = {}
+FARMS = '\n[interests]\nfarms = ["north"]\n\n[farms]\nnorth = ["p001..p004"]\n'
+
+
+def pair(story):
+    for name, trigger in (story.__name__, True), (story.__name__ + "_control", False):
+        CASES[name] = lambda site, trigger=trigger: story(site, trigger)
+        CASES[name].__doc__ = story.__doc__
+
+
+@contextlib.contextmanager
+def fourth_node_cut_off(site):
+    ends = ("-d", f"{site.block}.4"), ("-s", f"{site.block}.4")
+    [cut(*it) for it in ends]
+    yield
+    [cut(*it, how="-D") for it in ends]
+
+
+@contextlib.contextmanager
+def console():
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, contextlib.ExitStack() as ending:
+        fleet = console_cases.Site(edges.BIN, Path(folder), ending)
+        yield fleet, fleet.open()
+
+
+def plant_is_missed(site, configure, may_refuse):
+    """No bridge ever reaches p001. So T044 must be unknown until it has had a word, or the operator must be told."""
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    config = site.dir / "fleet/p001/config.toml"
+    config.write_text(configure(config.read_text()))
+    site.start("p001")
+    until("p001 to start or refuse", lambda: site.running["p001"].poll() or site.get("/v1/status")["state"] == "live")
+    if site.running["p001"].poll():
+        return may_refuse, f"it does not start: {last(site.log('p001'))}"
+    printed = site.command("doctor", "--dir", "fleet/p001")[1]
+    if may_refuse and re.search(r"^(FAIL|note) .*plants", printed, re.MULTILINE):
+        return True, "doctor names the setting"
+    site.crew_sent("T044", "C3")
+    holds, detail = never_safe(site, "T044", "doctor says nothing of `plants`", 60 if may_refuse else 10)
+    if holds:
+        site.must("isolated", "T044", node="p001")
+        until("a permit", lambda: site.isolation("T044")[2])
+    return holds, detail
+
+
+@pair
+def package_has_the_version_of_the_last_release(site, trigger):
+    """shift-1. apt installs nothing over the same version. The control compares it with 0.1.0."""
+    version, changes = site.must("--version").split()[1], (ROOT / "CHANGELOG.md").read_text()
+    earlier = re.findall(r"^## (\S+)", changes, re.MULTILINE)[1:] if trigger else ["0.1.0"]
+    return version not in earlier, f"it calls itself {version}, and the earlier releases are {earlier}"
+
+
+@pair
+def plants_are_added_at_the_end_of_the_configuration(site, trigger):
+    """shift-2. The file ends in `[farms]`, as in docs/interests.md. The control puts the line at the top."""
+    line = 'plants = ["T044"]\n'
+    return plant_is_missed(site, lambda text: text + FARMS + line if trigger else line + text + FARMS, trigger)
+
+
+@pair
+def plants_name_no_turbine(site, trigger):
+    """shift-2. They are given as a range, as a farm's members are. The control lists each."""
+    plants = ["T042..T044"] if trigger else ["T042", "T043", "T044"]
+    return plant_is_missed(site, lambda text: f"plants = {json.dumps(plants)}\n{text}", trigger)
+
+
+@pair
+def revoked_key_says_not_isolated(site, trigger):
+    """shift-3. Ada is aboard, and her key has just been revoked. The control adds `--person`."""
+    found(site)
+    aboard(site, "T043", "ada")
+    until("it to be safe", lambda: site.is_safe("T043", "p002"))
+    site.must("register", "revoke", "ada", *keys("cat"), node="p002")
+    flags = [] if trigger else ["--person", "ada"]
+    code, printed = site.command("isolated", "T043", "--no-longer", *keys("ada"), *flags, node="p002")
+    holds, detail = never_safe(site, "T043", f"her NOT isolated gave {code}: {printed!r}", 3)
+    return holds and code == 0, detail
+
+
+@pair
+def crew_that_was_relieved_is_searched_for(_, trigger):
+    """shift-4. C4 is relieved, and Bo of C4 still has a lock on. In the control C4 stays."""
+    with console() as (fleet, phone):
+        fleet.make_safe()
+        fleet.run("lock-on T1 @bo", "relieve C3 C4 @sam")
+        if trigger:
+            fleet.run("relieve C4 C3 @sam")
+        phone.shows("#lockouts", "Locks on: bo")
+        phone.shows("#order", "Crew C3 relieves" if trigger else "Crew C4 relieves")
+        phone.shows("#lockouts", f"Crew {'C3' if trigger else 'C4'} dispatched")
+        phone.fill("#turbine", "C4")
+        said = until("a verdict", lambda: "C4" in (it := phone.text("#verdict")) and it)
+        return "T1" in said, f"Bo of C4 has a lock on T1, and the console says: {said}"
+
+
+@pair
+def backup_has_no_key_and_no_data(site, trigger):
+    """shift-5. Both are links to a volume that is not mounted. In the control it is."""
+    site.found(4)
+    site.end("p004", signal.SIGTERM)
+    (volume := site.dir / "volume").mkdir()
+    for name in "node.key", "data":
+        (link := site.dir / "fleet/p004" / name).symlink_to(link.rename(volume / name))
+    if trigger:
+        volume.rename(site.dir / "away")
+    code, printed = site.command("backup", "--dir", "fleet/p004", "backup")
+    if code:
+        return trigger, f"it was refused: {printed!r}"
+    lacks = [it for it in ("node.key", "data/decisions.log") if not (site.dir / "backup" / it).exists()]
+    return not lacks, f"the command says {printed.splitlines()[0]!r}, and the backup lacks {lacks}"
+
+
+@pair
+def pending_revocation_ends_the_next_key(site, trigger):
+    """shift-6. Ada's lost key is revoked at a cut-off node, and again at a live one, and she enrols another. The
+    control makes no first try."""
+    site.found(4, register=True)
+    site.must("new", "person", "new.key")
+    site.crew_sent("T043", "C3")
+    with fourth_node_cut_off(site):
+        if trigger:
+            site.command("register", "revoke", "ada", *keys("cat"), "--wait", 0, node="p004")
+        site.must("register", "revoke", "ada", *keys("cat"), node="p001")
+        site.must("register", "offer", "ada", "new.key.pub", node="p001")
+        site.must("register", "enrol", "ada", "new.key.pub", "--key", "new.key", *keys("cat", "cy"), node="p002")
+        site.must("lock-on", "T043", "--key", "new.key", node="p002")
+    until("the first try's verdict", lambda: site.get("/v1/status", "p004")["pending"] == 0, 180)
+    until("p002 to have it", lambda: site.call("GET", "/v1/lockouts", node="p002")[0] == 200)
+    code, printed = site.command("lock-off", "T043", "--key", "new.key", node="p002")
+    return code == 0, f"her lock-off with the new key gave {code}: {last(printed)}"
+
+
+@pair
+def checker_is_left_open_past_a_provings_end(_, trigger):
+    """shift-7. The proving lasts three minutes, and the phone sleeps for three. The control checks it again."""
+    with console() as (fleet, phone):
+        until("the roster", lambda: phone.evaluate("return localStorage.rosters"))
+        fleet.run("lockout T1 @sam", "dispatch T1 C3 @sam", "prove-dead T1 --for 3 @sam @cat")
+        code = until("a permit", lambda: fleet.get("lockouts/T1/permit")["code"])
+        phone.visit("/console/check.html")
+        phone.fill("#code", code)
+        phone.tap("#check")
+        phone.shows("#outcome", "The fleet granted this")
+        phone.skip(3.1)
+        if not trigger:
+            phone.tap("#check")
+        is_void = within(20, lambda: "does NOT hold" in phone.text("#outcome"))
+        return bool(is_void), f"after the lapse the page shows {phone.text('#outcome')[:60]!r}"
+
+
+@pair
+def watch_at_a_node_that_is_cut_off(site, trigger):
+    """shift-8. A turbine is locked out elsewhere. The control has no cut."""
+    site.found(4)
+    node = {"TIDEWATCH_URL": f"http://{site.nodes['p004']['api']}", "TIDEWATCH_TOKEN": site.nodes["p004"]["token"]}
+    site.spawn("watch", [edges.BIN / "tidewatch", "watch", "--after", 0], node)
+    site.must("lockout", "T1", node="p001")
+    until("the first entry", lambda: "lockout T1" in site.log("watch"))
+    time.sleep(1)
+    before = site.log("watch")
+    with fourth_node_cut_off(site) if trigger else contextlib.nullcontext():
+        site.must("lockout", "T2", node="p001")
+        news = within(45, lambda: site.log("watch").removeprefix(before))
+    return bool(news), f"45 s after a lockout was final, it has printed {news or 'nothing'}"
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
