@@ -8,6 +8,7 @@ Each case needs a network namespace of its own.
 import contextlib
 import json
 import re
+import shutil
 import signal
 import sys
 import tempfile
@@ -17,9 +18,10 @@ from pathlib import Path
 import console_cases
 import edges
 from edges import until, within
+from kept_cases import half_signed_override
 from leads_cases import never_safe
 from people import keys
-from week_cases import ROOT, aboard, cut, found, last
+from week_cases import ROOT, cut, found, last, locks
 
 CASES = {}
 FARMS = '\n[interests]\nfarms = ["north"]\n\n[farms]\nnorth = ["p001..p004"]\n'
@@ -46,6 +48,15 @@ def console():
         yield fleet, fleet.open()
 
 
+def send_crew(site, turbine, *people):
+    """By the lockout's id, which holds at a node that is for a moment not current."""
+    lockout = re.search(r"^id (\w+)", site.must("lockout", turbine, *keys("sam"), node="p001"), re.MULTILINE)[1]
+    site.must("dispatch", lockout, "C3", *keys("sam"), node="p001")
+    for person in people:
+        site.must("lock-on", lockout, *keys(person), node="p001")
+    return lockout
+
+
 def plant_is_missed(site, configure, may_refuse):
     """No bridge ever reaches p001. So T044 must be unknown until it has had a word, or the operator must be told."""
     site.found(4, register=True)
@@ -59,10 +70,10 @@ def plant_is_missed(site, configure, may_refuse):
     printed = site.command("doctor", "--dir", "fleet/p001")[1]
     if may_refuse and re.search(r"^(FAIL|note) .*plants", printed, re.MULTILINE):
         return True, "doctor names the setting"
-    site.crew_sent("T044", "C3")
+    lockout = send_crew(site, "T044")
     holds, detail = never_safe(site, "T044", "doctor says nothing of `plants`", 60 if may_refuse else 10)
     if holds:
-        site.must("isolated", "T044", node="p001")
+        site.must("isolated", lockout, node="p001")
         until("a permit", lambda: site.isolation("T044")[2])
     return holds, detail
 
@@ -93,7 +104,7 @@ def plants_name_no_turbine(site, trigger):
 def revoked_key_says_not_isolated(site, trigger):
     """shift-3. Ada is aboard, and her key has just been revoked. The control adds `--person`."""
     found(site)
-    aboard(site, "T043", "ada")
+    send_crew(site, "T043", "ada")
     until("it to be safe", lambda: site.is_safe("T043", "p002"))
     site.must("register", "revoke", "ada", *keys("cat"), node="p002")
     flags = [] if trigger else ["--person", "ada"]
@@ -141,7 +152,7 @@ def pending_revocation_ends_the_next_key(site, trigger):
     control makes no first try."""
     site.found(4, register=True)
     site.must("new", "person", "new.key")
-    site.crew_sent("T043", "C3")
+    send_crew(site, "T043")
     with fourth_node_cut_off(site):
         if trigger:
             site.command("register", "revoke", "ada", *keys("cat"), "--wait", 0, node="p004")
@@ -187,6 +198,89 @@ def watch_at_a_node_that_is_cut_off(site, trigger):
         site.must("lockout", "T2", node="p001")
         news = within(45, lambda: site.log("watch").removeprefix(before))
     return bool(news), f"45 s after a lockout was final, it has printed {news or 'nothing'}"
+
+
+def says_not_isolated_in_a_cut(turbine, loses_disk):
+    """p001 does not know of T5, which was added after the founding. Ada signs at its console if she is asked to."""
+    with console() as (fleet, phone):
+        address = fleet.nodes["p001"]["peer"].split(":")[0]
+        (rows := fleet.folder / "rows").mkdir()
+        (rows / "turbines.csv").write_text("name,latitude,longitude,platform\nT5,54,6,p002\n")
+        if not loses_disk:
+            cut("-d", address), cut("-s", address)
+        fleet.run("register change --register rows @cat @cy", at="p002")
+        fleet.run(f"lockout {turbine} @sam", f"dispatch {turbine} C3 @sam", f"isolated {turbine}", at="p002")
+        if loses_disk:
+            cut("-d", address), cut("-s", address)
+            fleet.kill("p001")
+            shutil.rmtree(fleet.folder / "p001/data")
+            fleet.start("p001")
+        until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
+        phone.reload()
+        phone.fill("#turbine", turbine)
+        phone.tap("#not-isolated")
+        phone.tap("#confirm")
+        until("an answer", lambda: (it := phone.text("#outcome")) and "Sending" not in it)
+        if was_asked := "To sign" in phone.text("#outcome"):
+            phone.sign("ada")
+            phone.shows("#outcome", "Pending")
+        said = phone.text("#outcome")
+        cut("-d", address, how="-D"), cut("-s", address, how="-D")
+        fleet.wait_live("p001")
+        until("its verdict", lambda: fleet.get("status")["pending"] == 0)
+        state = until("a read", lambda: fleet.get(f"lockouts/{turbine}", "p002")["isolation_state"]["state"])
+        return state == "not_isolated", (
+            f"asked to sign: {was_asked}. She was told {said[:70]!r}. After the cut {turbine} is {state}, safe to "
+            f"board are {fleet.get('lockouts?stale=true', 'p002')['safe_to_board']}, alarms: {fleet.alarms('p002')}"
+        )
+
+
+@pair
+def console_on_a_lost_disk_retracts_a_later_turbine(_, trigger):
+    """shift-9. The control's turbine was in the first register."""
+    return says_not_isolated_in_a_cut("T5" if trigger else "T4", loses_disk=True)
+
+
+@pair
+def console_retracts_a_turbine_that_was_added_in_its_cut(_, trigger):
+    """shift-9. The control's turbine was in the first register."""
+    return says_not_isolated_in_a_cut("T5" if trigger else "T4", loses_disk=False)
+
+
+@pair
+def draft_is_ended_after_its_twin_was_granted(_, trigger):
+    """shift-10. Cat has signed one override twice, and ends a try. Cy has signed the other, or in the control not."""
+    with console() as (fleet, phone):
+        fleet.make_safe()
+        fleet.run("lock-on T1 @bo")
+        override = "override T1 --remove bo --release --reason ashore @cat --wait 0"
+        fleet.command(override)
+        phone.press("Read and sign")
+        phone.shows("#end-draft", "End")
+        other = re.search(r"tidewatch sign (\w+)", fleet.command(override)[1])[1]
+        if trigger:
+            fleet.run(f"sign {other} --yes @cy")
+        phone.tap("#end-draft")
+        waiting = "To sign", "Pending", "Unknown"
+        said = until("its end", lambda: not (it := phone.text("#outcome")).startswith(waiting) and it)
+        is_locked = "T1" in until("a read", lambda: [fleet.locked()])[0]
+        is_told_it_held = bool(re.fullmatch(r"Ended .*|Final Agreed by the fleet [^.]*\.", said))
+        return is_locked == is_told_it_held, f"End this draft gave {said!r}. T1 is locked out: {is_locked}"
+
+
+@pair
+def withdrawal_of_a_draft_is_tried_again(site, trigger):
+    """shift-11. Cat's first try names a key file that is not there. The control makes no such slip."""
+    found(site)
+    send_crew(site, "T043", "bo")
+    other, draft = half_signed_override(site, "p002"), half_signed_override(site, "p001")
+    if trigger:
+        site.command("withdraw", draft, "--key", "cat.key", node="p001")
+    code, printed = site.command("withdraw", draft, *keys("cat"), node="p001")
+    until("p002 to have it", lambda: site.call("GET", "/v1/lockouts", node="p002")[0] == 200)
+    site.command("sign", other, "--yes", *keys("cy"), node="p002")
+    on = until("a read", lambda: [locks(site, "T043")])[0]
+    return on == ["bo"], f"the withdrawal gave {code}: {last(printed)} The locks are {on}"
 
 
 if __name__ == "__main__":

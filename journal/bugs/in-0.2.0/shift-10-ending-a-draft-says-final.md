@@ -1,0 +1,13 @@
+# shift-10: *End this draft* says "Final" when it came too late
+
+**Found by** an independent tester of what people and operators use.
+
+**Promise.** `docs/locks.md`: a withdrawal is `too_late` if another try came first.
+
+**How it showed.** Cat had signed one override twice, and Cy signed the second. *End this draft* on the first then showed "Final. Agreed by the fleet", the very words of a withdrawal that holds, beside "Last known: lock on". Bo's lock was off, and T1 was released.
+
+**Cause**, from reading the code. `endDraft` in `propose.js` follows the twin's decision, and does not say that the ending has failed.
+
+**Fix.** None yet.
+
+**Test.** `shift_cases.draft_is_ended_after_its_twin_was_granted`.
