@@ -89,8 +89,17 @@ impl Rules {
                     proposal.decision(),
                     Decision::Enrol { .. } | Decision::EndHold { .. }
                 );
-                let step = step(&Entry { proposal, ..entry.clone() }, false, self.time);
-                is_unmodelled || step.is_some_and(|it| self.lockouts.is_done(&it))
+                let asked = proposal.request().intended(proposal.made());
+                let live = |id| self.lockouts.iter().find(|it| *it.0 == id).map(|it| it.1);
+                match step(&Entry { proposal, ..entry.clone() }, false, self.time) {
+                    Some(Step::ProveDead { lockout, .. }) => live(lockout)
+                        .and_then(|it| it.proved_dead.as_ref())
+                        .is_some_and(|&(_, until)| until > asked.0),
+                    Some(Step::Isolation { lockout, .. }) => {
+                        live(lockout).is_some_and(|it| it.is_isolated)
+                    }
+                    step => is_unmodelled || step.is_some_and(|it| self.lockouts.is_done(&it)),
+                }
             };
             let has_cause =
                 has_cause || *refusal == DoneOtherwise && enclosed.open().is_some_and(is_done);
