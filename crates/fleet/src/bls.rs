@@ -1,7 +1,8 @@
 //! The calls into `blst`, and what stands in for them in simulations.
 //!
 //! The scheme is the IETF draft's for BLS12-381 with small signatures and proofs of possession.
-//! All arithmetic on the curve is the library's.
+//! All arithmetic on the curve is the library's. It departs from the draft twice: a proof of possession
+//! also covers its owner's other key, and a total whose keys cancel is not refused.
 //!
 //! That takes a pairing for each distinct message, and a rough round has hundreds. So events use
 //! the *synchronized* aggregate signature of Lee, Lee and Yung (IACR ePrint 2012/562), with the same
@@ -358,6 +359,125 @@ mod tests {
             points.for_each(|point| plain.add_public_key(&point, false).unwrap());
             assert_eq!(keyring.add(&signers), Some(plain.to_public_key()));
         }
+    }
+
+    fn negated<const N: usize>(mut packed: [u8; N]) -> [u8; N] {
+        packed[0] ^= SIGN_BIT;
+        packed
+    }
+
+    fn identity<const N: usize>() -> [u8; N] {
+        std::array::from_fn(|at| if at == 0 { 0xc0 } else { 0 })
+    }
+
+    /// Packed points with small coordinates. Those that are on the curve are outside its group.
+    fn small<const N: usize>() -> impl Iterator<Item = [u8; N]> {
+        (1..=u8::MAX).map(|last| {
+            let mut packed = [0; N];
+            (packed[0], packed[N - 1]) = (0x80, last);
+            packed
+        })
+    }
+
+    /// The groups' order, little-endian. So many times a point leaves only what no pairing sees.
+    fn order() -> Vec<u8> {
+        let big_endian = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
+        hex::decode(big_endian).unwrap().into_iter().rev().collect()
+    }
+
+    fn proof_of(member: usize) -> SumSignature {
+        let key = trial::member_key(member);
+        key.bls.public(&key.public()).1
+    }
+
+    const BASES: [Option<Bases>; 2] = [None, Some([Hash([1; 32]), Hash([2; 32])])];
+    const MESSAGE: Hash = Hash([3; 32]);
+
+    #[test]
+    fn a_rogue_key_would_frame_its_victim_but_has_no_proof_of_possession() {
+        let (scheme, liar) = (Scheme::Bls(Arc::default()), trial::member_key(0));
+        let (own, victim) = (liar.publics(), trial::member_key(1).publics());
+        let terms =
+            [own.sum_key.0, negated(victim.sum_key.0)].map(|it| Point::uncompress(&it).ok());
+        let rogue = SumKey(total_of(terms.into_iter()).unwrap().compress());
+        for bases in BASES {
+            let both = [(MESSAGE, vec![(MemberId(0), &rogue), (MemberId(1), &victim.sum_key)])];
+            assert!(scheme.holds(&scheme.sign(&liar, bases, MESSAGE), bases, &both));
+        }
+        let signed = liar.bls.0.sign(&possession_message(&rogue, &own.key), POSSESSION_SUITE, &[]);
+        let (signed, theirs) = (SumSignature(signed.compress()), proof_of(1));
+        let less_theirs =
+            |proof| scheme.add([proof, SumSignature(negated(theirs.0))].iter()).unwrap();
+        for proof in [signed, theirs, less_theirs(signed), less_theirs(proof_of(0))] {
+            assert!(!is_possessed(&rogue, &own.key, &proof));
+        }
+    }
+
+    #[test]
+    fn the_identity_is_no_key_and_nobodys_signature() {
+        let (scheme, keys) = (Scheme::Bls(Arc::default()), trial::member_key(0).publics());
+        assert!(!is_possessed(&SumKey(identity()), &keys.key, &SumSignature(identity())));
+        assert!(!is_possessed(&keys.sum_key, &keys.key, &SumSignature(identity())));
+        for bases in BASES {
+            let signed = [(MESSAGE, vec![(MemberId(0), &keys.sum_key)])];
+            assert!(!scheme.holds(&SumSignature(identity()), bases, &signed));
+        }
+    }
+
+    #[test]
+    fn a_signature_outside_the_group_is_refused_though_its_pairings_agree() {
+        let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
+        let stray = small::<48>().find_map(|it| Signature::uncompress(&it).ok()).unwrap();
+        let unseen = SumSignature([stray].mult(&order(), 255).to_signature().compress());
+        let (keys, spoilt) = (key.publics(), |sound| scheme.add([sound, unseen].iter()).unwrap());
+        for bases in BASES {
+            let signed = [(MESSAGE, vec![(MemberId(0), &keys.sum_key)])];
+            let sound = scheme.sign(&key, bases, MESSAGE);
+            assert!(scheme.holds(&sound, bases, &signed));
+            assert!(!scheme.holds(&spoilt(sound), bases, &signed));
+        }
+        assert!(!is_possessed(&keys.sum_key, &keys.key, &spoilt(proof_of(0))));
+    }
+
+    #[test]
+    fn a_key_outside_the_group_has_no_proof_of_possession() {
+        let (key, keys) = (trial::member_key(0), trial::member_key(0).publics());
+        let stray = small::<96>().find_map(|it| Point::uncompress(&it).ok()).unwrap();
+        let unseen = [stray].mult(&order(), 255).to_public_key();
+        let spoilt = total_of([Point::uncompress(&keys.sum_key.0).ok(), Some(unseen)].into_iter());
+        let spoilt = SumKey(spoilt.unwrap().compress());
+        let proof = key.bls.0.sign(&possession_message(&spoilt, &keys.key), POSSESSION_SUITE, &[]);
+        assert!(!is_possessed(&spoilt, &keys.key, &SumSignature(proof.compress())));
+    }
+
+    /// The library multiplies few points and many by different methods.
+    #[test]
+    fn keys_that_are_equal_or_opposite_under_different_messages_spoil_no_total() {
+        let (scheme, key, bases) = (Scheme::Bls(Arc::default()), trial::member_key(0), BASES[1]);
+        let keys = [key.publics().sum_key, SumKey(negated(key.publics().sum_key.0))];
+        for members in [2, 3, 4, 31, 32, 70] {
+            let message = |id: u16| Hash::of("message", &id);
+            let terms = Vec::from_iter((0..members).map(|id| {
+                let term = scheme.sign(&key, bases, message(id));
+                if id % 2 == 0 { term } else { SumSignature(negated(term.0)) }
+            }));
+            let part = |id| (message(id), vec![(MemberId(id), &keys[usize::from(id % 2)])]);
+            let (total, signed) =
+                (scheme.add(terms.iter()).unwrap(), Vec::from_iter((0..members).map(part)));
+            assert!(scheme.holds(&total, bases, &signed), "{members}");
+            assert!(!scheme.holds(&total, bases, &signed[1..]), "{members}");
+        }
+    }
+
+    #[test]
+    fn a_total_with_no_bases_is_what_the_drafts_fast_aggregate_verify_takes() {
+        let (scheme, keys) = (Scheme::Bls(Arc::default()), [0, 1, 2].map(trial::member_key));
+        let total = scheme.add(keys.each_ref().map(|it| scheme.sign(it, None, MESSAGE)).iter());
+        let points = keys.map(|it| Point::uncompress(&it.publics().sum_key.0).unwrap());
+        let total = Signature::uncompress(&total.unwrap().0).unwrap();
+        let verdict =
+            total.fast_aggregate_verify(true, &MESSAGE.0, SIGNING_SUITE, &points.each_ref());
+        assert_eq!(verdict, BLST_SUCCESS);
     }
 
     #[test]
