@@ -37,12 +37,15 @@ impl<P> View<P> {
     /// About doubles every account, unless they hold all that an honest event can rest on. It is for a
     /// node that has long been unable to go on, and is refusing events as [`Unfit::Crowded`](crate::Unfit::Crowded).
     pub fn widen(&mut self) {
-        let (rounds, forkers) = (self.frontier() - self.floor() + CARGO_REACH, self.forkers.len());
-        // For each voter. `docs/safety.md` has the count.
-        let enough = (12 * rounds as usize * forkers).saturating_pow(forkers as u32);
-        if self.forkers_account < enough.saturating_mul(7) {
+        if self.forkers_account < self.enough_against(self.forkers.len()) {
             self.forkers_account = self.forkers_account.saturating_mul(2);
         }
+    }
+
+    /// For each voter, the most branches of a round that honest events rest on. `docs/safety.md` has the count.
+    fn enough_against(&self, forkers: usize) -> usize {
+        let rounds = (self.frontier() - self.floor() + CARGO_REACH) as usize;
+        (12 * rounds * forkers).saturating_pow(forkers as u32).saturating_mul(7)
     }
 
     /// That of whichever of the `sponsors` has most room left in the round.
@@ -67,10 +70,13 @@ impl<P> View<P> {
         layer
     }
 
-    /// A lone forker can have each member build on two of its beats, two of its lists, and what its
-    /// own account holds. An honest event may rest on all of those.
+    /// One forker's branches make chains and no tree, whatever its accomplices cite. So until there is
+    /// a second, the others have room for all that they could rest on.
     fn room_of(&self, round: Round, sponsor: MemberId) -> usize {
-        let of_each = self.forkers_account.saturating_add(2 * BRANCHES_MAX);
+        let of_each = match self.forkers.len() {
+            ..=1 => self.enough_against(1),
+            _ => self.forkers_account.saturating_add(2 * BRANCHES_MAX),
+        };
         let account = match self.forkers.contains(sponsor) {
             _ if !self.voters().contains(sponsor) => 0,
             true => self.forkers_account,

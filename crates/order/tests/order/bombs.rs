@@ -67,7 +67,6 @@ fn an_account_has_room_for_all_that_a_lone_forker_can_show_the_other_honest_memb
 /// Here c lies too, but never forks. Four members can't bear two liars, but room is the same in a
 /// fleet that can.
 #[test]
-#[should_panic(expected = "b refuses what a may build on")]
 fn nor_can_a_forker_with_an_accomplice() {
     let chains = String::from_iter((0..34).map(|number| chain(0, number)));
     let (drawing, mut a, mut b) = (draw(&format!("a0 b0\n{chains}")), empty_view(0), empty_view(0));
@@ -78,16 +77,29 @@ fn nor_can_a_forker_with_an_accomplice() {
     assert_eq!(taken, held, "b refuses what a may build on");
 }
 
-#[test]
-fn but_what_is_refused_is_taken_once_a_stall_has_widened_the_accounts() {
+/// As that, but b has been shown a fork of c's as well.
+fn two_forkers_fill_an_account(stalls: usize) {
     let chains = String::from_iter((0..34).map(|number| chain(0, number)));
     let (drawing, mut a, mut b) = (draw(&format!("a0 b0\n{chains}")), empty_view(0), empty_view(0));
     let is_decoy = |name: &str| name.matches('\'').count() >= 32;
     offer(&drawing, &mut b, Leave::Unasked, |it| is_decoy(it) || member(it) != member("d"));
+    b.distrust(member("c"));
     let held = offer(&drawing, &mut a, Leave::Of(member("c")), |it| !is_decoy(it));
     offer(&drawing, &mut b, Leave::Of(member("a")), |it| held.contains(&it));
-    b.widen();
-    assert_eq!(offer(&drawing, &mut b, Leave::Of(member("a")), |it| held.contains(&it)), held);
+    (0..stalls).for_each(|_| b.widen());
+    let taken = offer(&drawing, &mut b, Leave::Of(member("a")), |it| held.contains(&it));
+    assert_eq!(taken, held, "b refuses what a may build on");
+}
+
+#[test]
+#[should_panic(expected = "b refuses what a may build on")] // docs/known-issues.md
+fn nor_can_two_forkers() {
+    two_forkers_fill_an_account(0);
+}
+
+#[test]
+fn but_what_is_refused_is_taken_once_a_stall_has_widened_the_accounts() {
+    two_forkers_fill_an_account(1);
 }
 
 /// Under one list of round `top`, each list names a beat of c's and one of d's, which cite two more lists.
