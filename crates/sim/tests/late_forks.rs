@@ -312,6 +312,28 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
     }
 }
 
+/// The liars fill their empty slots of later rounds, with more orphans than the island recalls at once.
+#[test]
+fn so_they_do_though_the_island_is_shown_many_newer_orphans() -> Outcome {
+    let (mut story, bid) = (Story::begin()?, Kind::Cargo(Role::Bid));
+    story.reach(90)?;
+    story.fleet.cut(&[ISLAND].into());
+    let top = story.frontier() - 10;
+    let decoys = (top - 70..top).flat_map(|it| [(bid, it, 0, ISLAND), (Kind::List, it, 0, ISLAND)]);
+    let halves = [(bid, top - 71, 0, HALVES[0].start), (bid, top - 71, 1, ISLAND)];
+    for (kind, round, branch, host) in decoys.chain(halves) {
+        let Events { lists, cargo, .. } = story.sign(kind, HIDER, round, branch);
+        let lists = lists.into_iter().map(|it| Checked::from_own_disk(it.0).header());
+        let headers = lists.chain(cargo.into_iter().map(|it| Checked::from_own_disk(it).header()));
+        story.tell(&Message::Exhibits(headers.map(Into::into).collect()), [host]);
+    }
+    story.work(WHILE * 2)?;
+    story.fleet.heal();
+    story.work(WHILE)?;
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
+    Ok(())
+}
+
 /// Gives those that are expelled in the end.
 fn after_a_fork_at_an_island(
     mut story: Story,

@@ -215,6 +215,26 @@ fn a_rival_of_a_proposal_that_left_no_entry_convicts_its_author() -> Result<(), 
 }
 
 #[test]
+fn so_it_does_when_only_the_archive_remembers_the_first() -> Result<(), Violation> {
+    let (mut fleet, liar) = (live_fleet(&[1; 7])?, 3);
+    fleet.hosts[liar].corrupt(Character::Silence);
+    slip_in_any(&mut fleet, 0, liar, Decision::Announce(RULES_NEWEST));
+    fleet.run(MINUTE)?;
+    // A jump leaves no event in the log from which a start could learn of the first.
+    for away in [2 * MINUTE, Duration::ZERO] {
+        fleet.hosts[0].crash();
+        Crews::new(60, 8, 1).work(&mut fleet, away)?;
+        fleet.start(0);
+        fleet.run(MINUTE)?;
+    }
+    assert_eq!(expelled_by(&fleet, liar), 0);
+    slip_in(&mut fleet, 0, liar, "T1");
+    fleet.run(MINUTE / 2)?;
+    assert_eq!(expelled_by(&fleet, liar), 6);
+    Ok(())
+}
+
+#[test]
 fn a_proposal_pending_in_a_cut_convicts_the_author_of_its_rival_in_the_order()
 -> Result<(), Violation> {
     let (mut fleet, island, liar) = (live_fleet(&[1; 7])?, 1, 3);

@@ -16,6 +16,7 @@ mod proofs;
 mod recent;
 mod rivals;
 mod signed;
+mod strays;
 mod stretch;
 mod tables;
 mod tasks;

@@ -1,4 +1,4 @@
-//! Holding a proposal against the entry under its origin, however long ago that was ordered.
+//! Holding a proposal against what was ordered under its origin, however long ago that was.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +6,7 @@ use tidewatch_fleet::SignedClaim;
 use tidewatch_ledger::{Origin, Proposal};
 
 use super::Archive;
+use crate::wire::Exhibit;
 
 /// All that a pool can hold when its node jumps to a checkpoint.
 const WAITING_MAX: usize = 16 * 1024;
@@ -34,6 +35,9 @@ impl Archive {
         if let Some(entry) = self.position_under(proposal.origin()).and_then(|it| self.entry_at(it))
         {
             self.rivals.meet(&entry.proposal);
+        }
+        for pair in self.stray_rivals(&[proposal.signed_claim().into()]) {
+            self.rivals.found.extend(<[_; 2]>::try_from(Exhibit::split(pair).1));
         }
     }
 }

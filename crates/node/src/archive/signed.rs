@@ -115,20 +115,30 @@ impl Archive {
         self.tables.put(Key::SignedExtent, &extent);
     }
 
-    /// Gives pairs of one of `theirs` and one that is kept, each against more of the `suspects`.
+    /// Gives pairs of one of `theirs` and one that is kept, each against more of the `suspects`. Also
+    /// gives those of `theirs` that list a suspect of whom nothing is kept in that place.
     pub(super) fn compare_signed(
         &self,
         theirs: &[Exhibit],
         mut suspects: MemberSet,
-    ) -> Vec<[Exhibit; 2]> {
-        let pairs = |(key, theirs)| rival_pairs(theirs, &self.signed(key).0, &mut suspects);
-        by_height(theirs).flat_map(pairs).collect()
+    ) -> (Vec<[Exhibit; 2]>, Vec<Exhibit>) {
+        let (mut pairs, mut news) = (Vec::new(), Vec::new());
+        for theirs in theirs.chunk_by(Exhibit::is_like) {
+            let (height, purpose) = shelf_of(&theirs[0]);
+            let mut ours = self.signed(Key::Signed(height, purpose)).0;
+            ours.retain(|it| it.is_like(&theirs[0]));
+            ours.extend(self.strays_like(&theirs[0]));
+            pairs.extend(rival_pairs(theirs, &ours, &mut suspects));
+            let unheard = suspects.difference(&Exhibit::signers_of(&ours));
+            news.extend(theirs.iter().filter(|it| it.signers().overlap(&unheard) > 0).cloned());
+        }
+        (pairs, news)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Round, trial};
+    use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Round, SumSignature, trial};
 
     use super::*;
     use crate::Store;
@@ -176,6 +186,7 @@ mod tests {
                         &[sign(round, body).into()],
                         MemberSet::from_iter([MemberId(0)]),
                     )
+                    .0
                     .is_empty()
             };
             assert!((0..500).filter(|&it| convicts(it, 1)).eq(oldest..rounds.end));
@@ -183,5 +194,27 @@ mod tests {
             let held: usize = memory.0.lock().unwrap().values().map(Vec::len).sum();
             assert!(held as u64 <= (room + 1) * each, "{held} bytes");
         }
+    }
+
+    #[test]
+    fn strays_far_ahead_keep_to_their_own_room_and_the_first_to_come_go_first() {
+        let (genesis, crypto) = (trial::genesis(&[1; 4]), Crypto::simulated(Hash::ZERO));
+        let (memory, signer) = (Memory::default(), MemberSet::from_iter([MemberId(0)]));
+        let mut archive = Archive::open(Box::new(Disk(memory.clone(), 1 << 20)), &genesis, crypto);
+        let at = |round| {
+            let (height, parts) = (Height { epoch: 0, round }, vec![(Hash::ZERO, signer.clone())]);
+            Exhibit::Sum(Sum {
+                purpose: Purpose::Event,
+                height,
+                parts,
+                signature: SumSignature([0; 48]),
+            })
+        };
+        archive.keep_signed(&[at(1)]);
+        (9_000..10_000).rev().for_each(|round| archive.keep_stray(at(round)));
+        let is_news = |round| !archive.compare_signed(&[at(round)], signer.clone()).1.is_empty();
+        assert_eq!([1, 9_000, 9_050, 9_100].map(is_news), [false, false, false, true]);
+        let held: usize = memory.0.lock().unwrap().iter().map(|it| it.0.len() + it.1.len()).sum();
+        assert!(held <= 1 << 14, "{held} bytes");
     }
 }

@@ -48,6 +48,11 @@ pub enum Key<'a> {
     Signed(Height, Purpose),
     /// How much of those is here.
     SignedExtent,
+    /// The signatures of one height and purpose that came out of their time, or left no entry.
+    Strays(Height, Purpose),
+    /// Which of those came in this turn.
+    StraysTurn(u64),
+    StraysExtent,
     /// The time of alarms, and what the wall clock said then.
     AlarmClock,
     /// A time that the fleet's had reached, and how often it had been set by then.
@@ -76,6 +81,11 @@ impl Key<'_> {
                     .concat()
             }
             Key::SignedExtent => vec![SIGNED_EXTENT],
+            Key::Strays(height, purpose) => {
+                [vec![SIGNED_EXTENT], Key::Signed(height, purpose).bytes()].concat()
+            }
+            Key::StraysTurn(turn) => [&[SIGNED_EXTENT, b't'][..], &turn.to_be_bytes()].concat(),
+            Key::StraysExtent => vec![SIGNED_EXTENT, b'e'],
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
             Key::TimeReached => b"tr".into(),

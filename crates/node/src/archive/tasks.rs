@@ -41,6 +41,8 @@ pub enum Task {
     Compare(Vec<Arc<Proposal>>),
     /// Signatures that the node is about to forget, with those of one height together.
     KeepSigned(Vec<Exhibit>),
+    /// Checked signatures that nothing else here holds.
+    KeepStrays(Vec<Exhibit>),
     /// A neighbour's signatures, to be compared with those for forks by these members.
     CompareSigned(MemberId, Vec<Exhibit>, MemberSet),
     /// A peer's answer, to be checked and kept.
@@ -67,8 +69,16 @@ pub enum Report {
     Remembered(String),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
-    /// Signatures of that neighbour, each before a kept one that it conflicts with. None has been checked.
-    RivalHalves(MemberId, Vec<[Exhibit; 2]>),
+    /// Signatures that were to be kept, each with a kept one that it conflicts with.
+    RivalHalves(Vec<[Exhibit; 2]>),
+    /// The answer to each [`Task::CompareSigned`]. None of it has been checked.
+    Compared {
+        peer: MemberId,
+        /// Its signatures, each before a kept one that it conflicts with.
+        pairs: Vec<[Exhibit; 2]>,
+        /// Those with a signer of whom nothing is kept in that place.
+        news: Vec<Exhibit>,
+    },
 }
 
 /// A value that the node holds in memory, and reads back only when it starts.
@@ -119,10 +129,22 @@ impl Archive {
             Task::Withhold(position) => self.shown_max = position,
             Task::FindKeys(last) => self.find_keys(last),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
-            Task::KeepSigned(exhibits) => self.keep_signed(&exhibits),
+            Task::KeepSigned(exhibits) => {
+                self.keep_signed(&exhibits);
+                let pairs = self.stray_rivals(&exhibits);
+                return (!pairs.is_empty()).then_some(Report::RivalHalves(pairs));
+            }
+            Task::KeepStrays(strays) => {
+                let mut pairs = Vec::new();
+                for stray in strays {
+                    pairs.extend(self.stray_rivals(std::slice::from_ref(&stray)));
+                    self.keep_stray(stray);
+                }
+                return (!pairs.is_empty()).then_some(Report::RivalHalves(pairs));
+            }
             Task::CompareSigned(peer, exhibits, suspects) => {
-                let pairs = self.compare_signed(&exhibits, suspects);
-                return (!pairs.is_empty()).then_some(Report::RivalHalves(peer, pairs));
+                let (pairs, news) = self.compare_signed(&exhibits, suspects);
+                return Some(Report::Compared { peer, pairs, news });
             }
             Task::Absorb(receipt, packed) => {
                 let verdict = self.take_answer(receipt.want, &packed);

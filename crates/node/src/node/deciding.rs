@@ -174,7 +174,7 @@ impl Node {
             "caught up to a certified checkpoint"
         );
         let is_narrow = self.mesh.is_lean() || self.mesh.is_faded();
-        self.inquiry(now).keep_last_rounds(is_narrow);
+        self.inquiry(now).keep_last_rounds(certified.certificate.checkpoint.height, is_narrow);
         self.note_jump(now, &certified.ledger);
         self.adopt(now, certified, out);
         self.rounds.jumped(&self.agreement);

@@ -85,9 +85,7 @@ impl Node {
                 match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
                 {
                     Some(Unplaced::OutOfReach(sums)) => {
-                        let first = sums.first().filter(|_| self.freshness.is_current(now.uptime));
-                        first.inspect(|sum| self.inquiry(now).pass_on_if_early(peer, sum));
-                        self.inquiry(now).receive_strays(peer, sums);
+                        self.inquiry(now).receive_strays(peer, sums)
                     }
                     Some(Unplaced::LastRounds(sums)) => {
                         self.inquiry(now).receive_last_rounds(peer, sums)

@@ -114,10 +114,14 @@ impl Node {
             Report::Rivals(rivals) => {
                 rivals.into_iter().for_each(|it| self.inquiry(now).accuse_of_rivals(it))
             }
-            Report::RivalHalves(peer, pairs) => {
+            Report::RivalHalves(pairs) => {
+                pairs.into_iter().for_each(|it| self.inquiry(now).examine(it.map(|it| (None, it))))
+            }
+            Report::Compared { peer, pairs, news } => {
                 for [theirs, ours] in pairs {
                     self.inquiry(now).examine([(Some(peer), theirs), (None, ours)]);
                 }
+                self.inquiry(now).take_up(peer, news);
             }
             Report::Found(all) => all.into_iter().for_each(|(id, it)| self.resolve(id, it)),
             Report::Remembered(key) => self.proposals.remembered(&key),

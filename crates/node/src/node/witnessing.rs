@@ -62,8 +62,10 @@ impl Node {
 
     pub(super) fn witness(&mut self, now: Now, out: &mut Vec<Effect>) {
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        self.witness.tell(&mut self.agreement, (&self.mesh, &self.neighbours), &mut self.rng, post);
-        self.inquiry(now).gather(out);
+        let is_current = self.freshness.is_current(now.uptime);
+        let around = (&self.mesh, &self.neighbours, is_current);
+        self.witness.tell(&mut self.agreement, around, &mut self.rng, post);
+        self.inquiry(now).gather(is_current, out);
         if !self.witness.take_turn(now.uptime, self.me, &self.agreement) {
             return;
         }

@@ -19,6 +19,7 @@ use tidewatch_fleet::{Height, MemberId, MemberSet, Round, SignedClaim, Sum, code
 use tidewatch_mesh::Class;
 use tidewatch_order::{CARGO_REACH, View};
 
+use super::sifting::Crier;
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};
 use crate::rounds::Rounds;
@@ -171,11 +172,13 @@ pub(crate) struct LastRounds {
 }
 
 impl LastRounds {
+    /// The orphans that it has no room for go to the `crier`, but for lists that were due.
     pub fn of(
         now: Duration,
         agreement: &Agreement,
         rounds: &Rounds,
         is_narrow: bool,
+        crier: &mut Crier,
     ) -> Option<LastRounds> {
         let Agreement { crypto, view, .. } = agreement;
         let last = (0..=view.frontier()).rev().take(ROUNDS_RECALLED as usize).map(|it| view.at(it));
@@ -188,8 +191,10 @@ impl LastRounds {
             room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some()
         };
         let lowest = view.at(view.frontier().saturating_sub(ROUNDS_RECALLED - 1));
-        let orphans = rounds.orphans_below(lowest, agreement, is_narrow).into_iter();
-        let orphans = orphans.take(ORPHANS_RECALLED / if is_narrow { 4 } else { 1 });
+        let [odd, usual] = rounds.orphans_below(lowest, agreement, is_narrow);
+        let recalled = ORPHANS_RECALLED / if is_narrow { 4 } else { 1 };
+        odd.iter().skip(recalled).for_each(|it| crier.add(it));
+        let orphans = odd.into_iter().chain(usual).take(recalled);
         let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));
         let exhibits: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (told, until) = (MemberSet::new(), now + RECALL_FOR);

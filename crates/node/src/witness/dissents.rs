@@ -6,8 +6,6 @@
 //!
 //! Liars can sign more than can be told to all. So each one's first lie goes ahead of its others, and
 //! marks it everywhere. Whoever then holds its attestation to a true checkpoint passes that on too.
-//!
-//! Signatures for a round far ahead, which no honest member gives, are passed on in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -59,11 +57,6 @@ impl Dissents {
     pub fn signers(&self) -> MemberSet {
         let held = self.held.values().flat_map(BTreeMap::values);
         held.fold(MemberSet::new(), |all, it| all.union(&it.exhibit.signers()))
-    }
-
-    /// Whether it can be added and push out none. Nothing else ends the round of a stray.
-    pub fn has_room(&self, member: MemberId, height: Height) -> bool {
-        self.held.get(&member).is_none_or(|it| it.len() < HELD_MAX && !it.contains_key(&height))
     }
 
     /// A dissent, and whom to tell next. Once six know of each, first ones go to the rest.

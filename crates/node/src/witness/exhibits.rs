@@ -3,22 +3,18 @@
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, Round, SignedClaim,
-    codec,
+    CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, SignedClaim,
 };
 use tidewatch_ledger::Checkpoint;
 use tidewatch_order::{Lane, Signatures, Signed, floor_below};
 
-use super::Inquiry;
 use super::absentees::LastRounds;
 use super::strays::Half;
+use super::{Inquiry, Witness};
+use crate::Effect;
 use crate::agreement::Agreement;
 use crate::archive::{Task, rival_pairs};
 use crate::wire::Exhibit;
-use crate::{DATAGRAM_BYTES_MAX, Effect};
-
-/// More than the quickest fleet makes while a node that has lost it still counts as current.
-const EARLY_ROUNDS: Round = 1000;
 
 /// An exhibit whose signature holds.
 enum Sound {
@@ -44,8 +40,8 @@ fn is_of_an_event(exhibit: &Exhibit) -> bool {
 
 impl Inquiry<'_> {
     /// Makes evidence of all that has come to light since the last call.
-    pub fn gather(&mut self, out: &mut Vec<Effect>) {
-        self.compare_strays(out);
+    pub fn gather(&mut self, is_current: bool, out: &mut Vec<Effect>) {
+        self.compare_strays(is_current, out);
         let late = self.witness.judged.take_late();
         out.extend((!late.is_empty()).then_some(Effect::Archive(Task::Compare(late))));
         for height in self.witness.accusations.take_forked(self.now) {
@@ -98,25 +94,21 @@ impl Inquiry<'_> {
         self.receive_strays(peer, theirs);
     }
 
-    pub fn receive_strays(&mut self, peer: MemberId, strays: Vec<Exhibit>) {
-        self.witness.strays.receive(self.now, peer, strays, self.agreement.frontier());
+    pub fn receive_strays(&mut self, peer: MemberId, mut strays: Vec<Exhibit>) {
+        let attests =
+            |it: &_| matches!(it, Exhibit::Sum(sum) if sum.purpose == Purpose::Attestation);
+        strays.retain(|it| is_of_an_event(it) || attests(it));
+        self.witness.strays.receive(self.now, peer, strays);
     }
 
-    /// A node that is in step knows that nobody has got so far. The other half may be at one node alone.
-    pub fn pass_on_if_early(&mut self, peer: MemberId, stray: &Exhibit) {
-        let (frontier, height) = (self.agreement.frontier(), stray.height());
-        let is_new =
-            |&id: &MemberId| self.is_suspect(id) && self.witness.early_strays.has_room(id, height);
-        if is_of_an_event(stray)
-            && height.epoch == frontier.epoch
-            && height.round > frontier.round + EARLY_ROUNDS
-            && codec::encoded_len(stray) <= DATAGRAM_BYTES_MAX
-            && !self.witness.strays.is_ignored(self.now, peer)
-            && let Some(member) = stray.signers().iter().find(is_new)
-        {
-            match self.check(stray) {
-                Some(checked) => self.witness.early_strays.add(self.now, member, checked.into()),
-                None => self.witness.strays.ignore(self.now, peer),
+    /// Keeps and passes on those of a neighbour's strays that are news to the archive, if they hold.
+    /// One that does not may be a line that an honest relay passed on trust, so it costs only its check.
+    pub fn take_up(&mut self, peer: MemberId, news: Vec<Exhibit>) {
+        self.witness.strays.sieve.charge(self.now, peer, &news);
+        for stray in &news {
+            if let Some(sound) = self.check(stray).map(Exhibit::from) {
+                self.witness.crier.add(&sound);
+                self.witness.unarchived.push(sound);
             }
         }
     }
@@ -137,12 +129,16 @@ impl Inquiry<'_> {
         members.map(MemberId).filter(|&id| self.is_suspect(id)).collect()
     }
 
-    fn compare_strays(&mut self, out: &mut Vec<Effect>) {
+    fn compare_strays(&mut self, is_current: bool, out: &mut Vec<Effect>) {
         for (peer, stray) in self.agreement.checkpoints.take_strays() {
             self.receive_strays(peer, vec![stray.into()]);
         }
-        for (peer, past) in self.witness.strays.take_past() {
-            out.push(Effect::Archive(Task::CompareSigned(peer, past, self.suspects())));
+        let strays = std::mem::take(&mut self.witness.unarchived);
+        out.extend((!strays.is_empty()).then_some(Effect::Archive(Task::KeepStrays(strays))));
+        let (archived, fleet) =
+            (self.agreement.certified_height(), is_current.then(|| self.agreement.frontier()));
+        if let Some((peer, strays)) = self.witness.strays.sieve.next(self.now, archived, fleet) {
+            out.push(Effect::Archive(Task::CompareSigned(peer, strays, self.suspects())));
         }
         for pair in self.witness.strays.take_met() {
             self.examine(pair);
@@ -189,7 +185,6 @@ impl Inquiry<'_> {
     pub fn archive_sums(&mut self, out: &mut Vec<Effect>) {
         let mut signed = self.rounds.take_unarchived();
         signed.extend(Exhibit::all(self.agreement.checkpoints.take_unarchived()));
-        signed.iter().for_each(|it| self.witness.strays.compare(None, it));
         out.push(Effect::Archive(Task::KeepSigned(signed)));
     }
 
@@ -204,9 +199,11 @@ impl Inquiry<'_> {
         }
     }
 
-    /// To be called before a jump leaves the last rounds behind.
-    pub fn keep_last_rounds(&mut self, is_narrow: bool) {
-        let last = || LastRounds::of(self.now, self.agreement, self.rounds, is_narrow);
-        self.witness.last_rounds = self.witness.last_rounds.take().or_else(last);
+    /// To be called before a jump `to` a checkpoint leaves the last rounds behind.
+    pub fn keep_last_rounds(&mut self, to: Height, is_narrow: bool) {
+        let Witness { last_rounds, strays, crier, .. } = self.witness;
+        strays.sieve.skip(self.agreement.frontier(), to);
+        let last = || LastRounds::of(self.now, self.agreement, self.rounds, is_narrow, crier);
+        *last_rounds = last_rounds.take().or_else(last);
     }
 }

@@ -22,16 +22,17 @@ pub(crate) struct Judged {
 }
 
 impl Judged {
-    pub fn keep(&mut self, proposal: &Proposal) {
-        if let Entry::Vacant(unkept) = self.claims.entry(proposal.origin()) {
-            unkept.insert(proposal.signed_claim());
-            self.oldest_first.push_back(proposal.origin());
-        }
+    /// Says whether it is new.
+    pub fn keep(&mut self, proposal: &Proposal) -> bool {
+        let Entry::Vacant(unkept) = self.claims.entry(proposal.origin()) else { return false };
+        unkept.insert(proposal.signed_claim());
+        self.oldest_first.push_back(proposal.origin());
         if self.oldest_first.len() > KEPT_MAX
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.claims.remove(&oldest);
         }
+        true
     }
 
     pub fn claim(&self, origin: Origin) -> Option<SignedClaim> {

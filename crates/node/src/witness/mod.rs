@@ -1,7 +1,7 @@
 //! From two branches of a fork, wherever they are, to the forker's expulsion.
 //!
 //! Most forks come to light in the rounds (see `rounds::forks`). `absentees` finds those that a long
-//! cut hides, `strays` those that are out of the rounds' reach, and `dissents` those of attestations.
+//! cut hides, `strays` and `sifting` those out of the rounds' reach, and `dissents` those of attestations.
 //! `exhibits` makes evidence of all those, and `proposals` of two proposals under one origin.
 //! `accusations` sees each proof into the order.
 
@@ -11,6 +11,7 @@ mod dissents;
 mod exhibits;
 mod judged;
 mod proposals;
+mod sifting;
 mod strays;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub(crate) use self::accusations::{PATIENCE, wait_for_turn};
 use self::dissents::Dissents;
 use self::judged::Judged;
 pub(crate) use self::proposals::{Expulsions, evidence_in, is_needless, lapses_with};
+use self::sifting::Crier;
 use self::strays::Strays;
 use crate::Lane;
 use crate::agreement::Agreement;
@@ -48,7 +50,9 @@ pub(crate) struct Witness {
     dissents: Dissents,
     /// What those who dissent have attested truly.
     assents: Dissents,
-    early_strays: Dissents,
+    crier: Crier,
+    /// Checked signatures that no round, tally or entry holds.
+    unarchived: Vec<Exhibit>,
     last_rounds: Option<LastRounds>,
 }
 
@@ -106,7 +110,7 @@ impl Witness {
     pub fn tell(
         &mut self,
         agreement: &mut Agreement,
-        (mesh, neighbours): (&Mesh, &Neighbours),
+        (mesh, neighbours, is_current): (&Mesh, &Neighbours, bool),
         rng: &mut ChaCha8Rng,
         post: &mut Post,
     ) {
@@ -137,11 +141,13 @@ impl Witness {
                 post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
             }
         }
-        let listeners = neighbours.listeners(false).intersection(mesh.responsive());
-        if post.has_room(Class::History)
-            && let Some((peers, early)) = self.early_strays.next(now, &listeners, is_suspect, rng)
-        {
-            post.send_to_all(&peers, Lane::Bulk, &Message::Exhibits(vec![early]));
+        let listeners = || {
+            let are_all_guests = neighbours.listeners(false).is_empty();
+            neighbours.listeners(are_all_guests).intersection(mesh.responsive())
+        };
+        match is_current {
+            true => self.crier.tell(listeners, rng, post),
+            false => self.crier.doubt(),
         }
     }
 }

@@ -125,8 +125,10 @@ impl Inquiry<'_> {
     pub fn see_ordered(&mut self, proposal: &UnverifiedProposal) {
         self.look_for_rival(proposal);
         let held = self.pool.proposal(proposal.claimed_origin());
-        if let Some(held) = held.filter(|it| self.agreement.ledger.is_spent(it)) {
-            self.witness.judged.keep(held);
+        if let Some(held) = held.filter(|it| self.agreement.ledger.is_spent(it))
+            && self.witness.judged.keep(held)
+        {
+            self.witness.unarchived.push(held.signed_claim().into());
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Signatures for a height that this node has no place for: one long past, far ahead, or no checkpoint.
 //!
 //! They count for nothing, but they can convict. So each neighbour's last few are held, and compared
-//! with each other and with what the node checks later. The past ones go to the archive too. A node
-//! that is behind is sent little else, so none is checked until it seems to show a fork.
+//! with each other at once, unchecked. All go on to the [`Sieve`], which takes its time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Sum, codec};
 
+use super::sifting::Sieve;
 use crate::wire::Exhibit;
 
 /// Of one neighbour. That has room for two of the longest.
@@ -20,7 +20,6 @@ const EXHIBIT_BYTES_MAX: usize = Sum::BYTES_MAX + 1;
 const EXHIBITS_MAX: usize = 256;
 /// What is done for a neighbour is paid for in time, of which it may owe this much.
 const DEBT_MAX: Duration = Duration::from_secs(30);
-const PER_READ: Duration = Duration::from_millis(250);
 const PER_EXHIBIT: Duration = Duration::from_millis(20);
 const PER_BYTE: Duration = Duration::from_micros(20);
 /// After a signature that does not hold. Only checked ones are sent, so it is its sender's fault.
@@ -32,7 +31,7 @@ pub(crate) type Half = (Option<MemberId>, Exhibit);
 #[derive(Default)]
 pub(crate) struct Strays {
     peers: BTreeMap<MemberId, Peer>,
-    past: Vec<(MemberId, Vec<Exhibit>)>,
+    pub sieve: Sieve,
     met: Vec<[Half; 2]>,
 }
 
@@ -46,7 +45,7 @@ struct Peer {
 
 impl Peer {
     fn spend(&mut self, now: Duration, cost: Duration) -> bool {
-        let is_allowed = now >= self.ignored_until && self.spent_until < now + DEBT_MAX;
+        let is_allowed = self.spent_until < now + DEBT_MAX;
         if is_allowed {
             self.spent_until = self.spent_until.max(now) + cost;
         }
@@ -55,21 +54,10 @@ impl Peer {
 }
 
 impl Strays {
-    pub fn receive(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        mut exhibits: Vec<Exhibit>,
-        frontier: Height,
-    ) {
+    pub fn receive(&mut self, now: Duration, from: MemberId, mut exhibits: Vec<Exhibit>) {
         exhibits.truncate(EXHIBITS_MAX);
-        let peer = self.peers.entry(from).or_default();
-        for round in exhibits.chunk_by(|one, other| one.height() == other.height()) {
-            if round[0].height() < frontier
-                && peer.spend(now, PER_READ + PER_EXHIBIT * round.len() as u32)
-            {
-                self.past.push((from, round.into()));
-            }
+        if self.is_ignored(now, from) {
+            return;
         }
         for exhibit in exhibits {
             let stray = (exhibit.height(), codec::encode(&exhibit));
@@ -78,12 +66,14 @@ impl Strays {
             {
                 continue;
             }
+            self.sieve.add(from, stray.clone());
             let compared = self.at(exhibit.height()).map(|(_, held)| held.len() + stray.1.len());
             let cost = PER_EXHIBIT + PER_BYTE * compared.sum::<usize>() as u32;
             if !self.peers.entry(from).or_default().spend(now, cost) {
-                break;
+                continue;
             }
-            self.compare(Some(from), &exhibit);
+            let pair = |rival| [rival, (Some(from), exhibit.clone())];
+            self.met.extend(Vec::from_iter(self.rivals_of(&exhibit).map(pair)));
             let (held, mut bytes) = (&mut self.peers.entry(from).or_default().held, 0);
             held.push_front(stray);
             held.truncate(HELD_MAX);
@@ -92,18 +82,6 @@ impl Strays {
                 bytes <= HELD_BYTES_MAX
             });
         }
-    }
-
-    /// Also to be called with each exhibit that has come in the usual way, whose rival may have come early.
-    pub fn compare(&mut self, from: Option<MemberId>, exhibit: &Exhibit) {
-        let pairs =
-            Vec::from_iter(self.rivals_of(exhibit).map(|rival| [rival, (from, exhibit.clone())]));
-        self.met.extend(pairs);
-    }
-
-    /// What the archive is to look up, a round at a time.
-    pub fn take_past(&mut self) -> Vec<(MemberId, Vec<Exhibit>)> {
-        std::mem::take(&mut self.past)
     }
 
     /// The pairs that seem to show a fork.

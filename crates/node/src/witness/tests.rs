@@ -75,7 +75,7 @@ fn two_strays_from_different_neighbours_convict_their_signer_but_a_forged_one_do
         let (one, other) = (rig.event(3, 1), rig.event(signer, 2));
         rig.inquiry().receive_strays(MemberId(1), vec![one.into()]);
         rig.inquiry().receive_strays(MemberId(2), vec![other.into()]);
-        rig.inquiry().gather(&mut Vec::new());
+        rig.inquiry().gather(true, &mut Vec::new());
         assert_eq!(rig.accused(), accused);
         assert_eq!(rig.witness.strays.is_ignored(Duration::ZERO, MemberId(2)), accused.is_empty());
     }
@@ -96,7 +96,7 @@ fn two_stray_headers_convict_only_if_both_hold_and_differ_for_one_place() {
             (rig.header(3, (Purpose::Bid, 500), 1), rig.header(signer, place, content));
         rig.inquiry().receive_strays(MemberId(1), vec![one]);
         rig.inquiry().receive_strays(MemberId(2), vec![other]);
-        rig.inquiry().gather(&mut Vec::new());
+        rig.inquiry().gather(true, &mut Vec::new());
         assert_eq!(rig.accused(), Vec::from_iter(convicts.then_some(FORKER)));
         assert_eq!(rig.witness.strays.is_ignored(Duration::ZERO, MemberId(2)), signer != 3);
     }

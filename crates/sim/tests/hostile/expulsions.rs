@@ -451,7 +451,6 @@ fn two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node() {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // A limit: docs/limits.md
 fn so_do_they_after_twenty_decoys() {
     show_each_half_to_one_node_after(20);
 }
@@ -473,4 +472,125 @@ fn show_each_half_to_one_node_after(decoys: u64) {
     }
     crews.work(&mut fleet, PROMISED).unwrap();
     assert_expelled(&fleet, FORKER);
+}
+
+/// By the forker's link.
+fn show_to(fleet: &mut Fleet, host: usize, (purpose, height): (Purpose, Height), branch: u16) {
+    let sum = sign(fleet, FORKER, purpose, height, branch).into_inner();
+    let bytes = codec::encode(&match purpose {
+        Purpose::Event => Message::Exhibits(vec![sum.into()]),
+        _ => Message::Attestations(sum),
+    });
+    let (clock, input) =
+        (fleet.hosts[host].clock(fleet.now()), Input::Received { peer: FORKER, bytes });
+    fleet.hosts[host].node_mut().unwrap().step(clock, input, &mut Vec::new());
+}
+
+fn far_ahead(rounds: u64) -> (Purpose, Height) {
+    (Purpose::Event, Height { epoch: 0, round: 100_000 + rounds })
+}
+
+/// Each node has decoys of its own, and they are dealt with first.
+fn hide_each_half_behind(decoys: u64) -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    for (branch, host) in [(0, 0), (1, 2)] {
+        (0..decoys).for_each(|at| show_to(&mut fleet, host, far_ahead(2 * at + branch), 0));
+        show_to(&mut fleet, host, far_ahead(2 * decoys), branch as u16);
+    }
+    crews.work(&mut fleet, 2 * PROMISED)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn so_do_they_behind_three_hundred_decoys_each() -> Outcome {
+    hide_each_half_behind(300)
+}
+
+#[test]
+#[should_panic(expected = "the forker still has weight 1")] // A limit: docs/limits.md
+fn so_do_they_behind_more_decoys_than_a_node_takes_from_a_neighbour() {
+    hide_each_half_behind(2000).unwrap();
+}
+
+#[test]
+fn a_half_far_ahead_outlasts_decoys_and_a_start_of_every_node() -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    (0..60).for_each(|at| show_to(&mut fleet, 0, far_ahead(at), 1));
+    for host in [0, 2, 3, 4, 5, 6] {
+        crews.work(&mut fleet, WHILE)?;
+        fleet.hosts[host].crash();
+        fleet.start(host);
+    }
+    show_to(&mut fleet, 0, far_ahead(20), 2);
+    crews.work(&mut fleet, WHILE)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn a_half_far_ahead_convicts_when_its_round_comes_though_decoys_followed_it() -> Outcome {
+    let (mut fleet, mut crews) = fleet(4, 1..2)?;
+    let first = lately(&fleet, 0).round + 1050;
+    (40..60).for_each(|at| show_to(&mut fleet, 0, far_ahead(at), 1));
+    for round in first..first + 3 {
+        show_to(&mut fleet, 0, (Purpose::Event, Height { epoch: 0, round }), 1);
+    }
+    (0..40).for_each(|at| show_to(&mut fleet, 0, far_ahead(at), 1));
+    while lately(&fleet, 0) < (Height { epoch: 0, round: first + 60 }) {
+        crews.work(&mut fleet, WHILE)?;
+    }
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+/// Gives a round in which that host was down, 300 rounds ago.
+fn after_an_absence_of(host: usize) -> Result<(Fleet, Crews, Height), Violation> {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    fleet.hosts[host].crash();
+    go_on_for(&mut fleet, &mut crews, 30)?;
+    let height = lately(&fleet, 0);
+    go_on_for(&mut fleet, &mut crews, 300)?;
+    fleet.start(host);
+    crews.work(&mut fleet, WHILE)?;
+    Ok((fleet, crews, height))
+}
+
+#[test]
+fn two_halves_for_a_round_long_gone_meet_though_each_was_shown_to_one_node() -> Outcome {
+    for purpose in [Purpose::Attestation, Purpose::Event] {
+        let (mut fleet, mut crews, height) = after_an_absence_of(FORKER.index())?;
+        for (branch, host) in [(1, 0), (2, 2)] {
+            show_to(&mut fleet, host, (purpose, height), branch);
+        }
+        crews.work(&mut fleet, WHILE)?;
+        assert_expelled(&fleet, FORKER);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_branch_convicts_though_it_is_shown_only_to_a_node_that_jumped_its_round() -> Outcome {
+    let (mut fleet, mut crews, from) = after_an_absence_of(2)?;
+    for round in from.round..from.round + 3 {
+        show_to(&mut fleet, 2, (Purpose::Event, Height { round, ..from }), 1);
+    }
+    crews.work(&mut fleet, WHILE)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+/// The island passes its half on while it still takes itself for current, and nobody hears.
+#[test]
+fn two_events_far_ahead_meet_though_one_was_shown_to_an_island() -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    fleet.cut(&[2].into());
+    for (branch, host) in [(1, 0), (2, 2)] {
+        show_to(&mut fleet, host, far_ahead(0), branch);
+    }
+    crews.work(&mut fleet, LONG + WHILE)?;
+    fleet.heal();
+    crews.work(&mut fleet, PROMISED)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
 }

@@ -46,6 +46,15 @@ impl Exhibit {
         }
     }
 
+    pub(crate) fn signers_of(all: &[Exhibit]) -> MemberSet {
+        all.iter().fold(MemberSet::new(), |all, it| all.union(&it.signers()))
+    }
+
+    /// Whether it has the same height and purpose.
+    pub(crate) fn is_like(&self, other: &Exhibit) -> bool {
+        (self.height(), self.purpose()) == (other.height(), other.purpose())
+    }
+
     /// Those whom the two would convict together, if both held.
     pub fn rivals(&self, other: &Exhibit) -> MemberSet {
         match (self, other) {

@@ -159,7 +159,7 @@ impl Rounds {
                 Exhibit::Sum(sum) if sum.purpose == Purpose::Event => {
                     self.gossip.receive_sum(now, peer, sum, view)
                 }
-                Exhibit::Sum(_) => {}
+                Exhibit::Sum(_) => strays.push(exhibit),
             }
         }
         (!strays.is_empty()).then_some(Unplaced::OutOfReach(strays))
@@ -285,15 +285,15 @@ impl Rounds {
         all
     }
 
-    /// What the fleet may not have of the rounds below `height`, newest first. But lists that were
-    /// due come last, since most rounds have two that nobody cites. A narrow link has room only for
-    /// what is known to have gone unheard.
+    /// What the fleet may not have of the rounds below `height`, newest first. Lists that were due
+    /// come apart and last, since most rounds have two that nobody cites. A narrow link has room only
+    /// for what is known to have gone unheard.
     pub fn orphans_below(
         &self,
         height: Height,
         agreement: &Agreement,
         is_narrow: bool,
-    ) -> Vec<Exhibit> {
+    ) -> [Vec<Exhibit>; 2] {
         let (mut odd, mut usual) = (Vec::new(), Vec::new());
         for height in self.forks.rumours.untold(!is_narrow).filter(|&it| it < height) {
             for exhibit in self.exhibits(height, &agreement.crypto) {
@@ -304,7 +304,7 @@ impl Rounds {
                 }
             }
         }
-        [odd, usual].concat()
+        [odd, usual]
     }
 
     /// Those that have been checked since the last call, with those of one round and kind together.
