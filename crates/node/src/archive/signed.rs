@@ -214,7 +214,9 @@ mod tests {
         (9_000..10_000).rev().for_each(|round| archive.keep_stray(at(round)));
         let is_news = |round| !archive.compare_signed(&[at(round)], signer.clone()).1.is_empty();
         assert_eq!([1, 9_000, 9_050, 9_100].map(is_news), [false, false, false, true]);
-        let held: usize = memory.0.lock().unwrap().iter().map(|it| it.0.len() + it.1.len()).sum();
+        let stored = memory.0.lock().unwrap();
+        let undeleted = stored.iter().filter(|it| !it.1.is_empty());
+        let held: usize = undeleted.map(|(key, value)| key.len() + value.len()).sum();
         assert!(held <= 1 << 14, "{held} bytes");
     }
 }

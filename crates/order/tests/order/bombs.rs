@@ -159,15 +159,24 @@ fn an_accomplice_brings_in_no_eleventh_branch_until_the_floor_has_passed_it() {
     assert_eq!(offer_all(1), [true, true]);
 }
 
-#[test]
-fn no_run_of_stalls_lets_a_forker_fill_memory() {
-    let mut view = widest_view("d");
+/// Of two thousand beats of d's for one round.
+fn taken_for(sponsor: &str, mut view: View<Name>) -> usize {
     let is_taken = |&time: &u64| {
         let beat = Beat { height: view.at(0), time: seconds(time), list: None, cargo: [].into() };
-        let (sum, leave) = (sum(member("d"), &beat), Leave::Of(member("d")));
+        let (sum, leave) = (sum(member("d"), &beat), Leave::Of(member(sponsor)));
         view.take_beats_of(&members("d"), &beat, &sum, leave).is_ok()
     };
-    assert_eq!((0..1000).filter(is_taken).count(), 2 + 512);
+    (0..2000).filter(is_taken).count()
+}
+
+#[test]
+fn no_run_of_stalls_lets_a_forker_fill_memory() {
+    assert_eq!(taken_for("d", widest_view("d")), 2 + 512);
+}
+
+#[test]
+fn nor_can_its_accomplice_bring_in_more_than_the_bound_for_one_forker() {
+    assert_eq!(taken_for("c", widest_view("d")), 2 + 84 * 4 * 4);
 }
 
 /// The first-ranked lister signs the largest variant that is valid for each of 159 liars to cite.

@@ -56,6 +56,7 @@ fn a_third_branch_is_taken_only_on_some_voters_account_and_that_runs_out() {
     let drawing = draw(&branches.join(" "));
     let mut view = drawing.whole();
     assert_eq!(view.beats(0).count(), 2);
+    view.distrust(member("b"));
 
     for (sponsor, room) in [("d", 8), ("c", 8 + 48)] {
         branches.iter().for_each(|it| _ = drawing.offer(&mut view, it, Leave::Of(member(sponsor))));

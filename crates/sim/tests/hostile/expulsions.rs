@@ -588,9 +588,9 @@ fn two_events_far_ahead_meet_though_one_was_shown_to_an_island() -> Outcome {
     for (branch, host) in [(1, 0), (2, 2)] {
         show_to(&mut fleet, host, far_ahead(0), branch);
     }
-    crews.work(&mut fleet, LONG + WHILE)?;
+    fleet.run(LONG + WHILE)?;
     fleet.heal();
-    crews.work(&mut fleet, PROMISED)?;
+    crews.work(&mut fleet, 2 * WHILE)?;
     assert_expelled(&fleet, FORKER);
     Ok(())
 }
