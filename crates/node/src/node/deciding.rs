@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Height, Now, RULES, Roster};
+use tidewatch_fleet::{Height, MemberId, Now, RULES, Roster};
 use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 
 use super::{Node, Stage};
@@ -95,13 +95,13 @@ impl Node {
 
     pub(super) fn take_news(&mut self, now: Now, news: &mut News, out: &mut Vec<Effect>) {
         news.records.drain(..).for_each(|events| self.log.append(&Record::Events(events), out));
-        news.proposals().for_each(|proposal| self.absorb(now, proposal));
+        news.proposals().for_each(|(carrier, proposal)| self.absorb(now, carrier, proposal));
         news.evidence().iter().for_each(|evidence| self.inquiry(now).accuse(evidence.clone()));
         news.forked().for_each(|height| self.inquiry(now).note_fork(height));
     }
 
     /// Takes in a proposal that has come in an event.
-    fn absorb(&mut self, now: Now, unverified: &UnverifiedProposal) {
+    fn absorb(&mut self, now: Now, carrier: MemberId, unverified: &UnverifiedProposal) {
         if let Some(proposal) = self.verify_if_new(now, unverified) {
             // One dated ahead would be fresh whenever it came, and never get backlog's turn.
             let now = self.steadied(now);
@@ -111,6 +111,14 @@ impl Node {
             }
         }
         self.pool.carried(unverified);
+        // A node that is catching up, or a guest, is pushed nothing in any case.
+        let is_pushed_to = self.freshness.is_current(now.uptime) && !self.mesh.is_lean();
+        if is_pushed_to
+            && carrier != self.me
+            && ![carrier, self.me].contains(&unverified.claimed_origin().author)
+        {
+            self.pool.note_carried_by_another(now.uptime, unverified);
+        }
     }
 
     pub(super) fn decide(&mut self, now: Now, out: &mut Vec<Effect>) {

@@ -10,6 +10,7 @@
 //! An author's retractions have a few places whatever its share, and whatever it has been proven to do.
 
 mod note;
+mod patchy;
 pub mod shares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +22,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
 pub use self::note::{Entrusted, Hop, Mention, Note, NoteId};
+use self::patchy::Patchy;
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, Word};
 
@@ -47,6 +49,8 @@ pub(crate) const FRESH: Duration = Duration::from_secs(20);
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// An event spreads what it carries, so a carried proposal can wait.
 const OVERDUE_ONCE_CARRIED: Duration = Duration::from_secs(12);
+/// An event is read in the tick after what it mentions has come.
+const JUST_COME: Duration = crate::TICK;
 /// Few take longer than this to be final.
 const RETRACTION_OVERDUE: Duration = Duration::from_secs(8);
 
@@ -57,6 +61,7 @@ pub(crate) type Turn = (Duration, NoteId);
 pub(crate) struct Pool {
     pub shares: Shares,
     pub wall: Timestamp,
+    patchy: Patchy,
     notes: BTreeMap<NoteId, Held>,
     /// What each is taken to mean. A fresh proposal takes the place of any other.
     mentions: BTreeMap<Mention, Origin>,
@@ -450,6 +455,16 @@ impl Pool {
         !self.backlog.contains(&origin)
             && !self.is_surplus(origin)
             && self.is_welcome(origin.author)
+            && !self.patchy.contains(origin.author)
+    }
+
+    /// Another member than its author has carried it. If it has only just come, it was fetched for that.
+    pub fn note_carried_by_another(&mut self, now: Duration, proposal: &UnverifiedProposal) {
+        let origin = proposal.claimed_origin();
+        if self.holds(proposal) && !self.backlog.contains(&origin) {
+            let was_here = now > self.notes[&NoteId::Proposal(origin)].since + JUST_COME;
+            self.patchy.note(now, origin.author, was_here);
+        }
     }
 
     /// An event has spread it, unless what the event carried only bears its origin.
@@ -515,6 +530,7 @@ impl Pool {
     /// its author may be gone for good. So only one that is proven to lie loses what was let in.
     pub fn age(&mut self, now: Duration, me: MemberId) {
         self.shares.drain(now);
+        self.patchy.age(now);
         while let Some((_, id)) = self.fresh.pop_front_if(|(until, _)| now >= *until) {
             if let (NoteId::Proposal(origin), Some(held)) = (id, self.notes.get(&id)) {
                 self.turns.remove(&(held.overdue_at, id));

@@ -27,9 +27,11 @@ impl News {
         sums.map(|sum| (Lane::Beat, sum.height)).chain(others)
     }
 
-    pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
-        let lists = self.admitted.lists.iter().map(|list| &list.load);
-        lists.chain(self.admitted.cargo.iter().map(|it| &it.load)).flat_map(|it| &it.proposals)
+    /// Each with the author of the event that carries it.
+    pub fn proposals(&self) -> impl Iterator<Item = (MemberId, &UnverifiedProposal)> {
+        let lists = self.admitted.lists.iter().map(|list| (list.author, &list.load));
+        let loads = lists.chain(self.admitted.cargo.iter().map(|it| (it.slot.author, &it.load)));
+        loads.flat_map(|(carrier, load)| load.proposals.iter().map(move |it| (carrier, it)))
     }
 
     /// It holds.

@@ -10,4 +10,5 @@ mod progress;
 mod short_cuts;
 mod thirds;
 mod trust;
+mod whispers;
 mod words;
