@@ -274,6 +274,31 @@ fn a_node_whose_every_neighbour_lies_finds_a_way_out() {
     });
 }
 
+/// They pass everything on three seconds late, which keeps it live.
+#[test]
+#[should_panic(expected = "rounds further behind")] // docs/known-issues.md
+fn a_node_whose_every_partner_delays_keeps_up() {
+    let mut layout = Layout { vessels: 4, ..Layout::new(40, Profile::GEO) };
+    layout.tuning.mesh.degree = 7;
+    let (mut fleet, mut crews, victim) = (Fleet::started(layout, 0), Crews::new(60, 80, 0), 39);
+    fleet.settle(PROMISED).unwrap();
+    let mut mean_lag = |fleet: &mut Fleet| {
+        let lags = (0..20).map(|_| {
+            crews.work(fleet, Duration::from_secs(1)).unwrap();
+            let rounds =
+                Vec::from_iter(fleet.hosts.iter().map(|it| it.status(fleet.now()).unwrap().round));
+            rounds.iter().max().unwrap() - rounds[victim]
+        });
+        lags.sum::<u64>() as f64 / 20.0
+    };
+    let usual = mean_lag(&mut fleet);
+    let liars = fleet.hosts[victim].node().unwrap().mesh().partners().clone();
+    assert!(3 * liars.len() < fleet.hosts.len());
+    liars.iter().for_each(|liar| fleet.hosts[liar.index()].corrupt(Character::Delay));
+    let more = [(); 3].map(|()| mean_lag(&mut fleet))[2] - usual;
+    assert!(more < 0.5, "it stays {more:.1} rounds further behind");
+}
+
 /// The expulsion races the two dispatches, and if it is ordered first neither is granted.
 #[test]
 fn a_fork_that_sends_two_crews_grants_at_most_one_and_its_lockout_outlives_its_vote() {

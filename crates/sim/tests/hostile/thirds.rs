@@ -56,14 +56,28 @@ fn a_third_that_send_to_half_cost_only_seconds() {
 /// Each node has more processor for each liar's body than it has in a fleet of 480.
 #[test]
 fn a_third_that_send_to_half_cost_only_seconds_on_a_short_processor() {
-    let (mut fleet, mut crews) = busy_fleet(121).unwrap();
+    assert_final_on_a_short_processor((121, 0.025), Character::Halve, LYING / 2);
+}
+
+#[test]
+#[should_panic(expected = "a lockout has waited")] // docs/known-issues.md
+fn so_do_a_third_that_mingle() {
+    assert_final_on_a_short_processor((40, 0.01), Character::Mingle, LYING);
+}
+
+fn assert_final_on_a_short_processor(
+    (members, cores): (usize, f64),
+    character: Character,
+    span: Duration,
+) {
+    let (mut fleet, mut crews) = busy_fleet(members).unwrap();
     for host in &mut fleet.hosts {
         match host.index % 3 {
-            1 => host.corrupt(Character::Halve),
-            _ => host.processor.share = Some(0.025),
+            1 => host.corrupt(character),
+            _ => host.processor.share = Some(cores),
         }
     }
-    crews.work(&mut fleet, LYING / 2).unwrap();
+    crews.work(&mut fleet, span).unwrap();
     let waits =
         fleet.audit().proposals().map(|it| it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at);
     let wait = waits.max().unwrap();
