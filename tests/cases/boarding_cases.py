@@ -759,7 +759,8 @@ def lock_off_can_not_be_withdrawn_at_another_node(site, trigger):
     cut_off(site, "p004")
     site.command("lock-off", lock, *ADA, "--wait", 0, node="p004")
     pending = site.get("/v1/pending", "p004")["pending"][0]["id"]
-    answer = site.command("withdraw", pending, *ADA, "--wait", 5, node="p002" if trigger else "p004")
+    what, node = (("--lock-off", "T044"), "p002") if trigger else ((pending,), "p004")
+    answer = site.command("withdraw", *what, *ADA, "--wait", 5, node=node)
     heal(site, "p004")
     outcome = verdict(site, pending, "p004")
     return outcome != "final", f"withdraw gave {answer}, and after the cut the lock-off was {outcome}"

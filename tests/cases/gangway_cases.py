@@ -237,8 +237,8 @@ def bar_goes_to_the_first_row_that_it_could_mean(site, trigger):
 
 @pair
 def other_platforms_plants_push_out_a_persons_unheeded(site, trigger):
-    """gangway-10. T044 is moved while its operator's NOT isolated waits in a cut, so that is refused. The farm's broker
-    also carries the `false` of 20 running turbines of another platform, or in the control of one."""
+    """gangway-10. T044's row is removed while its operator's NOT isolated waits in a cut, so that is refused. The
+    farm's broker also carries the `false` of 20 running turbines of another platform, or in the control of one."""
     site.found(4, register=True)
     others = [f"B{it}" for it in range(1, 21 if trigger else 2)]
     change_register(site, turbines=TURBINES + "".join(row(it, "p002") for it in others))
@@ -246,7 +246,7 @@ def other_platforms_plants_push_out_a_persons_unheeded(site, trigger):
     situation(site, send_crew(site, "T043")["id"], "p001")
     cut_off(site)
     said = pending(site, "isolated", "T044", "--no-longer", node="p001")
-    change_register(site, turbines=TURBINES + row("T044", "p002"))
+    change_register(site, "--remove-turbine", "T044", turbines=TURBINES + row(others[0], "p002"))
     for it in others:
         site.publish(f"isolated/{it}", FALSE, "-q", "1")
     waiting = lambda: site.get("/v1/pending?stale=true")["pending"]

@@ -29,6 +29,10 @@ def with_control(story):
     return story
 
 
+def await_answers(node):
+    until(f"{node.name} to answer", lambda: node.status().get("name"))
+
+
 def has_expelled(node):
     return any(it["kind"] == "expel" for it in node.order())
 
@@ -145,7 +149,7 @@ def operators_retraction_and_a_proving_from_before_rules_7(fleet, is_proved):
     by(fleet, "sam")(p1, "release", "T1")
     until("all to be ready", lambda: all(it["rules"] == 7 for it in get(p1, "/v1/members")["members"]))
     fleet.motion(p1, "rules", 7)()
-    until("p4 to look back", (p4.dir / "data/old-bars-claimed.json").exists)
+    until("rules 7", lambda: all(get(it, "/v1/members")["rules"] == 7 for it in nodes))
     by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C2")
     holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
 
@@ -175,6 +179,63 @@ def signer_withdraws_a_draft_that_another_began(fleet, has_her_own_token):
     _, said = shown(fleet, "withdraw", draft, "--key", "cat", *(cat if has_her_own_token else ann).flags())
     code, _ = shown(fleet, "sign", draft, "--yes", "--key", "cy", *p1.flags())
     holds(code not in (0, 4), f"Cy could still complete the enrolment. Cat's withdrawal got: {said}")
+
+
+@with_control
+def lock_goes_to_the_crew_that_its_owner_joins_later(fleet, is_moved):
+    """week-11. Ann of C1 hangs a lock where no crew is, and takes it off. She then joins C2, but not in the control."""
+    p1, *_ = rosters.found_with_a_register(fleet)
+
+    def give_ann(crew):
+        (fleet.dir / "change").mkdir(exist_ok=True)
+        (fleet.dir / "change/people.csv").write_text(f"name,full_name,role,crew\nann,ann,technician,{crew}\n")
+        by(fleet, "cat", "cy")(p1, "register", "change", "--register", "change")
+
+    give_ann("C1"), by(fleet, "sam")(p1, "lockout", "T1")
+    by(fleet, "ann")(p1, "lock-on", "T1"), by(fleet, "ann")(p1, "lock-off", "T1")
+    give_ann("C2" if is_moved else "C1")
+    has_lock = lambda crew: any(it["kind"] == "lock_on" for it in get(p1, f"/v1/order?crew={crew}")["entries"])
+    crews = list(filter(has_lock, ["C1", "C2"]))
+    holds(crews == ["C1"], f"Ann was of C1, and the record gives her lock to {crews}")
+
+
+@with_control
+def repeated_retraction_on_a_lost_disk_in_a_cut(fleet, is_lost):
+    """repeats-1. Its first try is final. The control keeps its disk."""
+    p1, *_ = fleet.found(4)
+    word = {"kind": "isolation", "turbine": "T1", "isolated": False}
+    say = lambda: until("an answer", lambda: (it := ask(p1, "/v1/decisions", word, "word-1"))[0] == 202 and it[1])["id"]
+    first = say()
+    verdict(p1, first), cut(p1)
+    p1.lose_disk() if is_lost else p1.stop()
+    p1.start(), await_answers(p1)
+    holds(say() == first, "the repeat of a NOT isolated has another id than its first try")
+
+
+@with_control
+def late_release_is_read_on_a_new_disk(fleet, is_lost):
+    """late-1. A release waits across a restart of its node, and so is marked. The control keeps its disk."""
+    p1, *_ = fleet.found(4)
+    lockout = p1.grant(kind="lockout", turbine="T1")
+    cut(p1), until("p1 to lose its links", lambda: p1.status().get("peers") == 0)
+    release = p1.call("/v1/decisions", {"kind": "release", "lockout": lockout, "expires_in_s": 600})[1]["id"]
+    p1.stop(), p1.start(), await_answers(p1), heal()
+    is_late = lambda: verdict(p1, release) and get(p1, f"/v1/decisions/{release}?late=true").get("late")
+    until("the mark", lambda: is_late() and (p1.dir / "data/late.json").exists())
+    p1.lose_disk() if is_lost else p1.stop()
+    start(p1)
+    holds(is_late(), "the release is no longer marked late")
+
+
+@with_control
+def lockout_is_asked_of_a_lost_disk_in_a_cut(fleet, is_lost):
+    """K63. The control keeps its disk."""
+    p1, *_ = fleet.found(4)
+    cut(p1)
+    p1.lose_disk() if is_lost else p1.stop()
+    p1.start(), await_answers(p1)
+    status, _ = p1.call("/v1/decisions", {"kind": "lockout", "turbine": "T1"})
+    holds(status == 202, f"the lockout is not taken as pending, but gets {status}")
 
 
 if __name__ == "__main__":

@@ -92,6 +92,44 @@ def pending_retraction_under_a_key_that_is_left_out(fleet, has_a_new_key):
 
 
 @with_control
+def pending_revocation_under_a_key_that_is_left_out(fleet, has_a_new_key):
+    """yard-1. Ann's phone is stolen during the stall."""
+
+    def work():
+        _, p2, p3, p4, p5 = fleet.nodes
+        if has_a_new_key:
+            rotate(fleet, p2, p4)
+        p2.await_certificate(), get(p3, "/v1/lockouts"), p3.await_certificate()
+        p4.end(), p5.end()
+        until("the stall", lambda: not p2.is_live())
+        get(p3, f"/v1/decisions/{leave_pending(fleet, p2, 'cat', 'register', 'revoke', 'ann')}?stale=true")
+        p3.stop(), p3.start()
+
+    p1, p3 = refound_without_p3(fleet, work)
+    assert adopt_late(fleet, p3).returncode == 0
+    start(p3)
+    has_ended = lambda: any(it["kind"] in ("revoke", "doubt") and it["status"] == "final" for it in p1.order())
+    holds(poll(has_ended, 60), f"Ann's key still signs for everything. The order is {rosters.verdicts(p1)}")
+
+
+@with_control
+def lost_members_reading_under_a_key_that_is_left_out(fleet, has_a_new_key):
+    """operator-14. Only p3, which is dark at the refounding, holds it."""
+
+    def work():
+        _, p2, p3, p4, _ = fleet.nodes
+        if has_a_new_key:
+            rotate(fleet, p2, p4)
+        save(p2, {"key": "p2/count", "add": 100})
+        until("p3 to hold it", lambda: values(p3, "p2/count"))
+
+    p1, p3 = refound_without_p3(fleet, work)
+    assert adopt_late(fleet, p3).returncode == 0
+    start(p3)
+    holds(poll(lambda: values(p1, "p2/count"), 20 if has_a_new_key else 120), "the new fleet lacks what p2 had saved")
+
+
+@with_control
 def retraction_that_a_failed_disk_owes_at_adopt(fleet, is_refounded):
     """yard-2"""
     p1, p2, p3, p4 = rosters.found_with_a_register(fleet)
@@ -120,6 +158,26 @@ def retraction_that_a_failed_disk_owes_at_adopt(fleet, is_refounded):
         poll(lambda: not is_safe(p1, "T9"), 30),
         f"p2 saved Ann's NOT isolated as it stopped, and T9 is safe to board. The order is {rosters.verdicts(p1)}",
     )
+
+
+@with_control
+def retraction_is_owed_across_a_start_on_a_disk_that_refuses_it_again(fleet, fails_again):
+    """A node starts afresh by itself once its disk works. In the control that disk takes the file of what it owes."""
+    p1, p2, *_ = rosters.found_with_a_register(fleet)
+    by(fleet, "sam")(p1, "lockout", "T9"), by(fleet, "sam")(p1, "dispatch", "T9", "C1")
+    p1.await_certificate(), get(p2, "/v1/lockouts")
+    fault = ["-e", "trace=fdatasync,fsync", "-e", "inject=fdatasync,fsync:error=EIO"]
+    strace = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, "-p", str(p2.process.pid), *fault])
+    until("p2's disk to fail", lambda: p2.status().get("disk_failure"))
+    cut(p2)
+    _, said = shown(fleet, "isolated", "T9", "--no-longer", "--key", "ann", "--wait", 1, *p2.flags())
+    assert "disk_failed" in said, said
+    if fails_again:
+        (p2.dir / "data/owed-retractions.json").mkdir()
+    strace.terminate(), strace.wait()
+    until("p2 to start afresh", lambda: (it := p2.status()) and not it.get("disk_failure"), 120)
+    heal(), p2.await_voting()
+    holds(poll(lambda: not is_safe(p1, "T9"), 30), "p2 has started afresh without Ann's NOT isolated, and T9 is safe")
 
 
 @with_control

@@ -12,6 +12,7 @@ use tidewatch_fleet::{
     Crypto, Hash, PublicKey, Purpose, SecretKey, Signature, Statement, Timestamp,
 };
 
+use crate::edition::Edition;
 use crate::passkey::host_of;
 use crate::{Assertion, Passkey, Person, Register, Request, Role, words};
 
@@ -102,6 +103,7 @@ impl PersonalSignature {
         register: &Register,
         key: &PersonalKey,
         (request, digest): (&Request, Hash),
+        edition: Edition,
     ) -> bool {
         match (self, key) {
             (&PersonalSignature::File(signature), &PersonalKey::File(key)) => {
@@ -110,8 +112,14 @@ impl PersonalSignature {
             (PersonalSignature::Passkey(assertion), PersonalKey::Passkey(key)) => {
                 match register.signing_origin().filter(|it| assertion.was_made_at(it)) {
                     Some(origin) => {
-                        let with_words = words::challenge(digest, &words::request(request));
-                        host_of(origin).is_some_and(|host| assertion.holds(key, host, with_words))
+                        let holds = |lines: &Vec<String>| {
+                            let with_words = words::challenge(digest, lines);
+                            host_of(origin).is_some_and(|it| assertion.holds(key, it, with_words))
+                        };
+                        // It may have been signed before these rules came in.
+                        let [now, then] =
+                            [edition, Edition::Rules6].map(|it| words::by(it, request));
+                        holds(&now) || then != now && holds(&then)
                     }
                     None => register.domain().is_some_and(|it| assertion.holds(key, it, digest)),
                 }

@@ -159,6 +159,11 @@ impl Enclosed {
         self.open().map(|proposal| proposal.id())
     }
 
+    /// The lock, dispatch or lockout that it would end.
+    pub fn ends(&self) -> Option<Hash> {
+        self.open()?.decision().ends()
+    }
+
     pub fn open(&self) -> Option<Proposal> {
         codec::decode(&self.0).ok()
     }
@@ -300,6 +305,12 @@ impl Decision {
             Motion(approved) => approved.motion.act.grant().map(|grant| grant.id),
             _ => None,
         }
+    }
+
+    /// The grant that its owner ends with it.
+    pub fn ends(&self) -> Option<Hash> {
+        use Decision::*;
+        self.cites().filter(|_| matches!(self, LockOff { .. } | Clear { .. } | Release { .. }))
     }
 
     /// The crew that it sends.

@@ -5,7 +5,7 @@
 
 use tidewatch_fleet::Roster;
 
-/// The ledger has one layout under them all.
+/// The ledger has one layout under them all, but for its annex.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Edition {
     Rules6,

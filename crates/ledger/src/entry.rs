@@ -20,7 +20,7 @@ pub struct Entry {
 /// What the ids in a decision meant when it was judged. With this an entry can be found, and a
 /// proof read, without the order before it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct Scope {
     pub turbine: Option<String>,
     /// The one that was on the turbine.
@@ -38,6 +38,9 @@ pub struct Scope {
     pub is_hold: bool,
     /// If it is the first under an idempotency key, the position of its author's last such, or 0.
     pub earlier_keyed: Option<u64>,
+    /// From rules 7 on, if it hangs or takes off locks: the crews that their owners were of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_crews: Option<Vec<String>>,
 }
 
 /// A decision left the turbine safe to board.

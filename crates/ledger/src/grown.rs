@@ -7,7 +7,10 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewatch_fleet::Hash;
 
-use crate::{Amendment, Basis, Crew, Person, ProvedDead, Replaced, Turbine};
+use crate::ledger::time::Settings;
+use crate::work::Work;
+use crate::work::annex::Annex;
+use crate::{Amendment, Basis, Crew, Person, ProvedDead, Replaced, Scope, Turbine};
 
 /// An `Option<T>` that was a type's last field, and what may now follow it.
 #[derive(Serialize, Deserialize)]
@@ -107,6 +110,90 @@ impl<'a> Deserialize<'a> for Amendment {
             domain,
             signing_origin,
             replaces,
+        })
+    }
+}
+
+/// The end of a [`Work`]'s binary form. An annex that is not empty is always written, so a hash covers it.
+pub(crate) fn settings_with(settings: &Settings, annex: &Annex) -> impl Serialize {
+    let Settings { count, receipt, motions_lapsed } = *settings;
+    (count, Tail::join(receipt, Some(annex).filter(|it| **it != Annex::default())), motions_lapsed)
+}
+
+impl Serialize for Work {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => Work::serialize(self, to),
+            false => (&self.register, self.after_register()).serialize(to),
+        }
+    }
+}
+
+impl<'a> Deserialize<'a> for Work {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Work, D::Error> {
+        if from.is_human_readable() {
+            return Work::deserialize(from);
+        }
+        let (
+            (register, lockouts, offers),
+            (spent, withdrawn, retakes, forwarded, repeats),
+            (former_fleets, lost, restored, ended_keys, older_grants),
+            (count, tail, motions_lapsed),
+        ) = Deserialize::deserialize(from)?;
+        let (receipt, annex) = Tail::<_, Annex>::split(tail);
+        Ok(Work {
+            register,
+            lockouts,
+            offers,
+            spent,
+            withdrawn,
+            retakes,
+            forwarded,
+            repeats,
+            former_fleets,
+            lost,
+            restored,
+            ended_keys,
+            older_grants,
+            settings: Settings { count, receipt, motions_lapsed },
+            annex: annex.unwrap_or_default(),
+        })
+    }
+}
+
+impl Serialize for Scope {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Scope::serialize(self, to);
+        }
+        let Scope {
+            turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, ..
+        } = self;
+        let tail = Tail::join(self.earlier_keyed, self.own_crews.as_ref());
+        (turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, tail)
+            .serialize(to)
+    }
+}
+
+impl<'a> Deserialize<'a> for Scope {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Scope, D::Error> {
+        if from.is_human_readable() {
+            return Scope::deserialize(from);
+        }
+        let (turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, tail) =
+            Deserialize::deserialize(from)?;
+        let (earlier_keyed, own_crews) = Tail::split(tail);
+        Ok(Scope {
+            turbine,
+            crew,
+            people,
+            signed_by,
+            boarding,
+            retracted,
+            expelled,
+            is_hold,
+            earlier_keyed,
+            own_crews,
         })
     }
 }

@@ -58,6 +58,7 @@ pub use once::repeats::{KeyHash, Once};
 pub use once::watermarks::{Memory, SEQUENCE_WINDOW, start_under};
 pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
+pub use premise::Revisions;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
 pub use proposal::{
     EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,

@@ -103,11 +103,12 @@ impl Request {
     }
 
     /// A survivor's word that a person's retraction stood on this turbine, in what a refounding left
-    /// out. Rules 6 take it for a doubt of the row, which stops work there too.
-    pub fn of_a_lost_bar(row: Turbine, person: &str) -> Request {
+    /// out. Rules 6 take it for a doubt of the row, which stops work there too. The last `retraction`
+    /// that it knows of tells it from another survivor's.
+    pub fn of_a_lost_bar(row: Turbine, person: &str, retraction: Hash) -> Request {
         let operator = &person[..person.floor_char_boundary(NAME_BYTES_MAX)];
         let request = Request::by(operator, Decision::Doubt(Doubt::Turbine(row).into()));
-        Request { reason: Some(LOST_BAR.into()), ..request }
+        Request { reason: Some(LOST_BAR.into()), after: Some(retraction), ..request }
     }
 
     /// Its turbine, if it is such a word.

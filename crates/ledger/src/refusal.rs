@@ -197,6 +197,11 @@ pub enum Refusal {
          See what stands now, and draft it again"
     )]
     Overtaken,
+    #[error(
+        "the rules before 7 may have dropped a person's word that it is NOT isolated. So its first word \
+         since must be given by hand, by someone who has made sure"
+    )]
+    Unchecked,
 }
 
 impl Refusal {
@@ -261,7 +266,9 @@ impl Refusal {
             Refusal::Held { .. } => "held",
             Refusal::NoSuchHold => "no_such_hold",
             Refusal::InDoubt { .. } => "in_doubt",
-            Refusal::ReportedLive { .. } | Refusal::ReportedByHand { .. } => "reported_live",
+            Refusal::ReportedLive { .. } | Refusal::ReportedByHand { .. } | Refusal::Unchecked => {
+                "reported_live"
+            }
             Refusal::CrewLockedOn { .. } => "crew_locked_on",
             Refusal::SigningPageNeeded { .. } => "signing_page_needed",
             Refusal::TooOld => "too_old",

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
 
 use crate::passkey::{host_of, is_apart};
+use crate::premise::Part;
 use crate::{PersonalKey, Refusal, canonical, is_same_name, names};
 
 /// Of each kind: ten times the turbines of the German Bight.
@@ -269,6 +270,18 @@ impl Register {
             .chain(rows.remove_people.iter().map(|it| self.person(it).is_err()))
     }
 
+    /// Each part that is not as it was, by its canonical name.
+    pub(crate) fn changes_since<'a>(
+        &'a self,
+        was: &'a Register,
+    ) -> impl Iterator<Item = (Part, &'a String)> {
+        let row = |it: &'a Person| Some((&it.name, &it.full_name, it.role, &it.crew));
+        differences(Part::Turbine, [&self.turbines, &was.turbines], Some)
+            .chain(differences(Part::Crew, [&self.crews, &was.crews], Some))
+            .chain(differences(Part::Person, [&self.people, &was.people], row))
+            .chain(differences(Part::Key, [&self.people, &was.people], |it| it.key.as_ref()))
+    }
+
     pub fn amended(&self, amendment: &Amendment, roster: &Roster) -> Result<Register, Refusal> {
         let Amendment { turbines, crews, people, .. } = amendment;
         let is_member =
@@ -335,6 +348,15 @@ impl Register {
             Flaw::BadKey.unless(key.as_ref().is_none_or(|key| keys.insert(key)), name)
         })
     }
+}
+
+fn differences<'a, T, Seen: PartialEq>(
+    kind: Part,
+    [one, other]: [&'a BTreeMap<String, T>; 2],
+    look: impl Fn(&'a T) -> Option<Seen> + Copy,
+) -> impl Iterator<Item = (Part, &'a String)> {
+    let differs = move |it: &&String| one.get(*it).and_then(look) != other.get(*it).and_then(look);
+    one.keys().chain(other.keys()).filter(differs).map(move |it| (kind, it))
 }
 
 /// The entry of that very name, or else the only one that it could mean.

@@ -21,6 +21,11 @@ use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Roster};
 pub const VOUCHED_SNAPSHOTS_MAX: usize = 8;
 /// One for each time that a member is put back. The bound is for the ledger's size.
 pub const OWN_SAYS_MAX: u8 = 16;
+/// An honest fleet adds a few for each change of key. Past this many, in some 2 MB, a member adds only
+/// its share of each other member's. Each has a share of its own, or liars could use up what an honest
+/// voucher needs for an honest author, by handing it branches of theirs.
+const CROWDED: usize = 131_072;
+const SHARE: usize = 2 * VOUCHED_SNAPSHOTS_MAX;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +35,9 @@ pub struct Vouch {
     pub retired_keys: usize,
     pub snapshots: Vec<Hash>,
 }
+
+/// By voucher and author, how many snapshots have been added since they were crowded.
+pub(crate) type Shares = BTreeMap<MemberId, BTreeMap<MemberId, usize>>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouches {
@@ -65,7 +73,14 @@ impl Vouches {
         self.says.get(&member).map(|it| it.others.clone()).unwrap_or_default()
     }
 
-    pub(crate) fn hear(&mut self, voucher: MemberId, vouch: Vouch, roster: &Roster) {
+    /// Rules 6 have no `shares`.
+    pub(crate) fn hear(
+        &mut self,
+        voucher: MemberId,
+        vouch: Vouch,
+        roster: &Roster,
+        shares: Option<&mut Shares>,
+    ) {
         let Vouch { member, retired_keys, snapshots } = vouch;
         if retired_keys == 0
             || roster.get(member).is_none_or(|it| it.retired_keys() != retired_keys)
@@ -81,7 +96,15 @@ impl Vouches {
             true => says.own += 1,
             false => _ = says.others.insert(voucher),
         }
-        Arc::make_mut(&mut self.snapshots)
-            .extend(snapshots.into_iter().map(|it| (member, it.half())));
+        let mut new = Vec::from_iter(snapshots.into_iter().map(|it| (member, it.half())));
+        new.retain(|it| !self.snapshots.contains(it));
+        if let Some(shares) =
+            shares.filter(|_| self.snapshots.len() >= CROWDED && voucher != member)
+        {
+            let used = shares.entry(voucher).or_default().entry(member).or_default();
+            new.truncate(SHARE.saturating_sub(*used));
+            *used += new.len();
+        }
+        Arc::make_mut(&mut self.snapshots).extend(new);
     }
 }

@@ -9,6 +9,7 @@
 use sha2::{Digest, Sha256};
 use tidewatch_fleet::{Hash, Timestamp};
 
+use crate::edition::Edition;
 use crate::{
     Amendment, Decision, Held, Hold, Override, Proposal, Replaced, Request, Retracted, Role,
     Turbine,
@@ -26,7 +27,12 @@ pub fn challenge(draft: Hash, lines: &[String]) -> Hash {
     )
 }
 
+/// By the newest rules. For what a passkey is to sign, see [`Ledger::words`](crate::Ledger::words).
 pub fn request(request: &Request) -> Vec<String> {
+    by(Edition::Rules7, request)
+}
+
+pub(crate) fn by(edition: Edition, request: &Request) -> Vec<String> {
     let turbine = request.consent.as_ref().and_then(|consent| consent.turbine.as_deref());
     let crew = request.consent.as_ref().and_then(|consent| consent.crew.as_deref());
     let mut lines = decision(&request.decision, turbine.unwrap_or("the turbine"));
@@ -35,6 +41,12 @@ pub fn request(request: &Request) -> Vec<String> {
     {
         let until = time(consent.at.after(*lasts));
         lines.push(format!("People may board on that word alone, until {until}."));
+    }
+    if matches!(request.decision, Decision::Handover { .. })
+        && crew.is_none()
+        && edition >= Edition::Rules7
+    {
+        lines.push("This is about the LOCKOUT, which its holder can end.".into());
     }
     lines.extend(crew.map(|crew| format!("This is about the dispatch of crew {crew}.")));
     lines.extend(request.reason.as_ref().map(|reason| format!("Reason: {reason}")));

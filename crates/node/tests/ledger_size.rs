@@ -164,7 +164,6 @@ fn liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_
 }
 
 #[test]
-#[should_panic(expected = "more than 2 Mbit/s brings in two minutes")] // Open: rosters-4
 fn nor_can_those_who_stay_through_more() {
     the_ledger_comes_in_two_minutes_after_new_keys(5);
 }

@@ -14,3 +14,4 @@ A slip of the hand in a fleet with no register and no lockout is now refused 20 
 To have the ledger put off its verdict would have had every head carry the word again. To forget the id would have left that lockout unbarred.
 
 **Case.** `outside.short_id_retraction_that_bars_its_lockout_is_not_refused` has the check as it was.
+`one_that_bars_a_later_lockout_is_not_refused` shows what is left, and is expected to fail.

@@ -8,6 +8,8 @@
 
 **Cause**, from reading the code. `setting` in `api/unheeded.rs` moves earlier entries to the motion's time, which is that of its draft. Agreed time then leaps to the present, so the draft's age counts towards the 12 hours.
 
-It is open.
+**Fix.** Earlier entries move to what the proposer's clock said, if that is later than the draft's time.
 
 **Test.** `mooring_cases.unheeded_alarm_after_yesterdays_motion_sets_the_time`.
+
+**Cost.** A proposer with a fast clock makes the alarm last longer at a node that restarts.

@@ -6,6 +6,10 @@
 
 **Cause.** The withdrawal asked only for the role.
 
-**Open.** We let such a token end only its own drafts, and undid that. A signer could then not end a draft that another token had begun, and it was granted (mooring-7). A token does not say whose it is, so the cure is a signed withdrawal.
+**What failed.** We let such a token end only the drafts that it had begun, and undid that. A signer could then not end a draft that another token had begun, and it was granted (mooring-7).
 
-**Test.** `kept_cases.persons_token_ends_a_controllers_draft`.
+**Fix.** A draft notes each token that brings it a signature which counts. A `person` token ends only a draft that it began or is so noted on.
+
+**Tests.** `kept_cases.persons_token_ends_a_controllers_draft`, and `mooring_cases.signer_withdraws_a_draft_that_another_began` for the other side.
+
+**Cost.** A signer who has changed tokens since needs an operator's. People who share a token can end each other's drafts.

@@ -8,6 +8,7 @@
 
 **Cause**, from reading the code. `Revoke` names a person, and has no premise of the key that its signer meant.
 
-**Fix.** None yet.
+**Fix.** Under rules 7 a revocation names the key that its node knew. It is refused as `not_as_signed` if the present key is another, and was enrolled after the revocation was signed.
+To go by the key alone would have refused, at a node that is behind, the revocation of a new key that has been stolen too. `premises::a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed` has both.
 
 **Test.** `shift_cases.pending_revocation_ends_the_next_key`.

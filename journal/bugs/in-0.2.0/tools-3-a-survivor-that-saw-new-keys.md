@@ -11,3 +11,6 @@ which can't be done once the new fleet runs.
 It needs those entries, so one with a gap there still refuses.
 
 **Case.** `tools_cases.a_dark_survivor_that_saw_new_keys_adopts`.
+
+**Why the rest stays.** With a gap, the survivor has only the certificate to go by, and the replaced keys could have signed one for any ledger. `one_from_before_a_certified_roster_must_owe_nothing_to_the_key_that_was_replaced` has a thief make the very bytes
+that `a_survivor_with_a_gap_takes_a_sound_refounding_from_before_a_new_key` calls sound, so the second is expected to fail. `adopt` lists what such a survivor knows.

@@ -10,4 +10,7 @@
 
 **Tests.** `authority::no_row_brings_back_a_key_however_long_ago_it_ended`, `week_cases.the_founding_sheet_is_written_again_after_a_lost_phone`.
 
-**Cost.** About 60 bytes of ledger for each ended key. Keys that rules 6 had forgotten are not known.
+**Cost.** About 60 bytes of ledger for each ended key.
+
+**Keys that rules 6 had forgotten.** They never forgot that a key had signed, so rules 7 also refuse a key that has signed and is nobody's now: `upgraded::no_row_brings_back_a_key_that_rules_6_forgot`.
+One that never signed has left nothing. Its ledger is that of a fleet in which it is new, but for the order's hash, and a verdict can't read the order, which a voter may lack. `nor_one_that_had_never_signed` is expected to fail.

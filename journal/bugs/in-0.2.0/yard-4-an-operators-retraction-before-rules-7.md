@@ -8,8 +8,8 @@
 
 **Cause.** `Work::speaker` records no person under rules 6, so the bar stays a plant's for good. The guide does not ask for it to be said again.
 
-**Fix.** Once rules 7 are in, each node looks back through the order, and says again what its own operators said and no word has answered (`api/old_bars.rs`). A plant can still lift it in the second or two before that is final, and is then overruled.
-So does a survivor that brought a person's bar to a fleet on rules 6.
+**Fix.** See [mooring-5](mooring-5-a-proving-hides-an-operators-old-bar.md). A bar that a survivor brought to a fleet on rules 6 becomes a person's as rules 7 begin.
+The first fix had each node look back through the order and say again what its operators had said. A plant could speak in the second or two before that was final.
 To call every old bar a person's would have had each running turbine's next lockout begin in alarm.
 
-**Test.** `yard_cases.operators_retraction_from_before_rules_7`.
+**Tests.** `upgraded::nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register`, `yard_cases.operators_retraction_from_before_rules_7`, `yard_cases.dark_survivors_bar_from_before_rules_7`.

@@ -9,6 +9,7 @@ use super::{LEAD_MAX, Ledger};
 use crate::edition::Edition;
 use crate::membership::Membership;
 use crate::once::repeats::Bars;
+use crate::premise::Part;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
     Act, Decision, Doubt, Entry, Forward, Lockout, Motion, Owner, Proposal, Refusal, Request,
@@ -327,6 +328,7 @@ impl Ledger {
     }
 
     fn judge(&mut self, case: &Case, proposal: &Proposal) -> Result<Effect, Refusal> {
+        self.open_annex(case);
         // First, so that no other refusal leaves the approvals fit for another try.
         let approvals = match proposal.decision() {
             Decision::Motion(it) => {
@@ -340,12 +342,7 @@ impl Ledger {
         }
         self.ensure_first(proposal)?;
         approvals?;
-        // Whoever asked for a lock or a revocation may be relying on it, and a second does no harm.
-        let may_come_twice = match proposal.decision() {
-            Decision::Lockout { .. } => case.edition == Edition::Rules6,
-            decision => decision.protects(),
-        };
-        if self.may_repeat_unseen(proposal) && !may_come_twice && !case.is_restored {
+        if self.may_repeat_unseen(proposal) && !self.is_spared(case, proposal) {
             return Err(Refusal::TooOld);
         }
         if proposal.has_expired(case.time) && !self.is_a_former_fleets_revocation(proposal) {
@@ -356,6 +353,27 @@ impl Ledger {
         }
         self.ensure_signed(case)?;
         self.effect(case)
+    }
+
+    /// Whether it is judged though it may be a repeat. Whoever asked for a lock or a revocation may be relying
+    /// on it. So one is refused only if a first try could have been granted, and what it did since undone.
+    fn is_spared(&self, case: &Case, proposal: &Proposal) -> bool {
+        let (annex, searched) = (&self.work.annex, Some(self.searched_by(proposal)));
+        match proposal.decision() {
+            _ if case.is_restored => true,
+            Decision::Lockout { .. } => case.edition == Edition::Rules6,
+            Decision::LockOn { lockout, person } => {
+                annex.locks_off.last(*lockout, person) <= searched
+            }
+            Decision::Revoke { person } => annex.revisions.of(Part::Key, person) <= searched,
+            decision => decision.protects(),
+        }
+    }
+
+    fn open_annex(&mut self, case: &Case) {
+        if case.edition >= Edition::Rules7 {
+            self.work.open_annex(self.fleet, self.position());
+        }
     }
 
     /// It may have been final there, and its key must not sign again because a refounding took long.
@@ -397,6 +415,7 @@ impl Ledger {
         verdict: Result<Effect, Refusal>,
         bars: Option<Bars>,
     ) -> Option<Entry> {
+        self.open_annex(case);
         let (position, agreed_time) = (self.position() + 1, case.time);
         let about = case.enclosed.unwrap_or(proposal).request();
         let mut scope = self.work.scope(about, case.edition);
@@ -432,7 +451,9 @@ impl Ledger {
                     self.work.heed_departures(&before, &self.membership.roster, position);
             }
             Ok(Effect::Vouch(vouch)) => {
-                self.vouches.hear(case.author, vouch, &self.membership.roster)
+                let shares =
+                    (case.edition >= Edition::Rules7).then_some(&mut self.work.annex.vouched);
+                self.vouches.hear(case.author, vouch, &self.membership.roster, shares)
             }
             Ok(Effect::Announce(rules)) => {
                 self.membership.hear_announcement(case.author, rules, case.time)
@@ -501,7 +522,9 @@ impl Ledger {
     /// Whether it has a premise that no longer holds.
     pub fn has_overtaken(&self, motion: &Motion) -> bool {
         let now = match &motion.act {
-            Act::Register(amendment) => Some(amendment.premise_in(self.work.register.as_deref())),
+            Act::Register(amendment) => {
+                Some(self.work.premise_of(amendment, Edition::of(self.roster())))
+            }
             Act::Override { grant } => {
                 self.work.lockouts.around(grant.id).map(|it| Lockout::premise(it.arrivals))
             }

@@ -15,13 +15,14 @@ use tidewatch_fleet::{
     Evidence, Genesis, Hash, Height, Inheritance, MemberId, MemberSet, PublicKey, Roster, Timestamp,
 };
 
+use crate::edition::Edition;
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::once::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
     Checkpoint, Decision, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register,
-    Stray, Vouches,
+    Request, Revisions, Stray, Vouches, words,
 };
 
 /// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
@@ -56,11 +57,14 @@ impl Ledger {
 
     /// Fails only if the fleet's inheritance is damaged.
     pub fn try_found(genesis: &Genesis) -> Result<Ledger, DecodeError> {
-        let (order, agreed_time, work, watermarks) = match &genesis.inheritance {
+        let (order, agreed_time, mut work, watermarks) = match &genesis.inheritance {
             Some(Inheritance(bytes)) if genesis.rules == 5 => rules5::inheritance(bytes)?,
             Some(Inheritance(bytes)) => codec::decode(bytes)?,
             None => Default::default(),
         };
+        if Edition::of(&genesis.roster()) >= Edition::Rules7 && order.size() == 0 {
+            work.annex.opened_after = Some(0);
+        }
         Ok(Ledger {
             work,
             fleet: genesis.fleet(),
@@ -178,7 +182,23 @@ impl Ledger {
 
     /// Whether a passkey counts for it only if it is used on the signing page.
     pub fn needs_signing_page(&self, decision: &Decision) -> bool {
-        self.work.needs_signing_page(decision)
+        self.work.needs_signing_page(decision, Edition::of(self.roster()))
+    }
+
+    /// Gives the sentences that the signing page is to show, by the rules in force.
+    pub fn words(&self) -> impl Fn(&Request) -> Vec<String> + use<> {
+        let edition = Edition::of(self.roster());
+        move |request| words::by(edition, request)
+    }
+
+    /// What a change of the register must name, besides the rows that it replaces.
+    pub fn revisions(&self) -> Option<&Revisions> {
+        self.work.revisions(Edition::of(self.roster()))
+    }
+
+    /// Whether no plant's word counts for it until it has had one by hand.
+    pub fn is_unchecked(&self, turbine: &str) -> bool {
+        self.work.is_unchecked(turbine, Edition::of(self.roster()))
     }
 
     pub fn vessel_of(&self, crew: &str) -> Option<MemberId> {
@@ -285,7 +305,17 @@ impl Ledger {
 
     /// Whether the first under its key may be one that its author did not know, and that is forgotten.
     pub fn may_repeat_unseen(&self, proposal: &Proposal) -> bool {
-        self.work.repeats.may_have_forgotten(proposal)
+        self.work.repeats.may_have_forgotten(proposal, self.searched_by(proposal))
+    }
+
+    /// How far its author knew of no other entry under its key. Release 0.2.0 claimed to know them all, but
+    /// it can have seen none of rules 7. A draft's own key has no other, since its signatures serve once.
+    fn searched_by(&self, proposal: &Proposal) -> u64 {
+        let drafts = || proposal.request().draft_key(self.first_fleet(), proposal.author());
+        match (proposal.searched(), self.work.annex.opened_after) {
+            (u64::MAX, Some(last)) if proposal.key() != Some(KeyHash::of(&drafts())) => last,
+            (searched, _) => searched,
+        }
     }
 
     /// Whether `member` can still forward what was signed with `key`.

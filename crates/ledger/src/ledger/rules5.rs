@@ -143,6 +143,7 @@ impl From<Work> for work::Work {
             lockouts: Stored { by_turbine, retracted, ..Stored::default() }.into(),
             ended_keys: Default::default(),
             settings: Default::default(),
+            annex: Default::default(),
             offers: old.offers,
             spent: old.spent,
             withdrawn: old.withdrawn,

@@ -79,8 +79,9 @@ impl Ledger {
         after.extend(self.setting_for(&request.decision));
         after.extend(match &request.decision {
             _ if Edition::of(self.roster()) == Edition::Rules6 => None,
-            Decision::Register(it) => Some(it.premise_in(self.work.register.as_deref())),
+            Decision::Register(it) => Some(self.work.premise_of(it, Edition::of(self.roster()))),
             Decision::Retraction(_) => self.work.settings.receipt,
+            Decision::Revoke { person } => self.work.key_premise(person),
             _ => None,
         });
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }

@@ -58,6 +58,13 @@ impl Lockouts {
         }
     }
 
+    /// Makes a plant's bar a person's.
+    pub fn claim_bar(&mut self, turbine: &str, person: &str) {
+        if self.bar_on(turbine) == Some(Bar { person: None }) {
+            self.set_bar(turbine, Some(Bar { person: Some(person.into()) }));
+        }
+    }
+
     /// A word that was granted, whether it bars or lifts.
     pub(super) fn hear(
         &mut self,

@@ -51,7 +51,7 @@ pub(crate) struct Repeats {
     /// Oldest first, so that a new one changes few of the ledger's pieces.
     judged: Vec<Judged>,
     /// For each member, the position of the last of its keys that was let go.
-    /// Rules 7 also keep each member's [`Run`] here, since the layout has no other place for it.
+    /// Rules 7 also keep each member's [`Run`] here.
     forgotten: BTreeMap<MemberId, u64>,
 }
 
@@ -124,10 +124,10 @@ impl Repeats {
     }
 
     /// Whether the first under its key may be one that neither its author nor the ledger knows.
-    pub fn may_have_forgotten(&self, proposal: &Proposal) -> bool {
+    pub fn may_have_forgotten(&self, proposal: &Proposal, searched: u64) -> bool {
         proposal.key().is_some()
-            && proposal.searched() < self.forgotten(proposal.author())
-            && proposal.searched() < self.run_with(proposal.origin()).after
+            && searched < self.forgotten(proposal.author())
+            && searched < self.run_with(proposal.origin()).after
     }
 
     /// Its author's run, if this were its next entry.

@@ -51,30 +51,29 @@ struct Marks {
     horizons: BTreeMap<MemberId, Timestamp>,
 }
 
-impl Spent {
-    /// Whether it has been judged, or is too old to tell.
-    pub fn contains(&self, key: &PersonalKey, signed: Signed) -> bool {
-        let horizon = self.by_key.get(&key.hash()).and_then(|it| it.horizons.get(&signed.via));
-        Some(&signed.at) <= horizon || self.remembers(key, signed)
+/// The signatures of retractions. One may wait for weeks, or bear any date, so no other signature of its
+/// key and no length of time puts it behind a horizon. Only so many later retractions do.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reports(BTreeMap<Hash, Marks>);
+
+impl Marks {
+    fn contains(&self, signed: Signed) -> bool {
+        Some(&signed.at) <= self.horizons.get(&signed.via) || self.remembers(signed)
     }
 
-    pub fn remembers(&self, key: &PersonalKey, signed: Signed) -> bool {
-        self.by_key.get(&key.hash()).is_some_and(|it| it.kept.iter().any(|(it, _)| *it == signed))
+    fn remembers(&self, signed: Signed) -> bool {
+        self.kept.iter().any(|(it, _)| *it == signed)
     }
 
-    pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, now: Timestamp) {
-        let latest = (signed.at.min(now), signed.via);
-        let last = self.last.entry(person.into()).or_insert(latest);
-        *last = latest.max(*last);
-
-        let Marks { kept, horizons } = self.by_key.entry(key.hash()).or_default();
+    fn insert(&mut self, signed: Signed, now: Timestamp, kept_for: Duration) {
+        let Marks { kept, horizons } = self;
         kept.insert(kept.partition_point(|(it, _)| *it < signed), (signed, now));
         let (surplus, spare) =
             (kept.len().saturating_sub(KEPT_MAX), kept.len().saturating_sub(KEPT_MIN));
         let mut forgotten: Vec<_> = kept.drain(..surplus).collect();
         // One that is dated ahead stays until its date, or its horizon would bar what is yet to come.
         let is_old =
-            |(it, ordered): &mut (Signed, Timestamp)| now.since(it.at.max(*ordered)) > RECENT;
+            |(it, ordered): &mut (Signed, Timestamp)| now.since(it.at.max(*ordered)) > kept_for;
         forgotten.extend(kept.extract_if(..spare - surplus, is_old));
         for (Signed { at, via, .. }, _) in forgotten {
             let horizon = horizons.entry(via).or_default();
@@ -82,13 +81,53 @@ impl Spent {
         }
     }
 
+    fn redate(&mut self, now: Timestamp) {
+        self.horizons.values_mut().for_each(|it| *it = now.min(*it));
+    }
+}
+
+impl Reports {
+    pub fn contains(&self, key: &PersonalKey, signed: Signed) -> bool {
+        self.0.get(&key.hash()).is_some_and(|it| it.contains(signed))
+    }
+
+    pub fn insert(&mut self, key: &PersonalKey, signed: Signed, now: Timestamp) {
+        let marks = self.0.entry(key.hash()).or_default();
+        marks.insert(signed, now, Duration::MAX);
+        marks.redate(now);
+    }
+
+    pub fn redate(&mut self, now: Timestamp) {
+        self.0.values_mut().for_each(|it| it.redate(now));
+    }
+}
+
+impl Spent {
+    /// Whether it has been judged, or is too old to tell.
+    pub fn contains(&self, key: &PersonalKey, signed: Signed) -> bool {
+        self.by_key.get(&key.hash()).is_some_and(|it| it.contains(signed))
+    }
+
+    pub fn has_signed(&self, key: &PersonalKey) -> bool {
+        self.by_key.contains_key(&key.hash())
+    }
+
+    pub fn remembers(&self, key: &PersonalKey, signed: Signed) -> bool {
+        self.by_key.get(&key.hash()).is_some_and(|it| it.remembers(signed))
+    }
+
+    pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, now: Timestamp) {
+        let latest = (signed.at.min(now), signed.via);
+        let last = self.last.entry(person.into()).or_insert(latest);
+        *last = latest.max(*last);
+        self.by_key.entry(key.hash()).or_default().insert(signed, now, RECENT);
+    }
+
     /// For a time that has been set back. A horizon ahead of it would bar every new signature. What
     /// lay behind that horizon could now serve again, but only if it protects: the rest is void.
     pub fn redate(&mut self, now: Timestamp) {
-        let horizons = self.by_key.values_mut().flat_map(|it| it.horizons.values_mut());
-        horizons
-            .chain(self.last.values_mut().map(|it| &mut it.0))
-            .for_each(|it| *it = now.min(*it));
+        self.by_key.values_mut().for_each(|it| it.redate(now));
+        self.last.values_mut().for_each(|(at, _)| *at = now.min(*at));
     }
 
     pub fn last(&self, person: &str) -> Option<(Timestamp, MemberId)> {

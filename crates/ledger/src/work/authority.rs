@@ -7,7 +7,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId};
 
 use super::{Case, Work};
 use crate::consent::Signatory;
-use crate::edition::Edition::Rules7;
+use crate::edition::Edition::{self, Rules7};
 use crate::once::retakes::Asker;
 use crate::once::spent::Signed;
 use crate::{
@@ -146,11 +146,13 @@ impl Work {
                 let (request, author) = (enclosed.request(), enclosed.author());
                 // Only the very signature that is to be spent shows that this is what its owner
                 // signed, and not a copy that its node has spoilt or stripped to be withdrawn instead.
-                let case = case.of(enclosed);
+                let (is_signed, case) = (case.request.consent.is_some(), case.of(enclosed));
                 let signed = self.enrolled_signatories(&case);
                 let signers: Vec<_> = signed.iter().map(|it| it.person.name.clone()).collect();
                 if !signers.is_empty() {
                     (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner)
+                } else if is_signed && self.stands_for_every_try(&case) {
+                    self.authority(&case).map_err(|_| Refusal::DoneOtherwise)?
                 } else if request.signatures().is_empty()
                     && !matches!(self.authority(&case), Ok((People(_), _)))
                 {
@@ -161,6 +163,15 @@ impl Work {
             }
             _ => (AnyToken, Refusal::NotOwner),
         })
+    }
+
+    /// Whether it is a blank request to end a grant, which nobody has signed. Its owner withdraws that in
+    /// place of one that waits at a node which they can't reach. It voids every try of theirs, so no node
+    /// gains by passing it off for the one that they signed.
+    fn stands_for_every_try(&self, enclosed: &Case) -> bool {
+        enclosed.edition >= Rules7
+            && enclosed.request.consent.is_none()
+            && enclosed.request.decision.ends().is_some()
     }
 
     /// Who has yet to sign. It fails if a token or a signature is there that should not be.
@@ -205,7 +216,8 @@ impl Work {
                 return Err(if is_used { Refusal::SignatureUsed } else { Refusal::TooOld });
             }
             let origin = self.register()?.signing_origin();
-            if self.needs_signing_page(decision) && signature.is_of_a_console(origin) {
+            if self.needs_signing_page(decision, case.edition) && signature.is_of_a_console(origin)
+            {
                 return Err(Refusal::SigningPageNeeded { origin: origin.map(String::from) });
             }
             if !signatory.has_new_key && !decision.protects() {
@@ -222,8 +234,8 @@ impl Work {
         let turbine = self.scope(about, case.edition).turbine;
         // The grant that names the turbine may have been unknown where a withdrawal was drafted, or
         // have ended while that was on its way.
-        let is_unplaced =
-            case.enclosed.is_some() && (consent.turbine.is_none() || turbine.is_none());
+        let is_unplaced = case.enclosed.is_some_and(|it| !self.stands_for_every_try(&case.of(it)))
+            && (consent.turbine.is_none() || turbine.is_none());
         let is_of_its_crew = consent.crew.as_ref() == self.crew(&case.request.decision);
         if consent.turbine != turbine && !is_unplaced || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
@@ -268,7 +280,7 @@ impl Work {
                 order.remove.iter().any(|person| live.locks.iter().all(|it| it.person != *person))
             }
             (Register(rows), _) => self.register().is_ok_and(|register| {
-                let premise = rows.premise_in(Some(register));
+                let premise = self.premise_of(rows, Rules7);
                 let mut parts = register.has_parts_of(rows);
                 // A sheet may have rows that change nothing.
                 match consent.iter().any(|it| it.after.contains(&premise)) {
@@ -305,7 +317,7 @@ impl Work {
     /// So do a token's other tries, unless it was forwarded: a thief could void the next key's.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal, is_forwarded: bool) {
         let (decision, withdrawal) = (withdrawn.decision(), (case.id, case.time, case.edition));
-        if withdrawn.request().signatures().is_empty() {
+        if case.request.signatures().is_empty() {
             if !is_forwarded && decision.cites().is_some() {
                 self.retakes.insert(
                     decision,
@@ -330,11 +342,14 @@ impl Work {
     }
 
     /// A node's console can give a passkey another request than it shows. So a passkey that is used
-    /// there signs only what would do no harm if it were that other.
-    pub fn needs_signing_page(&self, decision: &Decision) -> bool {
+    /// there signs only what would do no harm if it were that other. Until there is a page to use, it
+    /// also sends a crew and ends an older grant.
+    pub fn needs_signing_page(&self, decision: &Decision, edition: Edition) -> bool {
         use Decision::*;
         let is_older = |grant| self.older_grants.contains(&grant);
+        let has_page = self.register().is_ok_and(|it| it.signing_origin().is_some());
         match decision {
+            _ if has_page && edition >= Rules7 => !decision.protects(),
             Dispatch { .. } => false,
             LockOff { .. } | Clear { .. } | Release { .. } | EndHold { .. } => {
                 !decision.cites().is_some_and(is_older)
@@ -357,9 +372,12 @@ impl Work {
     ) -> bool {
         let first = self.first_fleet().map(Crypto::new);
         let (crypto, challenge) = (first.as_ref().unwrap_or(case.crypto), self.challenge(case).0);
-        let signed = Hash::of("personal signature", &(challenge, signature, key));
+        let signed =
+            Hash::of("personal signature", &(challenge, signature, key, case.edition as u8));
         self.register().is_ok_and(|it| {
-            it.check_once(signed, || signature.holds(crypto, it, key, (case.request, challenge)))
+            it.check_once(signed, || {
+                signature.holds(crypto, it, key, (case.request, challenge), case.edition)
+            })
         })
     }
 
@@ -439,7 +457,12 @@ impl Work {
         if let Decision::Retraction(it) = &case.request.decision {
             let reporter = self.reporter(it, case).map(|it| (it.name.clone(), it.key.clone()));
             let signed = self.challenge(case).1;
-            reporter.iter().for_each(|(name, key)| self.spent.insert(name, key, signed, case.time));
+            if let Some((name, key)) = &reporter {
+                self.spent.insert(name, key, signed, case.time);
+                if case.edition >= Rules7 {
+                    self.annex.reports.insert(key, signed, case.time);
+                }
+            }
             return reporter.into_iter().map(|(name, _)| name).collect();
         }
         let mut spent = Vec::new();
@@ -500,7 +523,7 @@ mod tests {
             let remove = remove.iter().map(|it| it.to_string()).collect();
             let order =
                 Override { lockout: live.id, seen: live.aboard(), remove, to: None, release };
-            work.needs_signing_page(&Decision::Override(order.into()))
+            work.needs_signing_page(&Decision::Override(order.into()), Rules7)
         };
         assert!(!needs_page(&["T1", "ada"], &["ada"], false));
         assert!(!needs_page(&["T1", "C1", "ada", "bo"], &["ada", "bo"], true));

@@ -5,16 +5,14 @@
 //! controllers, can do that.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
+use super::annex::RETRACTS_FOR;
 use crate::edition::Edition;
 use crate::{PersonalKey, Register};
 
-/// Ten times the longest cut that we plan for.
-const RETRACTS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A lost phone a day for ten years, in about 300 KB. The oldest then goes.
 const KEYS_MAX: usize = 4096;
 

@@ -4,6 +4,7 @@
 //! or of the register then allow it. A trial fleet has no register. It takes any name, and a
 //! token stands where a person would.
 
+pub(crate) mod annex;
 mod authority;
 mod ended_keys;
 mod retracting;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
+use self::annex::Annex;
 use self::ended_keys::EndedKeys;
 use crate::edition::Edition;
 use crate::ledger::time::{Fall, Settings};
@@ -44,6 +46,7 @@ const OFFER_LIFE: Duration = Duration::from_secs(24 * 3600);
 const OFFERS_MAX: usize = 12;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Work {
     /// First, so that its pieces are the same in every ledger that has it.
     pub register: Option<Arc<Register>>,
@@ -65,6 +68,8 @@ pub(crate) struct Work {
     /// console's passkey, and must still be able to end them.
     pub older_grants: BTreeSet<Hash>,
     pub settings: Settings,
+    #[serde(default, skip_serializing_if = "Annex::is_closed")]
+    pub annex: Annex,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -146,6 +151,7 @@ impl Work {
             ended_keys,
             older_grants,
             settings,
+            annex,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats);
         (
@@ -157,7 +163,7 @@ impl Work {
             restored,
             ended_keys,
             older_grants,
-            settings,
+            crate::grown::settings_with(settings, annex),
         )
     }
 
@@ -193,6 +199,10 @@ impl Work {
                 {
                     self.lockouts.respell_bars(register);
                 }
+                if edition >= Edition::Rules7 {
+                    change.lifts().inspect(|it| self.annex.unchecked.remove(it));
+                    self.annex.locks_off.note(&change, &self.lockouts, position);
+                }
                 return self.lockouts.make(change, position, edition);
             }
             Change::Doubt(doubt, word) => {
@@ -215,7 +225,9 @@ impl Work {
                     self.ended_keys.note(before, &register, time, edition);
                 }
                 if edition >= Edition::Rules7 {
-                    self.bar_moved_turbines(&register);
+                    self.bar_moved_turbines(&register, time);
+                    self.note_new_keys(&register, time);
+                    self.annex.revisions.note(self.register.as_deref(), &register, position);
                 }
                 self.register = Some(Arc::new(register));
             }
@@ -232,14 +244,15 @@ impl Work {
         self.offers.retain(|offer| time <= offer.until);
     }
 
-    /// A turbine's plant may go on speaking to the platform that it had, which no longer counts, and
-    /// that one may hold a retraction yet. So the turbine needs a word, even if its row comes back later.
-    fn bar_moved_turbines(&mut self, next: &Register) {
+    /// A turbine's plant may go on speaking to the platform that it had, whose silence no longer counts.
+    /// So the turbine needs a word, even if its row comes back later.
+    fn bar_moved_turbines(&mut self, next: &Register, now: Timestamp) {
         let rows = self.register.iter().flat_map(|it| it.turbines());
-        for was in rows.filter(|it| it.platform.is_some()) {
+        for (was, platform) in rows.filter_map(|it| Some((it, it.platform.as_ref()?))) {
             let row = next.turbine(&was.name).ok().filter(|it| it.name == was.name);
             if row.is_none_or(|it| it.platform != was.platform) {
                 self.lockouts.require_word(&was.name);
+                self.annex.moves.insert(platform, &was.name, now);
             }
         }
         let old = BTreeSet::from_iter(
@@ -254,9 +267,10 @@ impl Work {
     pub fn redate(&mut self, fall: Fall) {
         self.lockouts.redate(fall);
         self.spent.redate(fall.to);
+        self.annex.reports.redate(fall.to);
         self.ended_keys.redate(fall.to);
         self.restored.since = self.restored.since.map(|it| it.min(fall.to));
-        (self.offers, self.retakes) = Default::default();
+        (self.offers, self.retakes, self.annex.keyed) = Default::default();
     }
 
     /// For a change of the roster at `position`. With no register, any member can take a word back.
@@ -340,6 +354,11 @@ impl Work {
             Decision::Override(order) => {
                 lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
             }
+            Decision::Isolation { lockout, source: Some(_), .. }
+                if self.is_unchecked(&lockouts.lockout(*lockout)?.turbine, case.edition) =>
+            {
+                Err(Refusal::Unchecked)
+            }
             Decision::Isolation { lockout, after, source } => lockouts.isolate(
                 *lockout,
                 *after,
@@ -364,6 +383,11 @@ impl Work {
                 return Ok(Change::Offer(Offer { person, key: key.clone(), via: author, until }));
             }
             Decision::Enrol { person, key } => return self.enrol(person, key, case),
+            Decision::Revoke { person }
+                if request.consent.iter().any(|it| self.is_for_an_earlier_key(person, it)) =>
+            {
+                Err(Refusal::Overtaken)
+            }
             Decision::Revoke { person } => {
                 return self.register()?.rekeyed(person, None).map(Change::Register);
             }
@@ -379,7 +403,7 @@ impl Work {
             Decision::Register(amendment)
                 if case.edition >= Edition::Rules7
                     && let Some(consent) = &request.consent
-                    && !consent.after.contains(&amendment.premise_in(register)) =>
+                    && !consent.after.contains(&self.premise_of(amendment, case.edition)) =>
             {
                 Err(Refusal::Overtaken)
             }
@@ -434,8 +458,12 @@ impl Work {
     pub fn first_of(&self, doubt: &Doubt, case: &Case) -> Option<Hash> {
         let (fleet, register) = (case.crypto.fleet(), self.register().ok()?);
         let (once, is_news) = match case.lost_bar() {
-            // A bar is of its turbine, whatever has become of that one's row.
-            Some(turbine) => (Hash::of("lost bar", &(fleet, turbine)), true),
+            // A bar is of its turbine, whatever has become of that one's row. To answer one is not to
+            // answer another, which a later survivor alone knows of.
+            Some(turbine) => {
+                let Request { operator, after, .. } = case.request;
+                (Hash::of("lost bar", &(fleet, turbine, operator, after)), true)
+            }
             None => (doubt.once(fleet), doubt.is_in(register) && !self.restored.doubts(doubt)),
         };
         let counts = self.step() > 0
@@ -477,6 +505,7 @@ impl Work {
             holds: Vec::new(),
             arrivals: 0,
             needs_isolation: self.lockouts.is_retracted(turbine)
+                || self.is_unchecked(listed.map_or(turbine, |it| &it.name), case.edition)
                 || is_in_doubt
                 || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
@@ -601,14 +630,16 @@ impl Work {
         Ok(Change::Register(after))
     }
 
-    /// An old sheet has the keys of phones that have been lost since.
+    /// An old sheet has the keys of phones that have been lost since. Rules 6 forgot ended keys, but
+    /// never that a key had signed.
     fn ensure_no_key_returns(
         &self,
         before: &Register,
         amendment: &Amendment,
     ) -> Result<(), Refusal> {
         amendment.people.iter().try_for_each(|row| {
-            let returns = row.key.as_ref().is_some_and(|key| self.ended_keys.contains(key))
+            let is_known = |key| self.ended_keys.contains(key) || self.spent.has_signed(key);
+            let returns = row.key.as_ref().is_some_and(is_known)
                 && before.people().all(|it| it.key != row.key);
             Flaw::EndedKey.unless(!returns, &row.name)
         })
@@ -687,8 +718,20 @@ impl Work {
             turbine: turbine.cloned(),
             crew: crew.cloned(),
             people: people.into_iter().cloned().collect(),
+            own_crews: self.own_crews(decision).filter(|_| edition >= Edition::Rules7),
             ..Scope::default()
         }
+    }
+
+    fn own_crews(&self, decision: &Decision) -> Option<Vec<String>> {
+        let owners = match decision {
+            Decision::LockOn { person, .. } => vec![person],
+            Decision::LockOff { lock } => vec![&self.lockouts.live_lock(*lock).ok()?.1.person],
+            Decision::Override(order) => order.remove.iter().collect(),
+            _ => return None,
+        };
+        let crew = |it: &String| self.register().ok()?.person(it).ok()?.crew.clone();
+        Some(Vec::from_iter(BTreeSet::from_iter(owners.into_iter().filter_map(crew))))
     }
 
     /// Who may board, if the decision at `position` changed this turbine and left it safe to.

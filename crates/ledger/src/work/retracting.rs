@@ -41,8 +41,10 @@ impl Work {
         let mut keys =
             person.and_then(|it| Some((it.key.as_ref()?, false))).into_iter().chain(ended);
         let (key, is_late) = keys.find(|(key, _)| self.holds(case, signature, key))?;
-        let is_fresh = !self.spent.remembers(key, self.challenge(case).1);
-        is_fresh.then_some(Reporter { name, key, is_late })
+        let signed = self.challenge(case).1;
+        let has_served =
+            self.spent.remembers(key, signed) || self.annex.reports.contains(key, signed);
+        (!has_served).then_some(Reporter { name, key, is_late })
     }
 
     /// The person whose signature counts, for some turbine that it could mean.
@@ -208,11 +210,15 @@ impl Work {
         (self.register.is_none() || self.reporter(retracted, case).is_some()).then_some(*id)
     }
 
-    /// Its platform may, and so may whoever gave the word before there was a register to name one.
-    fn speaks_for(&self, &Case { roster, author, .. }: &Case, turbine: &str) -> bool {
+    /// Its platform may, and so may one that it has lately left, or whoever gave the word before there
+    /// was a register to name one.
+    fn speaks_for(&self, &Case { roster, author, time, .. }: &Case, turbine: &str) -> bool {
         let Ok(listed) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
         let word = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation.as_ref());
         listed.platform.as_ref().and_then(|it| roster.by_name(it)) == Some(author)
             || word.is_some_and(|word| word.isolated && word.by == author)
+            || roster
+                .get(author)
+                .is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, time))
     }
 }

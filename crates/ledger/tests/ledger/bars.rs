@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, trial};
+use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{
-    Act, Amendment, Basis, Decision, Ledger, Person, Refusal, Register, Request, Retracted, Role,
-    Turbine,
+    Amendment, Basis, Decision, Person, Refusal, Request, Retracted, Role, Turbine,
 };
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
 use crate::proving_dead::proving;
-use crate::rules::announce;
 use crate::site::{PLATFORM, founding, person, turbine};
 
 const VESSEL: u16 = 3;
@@ -27,25 +25,25 @@ fn rows(turbines: Vec<Turbine>, removed: &[&str]) -> Amendment {
 
 impl Fleet {
     /// It names the last retraction of the one live lockout.
-    fn word(&self, source: Option<&str>) -> Decision {
+    pub fn word(&self, source: Option<&str>) -> Decision {
         let (lockout, after) = (self.live().id, self.live().retraction);
         Decision::Isolation { lockout, after, source: source.map(String::from) }
     }
 
-    fn plant_answers(&mut self) -> Result<(), &'static str> {
+    pub fn plant_answers(&mut self) -> Result<(), &'static str> {
         self.decide(PLATFORM, self.word(Some("mqtt"))).map(drop).map_err(|it| it.code())
     }
 
-    fn say_by_hand(&mut self, via: u16, decision: Decision) -> Result<Hash, Refusal> {
+    pub fn say_by_hand(&mut self, via: u16, decision: Decision) -> Result<Hash, Refusal> {
         self.submit(via, Request::by("desk", decision).by_hand())
     }
 
-    fn send_crew(&mut self, turbine: &str) {
+    pub fn send_crew(&mut self, turbine: &str) {
         let id = self.ask(0, &["sam"], lockout(turbine)).unwrap();
         self.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
     }
 
-    fn end_work(&mut self) {
+    pub fn end_work(&mut self) {
         let (lockout, dispatch) = (self.live().id, self.live().dispatch.as_ref().unwrap().id);
         self.ask(0, &["sam"], Decision::Clear { dispatch }).unwrap();
         self.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
@@ -156,16 +154,11 @@ fn a_name_that_becomes_two_rows_bars_each_until_its_own_word() {
 
 #[test]
 fn one_that_rules_6_left_under_an_old_spelling_stands_and_can_be_lifted() {
-    let mut genesis = trial::genesis(&[1; 4]);
     let founding = Amendment { turbines: vec![turbine("A01-02", false)], ..founding() };
-    let register = Register::default().amended(&founding, &genesis.roster()).unwrap();
-    (genesis.rules, genesis.inheritance) = (6, Some(Ledger::endow(register)));
-    let mut fleet = Fleet::found(genesis);
+    let mut fleet = Fleet::on_rules_6(&founding);
     fleet.ask(VESSEL, &["ada"], retraction("A01-02")).unwrap();
     fleet.change(rows(vec![turbine("A0102", false)], &["A01-02"])).unwrap();
-    (0..4).for_each(|member| announce(&mut fleet, member, 7));
-    fleet.enact(Act::Rules { version: 7 }).unwrap();
-    (0..4).for_each(|member| announce(&mut fleet, member, 7));
+    fleet.bring_in_rules_7();
     fleet.assert_a_person_bars("A0102");
 }
 
@@ -278,4 +271,34 @@ fn with_no_register_no_word_hides_another_members() {
         fleet.say_by_hand(2, retraction("T1")).unwrap();
         fleet.decide(2, fleet.word(None)).unwrap();
     }
+}
+
+#[test]
+fn the_platform_that_a_turbine_has_left_can_retract_it_for_a_month_and_give_no_word() {
+    for (waits, counts) in [(DAY * 29, true), (DAY * 31, false)] {
+        let mut fleet = Fleet::with(&founding());
+        let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
+        fleet.change(rows(vec![moved], &[])).unwrap();
+        fleet.wait(waits);
+        fleet.send_crew("T002");
+        assert_eq!(fleet.plant_answers(), Err("not_platform"));
+        fleet.decide(1, fleet.word(None)).unwrap();
+        assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
+        assert_eq!(fleet.decide(PLATFORM, retraction("t-2")).is_ok(), counts);
+        assert_eq!(fleet.live().is_safe_to_board(), !counts);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is still safe to board")] // Open: moves-1
+fn nor_is_its_retraction_lost_to_a_longer_cut() {
+    let mut fleet = Fleet::with(&founding());
+    let pending = fleet.sign(PLATFORM, retraction("T002"));
+    let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
+    fleet.change(rows(vec![moved], &[])).unwrap();
+    fleet.wait(DAY * 31);
+    fleet.send_crew("T002");
+    fleet.decide(1, fleet.word(None)).unwrap();
+    assert_eq!(fleet.order(&[&pending]).len(), 1);
+    assert!(!fleet.live().is_safe_to_board(), "it is still safe to board");
 }

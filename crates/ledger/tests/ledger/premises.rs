@@ -44,7 +44,7 @@ fn a_change_of_the_register_is_refused_only_if_a_row_of_its_own_has_changed() {
         for (meanwhile, refusal) in [(rival, Some(Refusal::Overtaken)), (unrelated, None)] {
             for is_by_stewards in [false, true] {
                 let mut fleet = Fleet::with(&founding());
-                let premise = waiting.premise_among(&founding());
+                let premise = waiting.premise_among(&founding(), fleet.ledger.revisions());
                 let motion = motion(&mut fleet, Act::Register(waiting.clone().into()), premise);
                 let signed =
                     fleet.signed(1, &["cat", "cy"], Decision::Register(waiting.clone().into()));
@@ -63,7 +63,7 @@ fn a_motion_replaces_no_key_that_has_changed_since() {
     let mut fleet = Fleet::with(&founding());
     let mut rows = row("ada", None, Role::Technician);
     rows.people[0].key = Some(public("her new phone"));
-    let premise = rows.premise_among(&founding());
+    let premise = rows.premise_among(&founding(), fleet.ledger.revisions());
     let motion = motion(&mut fleet, Act::Register(rows.into()), premise);
     fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
     assert_eq!(fleet.decide(0, motion), Err(Refusal::Overtaken));
@@ -81,5 +81,50 @@ fn the_stewards_override_is_refused_after_a_visit() {
             fleet.ask(1, &["ada"], Decision::LockOff { lock }).unwrap();
         }
         assert_eq!(fleet.decide(0, motion).err(), has_visitor.then_some(Refusal::Overtaken));
+    }
+}
+
+#[test]
+fn nor_does_a_change_undo_a_row_that_was_changed_and_changed_back() {
+    let needs = |it| Amendment { turbines: vec![turbine("T001", it)], ..Amendment::default() };
+    let eve = row("eve", None, Role::Controller);
+    let no_eve = Amendment { remove_people: vec!["eve".into()], ..Amendment::default() };
+    for (waiting, back) in [(needs(false), needs(true)), (eve, no_eve)] {
+        for is_under_rules_6 in [false, true] {
+            let found = if is_under_rules_6 { Fleet::on_rules_6 } else { Fleet::with };
+            let mut fleet = found(&founding());
+            let premise = waiting.premise_among(&founding(), fleet.ledger.revisions());
+            let motion = motion(&mut fleet, Act::Register(waiting.clone().into()), premise);
+            let signed =
+                fleet.signed(1, &["cat", "cy"], Decision::Register(waiting.clone().into()));
+            fleet.change(waiting.clone()).unwrap();
+            fleet.change(back.clone()).unwrap();
+            if is_under_rules_6 {
+                fleet.bring_in_rules_7();
+            }
+            assert_eq!(fleet.decide(0, motion), Err(Refusal::Overtaken));
+            assert_eq!(fleet.submit(1, signed), Err(Refusal::Overtaken));
+            fleet.change(waiting.clone()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed() {
+    for is_signed_first in [true, false] {
+        let mut fleet = Fleet::with(&founding());
+        // Its node is cut off, and knows only the first key.
+        let (mut revocation, _) = fleet.draft(3, Decision::Revoke { person: "ada".into() });
+        let (person, key) = ("ada".to_string(), public("new"));
+        fleet.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
+        fleet.ask(0, &["ada:new", "cat", "cy"], Decision::Enrol { person, key }).unwrap();
+        if !is_signed_first {
+            revocation.consent.as_mut().unwrap().at = fleet.time;
+        }
+        fleet.sign_as_person(3, "cat", &mut revocation);
+        assert_eq!(
+            fleet.submit(3, revocation).err(),
+            is_signed_first.then_some(Refusal::Overtaken)
+        );
     }
 }

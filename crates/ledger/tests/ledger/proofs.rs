@@ -16,7 +16,7 @@ fn inclusion(leaves: &[Hash], position: u64) -> Inclusion {
     Inclusion::gather(position, frontier.size(), |at| hashes.get(&at).copied().ok_or(at)).unwrap()
 }
 
-fn finality(fleet: &Fleet, position: u64) -> Proof {
+pub fn finality(fleet: &Fleet, position: u64) -> Proof {
     let leaves: Vec<_> = fleet.entries.iter().map(|entry| entry.hash()).collect();
     let entry = fleet.entries[position as usize - 1].clone();
     Proof::Finality(Box::new(FinalityProof {
@@ -51,7 +51,7 @@ fn turned_over() -> Fleet {
 }
 
 /// Every copy of `value` with one number, string or flag changed, or one list shortened.
-fn tamperings(value: &Value) -> Vec<Value> {
+pub fn tamperings(value: &Value) -> Vec<Value> {
     fn inside<I>(whole: &Value, at: I) -> impl Iterator<Item = Value>
     where
         I: serde_json::value::Index,
@@ -65,7 +65,7 @@ fn tamperings(value: &Value) -> Vec<Value> {
     match value {
         Value::Null => vec!["a".into()],
         Value::Bool(flag) => vec![(!flag).into()],
-        Value::Number(number) => vec![(number.as_u64().unwrap() + 1).into()],
+        Value::Number(number) => vec![number.as_u64().unwrap().wrapping_add(1).into()],
         Value::String(text) => {
             let (head, last) = text.split_at(text.len() - 1);
             vec![format!("{head}{}", if last == "0" { 1 } else { 0 }).into()]
@@ -166,4 +166,13 @@ fn a_consistency_proof_leads_to_a_later_root_from_the_order_that_came_before_it_
         assert_eq!(consistency.root(&trees[size as usize], larger), Some(root));
         assert_ne!(consistency.root(&other, larger), Some(root));
     }
+}
+
+/// The founders' keys sign another history. Nothing in it or in genesis says that they have been replaced.
+#[test]
+#[should_panic(expected = "retired keys have proved it")] // Open: K39
+fn retired_keys_can_not_prove_a_grant_that_the_fleet_never_made() {
+    let (fleet, mut forgers) = (turned_over(), Fleet::found(turned_over().genesis));
+    forgers.decide(0, lockout("X1")).unwrap();
+    assert!(finality(&forgers, 1).verify(&fleet.genesis).is_err(), "retired keys have proved it");
 }

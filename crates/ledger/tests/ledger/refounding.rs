@@ -191,7 +191,7 @@ fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_
 }
 
 /// A draft from before `work`, with that as its tail.
-fn with_tail(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> Refounding {
+pub fn with_tail(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> Refounding {
     let (refounding, known) = (draft(fleet, &["p003", "p004"]), fleet.entries.len());
     work(fleet);
     Refounding { tail: fleet.entries[known..].to_vec(), ..refounding }

@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{Genesis, Hash, MemberId, Rules, codec, trial};
 use tidewatch_ledger::{
-    Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal,
+    Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal, Request,
 };
 
 use crate::fleet::{Fleet, dispatch, keys, lockout, retraction};
@@ -95,6 +95,46 @@ fn what_may_repeat_a_forgotten_key_is_refused_but_for_a_lockout_under_rules_6() 
         assert_eq!(fleet.order(&[&sends]), [Ok(sends.id())]);
         replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[replayed.position() as usize..]);
         assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
+    }
+}
+
+#[test]
+fn so_is_a_lockout_whose_author_claimed_to_know_every_key_as_release_0_2_0_did() {
+    let mut fleet = long_after_a_lockout(7);
+    let spare = of_another_start(&fleet, 0, u64::MAX, lockout("T1"));
+    assert_eq!(fleet.order(&[&spare]), [Err(Refusal::TooOld)]);
+}
+
+#[test]
+fn a_lock_or_a_revocation_is_refused_only_if_its_like_may_have_been_granted_and_undone() {
+    for was_granted in [true, false] {
+        let (mut fleet, lockout, _) = Fleet::at_work();
+        let (searched, secret) = (fleet.ledger.position(), trial::member_key(0));
+        let lock_on = Decision::LockOn { lockout, person: "ada".into() };
+        let asked = [("ada", lock_on), ("cat", Decision::Revoke { person: "bo".into() })];
+        let tries = |fleet: &mut Fleet, start| {
+            Vec::from_iter((0..).zip(asked.clone()).map(|(number, (signer, decision))| {
+                let origin = fleet.sign_as(0, start, number, decision.clone()).origin();
+                let request: Request = fleet.signed(0, &[signer], decision);
+                let once = Some(Once { key: KeyHash::of(signer), searched });
+                Proposal::sign_once(&fleet.crypto, &secret, origin, fleet.time, request, once)
+            }))
+        };
+        let (on_a_backup, repeats) = (tries(&mut fleet, 7), tries(&mut fleet, 1007));
+        if was_granted {
+            let lock = fleet.order(&[&repeats[0], &repeats[1]])[0].clone().unwrap();
+            fleet.ask(1, &["ada"], Decision::LockOff { lock }).unwrap();
+            fleet.enrol_again("bo");
+        }
+        let release = Decision::Release { lockout: Hash::ZERO };
+        let flood = Vec::from_iter(
+            (0..4200).map(|it| fleet.sign_once(0, &it.to_string(), release.clone())),
+        );
+        fleet.order(&Vec::from_iter(&flood));
+        for late in &on_a_backup {
+            let verdict = if was_granted { Err(Refusal::TooOld) } else { Ok(late.id()) };
+            assert_eq!(fleet.order(&[late]), [verdict]);
+        }
     }
 }
 

@@ -146,3 +146,16 @@ fn it_is_of_the_turbine_that_its_words_name() {
         assert_eq!(named.unwrap().retraction, Some(fleet.ledger.position()), "{shown}");
     }
 }
+
+#[test]
+fn its_node_can_not_play_it_again_however_much_its_signer_has_signed_since() {
+    for (later, count) in [(lockout("T002"), 5), (retraction("T001"), 300)] {
+        let (mut fleet, ..) = Fleet::at_work();
+        let report = fleet.signed(VESSEL, &["sue"], retraction("T002"));
+        fleet.submit(VESSEL, report.clone()).unwrap();
+        fleet.wait(DAY * 2);
+        (0..count).for_each(|_| _ = fleet.ask(1, &["sue"], later.clone()));
+        assert_eq!(fleet.submit(VESSEL, report), Err(Refusal::SignatureUsed));
+        fleet.ask(VESSEL, &["sue"], retraction("T002")).unwrap();
+    }
+}

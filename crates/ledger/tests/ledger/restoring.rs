@@ -356,20 +356,25 @@ fn a_liar_that_doubts_every_key_stops_no_protection_and_the_stewards_undo_it() {
 
 #[test]
 fn a_survivor_brings_a_persons_bar_once_and_only_after_a_refounding() {
-    let bring = |fleet: &mut Fleet| {
+    let bring = |fleet: &mut Fleet, retraction| {
         let row = fleet.ledger.register().unwrap().turbine("T002").unwrap().clone();
-        let proposal = fleet.sign_request(SURVIVOR, Request::of_a_lost_bar(row, "ada"));
+        let proposal = fleet
+            .sign_request(SURVIVOR, Request::of_a_lost_bar(row, "ada", Hash([retraction; 32])));
         let is_awaited = !fleet.ledger.would_retract(&proposal).is_empty();
         fleet.order(&[&proposal]);
         assert_eq!(is_awaited, fleet.live().is_barred());
         fleet.live().reported_by.clone()
     };
     let (mut old, _) = locked_out();
-    assert_eq!(bring(&mut old), None);
+    assert_eq!(bring(&mut old, 1), None);
     let mut new = refounded(old);
-    assert_eq!(bring(&mut new).as_deref(), Some("ada at p002"));
+    assert_eq!(bring(&mut new, 1).as_deref(), Some("ada at p002"));
     new.ask(0, &["sam", "cat"], crate::proving_dead::proving(&new, "sam")).unwrap();
-    assert_eq!(bring(&mut new), None);
+    assert_eq!(bring(&mut new, 1), None);
+    assert!(
+        bring(&mut new, 2).is_some(),
+        "nobody has answered the one that a second survivor knows of"
+    );
 }
 
 #[test]

@@ -67,3 +67,23 @@ fn with_a_register_a_persons_holds_and_that_of_a_node_with_no_turbine_does_not()
         assert_eq!(live.reported_by.as_deref(), is_signed.then_some("ada"));
     }
 }
+
+#[test]
+#[should_panic(expected = "it was refused, and yet bars")] // Open: bar-1
+fn one_that_bars_a_later_lockout_is_not_refused() {
+    let mut fleet = Fleet::of(4);
+    let late = fleet.sign(0, lockout("T1"));
+    let verdict = fleet.decide(1, Decision::Retraction(Retracted::Lockout(late.id())));
+    fleet.order(&[&late]);
+    assert!(verdict.is_ok() || !fleet.live().needs_isolation, "it was refused, and yet bars");
+}
+
+#[test]
+#[should_panic(expected = "it has barred a turbine that was not meant")] // Open: K25
+fn with_no_register_an_unknown_id_bars_no_other_turbine() {
+    let mut fleet = Fleet::of(4);
+    fleet.decide(0, lockout("T1")).unwrap();
+    let late = fleet.sign(0, lockout("T2"));
+    let _ = fleet.decide(1, Decision::Retraction(Retracted::Lockout(late.id())));
+    assert!(!fleet.live().is_barred(), "it has barred a turbine that was not meant");
+}

@@ -34,11 +34,13 @@ fn touch(fleet: &mut Fleet, page: Page, person: &str, decision: Decision) -> Res
 }
 
 #[test]
-fn a_console_gets_nothing_signed_but_what_protects_and_a_dispatch() {
+fn a_console_gets_nothing_signed_but_what_protects_and_with_no_page_a_dispatch() {
     for origin in [None, Some(SIGNING_ORIGIN)] {
         let fleet = &mut with_phones(origin);
         let id = touch(fleet, CONSOLE, "cat", lockout("T002")).unwrap();
-        let crew = touch(fleet, CONSOLE, "cat", dispatch(id, "C1")).unwrap();
+        let crew = touch(fleet, CONSOLE, "cat", dispatch(id, "C1"));
+        assert_eq!(crew.is_ok(), origin.is_none());
+        let crew = crew.or_else(|_| touch(fleet, SIGNING_PAGE, "cat", dispatch(id, "C1"))).unwrap();
         let person = || "cat".to_string();
         let lock = touch(fleet, CONSOLE, "cat", Decision::LockOn { lockout: id, person: person() });
         touch(fleet, CONSOLE, "cat", retraction("T002")).unwrap();
@@ -202,14 +204,39 @@ fn the_words_are_part_of_the_rules() {
         Revoke { person: name("ada") },
         Register(rows.into()),
     ];
+    let in_words = Fleet::on_rules_6(&founding()).ledger.words();
     let said = all.map(|decision| {
         let crew = matches!(decision, Clear { .. }).then(|| name("C1"));
         let due_in = decision.crew().map(|it| MINUTE * if it == "C1" { 480 } else { 150 });
         let reason = matches!(decision, Override(_)).then(|| name("seen ashore"));
         let (at, turbine) = (Timestamp(1_800_000_000_000), Some(name("T042")));
         let consent = Some(Consent { at, turbine, crew, after: vec![], signatures: vec![] }.into());
-        words::request(&Request { consent, due_in, reason, ..Request::by("desk", decision) })
-            .join("\n")
+        in_words(&Request { consent, due_in, reason, ..Request::by("desk", decision) }).join("\n")
     });
     assert_eq!(said.join("\n\n"), include_str!("words-of-rules-6.txt").trim_end());
+}
+
+#[test]
+fn a_handover_says_whether_it_is_of_the_lockout_or_the_dispatch() {
+    let fleet = &mut with_phones(Some(SIGNING_ORIGIN));
+    let id = touch(fleet, SIGNING_PAGE, "sam", lockout("T002")).unwrap();
+    let crew = touch(fleet, SIGNING_PAGE, "sam", dispatch(id, "C1")).unwrap();
+    for (grant, said) in [
+        (id, "This is about the LOCKOUT, which its holder can end."),
+        (crew, "This is about the dispatch of crew C1."),
+    ] {
+        let (mut request, draft) = fleet.draft(1, Decision::Handover { grant, to: "sue".into() });
+        assert_eq!(fleet.ledger.words()(&request)[1], said);
+        let signatures = ["sam", "sue"].map(|it| (it.into(), Phone::of(it).sign(&request, draft)));
+        request.consent.as_mut().unwrap().signatures = signatures.into();
+        fleet.submit(1, request).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a touch at a console revoked a key")] // Open: K41
+fn a_console_can_not_misuse_a_touch_for_what_protects() {
+    let fleet = &mut with_phones(Some(SIGNING_ORIGIN));
+    let verdict = touch(fleet, CONSOLE, "cat", Decision::Revoke { person: "bo".into() });
+    assert!(verdict.is_err(), "a touch at a console revoked a key");
 }

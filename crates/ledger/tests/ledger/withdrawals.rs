@@ -445,3 +445,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_owner_withdraws_the_end_of_a_grant_at_a_node_that_has_never_seen_it() {
+    for is_in_time in [true, false] {
+        let (mut fleet, id, _) = Fleet::at_work();
+        let off = Decision::LockOff { lock: fleet.lock_on(id, "ada") };
+        let cut_off = fleet.signed(3, &["ada"], off.clone());
+        let blank = Decision::Withdraw(Enclosed::of(&fleet.sign(1, off.clone())));
+        assert_eq!(fleet.ask(1, &["bo"], blank.clone()), Err(Refusal::NotOwner));
+        assert_eq!(fleet.decide(1, blank.clone()), Err(Refusal::NotWithdrawable));
+        let (mut unplaced, _) = fleet.draft(1, blank.clone());
+        unplaced.consent.as_mut().unwrap().turbine = None;
+        fleet.sign_as_person(1, "ada", &mut unplaced);
+        assert_eq!(fleet.submit(1, unplaced), Err(Refusal::NotAsSigned));
+
+        let withdrawal = fleet.signed(1, &["ada"], blank);
+        if is_in_time {
+            fleet.submit(1, withdrawal).unwrap();
+            assert_eq!(fleet.submit(3, cut_off), Err(Refusal::SignerTookBack));
+            fleet.ask(3, &["ada"], off).unwrap();
+        } else {
+            fleet.submit(3, cut_off).unwrap();
+            assert_eq!(fleet.submit(1, withdrawal).unwrap_err().code(), "too_late");
+        }
+    }
+}

@@ -386,14 +386,15 @@ impl Node {
         }
     }
 
-    /// A draft that some have signed, as a proposal for one of them to withdraw. It is neither saved nor
-    /// sent. None if no withdrawal of it could be granted.
+    /// A request that lacks signatures, as a proposal for one of its people to withdraw. It is neither saved
+    /// nor sent. None if no person's withdrawal of it could be granted.
     pub fn sign_to_withdraw(&mut self, now: Now, request: Request) -> Option<Proposal> {
         self.proposals.has_room_for(&request.decision, self.ledger()).then_some(())?;
         let (origin, made) = self.next_origin(now, &request.decision);
         let proposal = Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request);
-        let withdrawal = Request::by("tidewatch", Decision::Withdraw(Enclosed::of(&proposal)));
-        self.screen_draft(now, &withdrawal).is_ok().then_some(proposal)
+        let mut withdrawal = Request::by("tidewatch", Decision::Withdraw(Enclosed::of(&proposal)));
+        withdrawal.consent = Some(self.ledger().consent(&withdrawal, made).into());
+        self.screen_draft(now, &withdrawal).is_ok_and(|it| !it.is_empty()).then_some(proposal)
     }
 
     /// Logs the proposals of others that have come, and forwards those whose authors can't see them through.

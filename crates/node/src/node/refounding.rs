@@ -329,7 +329,7 @@ impl Node {
         store: Box<dyn Store>,
     ) -> Vec<Vec<u8>> {
         let base = &refounding.base().expect("its genesis was worked out from it");
-        let (LeftOut { entries, unkeyed, doubts, .. }, last) = self.look_back(archive, base);
+        let (LeftOut { entries, gaps, unkeyed, doubts, .. }, last) = self.look_back(archive, base);
         let (crypto, founded) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
         let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
         let own = self.own_proposals(archive).map(|it| (it, None));
@@ -385,9 +385,6 @@ impl Node {
         let mut voids = Vec::from_iter(unkeyed.iter().filter_map(|it| void_of(it, base, &entries)));
         voids.sort_by_key(|&(position, _)| position);
         let voids = voids.into_iter().map(|(_, request)| request);
-        // A proof may not hold there. If it does, the doubt of its key leaves no entry.
-        let doubts =
-            doubts.into_iter().map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
         let unheard = Vec::from_iter(known.iter().filter_map(|(it, is_granted)| {
             let is_heard = |it: &Proposal| {
                 !dropped.contains(&it.id())
@@ -396,10 +393,14 @@ impl Node {
             let is_due = is_granted.is_none() && it.decision().is_guard() && !last.is_spent(it);
             (is_due && !is_heard(it) && would_grant(&last, it)).then_some(it)
         }));
+        // A proof may not hold there. If it does, the doubt of its key leaves no entry.
+        let doubts = doubts.into_iter().chain(unheard.iter().filter_map(|it| doubt_for(it, base)));
+        let doubts = doubts.map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
         let restores = restores
             .into_iter()
             .chain(unheard.iter().filter_map(|it| hold_for(it, &last, &founded)));
-        let bars = lost_bars(base, &last, &unheard);
+        let whole = entries.partition_point(|it| gaps.iter().any(|gap| it.position < *gap.end()));
+        let bars = lost_bars(base, &last, &entries[whole..], &unheard);
         let requests = restores.map(asking).chain(bars).chain(voids).chain(doubts);
         for (sequence, request) in (0..).zip(requests.chain(self.heard_of(&last))) {
             let origin = Origin { author: self.me, start, sequence };
@@ -442,30 +443,47 @@ impl Node {
 /// Their retractions are carried over too, but may
 /// not count: a key that signed one may be left out, or its node removed since. A plant's needs no
 /// bringing where a register names its platform, since the refounding asks that for a new word.
-fn lost_bars(base: &Ledger, last: &Ledger, unheard: &[&Proposal]) -> Vec<Request> {
+///
+/// `latest` are the entries that are left out, from the last gap on.
+fn lost_bars(
+    base: &Ledger,
+    last: &Ledger,
+    latest: &[Entry],
+    unheard: &[&Proposal],
+) -> Vec<Request> {
     let known = BTreeSet::from_iter(base.bars());
     let is_lost = |bar @ (turbine, _): &(&String, Option<String>)| {
         let [then, now] = [base, last].map(|it| it.lockout_on(turbine)?.retraction);
         !known.contains(bar) || now > then
     };
-    let bring = |(turbine, person): (&String, Option<String>)| {
+    // One that lies in a gap may be any, and so is taken for one that nobody else has brought.
+    let with_its_retraction = |(turbine, person): (&String, _)| {
+        let barred_it = |Entry { proposal, refusal, scope, .. }: &&Entry| {
+            let request = proposal.request();
+            refusal.is_none()
+                && (request.is_by_a_person() || request.lost_bar().is_some())
+                && scope.turbine.iter().chain(&scope.retracted).any(|it| is_same_name(it, turbine))
+        };
+        let id = latest.iter().rfind(barred_it).map_or(last.order_hash(), |it| it.proposal.id());
+        (turbine.clone(), person, id)
+    };
+    let bring = |(ref turbine, person, id): (String, Option<String>, Hash)| {
         let plain =
             Request::by("tidewatch", Decision::Retraction(Retracted::Turbine(turbine.clone())));
         match (base.register().map(|it| it.turbine(turbine)), person) {
-            (Some(Ok(row)), Some(person)) => Some(Request::of_a_lost_bar(row.clone(), &person)),
+            (Some(Ok(row)), Some(person)) => Some(Request::of_a_lost_bar(row.clone(), &person, id)),
             (_, Some(_)) => Some(plain.by_hand()),
             (register, None) => register.is_none().then_some(plain),
         }
     };
-    let pending = Vec::from_iter(unheard.iter().filter_map(|it| {
+    let pending = unheard.iter().filter_map(|it| {
         let request = it.request();
         let is_retraction = matches!(request.decision, Decision::Retraction(_));
         let speaker = request.signatures().first().map_or(&request.operator, |(name, _)| name);
         let person = request.is_by_a_person().then(|| speaker.clone());
-        Some((last.scope(request).turbine.filter(|_| is_retraction)?, person))
-    }));
-    let pending = pending.iter().map(|(turbine, person)| (turbine, person.clone()));
-    last.bars().filter(is_lost).chain(pending).filter_map(bring).collect()
+        Some((last.scope(request).turbine.filter(|_| is_retraction)?, person, it.id()))
+    });
+    last.bars().filter(is_lost).map(with_its_retraction).chain(pending).filter_map(bring).collect()
 }
 
 fn would_grant(ledger: &Ledger, pending: &Proposal) -> bool {
@@ -487,6 +505,13 @@ fn hold_for(pending: &Proposal, last: &Ledger, founded: &Ledger) -> Option<Resto
     };
     let grant = Hold { id: pending.id(), of, owner, due: None };
     Some(restore_of(&last.scope(request).turbine?, None, grant, founded))
+}
+
+/// As `hold_for`, for a pending revocation.
+fn doubt_for(pending: &Proposal, base: &Ledger) -> Option<Doubt> {
+    let Decision::Revoke { person } = pending.decision() else { return None };
+    let row = base.register()?.person(person).ok()?;
+    Some(Doubt::Key { person: row.name.clone(), key: row.key.clone()? })
 }
 
 /// With its proposal, if the new fleet can check that and there is room for it.

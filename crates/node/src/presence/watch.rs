@@ -32,6 +32,8 @@ pub(super) struct Watch {
     lasting: Links,
     /// A bridge has gone whose name was not kept.
     pub misses_a_bridge: bool,
+    /// Its plant's last `false` still counted against a proving. So it does for a while after a restart.
+    pub was_contradicted: bool,
     word: Option<Word>,
 }
 
@@ -71,7 +73,13 @@ enum Link {
 impl Default for Watch {
     fn default() -> Watch {
         let ended = Some(Ended::Unrecorded);
-        Watch { ended, lasting: Links::new(), misses_a_bridge: false, word: None }
+        Watch {
+            ended,
+            lasting: Links::new(),
+            misses_a_bridge: false,
+            was_contradicted: false,
+            word: None,
+        }
     }
 }
 
@@ -103,18 +111,20 @@ impl Link {
 impl Watch {
     /// For a name that could mean the turbine of any of these. It is no better than the worst.
     pub fn worst_of<'a>(all: impl Iterator<Item = &'a Watch>) -> Option<Watch> {
-        all.map(|it| Watch { word: None, ..it.clone() }).reduce(|mut worst, other| {
-            worst.ended = match (worst.ended, other.ended) {
-                (Some(Ended::Lost(_)), Some(Ended::Lost(_))) => Some(Ended::Lost(None)),
-                (one, other) => one.max(other),
-            };
-            worst.misses_a_bridge |= other.misses_a_bridge;
-            for (listener, link) in other.lasting {
-                let kept = worst.lasting.entry(listener).or_insert(link);
-                *kept = if *kept == link { link } else { Link::Broken };
-            }
-            worst
-        })
+        all.map(|it| Watch { word: None, was_contradicted: false, ..it.clone() }).reduce(
+            |mut worst, other| {
+                worst.ended = match (worst.ended, other.ended) {
+                    (Some(Ended::Lost(_)), Some(Ended::Lost(_))) => Some(Ended::Lost(None)),
+                    (one, other) => one.max(other),
+                };
+                worst.misses_a_bridge |= other.misses_a_bridge;
+                for (listener, link) in other.lasting {
+                    let kept = worst.lasting.entry(listener).or_insert(link);
+                    *kept = if *kept == link { link } else { Link::Broken };
+                }
+                worst
+            },
+        )
     }
 
     /// How long ago its source was heard, if the platform can stand by this lockout.
@@ -185,7 +195,7 @@ impl Watch {
             there().map(|(it, by)| (it, by.connection.map_or(Link::Broken, Link::Through)));
         let links = there().map(|(it, by)| (it, Link::Deaf.follow(Duration::ZERO, by))).collect();
         let word = Some(Word { lockout, links });
-        Watch { ended: None, lasting: lasting.collect(), misses_a_bridge: false, word }
+        Watch { ended: None, lasting: lasting.collect(), word, ..Watch::default() }
     }
 
     /// The plant has said "isolated" through this connection.

@@ -159,6 +159,13 @@ impl Watches {
                 None => watches.kept.all.remove(&key),
             };
         }
+        // The first review dates them by this start.
+        let lately = watches
+            .kept
+            .all
+            .iter()
+            .filter(|(key, it)| it.was_contradicted && key.pending.is_none());
+        watches.falses = lately.map(|(key, _)| (key.clone(), (Duration::MAX / 2, false))).collect();
         watches
     }
 
@@ -258,6 +265,7 @@ impl Watches {
         let keys = self.end(turbine, why);
         for key in keys.into_iter().filter(|it| it.pending.is_none()) {
             let known = self.falses.get(&key).map(|it| it.0);
+            self.kept.change(&key, |it| it.was_contradicted |= by_plant.is_some());
             self.falses.extend(by_plant.map(|at| (key, (at.max(known.unwrap_or(at)), false))));
         }
     }
@@ -384,6 +392,7 @@ impl Watches {
         (ledger, me, is_live): (&Ledger, MemberId, bool),
         is_open: impl Fn(&Hash) -> bool,
     ) {
+        self.age_falses(now);
         let at = Some((ledger.position(), is_live));
         if std::mem::replace(&mut self.reviewed_at, at) == at && self.kept.changed.is_empty() {
             return;
@@ -407,6 +416,16 @@ impl Watches {
             self.kept.change(&key, |watch| watch.review(live));
             if key.pending.is_some_and(|it| !is_open(&it)) {
                 self.kept.remove(&key);
+            }
+        }
+    }
+
+    fn age_falses(&mut self, now: Duration) {
+        for (key, (at, is_answered)) in &mut self.falses {
+            *at = (now + ROUNDING).min(*at);
+            let counts = !*is_answered && now < *at + FALSE_COUNTS_FOR;
+            if self.kept.all.get(key).is_some_and(|it| it.was_contradicted != counts) {
+                self.kept.change(key, |it| it.was_contradicted = counts);
             }
         }
     }

@@ -156,6 +156,37 @@ fn nor_does_a_clock_that_goes_back_while_the_node_is_down() {
     assert!(late < seconds(30), "its alarms are late by {late:.0?}");
 }
 
+#[test]
+#[should_panic(expected = "it had expired before it was made")] // Open: verdict-5
+fn a_fresh_lock_off_is_granted_after_a_long_time_down_in_a_cut() {
+    let long_down = |fleet: &mut Fleet| {
+        fleet.hosts[HERE].crash();
+        fleet.run(seconds(600)).unwrap();
+        fleet.hosts[HERE].clock_skew_ms = 0;
+        fleet.start(HERE);
+    };
+    let refusal = after_waiting(seconds(10), long_down).unwrap();
+    assert_ne!(refusal, Some(Refusal::Expired), "it had expired before it was made");
+}
+
+#[test]
+#[should_panic(expected = "it was granted after its expiry")] // Open: K16
+fn a_lock_off_expires_in_an_outage_that_every_clock_has_missed() {
+    let (mut fleet, lock) = at_work(1).unwrap();
+    fleet.cut(&BTreeSet::from([HERE]));
+    let off = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }).unwrap();
+    fleet.run(seconds(2)).unwrap();
+    fleet.hosts.iter_mut().for_each(|host| host.crash());
+    fleet.run(seconds(600)).unwrap();
+    fleet.heal();
+    for host in 0..fleet.hosts.len() {
+        fleet.hosts[host].clock_skew_ms = -600_000;
+        fleet.start(host);
+    }
+    settle(&mut fleet).unwrap();
+    assert!(refusal(&fleet, off).is_some(), "it was granted after its expiry");
+}
+
 /// Every flush takes seven seconds, and no side of a cut has a quorum for over two minutes.
 /// Gives the most by which a live node's clocks were then behind: that of alarms, and that of releases.
 fn behind_after_a_stall(seed: u64, trouble: fn(&mut Fleet)) -> Result<[Duration; 2], Violation> {

@@ -186,3 +186,13 @@ fn a_third_of_the_present_keys_can_not_forge_a_later_checkpoint() {
     it.order(&mut ledger, Decision::Release { lockout });
     assert!(it.check(it.forged(ledger), &OLD).is_err(), "the forgery passes");
 }
+
+/// The survivor's archive lacks the entries after the draft, and an attester's key has been replaced since.
+#[test]
+#[should_panic(expected = "a sound refounding is refused")] // Open: tools-3
+fn a_survivor_with_a_gap_takes_a_sound_refounding_from_before_a_new_key() {
+    let mut it = stolen_key_replaced();
+    it.fleet.run(PROMISED / 2).unwrap();
+    let as_it_was_certified = it.forged(it.draft.ledger.clone());
+    assert!(it.check(as_it_was_certified, &OLD).is_ok(), "a sound refounding is refused");
+}

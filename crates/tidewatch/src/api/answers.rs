@@ -277,6 +277,9 @@ pub struct Subject {
     /// The crew that was already there, when another was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aboard: Option<String>,
+    /// The crews that the owners of its locks were of at the time. Rules 6 did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_crews: Option<Vec<String>>,
     /// Whose lock it is, who proved the turbine dead, or whose key is offered, enrolled or revoked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub person: Option<String>,

@@ -7,10 +7,10 @@ use axum::extract::{self, FromRequest};
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use serde_json::Value;
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
-    Request, Retracted, has_same_readings, is_same_name,
+    Aboard, Approved, Decision, Enclosed, Entry, Held, Lockout, Override, PersonalKey, Proposal,
+    REASON_BYTES_MAX, Refusal, Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use tokio::time::timeout;
@@ -133,6 +133,10 @@ enum Kind {
     /// It also voids the signer's other tries at the same, but for a lockout, a lock or a revocation.
     Withdraw {
         decision: ShortId,
+        /// `decision` is the signer's live lock, dispatch or lockout. What is withdrawn is every try of
+        /// theirs at ending that, at whichever node it waits.
+        #[serde(default)]
+        its_end: bool,
     },
     /// The first step of an enrolment.
     OfferKey {
@@ -330,7 +334,12 @@ impl Asked {
             *id = id.padded();
         }
         let cited = match &self.kind {
-            Kind::Withdraw { decision: id }
+            Kind::Withdraw { decision: id, its_end: true } if repeated.is_none() => {
+                let id = id.clone();
+                let blank = api.node.with(move |node, now, _| end_of(node, now, &id)).await?;
+                Some(Known::Pending(blank.map_err(|it| it.unless_behind(has_been_live))?))
+            }
+            Kind::Withdraw { decision: id, .. }
             | Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. }
                 if repeated.is_none() =>
             {
@@ -368,8 +377,9 @@ impl Kind {
     /// Whether this is `first` again. What that names may be unknown here, or be spelt otherwise by now.
     fn repeats(&self, first: &Decision) -> bool {
         match (self, first) {
-            (Kind::Withdraw { decision }, Decision::Withdraw(enclosed)) => {
-                enclosed.id().is_some_and(|id| decision.range().contains(&id))
+            (Kind::Withdraw { decision, its_end }, Decision::Withdraw(enclosed)) => {
+                let named = if *its_end { enclosed.ends() } else { enclosed.id() };
+                named.is_some_and(|id| decision.range().contains(&id))
             }
             (
                 Kind::Isolation { isolated: false, turbine, lockout, .. },
@@ -503,7 +513,8 @@ impl Kind {
                 None => {
                     return Err(Problem::not_found(
                         "this node has no such decision, so NOTHING IS WITHDRAWN. If it is pending at a node \
-                     that is cut off, withdraw it there",
+                     that is cut off, withdraw it there. If it is a lock-off, a clear or a release, you can name its \
+                     turbine or crew here: `tidewatch withdraw --lock-off T042`",
                     ));
                 }
             },
@@ -521,6 +532,19 @@ impl Kind {
             Kind::Motion { approved } => Decision::Motion(approved),
         })
     }
+}
+
+/// A blank request to end a person's live grant, for them to withdraw.
+fn end_of(node: &mut Node, now: Now, grant: &ShortId) -> Result<Proposal, Problem> {
+    let id = grant.live(node)?;
+    let live = node.ledger().lockouts().flat_map(Lockout::as_holds).find(|it| it.id == id);
+    let decision = match live.ok_or_else(|| explain(Refusal::DoneOtherwise, None))?.of {
+        Held::Lockout => Decision::Release { lockout: id },
+        Held::Crew(_) => Decision::Clear { dispatch: id },
+        Held::Lock => Decision::LockOff { lock: id },
+    };
+    let blank = node.sign_to_withdraw(now, Request::by("tidewatch", decision));
+    blank.ok_or_else(|| explain(Refusal::NotWithdrawable, None))
 }
 
 /// Of a turbine by the name that the node has for it, so that its repeats are seen to be that.

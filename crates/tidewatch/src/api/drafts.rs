@@ -68,6 +68,8 @@ struct Held {
     /// Whether its token may propose it with no signature.
     unsigned: Result<(), Problem>,
     is_withdrawn: AtomicBool,
+    /// The tokens that have brought it a signature which counts.
+    carriers: Mutex<Vec<String>>,
     /// A change of the register, as it was asked for.
     changes: Option<Changes>,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
@@ -308,15 +310,15 @@ async fn begin(
         let origin = ledger.register().and_then(|it| it.signing_origin()).map(String::from);
         Ok::<_, Problem>((
             ledger.consent(&request, time),
-            (origin, ledger.needs_signing_page(&request.decision)),
+            (origin, ledger.needs_signing_page(&request.decision), ledger.words()),
             request,
             (now.uptime, ledger.position()),
             ledger.first_fleet(),
             node.me(),
         ))
     });
-    let (consent, (signing_origin, needs_signing_page), mut request, (now, position), fleet, via) =
-        resolved.await??;
+    let (consent, page, mut request, (now, position), fleet, via) = resolved.await??;
+    let (signing_origin, needs_signing_page, in_words) = page;
 
     let mut all = api.drafts.by_challenge.lock().await;
     all.retain(|_, held| now < held.made + LIFE);
@@ -329,7 +331,7 @@ async fn begin(
     let draft = Draft {
         id,
         kind: request.decision.kind().into(),
-        words: words::request(&request),
+        words: in_words(&request),
         turbine,
         needs: Vec::new(),
         signed_by: Vec::new(),
@@ -365,6 +367,7 @@ async fn begin(
         doubt: OnceLock::new(),
         unsigned,
         is_withdrawn: AtomicBool::new(false),
+        carriers: Mutex::default(),
     });
     all.insert(id, held.clone());
     drop(all);
@@ -519,7 +522,9 @@ pub async fn sign(
     }
     to_the_end(async move {
         let mut draft = held.draft.lock().await;
+        let signers = draft.signed_by.len();
         let added = add_signature(&api, &held, &mut draft, signing).await;
+        held.carriers.lock().await.extend((draft.signed_by.len() > signers).then_some(bearer.name));
         // One that may have been proposed must not be called refused.
         let shown = held.shown(&draft)?;
         added.map(|()| Json(shown))
@@ -591,6 +596,7 @@ async fn add_signature(
 /// End a draft, and its token's other drafts of the same, so that nobody can add the last signature.
 ///
 /// If the answer has a `decision`, one of them has been proposed: withdraw that.
+/// A `person` token must be one that the draft was begun or signed with.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/withdrawal", tag = "decisions",
     params(("id" = String, Path)), responses((status = OK, body = Draft)),
@@ -602,6 +608,15 @@ pub async fn withdraw(
 ) -> Result<Json<Draft>, Problem> {
     carries_signatures(&bearer)?;
     let held = api.drafts.get(&id).await?;
+    // A signature that is being checked counts first.
+    drop(held.draft.lock().await);
+    let has_a_part =
+        held.operator == bearer.name || held.carriers.lock().await.contains(&bearer.name);
+    if bearer.role == tokens::Role::Person && !has_a_part {
+        return Err(Problem::forbidden(
+            "a `person` token ends only a draft that was begun or signed with it. Use that one, or an operator's",
+        ));
+    }
     let (shown, mut proposed) = (held.withdraw(&api).await?, None);
     let all = Vec::from_iter(api.drafts.by_challenge.lock().await.values().cloned());
     for other in all.iter().filter(|it| it.operator == held.operator && !it.retracts) {

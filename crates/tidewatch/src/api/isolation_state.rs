@@ -106,7 +106,10 @@ impl IsolationState {
             Isolation::NoWord => {
                 let after = lockout.retraction.map(|it| format!(" since position {it}"));
                 let after = after.unwrap_or_default();
-                let detail = format!("Its platform has NOT said that it is isolated{after}.");
+                let mut detail = format!("Its platform has NOT said that it is isolated{after}.");
+                if ledger.is_unchecked(&lockout.turbine) {
+                    detail += " Its first word under rules 7 must be given by hand.";
+                }
                 unknown(WhyUnknown::NoWord, &detail)
             }
             Isolation::Lapsed { since } => IsolationState {

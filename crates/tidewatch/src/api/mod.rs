@@ -30,7 +30,6 @@ mod listening;
 mod lockouts;
 mod metrics;
 mod observed;
-mod old_bars;
 mod order;
 mod paths;
 mod permits;
@@ -164,7 +163,6 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
     tokio::spawn(late::keep(api.clone()));
-    tokio::spawn(old_bars::claim(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
 }

@@ -98,11 +98,11 @@ fn accused(evidence: &[Evidence]) -> MemberSet {
 
 fn subject(
     proposal: &Proposal,
-    Scope { turbine, crew, people, retracted, expelled, signed_by, .. }: Scope,
+    Scope { turbine, crew, people, retracted, expelled, signed_by, own_crews, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
     let request @ Request { decision, consent, .. } = proposal.request();
-    let none = Subject { turbine, crew, people, retracted, ..Subject::default() };
+    let none = Subject { turbine, crew, people, retracted, own_crews, ..Subject::default() };
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
         Decision::Dispatch { lockout, crew } => {

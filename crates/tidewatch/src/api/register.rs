@@ -84,6 +84,10 @@ pub struct Register {
     pub people: Vec<Person>,
     /// Keys that wait to be enrolled.
     pub offers: Vec<Offer>,
+    /// The position at which each row or key last changed, from rules 7 on. A motion rests on these.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub revisions: Option<ledger::Revisions>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -145,9 +149,14 @@ pub async fn register(
             via: name(ledger.roster(), offer.via),
             until: offer.until.into(),
         });
-        Ok((ledger.register().cloned(), offers.collect(), status.state))
+        Ok((
+            ledger.register().cloned(),
+            offers.collect(),
+            ledger.revisions().cloned(),
+            status.state,
+        ))
     });
-    let (register, offers, state) = held.await?;
+    let (register, offers, revisions, state) = held.await?;
     let none = Refusal::NoRegister;
     let register =
         register.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, none.code(), none))?;
@@ -159,6 +168,7 @@ pub async fn register(
         crews: register.crews().map(Into::into).collect(),
         people: register.people().map(Into::into).collect(),
         offers,
+        revisions,
     }))
 }
 

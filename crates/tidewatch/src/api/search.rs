@@ -36,7 +36,7 @@ pub struct Filter {
     #[arg(long)]
     pub turbine: Option<String>,
     /// Only what sent this crew, or happened on a turbine while it was there, the end of each
-    /// lock that went on meanwhile, and the locks of those who are now of it.
+    /// lock that went on meanwhile, and the locks of those who were of it.
     #[arg(long)]
     pub crew: Option<String>,
     /// Only what this person, or a token of this name, asked for or is named in. Their full name in
@@ -67,9 +67,12 @@ impl Filter {
         let rows = rows.clone().unwrap_or_default();
         let token = record.signed_by.is_empty().then_some(&record.operator);
         let mut people = people.iter().chain(&record.signed_by).chain(&rows.people);
-        let is_a_members_lock = matches!(&*record.kind, "lock_on" | "lock_off")
-            && record.subject.person.as_ref().is_some_and(|it| members.contains(it))
-            || record.subject.remove.iter().any(|it| members.contains(it));
+        let Subject { person, remove, own_crews, .. } = &record.subject;
+        let owner = person.iter().filter(|_| matches!(&*record.kind, "lock_on" | "lock_off"));
+        let is_a_members_lock = match own_crews {
+            Some(crews) => has(&self.crew, crews.iter()),
+            None => owner.chain(remove).any(|it| members.contains(it)),
+        };
         has(&self.turbine, turbine.iter().chain(&rows.turbines).chain(retracted))
             && (has(
                 &self.crew,

@@ -216,7 +216,9 @@ fn condense(all: BTreeMap<u64, Miss>) -> BTreeMap<u64, Miss> {
 fn setting(entry: &Entry) -> Option<(u64, (Timestamp, Timestamp))> {
     let Decision::Motion(approved) = entry.proposal.decision() else { return None };
     let Act::SetTime { to } = approved.motion.act else { return None };
-    entry.refusal.is_none().then_some((entry.position, (entry.agreed_time, to)))
+    // `to` is as old as the stewards' draft, and agreed time goes on from what the clocks said when it was proposed.
+    let now = to.max(entry.proposal.request().intended(to));
+    entry.refusal.is_none().then_some((entry.position, (entry.agreed_time, now)))
 }
 
 impl Miss {

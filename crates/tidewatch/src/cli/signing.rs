@@ -136,7 +136,8 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
     let span = |field: &str| asked[field].as_u64().map(Duration::from_secs);
     let has_fields = match &request.decision {
         Decision::Withdraw(enclosed) => {
-            enclosed.id().is_some_and(|id| agrees(&asked["decision"], &id.to_string().into()))
+            let named = if asked["its_end"] == true { enclosed.ends() } else { enclosed.id() };
+            named.is_some_and(|id| agrees(&asked["decision"], &id.to_string().into()))
         }
         Decision::OfferKey { person, key } | Decision::Enrol { person, key } => {
             agrees(&asked["person"], &person.as_str().into()) && asked["key"] == key.to_string()

@@ -114,7 +114,8 @@ pub enum Command {
     /// Have a pending decision of yours refused. If it was ordered first, it stands.
     #[command(after_help = EXIT_CODES)]
     Withdraw {
-        id: String,
+        #[command(flatten)]
+        what: Withdrawn,
         #[command(flatten)]
         terms: Terms,
     },
@@ -160,6 +161,22 @@ pub struct OnLockout {
     lockout: String,
     #[command(flatten)]
     terms: Terms,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Withdrawn {
+    /// The id of a decision that this node shows as pending, or of a draft.
+    id: Option<String>,
+    /// Every try at taking your lock off this turbine, at whichever node it waits.
+    #[arg(long, value_name = "TURBINE")]
+    lock_off: Option<String>,
+    /// Every try of yours at clearing this crew.
+    #[arg(long, value_name = "CREW")]
+    clear: Option<String>,
+    /// Every try of yours at releasing this turbine.
+    #[arg(long, value_name = "TURBINE")]
+    release: Option<String>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -216,7 +233,13 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::EndHold { hold, overrides, terms } => terms.propose(|_, _| {
             Ok(json!({"kind": "end_hold", "hold": hold, "overrides": overrides}).into())
         }),
-        Command::Withdraw { id, terms } => terms.withdraw(id),
+        Command::Withdraw { what: Withdrawn { id: Some(id), .. }, terms } => terms.withdraw(id),
+        Command::Withdraw { what, terms } => terms.propose(|lookup, person| {
+            let person = person.context("only its owner can withdraw it here: give --key")?;
+            let all = [(Cited::LockOf(person), &what.lock_off), (Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
+            let (cited, given) = all.into_iter().find_map(|(cited, it)| Some((cited, it.as_ref()?))).context("say what to withdraw")?;
+            cited.ask(lookup, given, |id| json!({"kind": "withdraw", "decision": id, "its_end": true}))
+        }),
         Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
             let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
             Cited::Lockout.ask(lookup, &on.lockout, |id| {

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
+use tidewatch_ledger::Proposal;
 use tidewatch_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -24,7 +25,7 @@ use tokio::task::spawn_blocking;
 use tracing::info;
 
 use crate::api::{self, Listener};
-use crate::disk::DiskError;
+use crate::disk::{DiskError, Owed};
 use crate::folder::{Folder, Lock};
 use crate::runtime::{Handle, Runtime, Step, node_config};
 use crate::{disk, logging};
@@ -74,7 +75,8 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
             while !folder.room().reclaim() {
                 thread::sleep(ROOM_CHECK_EVERY);
             }
-            return start_afresh(socket, 0).context("the node must be started again by hand");
+            return start_afresh(socket, 0, &Owed::handed_on())
+                .context("the node must be started again by hand");
         }
         // It was sending retractions a moment ago, and a fault that no probe shows must not end that.
         Err(error) if relapses() > 0 && error.is::<DiskError>() => {
@@ -99,7 +101,8 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     })?;
 
     let began = Instant::now();
-    let outcome = runtime.run();
+    let mut owed = Vec::new();
+    let outcome = runtime.run_owing(&mut owed);
     drop(running);
     let ending = clients.join().expect("the API's thread does not panic");
     // What was not written is no more missed than after a crash, and a start copes with a bad disk.
@@ -113,12 +116,12 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     match if stop.hand_back() { Ending::Stop } else { ending } {
         Ending::Stop => info!("stopped"),
         Ending::NextKey => {
-            start_afresh(socket, 0)
+            start_afresh(socket, 0, &owed)
                 .context("the key is switched, but the node must be started again by hand")?;
         }
         Ending::RoomOnDisk => {
             info!("the disk has room again; starting afresh from what was saved");
-            start_afresh(socket, relapses_since(began) + 1)
+            start_afresh(socket, relapses_since(began) + 1, &owed)
                 .context("the node must be started again by hand")?;
         }
     }
@@ -158,13 +161,16 @@ impl Stop {
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
 /// The API's socket stays open as its standard input, so callers wait and are not refused.
-fn start_afresh(socket: OwnedFd, relapses: u32) -> io::Result<()> {
+fn start_afresh(socket: OwnedFd, relapses: u32, owed: &[Proposal]) -> io::Result<()> {
     // If an upgrade has replaced the file, the kernel still has this release. It is for whoever
     // installs the next one to say when that starts.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
     command.env(RELAPSES, relapses.to_string());
+    if let Err(error) = Owed::hand_on(owed, &mut command) {
+        tracing::error!("what this node owes is left to its disk: {error:#}");
+    }
     logging::flush();
     Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(socket).exec())
 }

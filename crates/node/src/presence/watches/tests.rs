@@ -431,3 +431,16 @@ fn no_plant_answers_for_another_that_is_unheard_or_says_not_isolated() {
         assert_eq!(platform.doubt(), None);
     }
 }
+
+#[test]
+fn a_plants_false_contradicts_after_a_restart_unless_it_was_old_by_then() {
+    for (ago, counts) in [(29, true), (30, false)] {
+        let mut platform = Platform::new();
+        platform.watches.hear_not_isolated("T042", Some(at(100)));
+        platform.watches.age_falses(at(100 + ago));
+        platform.restart();
+        platform.watches.age_falses(at(500));
+        let then = [529, 531].map(|it| platform.watches.is_contradicted(at(it), "T042"));
+        assert_eq!(then, [counts, false]);
+    }
+}

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Amendment, Replaced, canonical, words};
+use tidewatch_ledger::{Amendment, Replaced, Revisions, canonical, words};
 
 use crate::api::{Changes, Register};
 use crate::cli::print;
@@ -18,11 +18,11 @@ use crate::client::{ClientError, Connection};
 /// must be whole.
 pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<(Amendment, Option<Hash>)> {
     let held = node.map(rows_at).transpose()?.flatten();
-    let whole = changes.amendment(held.as_ref())?;
+    let whole = changes.amendment(held.as_ref().map(|(rows, _)| rows))?;
     ensure_one_row_each(whole.turbines.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.crews.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.people.iter().map(|it| &it.name))?;
-    let Some(held) = held else {
+    let Some((held, revisions)) = held else {
         eprintln!(
             "NOTE: it was compared with no live node's register. Each row replaces any of its name."
         );
@@ -31,10 +31,10 @@ pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<(Amendment, 
     let news = news(whole.clone(), &held);
     if news == Amendment::default() {
         eprintln!("NOTE: the register has all of it already.");
-        let premise = whole.premise_among(&held);
+        let premise = whole.premise_among(&held, revisions.as_ref());
         return Ok((whole, Some(premise)));
     }
-    let premise = news.premise_among(&held);
+    let premise = news.premise_among(&held, revisions.as_ref());
     for row in words::amendment(&replaced(held, &news)) {
         print::line(print::plain(&format!("It REPLACES: {row}")));
     }
@@ -50,13 +50,13 @@ fn ensure_one_row_each<'a>(names: impl Iterator<Item = &'a String>) -> Result<()
     Ok(())
 }
 
-fn rows_at(node: &Connection) -> Result<Option<Amendment>> {
+fn rows_at(node: &Connection) -> Result<Option<(Amendment, Option<Revisions>)>> {
     let client = node.client()?;
     // That read returns once the node has all that was final anywhere.
     let latest = client.get::<serde_json::Value>("/v1/lockouts");
     match latest.and_then(|_| client.get::<Register>("/v1/register")) {
-        Ok(register) => Ok(Some(register.rows()?)),
-        Err(ClientError::Problem(it)) if it.code == "no_register" => Ok(Some(Amendment::default())),
+        Ok(register) => Ok(Some((register.clone().rows()?, register.revisions))),
+        Err(ClientError::Problem(it)) if it.code == "no_register" => Ok(Some(Default::default())),
         Err(trouble) => {
             eprintln!("{}", print::plain(&trouble.to_string()));
             Ok(None)

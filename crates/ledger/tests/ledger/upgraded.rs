@@ -1,0 +1,112 @@
+//! What rules 6 have dropped makes nothing safe under rules 7.
+
+use tidewatch_fleet::{Genesis, trial};
+use tidewatch_ledger::{Act, Amendment, Basis, Decision, Ledger, Register, Role};
+
+use crate::fleet::{Boardable, DAY, Fleet, lockout, retraction};
+use crate::proving_dead::proving;
+use crate::rules::announce;
+use crate::site::{PLATFORM, founding, person, turbine};
+
+impl Fleet {
+    pub fn on_rules_6(founding: &Amendment) -> Fleet {
+        let genesis = trial::genesis(&[1; 4]);
+        let register = Register::default().amended(founding, &genesis.roster()).unwrap();
+        Fleet::found(Genesis { rules: 6, inheritance: Some(Ledger::endow(register)), ..genesis })
+    }
+
+    pub fn bring_in_rules_7(&mut self) {
+        (0..4).for_each(|member| announce(self, member, 7));
+        self.enact(Act::Rules { version: 7 }).unwrap();
+        (0..4).for_each(|member| announce(self, member, 7));
+    }
+}
+
+#[test]
+fn no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it() {
+    let then: [fn(&mut Fleet); 3] = [
+        |_| {},
+        |fleet| _ = fleet.ask(0, &["sam", "cat"], proving(fleet, "sam")).unwrap(),
+        |fleet| fleet.plant_answers().unwrap(),
+    ];
+    for happen in then {
+        let mut fleet = Fleet::on_rules_6(&founding());
+        fleet.send_crew("T002");
+        // Release 0.2.0 signs an operator's just as it does a plant's.
+        fleet.decide(PLATFORM, retraction("T002")).unwrap();
+        happen(&mut fleet);
+        fleet.end_work();
+        fleet.bring_in_rules_7();
+
+        fleet.send_crew("T002");
+        assert_eq!(fleet.plant_answers(), Err("reported_live"));
+        assert!(!fleet.live().is_safe_to_board());
+        fleet.decide(PLATFORM, fleet.word(None)).unwrap();
+        fleet.end_work();
+        fleet.send_crew("T002");
+        assert_eq!(fleet.live().boarding(fleet.time), Some(Basis::Unasked));
+        assert_eq!(fleet.plant_answers(), Ok(()));
+    }
+}
+
+#[test]
+fn nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register() {
+    for is_retracted in [true, false] {
+        let mut fleet = Fleet::found(Genesis { rules: 6, ..trial::genesis(&[1; 4]) });
+        fleet.decide(0, lockout("T1")).unwrap();
+        if is_retracted {
+            fleet.say_by_hand(PLATFORM, retraction("T1")).unwrap();
+        }
+        fleet.bring_in_rules_7();
+        assert_eq!(fleet.screen(PLATFORM, fleet.word(Some("mqtt")), &[]).is_err(), is_retracted);
+        assert_eq!(fleet.plant_answers().is_err(), is_retracted);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the plant has overruled an operator")] // Rules 6 can't change.
+fn nor_does_a_plant_lift_one_while_the_fleet_is_on_rules_6() {
+    let mut fleet = Fleet::on_rules_6(&founding());
+    fleet.send_crew("T002");
+    fleet.say_by_hand(PLATFORM, retraction("T002")).unwrap();
+    assert!(fleet.plant_answers().is_err(), "the plant has overruled an operator");
+}
+
+#[test]
+fn a_turbine_that_rules_6_never_knew_takes_its_plants_word() {
+    let mut fleet = Fleet::on_rules_6(&founding());
+    fleet.bring_in_rules_7();
+    fleet
+        .change(Amendment { turbines: vec![turbine("T020", true)], ..Amendment::default() })
+        .unwrap();
+    fleet.send_crew("T020");
+    assert_eq!(fleet.plant_answers(), Ok(()));
+    let copy: Ledger =
+        serde_json::from_str(&serde_json::to_string(&fleet.ledger).unwrap()).unwrap();
+    assert!(copy == fleet.ledger, "a refounding's file would lose the annex");
+}
+
+fn a_row_brings_back_a_key_that_rules_6_forgot(has_signed: bool) -> bool {
+    let mut fleet = Fleet::on_rules_6(&founding());
+    if has_signed {
+        fleet.ask(0, &["ada"], retraction("T002")).unwrap();
+    }
+    for name in ["ada", "bo"] {
+        fleet.ask(0, &["cat"], Decision::Revoke { person: name.into() }).unwrap();
+        fleet.wait(DAY * 31);
+    }
+    fleet.bring_in_rules_7();
+    let rows = Amendment { people: vec![person("ada", Role::Technician)], ..Amendment::default() };
+    fleet.enact(Act::Register(rows.into())).is_ok()
+}
+
+#[test]
+fn no_row_brings_back_a_key_that_rules_6_forgot() {
+    assert!(!a_row_brings_back_a_key_that_rules_6_forgot(true));
+}
+
+#[test]
+#[should_panic(expected = "the revoked key is back")] // Open: week-5
+fn nor_one_that_had_never_signed() {
+    assert!(!a_row_brings_back_a_key_that_rules_6_forgot(false), "the revoked key is back");
+}
