@@ -64,6 +64,7 @@ pub enum Unrouted {
     Passed(Events),
     /// Overdue markers, signed by their authors.
     Pleas(Vec<Plea>),
+    Signs(presence::Tip),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

@@ -202,6 +202,18 @@ impl Fleet {
         }
     }
 
+    /// No packet passes but between these pairs of hosts.
+    pub fn keep_only(&mut self, links: impl IntoIterator<Item = (usize, usize)>) {
+        let everyone = 0..self.hosts.len();
+        for host in &mut self.hosts {
+            host.deaf_to.extend(everyone.clone().filter(|&it| it != host.index));
+        }
+        for (one, other) in links {
+            self.hosts[one].deaf_to.remove(&other);
+            self.hosts[other].deaf_to.remove(&one);
+        }
+    }
+
     /// Replaces the weather on these hosts' links.
     pub fn fade(&mut self, hosts: impl IntoIterator<Item = usize>, weather: Weather) {
         hosts.into_iter().for_each(|host| self.hosts[host].modem.fade(self.now, weather));

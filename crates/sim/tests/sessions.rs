@@ -75,6 +75,22 @@ fn a_dead_bridges_values_are_not_good_though_no_neighbour_can_get_its_platforms_
 }
 
 #[test]
+fn nor_are_they_at_a_guest_that_hears_only_that_platform() -> Result<(), Violation> {
+    let mut site = Site::new()?;
+    site.fleet.hosts[0].crash();
+    site.fleet.hosts[0].paths.is_metered = true;
+    site.fleet.start(0);
+    site.fleet.keep_only([(0, PLATFORM), (1, PLATFORM), (2, PLATFORM), (1, 2)]);
+    site.run(90)?;
+    assert_eq!(site.run(30)?, 1.0);
+    site.hold_up_updates();
+    site.has_bridge = false;
+    site.run(60)?;
+    assert_eq!(site.run(60)?, 0.0);
+    Ok(())
+}
+
+#[test]
 fn a_sign_of_a_new_list_makes_no_value_stale_that_had_become_good() -> Result<(), Violation> {
     let mut site = Site::new()?;
     site.has_bridge = false;

@@ -11,7 +11,7 @@ use tidewatch_observed::sessions::{Heard, List};
 use super::{Node, State};
 use crate::presence::message::Message as Said;
 use crate::presence::{DARK_AFTER, Output, Silence, World};
-use crate::wire::{Message, Post};
+use crate::wire::{Message, Post, Unrouted};
 use crate::{Effect, Lane};
 
 /// What a node can say of a turbine that is locked out. Unlike the ledger, it differs from node to node.
@@ -169,6 +169,9 @@ impl Node {
                 }
                 Output::Answer(peer, said) if post.may_answer(peer, Class::Decisions) => {
                     post.answer(peer, Lane::Control, &Message::Presence(said));
+                }
+                Output::Tip(peer, tip) => {
+                    post.send(peer, Lane::Control, &Message::Unrouted(Unrouted::Signs(tip)));
                 }
                 Output::Send(..) | Output::Answer(..) => {}
                 Output::Heard(sign) => self.rounds.pass_to_guests(&sign),

@@ -11,7 +11,7 @@ use crate::pool::Verified;
 use crate::pool::shares::Usage;
 use crate::rounds::Unplaced;
 use crate::voting::word_shares::Way;
-use crate::wire::{Message, Note, NoteId, Post, Word};
+use crate::wire::{Message, Note, NoteId, Post, Unrouted, Word};
 use crate::{Effect, sync};
 
 impl Node {
@@ -44,6 +44,13 @@ impl Node {
             Message::Answer(want, answer) => {
                 let passed = self.sync.answered(peer, (want, answer), &self.agreement, out);
                 passed.inspect(|certificate| self.accept_certificate(now, certificate, out));
+            }
+            // It is sent once, and may come before this end takes its sender for a neighbour.
+            Message::Unrouted(Unrouted::Signs(tip))
+                if self.latest_roster().active(peer).is_some() =>
+            {
+                let members = self.latest_roster().members.len();
+                self.presence.receive_tip(now.uptime, peer, tip, members);
             }
             // A subscription may overtake the mesh's first message, which is on another lane.
             Message::Observed(envelope) if self.latest_roster().active(peer).is_some() => {

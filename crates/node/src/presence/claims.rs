@@ -53,7 +53,7 @@ impl Claims {
     /// Takes a member's latest sign.
     pub(super) fn replace(&mut self, sign: &Sign) {
         let author = sign.body.author;
-        if !self.of(author).eq(claims_in(sign)) {
+        if !self.are_those_of(sign) {
             let last = self.signs.insert(author, sign.clone());
             last.iter().flat_map(claims_in).for_each(|it| _ = self.by_tag.remove(&(it, author)));
             self.by_tag.extend(claims_in(sign).map(|it| (it, author)));
@@ -94,6 +94,14 @@ impl Claims {
 
     pub(super) fn signs(&self) -> impl Iterator<Item = &Sign> {
         self.signs.values().filter(|it| claims_in(it).next().is_some())
+    }
+
+    pub(super) fn sign_of(&self, author: MemberId) -> Option<&Sign> {
+        self.signs.get(&author).filter(|it| claims_in(it).next().is_some())
+    }
+
+    pub(super) fn are_those_of(&self, sign: &Sign) -> bool {
+        self.of(sign.body.author).eq(claims_in(sign))
     }
 
     pub(super) fn of(&self, author: MemberId) -> impl Iterator<Item = Tag> {

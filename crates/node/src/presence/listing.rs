@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 use tidewatch_observed::sessions::List;
 
-use super::message::Sign;
+use super::message::{Gist, Sign};
 use super::signs::SOURCE_SPAN;
 
 /// A flush, and the chore that asks for it.
@@ -82,20 +82,38 @@ pub(super) struct LastSigns {
 
 struct Last {
     sign: Sign,
+    gist: Gist,
     /// The latest of this node's heads that its author has cited.
     head: Option<u64>,
     came_at: Duration,
 }
 
 impl LastSigns {
-    /// `head` is the latest that it cites, if any is known here.
-    pub fn take(&mut self, came_at: Duration, sign: &Sign, head: Option<u64>) {
+    /// `head` is the latest that it cites, if any is known here. Says whether it is now the last.
+    pub fn take(&mut self, came_at: Duration, sign: &Sign, head: Option<u64>) -> bool {
         let rank = |it: &Sign| (it.body.list_written, it.body.serial);
         let old = self.by_author.get(&sign.body.author);
-        if old.is_none_or(|old| head > old.head || rank(sign) > rank(&old.sign)) {
+        let is_later = old.is_none_or(|old| head > old.head || rank(sign) > rank(&old.sign));
+        if is_later {
             let head = head.max(old.and_then(|it| it.head));
-            self.by_author.insert(sign.body.author, Last { sign: sign.clone(), head, came_at });
+            self.by_author.insert(
+                sign.body.author,
+                Last { sign: sign.clone(), gist: sign.gist(), head, came_at },
+            );
         }
+        is_later
+    }
+
+    pub fn gist(&self, author: MemberId) -> Option<Gist> {
+        self.by_author.get(&author).map(|it| it.gist)
+    }
+
+    pub fn authors(&self) -> impl Iterator<Item = MemberId> {
+        self.by_author.keys().copied()
+    }
+
+    pub fn came_within(&self, now: Duration, author: MemberId, span: Duration) -> bool {
+        self.by_author.get(&author).is_some_and(|it| now < it.came_at + span)
     }
 
     /// One that has not been `heard` may have given signs that never came.

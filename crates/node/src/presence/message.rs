@@ -20,6 +20,19 @@ pub enum Message {
     Beacon(Tag),
 }
 
+/// What gives signs their reach beyond the grid.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tip {
+    /// What these members last said, as far as the sender knows.
+    Offer(Vec<(MemberId, Gist)>),
+    /// For a minute, the sender wants each new sign of just these members.
+    Follow(MemberSet),
+}
+
+/// A short hash of what a sign says, whenever it was made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gist(pub [u8; 4]);
+
 /// The start of a hash: of a head, a lockout or a name. To find another with the same takes 2^64 tries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tag([u8; 8]);
@@ -106,6 +119,13 @@ impl Body {
 }
 
 impl Sign {
+    pub(super) fn gist(&self) -> Gist {
+        let Body { words, is_list_outdated, list_written, .. } = &self.body;
+        let verdicts = Vec::from_iter(words.iter().map(|(tag, quiet_s)| (tag, quiet_s.err())));
+        let hash = Hash::of("gist of a sign", &(verdicts, is_list_outdated, list_written));
+        Gist(std::array::from_fn(|at| hash.0[at]))
+    }
+
     pub fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {
         let (purpose, digest, signature) = (Purpose::Word, self.body.digest(), self.signature);
         let author = roster.active(self.body.author);

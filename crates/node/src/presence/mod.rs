@@ -10,7 +10,8 @@
 //! - A sign has no date. It cites a recent head, and its reader knows [how old that is](beacons). So
 //!   relays can make a member seem silent, and can't make one seem to be there.
 //!
-//! A sign takes the two hops of the grid. A reader that misses one asks a neighbour for it.
+//! A sign takes the two hops of the grid. A reader that misses one asks a neighbour for it, and
+//! where the grid fails it still has its [reach].
 
 mod beacons;
 mod bridges;
@@ -20,6 +21,8 @@ mod duties;
 mod listing;
 pub mod message;
 mod pace;
+mod passing;
+mod reach;
 #[cfg(test)]
 mod rig;
 mod signer;
@@ -31,7 +34,6 @@ mod words;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, SecretKey, Timestamp};
@@ -47,8 +49,10 @@ pub use self::duties::vessels_of;
 pub(crate) use self::duties::{platform_of, rows_of};
 use self::listing::{LastSigns, Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
-use self::message::{Body, Message, Sign, Word};
+use self::message::{Body, Message, Sign, Tip, Word};
 use self::pace::Pace;
+use self::passing::{SIGNS_IN_AN_ANSWER_MAX, WANTS};
+use self::reach::Reach;
 use self::signer::{LENDERS_MAX, Say, Signer};
 use self::signs::{SOURCE_SPAN, Signs, VESSEL_SPAN};
 pub use self::watches::Changes;
@@ -66,13 +70,7 @@ const SOURCE_INTERVAL_MAX: Duration = Duration::from_secs(10);
 const RELAYED_SIGNS: Pace = Pace { burst: signer::SIGNS.burst + 2, ..signer::SIGNS };
 /// Checks of signatures. A relay of 2,000 members passes on a few dozen signs a second at most.
 const CHECKS_OF_A_NEIGHBOUR: Pace = Pace { every: Duration::from_millis(10), burst: 200 };
-const WANTS: Pace = Pace { every: Duration::from_secs(1), burst: 1 };
-/// An answer can take half a second of the thinnest link.
-const LEAN_WANTS: Pace = Pace { every: Duration::from_secs(3), ..WANTS };
 const WANTS_OF_A_NEIGHBOUR: Pace = Pace { burst: 4, ..WANTS };
-const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
-/// So many signs of this length fit one message.
-const SHOWN_WORDS_MAX: usize = 256;
 /// Two hops on a slow link. A sign that is later than this is asked for.
 const DELAY_MAX: Duration = Duration::from_secs(2);
 
@@ -102,7 +100,8 @@ pub(crate) enum Output {
     Send(MemberId, Message),
     /// It takes some of that neighbour's allowance.
     Answer(MemberId, Message),
-    /// A sound one has been pushed, and was not held.
+    Tip(MemberId, Tip),
+    /// For guests: this node's own, or a sound one that has been pushed and was not held.
     Heard(Sign),
     /// The next hop of a sign that came from this member.
     Spread(MemberId, Sign),
@@ -125,14 +124,26 @@ pub(crate) struct Presence {
     words_seen: BTreeMap<Hash, (Timestamp, Duration)>,
     listing: Listing,
     last_signs: LastSigns,
+    reach: Reach,
+    /// Whose signs neighbours have asked for since the last look.
+    asked_for: MemberSet,
     words: Vec<Word>,
     seed: [u8; 32],
     spent_until: BTreeMap<Spending, Duration>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Came {
+    Pushed,
+    /// By a neighbour, to this node alone.
+    Given,
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Spending {
     OwnWants,
+    Offers,
+    Followed(MemberId),
     Relayed(MemberId),
     Checks(MemberId),
     Wants(MemberId),
@@ -195,27 +206,39 @@ impl Presence {
         self.contacts.note(now, heard.union(&unsure));
         let wanted = self.note_silences(world).union(&self.duties.vessels.difference(&heard));
         self.last_signs.keep_only(now, &self.contacts.heard_within(now, SOURCE_SPAN));
-        let for_lists = self.last_signs.wanted(now, &heard);
-        let wanted = if world.is_live { wanted.union(&for_lists) } else { for_lists };
-        self.ask_for_missing(world, wanted, rng, &mut out);
+        // One that is not live has no use for them, but may be another's only way.
+        let asked_for = std::mem::take(&mut self.asked_for);
+        let wanted = match world.is_live {
+            true => wanted.union(&self.lost_track_of(world)),
+            false => wanted.intersection(&asked_for),
+        };
+        self.pass_on(world, &heard, &mut out);
+        self.ask_for_missing(
+            world,
+            wanted.union(&self.last_signs.wanted(now, &heard)),
+            rng,
+            &mut out,
+        );
         self.show_claims(world, &mut out);
         out
     }
 
-    /// A newcomer's own come first, and then those whose authors have been silent longest.
-    fn show_claims(&mut self, world: &World, out: &mut Vec<Output>) {
-        let newcomers = self.signs.claims.newcomers.intersection(world.linked);
-        for peer in newcomers.intersection(&world.informed).iter() {
-            self.signs.claims.newcomers.remove(peer);
-            let mut signs = Vec::from_iter(self.signs.claims.signs().filter(|it| {
-                world.ledger.register().is_none()
-                    && it.body.author != world.me
-                    && it.body.words.len() <= SHOWN_WORDS_MAX
-            }));
-            signs.sort_by_key(|it| (it.body.author != peer, self.signs.came_at(it.body.author)));
-            let signs = Vec::from_iter(signs.into_iter().take(SIGNS_IN_AN_ANSWER_MAX).cloned());
-            out.extend((!signs.is_empty()).then_some(Output::Answer(peer, Message::Signs(signs))));
-        }
+    /// Those whose last claims came when they could not be dated, and those who were heard only by way of a
+    /// neighbour that has stopped bringing their signs.
+    fn lost_track_of(&self, world: &World) -> MemberSet {
+        let span = source_interval(world) + DELAY_MAX;
+        let has_stopped = |it: &MemberId| {
+            !world.signers.contains(*it) && !self.last_signs.came_within(world.now, *it, span)
+        };
+        let is_unheeded = |it: &MemberId| {
+            world.ledger.register().is_none()
+                && self.last_signs.get(*it).is_some_and(|it| !self.signs.claims.are_those_of(it))
+        };
+        self.last_signs
+            .authors()
+            .filter(is_unheeded)
+            .chain(self.reach.fed().filter(has_stopped))
+            .collect()
     }
 
     /// None if nothing rests on a sign from this node.
@@ -244,26 +267,10 @@ impl Presence {
         let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
         let list_written = self.listing.written;
         let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
-        let sign = self.signer.sign(world, say, rng, out);
-        sign.iter().for_each(|it| self.signs.claims.note_own(it));
-        sign.iter().for_each(|it| self.last_signs.take(world.now, it, Some(it.body.serial)));
-        out.extend(sign.map(|it| Output::Spread(world.me, it)));
-    }
-
-    /// Both relays of an author may lie, or be dark.
-    fn ask_for_missing(
-        &mut self,
-        world: &World,
-        mut wanted: MemberSet,
-        rng: &mut impl Rng,
-        out: &mut Vec<Output>,
-    ) {
-        let now = world.now;
-        wanted.remove(world.me);
-        let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
-        if !wanted.is_empty() && self.spend(now, Spending::OwnWants, pace) {
-            let peer = world.well_linked.iter().choose(rng);
-            out.extend(peer.map(|peer| Output::Send(peer, Message::WantSigns(wanted))));
+        if let Some(sign) = self.signer.sign(world, say, rng, out) {
+            self.note_last(world, (world.me, Came::Pushed), &sign, Some(sign.body.serial));
+            self.signs.claims.note_own(&sign);
+            out.extend([Output::Heard(sign.clone()), Output::Spread(world.me, sign)]);
         }
     }
 
@@ -273,30 +280,14 @@ impl Presence {
             Message::Sign(sign) => self.take_pushed(world, from, sign, &mut out),
             Message::Signs(signs) => {
                 for sign in signs.into_iter().take(SIGNS_IN_AN_ANSWER_MAX) {
-                    // Only a live node asks for words. So this one is shown for its claims, and may be of any age.
-                    let is_shown =
-                        !world.is_live && sign.body.words.iter().any(|it| it.0.may_be_a_claim());
-                    self.take_sign(world, from, &sign, is_shown);
+                    self.take_sign(world, from, &sign, Came::Given);
                 }
             }
             Message::WantSigns(_) | Message::WantBeacon
                 if !self.spend(now, Spending::Wants(from), WANTS_OF_A_NEIGHBOUR) => {}
             Message::WantSigns(authors) => {
-                let mut rng = self.draw();
-                let span = |id| match is_watched_as_a_vessel(world, &self.duties, id) {
-                    true => VESSEL_SIGNS_EVERY,
-                    false => source_interval(world),
-                };
-                let listers = self.last_signs.listers.intersection(&self.heard(world));
-                let signs = authors.iter().filter_map(|id| {
-                    let last = self.last_signs.get(id).filter(|_| listers.contains(id));
-                    self.signs.recent(now, id, span(id) + DELAY_MAX).or(last)
-                });
-                let signs = signs.choose_multiple(&mut rng, SIGNS_IN_AN_ANSWER_MAX);
-                if !signs.is_empty() {
-                    let signs = signs.into_iter().cloned().collect();
-                    out.push(Output::Answer(from, Message::Signs(signs)));
-                }
+                out.extend(self.give(world, from, &authors));
+                self.asked_for = self.asked_for.union(&authors);
             }
             Message::WantBeacon => {
                 let latest = self.signs.beacons.latest();
@@ -310,12 +301,15 @@ impl Presence {
     fn take_pushed(&mut self, world: &World, from: MemberId, sign: Sign, out: &mut Vec<Output>) {
         let (Body { author, is_remote, .. }, is_held) =
             (sign.body.clone(), self.signs.holds(&sign));
-        let is_new = !is_held && self.take_sign(world, from, &sign, false);
+        let is_new = !is_held && self.take_sign(world, from, &sign, Came::Pushed);
+        if (is_held || is_new) && self.last_signs.get(author) == Some(&sign) {
+            self.reach.note_push(world.now, author);
+        }
         out.extend((is_new && self.signs.holds(&sign)).then(|| Output::Heard(sign.clone())));
         // The author's own copy is the one that is passed on, so another that came first must not hide it.
         if (is_held || is_new)
             && (from == author || is_remote && !is_held)
-            && sign.body.words.len() <= self.words_max(world, author)
+            && self.is_short(world, &sign)
             && self.spend(world.now, Spending::Relayed(author), RELAYED_SIGNS)
         {
             out.push(Output::Spread(from, sign));
@@ -323,7 +317,7 @@ impl Presence {
     }
 
     /// Says whether it is sound, and another's.
-    fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign, is_shown: bool) -> bool {
+    fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign, came: Came) -> bool {
         let Body { author, beacons, words, .. } = &sign.body;
         let is_own = *author == world.me;
         let is_sound = (!is_own || words.iter().any(|it| self.is_forgotten_claim(it.0)))
@@ -333,8 +327,11 @@ impl Presence {
             && sign.verify(world.crypto, world.roster);
         if is_sound && !is_own {
             let head = self.signs.beacons.date(beacons).map(|it| it.head);
-            self.last_signs.take(world.now, sign, head);
+            self.note_last(world, (from, came), sign, head);
         }
+        // It may have been given for its claims, and be of any age. Only a live node can tell.
+        let is_shown =
+            came == Came::Given && !world.is_live && words.iter().any(|it| it.0.may_be_a_claim());
         match is_sound {
             true if is_own => self.signs.claims.replace(sign),
             true if is_shown => self.signs.claims.recall(sign),
@@ -342,6 +339,37 @@ impl Presence {
             false => {}
         }
         is_sound && !is_own
+    }
+
+    /// Every sound sign comes by here, so that none stops at this node. `head` ranks it.
+    fn note_last(
+        &mut self,
+        world: &World,
+        (from, came): (MemberId, Came),
+        sign: &Sign,
+        head: Option<u64>,
+    ) {
+        let (now, author) = (world.now, sign.body.author);
+        if came == Came::Given {
+            self.reach.note_given(from, author, sign.gist());
+        }
+        let before = self.gist(author);
+        if !self.last_signs.take(now, sign, head) {
+            return;
+        }
+        if before != Some(sign.gist()) {
+            self.reach.note_news(now, author, came == Came::Pushed);
+        }
+        if came == Came::Given {
+            // A host sends a thin link each author's less often.
+            let patience =
+                if world.is_lean { SOURCE_SPAN } else { source_interval(world) + DELAY_MAX };
+            self.reach.note_answer(now, from, author, patience);
+        }
+        if self.is_short(world, sign) && self.spend(now, Spending::Followed(author), RELAYED_SIGNS)
+        {
+            self.reach.owe_followers(from, author);
+        }
     }
 
     fn draw(&mut self) -> ChaCha8Rng {

@@ -22,7 +22,7 @@ use super::{DELAY_MAX, Presence, World, source_interval};
 /// A platform has a few turbines. Past so many, the rest are unknown.
 pub(super) const WORDS_MAX: usize = 2048;
 /// A sign may list lockouts that have yet to be final here.
-const WORDS_AHEAD_MAX: usize = 16;
+pub(super) const WORDS_AHEAD_MAX: usize = 16;
 /// Of turbines with no lockout. One further claim stands for all the others, and so for any name.
 const IDLE_CLAIMS_MAX: usize = 12;
 

@@ -18,6 +18,7 @@ mod misled;
 mod new_keys;
 mod poor_links;
 mod power_cuts;
+mod reach;
 mod reads;
 mod refounding;
 mod replaced_machines;

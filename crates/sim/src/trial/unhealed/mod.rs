@@ -80,14 +80,7 @@ impl Unhealed {
         self.tell(format!("{blow:?}"));
         let fleet = &mut self.fleet;
         match blow {
-            Blow::KeepOnly(links) => {
-                let everyone = 0..fleet.hosts.len();
-                fleet.hosts.iter_mut().for_each(|host| host.deaf_to.extend(everyone.clone()));
-                for (one, other) in links {
-                    fleet.hosts[one].deaf_to.remove(&other);
-                    fleet.hosts[other].deaf_to.remove(&one);
-                }
-            }
+            Blow::KeepOnly(links) => fleet.keep_only(links),
             Blow::Kill(hosts) => {
                 hosts.iter().for_each(|&host| fleet.hosts[host].crash());
                 self.dead.extend(hosts);

@@ -1,0 +1,152 @@
+//! What a node asks of its neighbours, and which of the signs that it holds it gives them.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewatch_fleet::{MemberId, MemberSet};
+
+use super::message::{Gist, Message, Sign, Tip};
+use super::pace::Pace;
+use super::words::WORDS_AHEAD_MAX;
+use super::{
+    DELAY_MAX, Output, Presence, Spending, VESSEL_SIGNS_EVERY, World, is_watched_as_a_vessel,
+    source_interval,
+};
+
+pub(super) const WANTS: Pace = Pace { every: Duration::from_secs(1), burst: 1 };
+/// An answer can take half a second of the thinnest link.
+const LEAN_WANTS: Pace = Pace { every: Duration::from_secs(3), ..WANTS };
+/// Some 5 kbit/s while there is always news, and 40 if a third of the fleet makes it up.
+const OFFERS: Pace = Pace { every: Duration::from_millis(100), burst: 10 };
+const LEAN_OFFERS: Pace = Pace { every: Duration::from_secs(2), burst: 4 };
+pub(super) const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
+/// So many fit one message.
+const WORDS_IN_AN_ANSWER_MAX: usize = 8192;
+
+impl Presence {
+    pub fn link(&mut self, peer: MemberId) {
+        self.signs.claims.newcomers.insert(peer);
+        self.reach.link(peer);
+    }
+
+    pub fn receive_tip(&mut self, now: Duration, from: MemberId, tip: Tip, members: usize) {
+        self.reach.receive(now, from, tip, members);
+    }
+
+    /// Of the last sign that is held, however old.
+    pub(super) fn gist(&self, author: MemberId) -> Option<Gist> {
+        self.last_signs.gist(author).or_else(|| self.signs.claims.sign_of(author).map(Sign::gist))
+    }
+
+    /// An old one is given only for its claims, or while its author is `heard` and so has given no other.
+    fn to_give(&self, world: &World, heard: &MemberSet, author: MemberId) -> Option<&Sign> {
+        let span = match is_watched_as_a_vessel(world, &self.duties, author) {
+            true => VESSEL_SIGNS_EVERY + DELAY_MAX,
+            false => source_interval(world) + DELAY_MAX,
+        };
+        let is_the_last =
+            heard.contains(author) || self.last_signs.came_within(world.now, author, span);
+        let last = self.last_signs.get(author).filter(|_| is_the_last);
+        // A replay from before the author's clock went back can pass for the last, but can't be dated.
+        let recent = self.signs.recent(world.now, author, span).filter(|_| world.is_live);
+        recent.or(last).or_else(|| {
+            self.signs.claims.sign_of(author).filter(|_| world.ledger.register().is_none())
+        })
+    }
+
+    pub(super) fn give(
+        &mut self,
+        world: &World,
+        peer: MemberId,
+        authors: &MemberSet,
+    ) -> Option<Output> {
+        let (heard, mut rng) = (self.heard(world), self.draw());
+        let signs = authors.iter().filter_map(|it| self.to_give(world, &heard, it));
+        answer(peer, signs.choose_multiple(&mut rng, SIGNS_IN_AN_ANSWER_MAX))
+    }
+
+    /// A longer one is given only to those who miss it.
+    pub(super) fn is_short(&self, world: &World, Sign { body, .. }: &Sign) -> bool {
+        body.words.len() <= WORDS_AHEAD_MAX
+            || body.words.len() <= self.words_max(world, body.author)
+    }
+
+    /// A newcomer is shown these with no offer, so that it has them before it is live. Its own come first,
+    /// and then those whose authors have been silent longest.
+    pub(super) fn show_claims(&mut self, world: &World, out: &mut Vec<Output>) {
+        let newcomers = self.signs.claims.newcomers.intersection(world.linked);
+        for peer in newcomers.intersection(&world.informed).iter() {
+            self.signs.claims.newcomers.remove(peer);
+            let signs = self.signs.claims.signs().filter(|_| world.ledger.register().is_none());
+            let mut signs = Vec::from_iter(signs.filter(|it| it.body.author != world.me));
+            signs.sort_by_key(|it| (it.body.author != peer, self.signs.came_at(it.body.author)));
+            out.extend(answer(peer, signs));
+        }
+    }
+
+    /// Does what [reach](super::reach) has made due.
+    pub(super) fn pass_on(&mut self, world: &World, heard: &MemberSet, out: &mut Vec<Output>) {
+        let (now, peers) = (world.now, world.linked.intersection(&world.informed));
+        let mut reach = std::mem::take(&mut self.reach);
+        reach.forget_the_old(now, |it| self.gist(it));
+        for (peer, owed) in peers.iter().map(|it| (it, reach.take_owed(it))) {
+            out.extend((!owed.is_empty()).then(|| self.give(world, peer, &owed)).flatten());
+        }
+        let authors =
+            self.last_signs.authors().chain(self.signs.claims.signs().map(|it| it.body.author));
+        let is_held =
+            |it: &_| self.to_give(world, heard, *it).is_some_and(|it| self.is_short(world, it));
+        let held = authors.filter(is_held).collect();
+        while let Some(peer) = reach.next_to_tell(&peers, &held)
+            && self.spend(now, Spending::Offers, if world.is_lean { LEAN_OFFERS } else { OFFERS })
+        {
+            let authors = reach.tell(now, peer, &held);
+            let others = authors.iter().filter(|&it| it != peer);
+            let offers = Vec::from_iter(others.filter_map(|it| Some((it, self.gist(it)?))));
+            out.extend((!offers.is_empty()).then_some(Output::Tip(peer, Tip::Offer(offers))));
+        }
+        // A thin link that is catching up has no room for signs that it could not date.
+        let only = (world.is_lean && !world.is_live).then(|| reach.followed());
+        let tips = reach
+            .follow(now, world.linked, |it| only.as_ref().is_none_or(|only| only.contains(it)));
+        out.extend(tips.into_iter().map(|(peer, tip)| Output::Tip(peer, tip)));
+        self.reach = reach;
+    }
+
+    /// Both relays of an author may lie, or be dark. Those who have made offers are asked most, and
+    /// guests least, but every neighbour has its turn.
+    pub(super) fn ask_for_missing(
+        &mut self,
+        world: &World,
+        mut wanted: MemberSet,
+        rng: &mut impl Rng,
+        out: &mut Vec<Output>,
+    ) {
+        wanted.remove(world.me);
+        let has_offered = |it: &MemberId| self.reach.offered_by(*it).next().is_some();
+        let offering: MemberSet = world.linked.iter().filter(has_offered).collect();
+        let among = match rng.random_range(0..8) {
+            _ if wanted.is_empty() => &offering,
+            0..4 if !offering.is_empty() => &offering,
+            7 => world.linked,
+            _ => &world.well_linked,
+        };
+        let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
+        if let Some(peer) = among.iter().choose(rng)
+            && self.spend(world.now, Spending::OwnWants, pace)
+        {
+            wanted.extend(self.reach.offered_by(peer));
+            out.push(Output::Send(peer, Message::WantSigns(wanted)));
+        }
+    }
+}
+
+/// With as many of the first as fit.
+fn answer(peer: MemberId, signs: Vec<&Sign>) -> Option<Output> {
+    let mut room = WORDS_IN_AN_ANSWER_MAX;
+    let fits = |it: &&Sign| room.checked_sub(it.body.words.len()).map(|left| room = left).is_some();
+    let signs =
+        Vec::from_iter(signs.into_iter().filter(fits).take(SIGNS_IN_AN_ANSWER_MAX).cloned());
+    (!signs.is_empty()).then_some(Output::Answer(peer, Message::Signs(signs)))
+}
