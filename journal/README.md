@@ -38,6 +38,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 
 - [One bar for each turbine](design/one-bar-for-each-turbine.md)
 - [Safe needs a watch](design/safe-needs-a-watch.md)
+- [Signs reach every node](design/signs-reach-every-node.md)
 - [One door for NOT isolated](design/one-door-for-not-isolated.md)
 - [Judging each proposal once, in bounded memory](design/judging-each-proposal-once.md)
 - [One verdict, and nothing unverified](design/one-verdict.md)

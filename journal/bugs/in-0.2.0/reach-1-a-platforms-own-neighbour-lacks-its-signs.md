@@ -9,6 +9,7 @@ In drawn networks, some leaves of a star never heard the hub. Nor did the fleet 
 
 **Cause**, from reading the code. A host passes its guests only others' signs (`Output::Heard`), and `Gossip::flush` leaves guests out. A remote member pushes its own to a few sponsors only. To ask does not help, since a node answers `WantSigns` only with others' signs. And a reader that holds an old sign for a list never asks for a newer.
 
-It is open.
+**Fix.** A host passes its guests its own signs too, and a node answers with its own. [Offers and following](../../design/signs-reach-every-node.md) serve every other neighbour, whatever its role. The cost is given there.
 
 **Tests.** `reach_cases.vessel_carried_by_the_turbines_own_platform`, `carried_vessel_never_hears_its_platforms_claim` and `carried_vessel_keeps_a_dead_bridges_value`.
+Simulated: the four of guests in `sim/tests/stories/reach.rs`, and `nor_are_they_at_a_guest_that_hears_only_that_platform`.
