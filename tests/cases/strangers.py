@@ -45,9 +45,19 @@ class Stranger:
         sea.lan(member)
         self.tag = until("its tag", lambda: re.search(rb"fleet=[0-9a-f]{16}", self.socket.recv(9000)))[0].decode()
 
-    def announce(self, member, host, ports):
+    def names_heard(self, count):
+        names = set()
+
+        def listen():
+            names.update(it.decode() for it in re.findall(rb"tidewatch-[0-9a-f]{16}", self.socket.recv(9000)))
+            return len(names) >= count
+
+        until("the members' own names", listen)
+        return names
+
+    def announce(self, member, host, ports, name=None):
         for port in ports:
-            label = f"false-{member}-{port}"
+            label = name or f"false-{member}-{port}"
             service, machine = f"{label}.{SERVICE}", f"{label}.local"
             records = [
                 (SERVICE, 12, dns_name(service)),
@@ -56,8 +66,8 @@ class Stranger:
                 (machine, 1, socket.inet_aton(host)),
             ]
             packet = struct.pack("!6H", 0, 0x8400, 0, len(records), 0, 0)
-            for name, kind, data in records:
-                packet += dns_name(name) + struct.pack("!HHIH", kind, 1, 4500, len(data)) + data
+            for owner, kind, data in records:
+                packet += dns_name(owner) + struct.pack("!HHIH", kind, 1, 4500, len(data)) + data
             self.socket.sendto(packet, MDNS)
             time.sleep(0.01)
 
@@ -112,6 +122,16 @@ def false_announcements_before_the_vessel_comes(site):
     stranger.announce(V001, OWN_ADDRESS, range(1000, 1600))
     sea.lan("v001")
     return is_carried(site, "a stranger made 600 announcements and left. With a vessel alongside")
+
+
+@case
+def false_records_under_the_members_own_names(site):
+    stranger = out_of_range(site)
+    for name in stranger.names_heard(2):
+        stranger.announce(P001, OWN_ADDRESS, range(1000, 1020), name)
+    time.sleep(5)
+    sh("ip link set v001-lan type bridge_slave isolated off")
+    return is_carried(site, "a stranger answered under each one's name and fell silent. With a vessel alongside")
 
 
 def packets_aimed_at(site, host, interface, ports, seconds):

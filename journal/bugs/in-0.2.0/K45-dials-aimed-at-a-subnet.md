@@ -8,4 +8,5 @@
 
 **Test.** `nor_at_its_subnet`.
 
-**Cost.** A subnet that holds a member is still guarded only by host and by author.
+**Cost.** A subnet that holds a member is still guarded only by host and by author: `nor_at_strangers_in_a_subnet_that_holds_a_member` is expected to fail.
+Until it answers, a member's new address there is just like one that a liar made up. An account for that subnet would let liars spend it, and so keep the fleet from every member that moves within it.

@@ -33,6 +33,14 @@ fn new_rules_take_four_fifths_of_the_weight_and_the_stewards_and_begin_an_epoch(
     }
 }
 
+#[test]
+#[should_panic(expected = "NotReady")] // docs/known-issues.md
+fn liars_under_a_third_can_not_hold_back_new_rules() {
+    let mut fleet = Fleet::of(10);
+    (0..7).for_each(|honest| announce(&mut fleet, honest, RULES_NEWEST + 1));
+    fleet.enact(Act::Rules { version: RULES_NEWEST + 1 }).unwrap();
+}
+
 fn called() -> Fleet {
     let mut fleet = Fleet::of(5);
     (0..4).for_each(|member| announce(&mut fleet, member, RULES_NEWEST + 1));

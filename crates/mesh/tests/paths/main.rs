@@ -85,17 +85,23 @@ fn a_list_that_was_tampered_with_leads_no_dial_anywhere() {
 
 #[test]
 fn liars_can_not_aim_the_fleet_at_a_third_party() {
-    aim_at_one_subnet(|_| 7);
+    aim_at_one_subnet(|_| [203, 0, 113, 7]);
 }
 
 #[test]
 fn nor_at_its_subnet() {
-    aim_at_one_subnet(|port| port as u8);
+    aim_at_one_subnet(|port| [203, 0, 113, port as u8]);
 }
 
-fn aim_at_one_subnet(host: fn(u16) -> u8) {
+#[test]
+#[should_panic(expected = "dials by the minute")] // docs/known-issues.md
+fn nor_at_strangers_in_a_subnet_that_holds_a_member() {
+    aim_at_one_subnet(|port| [198, 18, 0, 50 + (port % 200) as u8]);
+}
+
+fn aim_at_one_subnet(host: fn(u16) -> [u8; 4]) {
     let (mut sea, liars) = (settled(14, 2, one), 0..5);
-    let victim = |port| SocketAddr::from(([203, 0, 113, host(port)], port));
+    let victim = |port| SocketAddr::from((host(port), port));
     let barred =
         ["127.0.0.1:53", "224.0.0.1:53", "255.255.255.255:53"].map(|it| it.parse().unwrap());
     let mut dials_by_minute = Vec::new();
