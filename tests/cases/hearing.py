@@ -27,27 +27,31 @@ def all_hold(*steps):
     return said
 
 
-def stays_isolated(site, after):
-    time.sleep(20)
-    return comes_to(site, ISOLATED, after, 1)
-
-
 # Isolation
 
 
 @case
-def mqtt_bridge_restart_beside_an_old_retained_false(site):
+def retained_false_that_replaced_an_older_one(site):
+    """It is said at QoS 0 while the bridge is away, so the broker is just as it was."""
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
     site.publish("isolated/T042", b'{"isolated": false}', "-q", "1", "-r")
     until("its retraction", lambda: site.plants_retractions("T042"))
-    site.repeat("isolated/T042", json.dumps({"lockout": site.crew_sent("T042", "C3"), "isolated": True}))
+    word = {"lockout": site.crew_sent("T042", "C3"), "isolated": True}
+    site.repeat("isolated/T042", json.dumps(word))
     until("the plant's word", lambda: site.is_safe("T042"))
     board(site)
     site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", b'{"isolated": false}', "-r")
+    site.repeat("isolated/T042", json.dumps(word))
     site.start_bridge(*WORDS)
-    return stays_isolated(site, "after a restart, with the plant repeating its true")
+    time.sleep(20)
+    if (seen := site.isolation("T042"))[:3] != ("not_isolated", False, False):
+        return False, f"the plant has said false, and only repeats its earlier true. p002 has {seen}"
+    site.say("T042", word["lockout"], True, after=site.state("T042")["retraction"])
+    is_answered = within(30, lambda: site.isolation("T042") == ISOLATED)
+    return bool(is_answered), f"the plant has made sure again, and p002 has {site.isolation('T042')}"
 
 
 def running_plant_story(site, *flags):

@@ -16,8 +16,6 @@ use tidewatch_fleet::Hash;
 use crate::debt::{Debt, RETRY, Receipt};
 use crate::{Bar, SILENCE, Sight, WORD_LIFE};
 
-/// Longer than a plant takes to repeat its word.
-const REPEAT_WAIT: Duration = Duration::from_secs(15);
 /// A sound node saves a retraction well within this, and then no file need hold it.
 const SAVE_WAIT: Duration = Duration::from_secs(2);
 /// A node may have been cut off, or be about to learn of a stranger. By the last of so many refusals it
@@ -27,9 +25,6 @@ const REFUSALS_MAX: u32 = 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Heard {
     False,
-    /// It was said at some time, perhaps long before the `true` that stands. The turbine is then unknown,
-    /// and is retracted unless the plant soon says otherwise.
-    OldFalse,
     True {
         lockout: Hash,
         after: Option<u64>,
@@ -129,8 +124,6 @@ pub struct Speaker {
     is_connected: bool,
     word: Option<Word>,
     said_after: Duration,
-    /// When an old `false` came, and how long the plant has to say otherwise.
-    old_false: Option<(Duration, Duration)>,
     debt: Debt,
     /// How often the node has refused the present retraction, if the turbine is not known to be its own.
     stranger: Option<u32>,
@@ -177,8 +170,7 @@ impl Speaker {
     /// Its `false` is heeded under another name. So it waits, in case this one turns out to be a turbine too.
     pub fn set_aside(&mut self) {
         if self.stranger.is_some() {
-            (self.stranger, self.debt, self.old_false) =
-                (Some(REFUSALS_MAX), Debt::default(), None);
+            (self.stranger, self.debt) = (Some(REFUSALS_MAX), Debt::default());
         }
     }
 
@@ -199,14 +191,11 @@ impl Speaker {
             Heard::StillTrue { lockout, said_after } => {
                 return self.hear_true(lockout, None, said_after);
             }
-            Heard::OldFalse => _ = self.old_false.get_or_insert((now, REPEAT_WAIT)),
             Heard::UndatedTrue => {
                 if self.false_at().is_some() {
                     self.debt.hear_true(now, false);
                 }
                 self.word.take_if(|it| matches!(it, Word::False { .. }));
-                // The next may show that the plant lives.
-                self.old_false = self.old_false.map(|(at, _)| (at, REPEAT_WAIT * 2));
             }
             Heard::Nothing { until } => {
                 // A variable has turned true with no lockout.
@@ -217,9 +206,6 @@ impl Speaker {
                 self.said_after = self.said_after.max(until);
             }
             Heard::Gap => {
-                if self.old_false.is_some() {
-                    self.hear_false(now);
-                }
                 self.word = None;
                 self.end_connection();
             }
@@ -236,7 +222,7 @@ impl Speaker {
         } else if self.stranger < Some(REFUSALS_MAX) {
             self.debt.repeat(now);
         }
-        (self.word, self.old_false) = (Some(Word::False { at: now, is_repeat }), None);
+        self.word = Some(Word::False { at: now, is_repeat });
         (self.said_after, self.is_connected) = (now, true);
         !is_repeat
     }
@@ -249,7 +235,7 @@ impl Speaker {
         let word = Word::True { lockout, answers };
         let is_change = self.word.replace(word) != Some(word);
         self.said_after = if is_change { said } else { self.said_after.max(said) };
-        (self.old_false, self.is_connected) = (None, true);
+        self.is_connected = true;
         is_change
     }
 
@@ -268,7 +254,7 @@ impl Speaker {
     }
 
     pub fn hearing(&self) -> Hearing {
-        let is_sure = self.is_connected && !self.is_retracting() && self.old_false.is_none();
+        let is_sure = self.is_connected && !self.is_retracting();
         Hearing {
             connection: is_sure.then_some(self.connection),
             isolated: self.confirms().filter(|_| is_sure && !self.debt.has_repeats()),
@@ -296,7 +282,6 @@ impl Speaker {
         self.debt.unsaved_since().is_some_and(|since| now >= since + wait)
             || self.debt.has_repeats()
             || self.debt.is_open()
-            || self.old_false.is_some()
             || repeats && self.stranger < Some(REFUSALS_MAX)
     }
 
@@ -313,11 +298,6 @@ impl Speaker {
 
     /// `told` is the turbine's connection in the last report that the node took.
     pub fn step(&mut self, now: Duration, sight: Option<&Sight>, told: Option<u32>) -> Vec<Ask> {
-        let has_word = |it: &Sight| it.lockout.is_some_and(|live| live.word == Some(true));
-        let may_be_answered = self.stranger.is_none() && sight.is_none_or(has_word);
-        if self.old_false.is_some_and(|(at, wait)| !may_be_answered || now >= at + wait) {
-            self.hear_false(now);
-        }
         // Those that no proof covers fall due by themselves.
         if !self.debt.has_repeats() {
             self.debt.close(now, now.saturating_sub(SILENCE));

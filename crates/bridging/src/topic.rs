@@ -10,7 +10,8 @@
 //!   sends them again whenever its link returns.
 //! - What it names is new. Nobody can name a lockout or a retraction before that is ordered.
 //!
-//! A `false` needs no date. Only one that was retained before the subscription may be overtaken.
+//! A `false` needs no date. A retained one may have been said again while the bridge was away, which leaves
+//! the broker as it was, so it counts each time that a subscription brings it.
 
 use std::time::Duration;
 
@@ -58,7 +59,6 @@ pub struct Topic {
     beat: Option<Beat>,
     /// The last `true` that counted, and when it came.
     counted: Option<(Said, Duration)>,
-    has_old_false: bool,
 }
 
 /// Words with no silence between them.
@@ -74,7 +74,7 @@ impl Topic {
     /// A turbine that the bridge was told to speak for by name has a plant. Any other has one once that is heard.
     pub fn new(now: Duration, is_named: bool) -> Topic {
         let plant_since = is_named.then_some(now);
-        Topic { plant_since, is_subscribed: false, beat: None, counted: None, has_old_false: false }
+        Topic { plant_since, is_subscribed: false, beat: None, counted: None }
     }
 
     pub fn expect_plant(&mut self, now: Duration) {
@@ -89,7 +89,7 @@ impl Topic {
     }
 
     pub fn lose_broker(&mut self) -> Heard {
-        (self.is_subscribed, self.beat, self.has_old_false) = (false, None, false);
+        (self.is_subscribed, self.beat) = (false, None);
         Heard::Gap
     }
 
@@ -97,10 +97,7 @@ impl Topic {
         let Message { said, is_retained, probed } = message;
         self.plant_since.get_or_insert(now);
         if is_retained && probed.is_none() {
-            // A subscription brings one retained message, behind the queue. So an earlier one was queued.
-            let was_queued = std::mem::replace(&mut self.has_old_false, said == Said::False);
-            let heard = self.has_old_false.then_some(Heard::OldFalse);
-            return if was_queued { Some(Heard::False) } else { heard };
+            return (said == Said::False).then_some(Heard::False);
         }
         match said {
             Said::Aside => None,

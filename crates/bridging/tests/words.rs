@@ -255,7 +255,7 @@ fn a_strangers_false_is_set_aside_and_taken_up_if_it_turns_out_to_be_ours() {
 }
 
 #[test]
-fn a_false_with_the_retain_flag_is_live_unless_it_is_the_subscriptions_own() {
+fn a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own() {
     let isolated = || {
         let mut rig = Rig::new();
         assert_eq!(rig.repeat(TRUE, 2).asked, [true]);
@@ -267,9 +267,10 @@ fn a_false_with_the_retain_flag_is_live_unless_it_is_the_subscriptions_own() {
     assert_eq!(queued.repeat(TRUE, 3).asked, [true, false]);
     assert_eq!(isolated().deliver(FALSE, true, None).wait(15).asked, [true, false]);
     let mut old = isolated();
-    old.wait(60).deliver(FALSE, true, None).wait(10);
-    assert!(!old.is_vouched_for());
-    assert!(old.repeat(TRUE, 5).is_vouched_for() && old.asked == [true]);
+    old.wait(60).deliver(FALSE, true, None);
+    assert_eq!(old.repeat(TRUE, 5).asked, [true, false]);
+    let answer = Said::True { lockout: LOCKOUT, after: old.live.retraction };
+    assert_eq!(old.repeat(answer, 1).asked, [true, false, true]);
 }
 
 #[test]

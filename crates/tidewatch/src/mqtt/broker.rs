@@ -22,9 +22,6 @@ use crate::trust;
 /// How many messages the broker is asked to send ahead of their acknowledgements.
 pub const IN_FLIGHT_MAX: usize = 256;
 
-/// Brokers send at least so many at once, unless they are set not to.
-const WINDOW_MIN: usize = 10;
-
 /// Sending an acknowledgement must never block, since the thread that sends it on may itself be
 /// waiting to hand over a message. Mosquitto sends a whole backlog whatever it was asked, so there
 /// is room for one for each packet id, and to spare.
@@ -156,7 +153,6 @@ impl Broker {
             welcome: Welcome::default(),
             answers: Cell::new(0),
             is_subscribed: Cell::new(false),
-            queued: Cell::new(0),
             fetch_id: Cell::new(None),
             keeps_flags: Cell::new(false),
             silence: Cell::default(),
@@ -208,8 +204,6 @@ pub type Events = Box<dyn Iterator<Item = Result<Option<Packet>>> + Send>;
 pub struct Welcome {
     /// The broker has kept the subscriptions of an earlier connection.
     pub is_resumed: bool,
-    /// It speaks MQTT 5.
-    pub may_keep_flags: bool,
     /// It can say which subscription a message is for.
     pub has_subscription_ids: bool,
 }
@@ -259,9 +253,6 @@ pub struct Message {
     pub received: Duration,
     /// The broker says that it has sent it before.
     pub is_resent: bool,
-    /// Though it has the retain flag. With no subscription ids, that goes for one that came before the
-    /// subscription was granted, or behind a queue that may have been longer than the broker sends at once.
-    pub may_be_queued: bool,
     /// Zero for one that takes no acknowledgement.
     pub id: u16,
 }
@@ -276,7 +267,6 @@ impl Message {
             subscription_id: None,
             received: uptime(),
             is_resent: false,
-            may_be_queued: false,
             id,
         }
     }
@@ -329,8 +319,6 @@ pub struct Session {
     pub welcome: Welcome,
     answers: Cell<usize>,
     is_subscribed: Cell<bool>,
-    /// How many messages came before that.
-    queued: Cell<usize>,
     /// Of the subscription that brings what is retained, if the one that stays keeps flags.
     fetch_id: Cell<Option<usize>>,
     /// The broker has been seen to.
@@ -378,26 +366,18 @@ impl Session {
     }
 
     fn place(&self, message: Message) -> Message {
-        let is_early = !self.is_subscribed.get();
-        self.queued.update(|it| it + usize::from(is_early));
-        let may_be_queued = message.id != 0 && (is_early || self.queued.get() >= WINDOW_MIN);
-        let Some(id) = self.fetch_id.get() else {
-            let has_flagged_queue = self.welcome.is_resumed && self.welcome.may_keep_flags;
-            return Message { may_be_queued: may_be_queued || has_flagged_queue, ..message };
-        };
+        let Some(id) = self.fetch_id.get() else { return message };
         let retention = match message.retention {
             fetched if message.subscription_id == Some(id) => fetched,
             // An earlier connection fetched it, and ended before it was acknowledged.
-            Retention::Stored if message.subscription_id.is_some() => {
-                return Message { may_be_queued: true, ..message };
-            }
+            Retention::Stored if message.subscription_id.is_some() => Retention::Stored,
             Retention::Stored => Retention::Published,
             // Some brokers keep the terms that a session's subscription had first, which an earlier release made.
             _ if self.keeps_flags.get() || !self.welcome.is_resumed => Retention::Unretained,
             untold => untold,
         };
         self.keeps_flags.update(|it| it || retention == Retention::Published);
-        Message { retention, may_be_queued: retention == Retention::Published, ..message }
+        Message { retention, ..message }
     }
 
     /// Returns once the broker has accepted it. It is for a session with no subscription.

@@ -13,7 +13,6 @@ mod level;
 pub mod mapping;
 pub mod outbound;
 pub mod payload;
-mod plants;
 mod probes;
 mod replays;
 pub mod sparkplug;
@@ -37,10 +36,9 @@ use self::inbound::Notes;
 use self::laps::Laps;
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
-use self::plants::Plants;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Elements, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever};
+use crate::bridge::{self, Elements, Notebook, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -256,7 +254,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         if let Some((prefix, owed)) = args.isolation.as_ref().zip(owed) {
             let (node, watch, reporter) = (node.clone(), watch.clone(), reporter.clone());
             let heard = note_file(&folder, served.first_fleet, &bridge, "plants");
-            let heard = Plants::open(heard, turbines);
+            let heard = Notebook::open(heard, "a bridge's plants", turbines);
             let mut isolations =
                 Isolations::of(ours, broker, Outlets { node, watch, reporter, owed }, heard);
             let run = move || isolations.follow(counter, broker, prefix);

@@ -13,11 +13,10 @@ use tidewatch_bridging::{self as bridging, Hearing, Said, Speaker, Topic};
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
 use super::broker::{Broker, Message, OnDisconnect};
-use super::plants::Plants;
 use super::probes::Probes;
 use super::words;
 use crate::api::ANY_TURBINE;
-use crate::bridge::{IsolationWord, LOOK_EVERY, LOOK_SOON, Outlets, View, Writer, uptime};
+use crate::bridge::{IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime};
 
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
@@ -124,13 +123,14 @@ pub struct Isolations<'a> {
     /// The connection to the broker, and until when all that reached it has come.
     broker: Hearing,
     probes: Probes,
-    heard: Plants,
+    /// The turbines whose plants this start or an earlier one has heard, so that their silence counts.
+    heard: Notebook,
     /// The turbines whose word has changed in this round.
     changed: BTreeSet<String>,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Plants) -> Isolations<'a> {
+    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Notebook) -> Isolations<'a> {
         let (probes, owed) =
             (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
         let (plants, broker, changed) = Default::default();
@@ -299,12 +299,9 @@ impl<'a> Isolations<'a> {
         view: Option<&View>,
     ) -> &mut Plant {
         let turbine = &self.plant_of(turbine).0.clone();
-        let probed = self.probes.published_after;
-        // A `false` is never taken for an old one if it is from the queue, or was not there before.
-        let is_news = message.may_be_queued || self.heard.retained_no_false(turbine);
-        let is_retained = message.retention.is_flagged() && !(said == Said::False && is_news);
+        let (is_retained, probed) = (message.retention.is_flagged(), self.probes.published_after);
         if self.ours.has(turbine) {
-            self.heard.note(turbine, (said, message.retention), probed.is_some());
+            self.heard.set(turbine, Some(&"heard".into()));
         }
         let message = bridging::Message { said, is_retained, probed };
         if self.plant_of(turbine).1.hear(name, message, view) {

@@ -57,7 +57,6 @@ fn packet(event: Event) -> Option<Packet> {
     Some(match packet {
         Incoming::ConnAck(answer) => Packet::Welcome(Welcome {
             is_resumed: answer.session_present,
-            may_keep_flags: true,
             has_subscription_ids: answer
                 .properties
                 .is_none_or(|it| it.subscription_identifiers_available != Some(0)),
