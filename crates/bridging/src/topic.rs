@@ -8,6 +8,8 @@
 //!   silence only a word that comes some seconds after the first counts. A long backlog comes in parts, so a
 //!   pause shows nothing after many words at once. Retained messages have no part in the beat, since a broker
 //!   sends them again whenever its link returns.
+//!   A backlog that trickles in comes faster than the plant spoke, or its link could not carry that plant. So
+//!   words that are faster count only once they have gone on for about as long as the silence before them.
 //! - What it names is new. Nobody can name a lockout or a retraction before that is ordered.
 //!
 //! A `false` needs no date. A retained one may have been said again while the bridge was away, which leaves
@@ -27,6 +29,10 @@ const TOGETHER_MAX: u32 = 4;
 const BACKLOG_PACE: Duration = Duration::from_millis(50);
 /// until they have gone on for this long.
 const BACKLOG_MAX: Duration = Duration::from_secs(60);
+/// A plant repeats its word at least so often.
+const PERIOD_MAX: Duration = Duration::from_secs(10);
+/// By how much the last probe is older than a word that comes at once.
+const PROBE_LAG: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Said {
@@ -36,6 +42,8 @@ pub enum Said {
     True {
         lockout: Hash,
         after: Option<u64>,
+        /// It gives a time of its own, which is now.
+        is_timed: bool,
     },
     Unreadable,
     /// Anything but a `false`, at a topic that only has the turbine's name in it.
@@ -57,6 +65,10 @@ pub struct Topic {
     plant_since: Option<Duration>,
     is_subscribed: bool,
     beat: Option<Beat>,
+    /// When the plant last kept its beat, or else when it was first listened for.
+    lived_at: Duration,
+    /// The last spans of that beat, of which the longest is its period.
+    spans: [Option<Duration>; TOGETHER_MAX as usize],
     /// The last `true` that counted, and when it came.
     counted: Option<(Said, Duration)>,
 }
@@ -64,6 +76,9 @@ pub struct Topic {
 /// Words with no silence between them.
 #[derive(Debug, Clone, Copy)]
 struct Beat {
+    /// When the silence before them ended.
+    resumed: Duration,
+    /// Of those since the last part of a backlog.
     first: Duration,
     last: Duration,
     words: u32,
@@ -74,7 +89,8 @@ impl Topic {
     /// A turbine that the bridge was told to speak for by name has a plant. Any other has one once that is heard.
     pub fn new(now: Duration, is_named: bool) -> Topic {
         let plant_since = is_named.then_some(now);
-        Topic { plant_since, is_subscribed: false, beat: None, counted: None }
+        let (lived_at, spans) = (now, Default::default());
+        Topic { plant_since, is_subscribed: false, beat: None, lived_at, spans, counted: None }
     }
 
     pub fn expect_plant(&mut self, now: Duration) {
@@ -106,13 +122,16 @@ impl Topic {
                 Some(Heard::Gap)
             }
             Said::False => {
-                self.date_by_beat(now, message);
+                self.date_by_beat(now, message, self.lived_at);
                 Some(Heard::False)
             }
-            Said::True { lockout, after } => {
+            Said::True { lockout, after, is_timed } => {
                 let named = live.filter(|it| (it.id, it.retraction) == (lockout, after));
-                let by_name = self.date_by_name(now, message, named.and_then(|it| it.named_at));
-                let date = self.date_by_beat(now, message).or(by_name);
+                let named_at = named.and_then(|it| it.named_at);
+                let by_name = self.date_by_name(now, message, named_at);
+                let oldest =
+                    if is_timed { now } else { self.lived_at.max(named_at.unwrap_or_default()) };
+                let date = self.date_by_beat(now, message, oldest).or(by_name);
                 if let Some(beat) = self.beat.as_mut().filter(|_| !is_retained) {
                     beat.is_live |= by_name.is_some() && by_name == probed;
                 }
@@ -125,15 +144,31 @@ impl Topic {
     }
 
     /// Spans are measured so that a bridge that was held up sees neither a pause nor a beat that was not there.
-    fn date_by_beat(&mut self, now: Duration, message: Message) -> Option<Duration> {
+    /// It was not said before `oldest`.
+    fn date_by_beat(
+        &mut self,
+        now: Duration,
+        message: Message,
+        oldest: Duration,
+    ) -> Option<Duration> {
         let probed = message.probed.filter(|&it| !message.is_retained && now <= it + SILENCE)?;
-        let first = Beat { first: now, last: now, words: 0, is_live: false };
+        let going = self.beat.filter(|it| now <= it.last + SILENCE);
+        let resumed = going.map_or(now, |it| it.resumed);
+        let first = Beat { resumed, first: now, last: now, words: 0, is_live: false };
         let was_a_part =
             |it: &Beat| !it.is_live && it.words > TOGETHER_MAX && probed >= it.last + PAUSE;
-        let beat =
-            self.beat.filter(|it| now <= it.last + SILENCE && !was_a_part(it)).unwrap_or(first);
+        let beat = going.filter(|it| !was_a_part(it)).unwrap_or(first);
         let backlog = (PAUSE + BACKLOG_PACE * beat.words).min(BACKLOG_MAX);
-        let is_live = beat.is_live || probed >= (beat.last + PAUSE).min(beat.first + backlog);
+        let goes_on = probed >= (beat.last + PAUSE).min(beat.first + backlog);
+        let period = self.spans.iter().flatten().max().map_or(PERIOD_MAX, |&it| it.min(PERIOD_MAX));
+        let keeps_pace = probed + PROBE_LAG >= beat.last + period * 3 / 4;
+        // By then, a link that carries twice what its plant says is no more than a silence behind.
+        let has_drained = now + SILENCE >= resumed + resumed.saturating_sub(oldest);
+        let is_live = beat.is_live || goes_on && (keeps_pace || has_drained);
+        if is_live {
+            self.spans.rotate_right(1);
+            (self.spans[0], self.lived_at) = (Some(now.saturating_sub(beat.last)), now);
+        }
         self.beat = Some(Beat { last: now, words: beat.words.saturating_add(1), is_live, ..beat });
         is_live.then_some(probed)
     }

@@ -8,7 +8,7 @@ use tidewatch_fleet::Hash;
 const LOCKOUT: Hash = Hash([1; 32]);
 const PROPOSAL: Hash = Hash([2; 32]);
 const FALSE: Said = Said::False;
-const TRUE: Said = Said::True { lockout: LOCKOUT, after: None };
+const TRUE: Said = Said::True { lockout: LOCKOUT, after: None, is_timed: false };
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A bridge, and a node that orders at once what it is asked to, unless it is told otherwise.
@@ -133,7 +133,7 @@ impl Rig {
 fn a_running_plant_orders_one_retraction_and_its_true_is_given_within_seconds() {
     let mut rig = Rig::new();
     assert_eq!(rig.repeat(FALSE, 100).asked, [false]);
-    let word = Said::True { lockout: LOCKOUT, after: rig.live.retraction };
+    let word = Said::True { lockout: LOCKOUT, after: rig.live.retraction, is_timed: false };
     assert_eq!(rig.say(FALSE).say(word).wait(3).asked, [false, true]);
     assert!(rig.is_vouched_for() && !rig.speaker.needs_note(rig.now));
 }
@@ -181,7 +181,11 @@ fn a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops() {
     rig.say(Said::Unreadable).speaker.stop(now);
     assert_eq!(rig.wait(1).asked.len(), 4);
     assert!(!rig.speaker.needs_note(rig.now));
-    let word = Said::True { lockout: LOCKOUT, after: rig.repeat(FALSE, 9).live.retraction };
+    let word = Said::True {
+        lockout: LOCKOUT,
+        after: rig.repeat(FALSE, 9).live.retraction,
+        is_timed: false,
+    };
     assert_eq!(rig.repeat(word, 2).wait(99).asked[4..], [false, true]);
 }
 
@@ -213,7 +217,7 @@ fn a_word_is_given_again_once_a_proving_has_lapsed() {
 
 #[test]
 fn a_true_is_only_for_the_lockout_and_the_retraction_that_it_names() {
-    let earlier = Said::True { lockout: Hash([9; 32]), after: None };
+    let earlier = Said::True { lockout: Hash([9; 32]), after: None, is_timed: false };
     assert_eq!(Rig::new().repeat(earlier, 5).asked, [true; 0]);
     assert_eq!(Rig::new().repeat(FALSE, 1).repeat(TRUE, 5).asked, [false]);
 }
@@ -269,7 +273,7 @@ fn a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own() {
     let mut old = isolated();
     old.wait(60).deliver(FALSE, true, None);
     assert_eq!(old.repeat(TRUE, 5).asked, [true, false]);
-    let answer = Said::True { lockout: LOCKOUT, after: old.live.retraction };
+    let answer = Said::True { lockout: LOCKOUT, after: old.live.retraction, is_timed: false };
     assert_eq!(old.repeat(answer, 1).asked, [true, false, true]);
 }
 
@@ -294,6 +298,42 @@ fn a_backlog_from_another_broker_is_no_word_and_a_living_plants_next_is() {
         (0..words).for_each(|_| assert!(!rig.say(TRUE).is_vouched_for()));
     }
     assert!(rig.wait(4).say(TRUE).is_vouched_for());
+}
+
+/// Its plant said `true` every ten seconds, and has been silent for five minutes.
+fn cut_off() -> Rig {
+    let mut rig = Rig::new();
+    assert!(rig.repeat(TRUE, 5).is_vouched_for() && !rig.wait(300).is_vouched_for());
+    rig
+}
+
+fn trickle(every_s: u32) {
+    let mut rig = cut_off();
+    for _ in 0..30 {
+        assert!(!rig.say(TRUE).wait(every_s).is_vouched_for(), "a dead plant is believed");
+    }
+}
+
+#[test]
+fn a_backlog_that_trickles_in_is_no_word() {
+    [1, 2, 4, 6].into_iter().for_each(trickle);
+}
+
+#[test]
+#[should_panic(expected = "a dead plant is believed")]
+fn nor_is_a_backlog_that_comes_at_the_plants_own_pace() {
+    trickle(10);
+}
+
+#[test]
+fn a_plant_that_is_back_is_believed_at_its_pace_or_by_its_time_or_once_a_backlog_would_have_ended()
+{
+    assert!(cut_off().repeat(TRUE, 1).say(TRUE).is_vouched_for());
+    let timed = Said::True { lockout: LOCKOUT, after: None, is_timed: true };
+    assert!(cut_off().say(timed).wait(2).say(timed).is_vouched_for());
+    let mut faster = cut_off();
+    (0..75).for_each(|_| _ = faster.say(TRUE).wait(4));
+    assert!(faster.is_vouched_for());
 }
 
 #[test]

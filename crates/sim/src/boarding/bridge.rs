@@ -381,7 +381,10 @@ impl Process {
                 Payload::Babble => (Said::Unreadable, None),
                 Payload::True(it) => {
                     self.sure_at = it.at;
-                    (Said::True { lockout: it.lockout, after: it.after }, Some(true))
+                    (
+                        Said::True { lockout: it.lockout, after: it.after, is_timed: false },
+                        Some(true),
+                    )
                 }
             };
             if let Some(is_true) = truth.filter(|_| !message.is_copy) {

@@ -38,7 +38,9 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Elements, Notebook, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever};
+use crate::bridge::{
+    self, Elements, Notebook, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever,
+};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;

@@ -16,7 +16,9 @@ use super::broker::{Broker, Message, OnDisconnect};
 use super::probes::Probes;
 use super::words;
 use crate::api::ANY_TURBINE;
-use crate::bridge::{IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime};
+use crate::bridge::{
+    IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime,
+};
 
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;

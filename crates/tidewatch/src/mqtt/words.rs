@@ -46,7 +46,7 @@ pub fn read(payload: Option<&[u8]>, now: jiff::Timestamp) -> Result<Said> {
         let said = whole.get("timestamp").map(payload::time).transpose()?;
         let is_now = said.is_none_or(|it| now.duration_since(it.0).unsigned_abs() < WORD_LIFE);
         ensure!(is_now, "its `timestamp` is not within {} s of now", WORD_LIFE.as_secs());
-        return Ok(Said::True { lockout, after });
+        return Ok(Said::True { lockout, after, is_timed: said.is_some() });
     }
     // A controller that is switched off reads as false. But to some makers, 0 to 3 are good.
     let is_bad = quality.is_some_and(|it| {
@@ -130,11 +130,11 @@ mod tests {
 
     #[test]
     fn a_true_counts_only_if_all_that_is_in_it_speaks_for_it() {
-        let word = Some(Said::True { lockout: Hash([1; 32]), after: Some(7) });
+        let word = |is_timed| Some(Said::True { lockout: Hash([1; 32]), after: Some(7), is_timed });
         let now = format!(r#","timestamp":{}"#, NOW_S - 5);
         let reason = r#","reason":"it was not isolated before""#;
         for more in ["", r#","quality":"Good""#, r#","quality":192"#, reason, &now] {
-            assert_eq!(true_with(more), word, "{more}");
+            assert_eq!(true_with(more), word(more == now), "{more}");
         }
         let qualities = [r#""bad""#, r#""Good_LocalOverride""#, "216", "0", "null", "false"];
         let times = [NOW_S - 31, NOW_S + 31].map(|it| format!(r#","timestamp":{it}"#));
