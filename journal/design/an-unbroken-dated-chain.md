@@ -26,8 +26,6 @@ The options below were argued. Only the chosen ones were built, and the first on
 
 MQTT orders messages only within a topic. A probe dates another topic's only if the broker keeps one queue for each client, as Mosquitto does. No other broker was tried.
 
-A set is taken for whole in a bridge's very first session, though an alarm may have been raised before that.
-
 The bridge publishes no Sparkplug `STATE` and waits for no message that is out of order, though the specification asks both of a host. Neither gives a wrong value: the second costs a rebirth.
 
 ## The oracle

@@ -8,6 +8,7 @@ through a fault, and then fall silent, so that what is wrong stays wrong, and no
 - Once a later message has come by each way, a value that is good at any node is its source's latest.
 - That holds after one more change of each set too.
 - Once the sources have said everything again, all are good.
+- p003 and p004 have interests. p004 takes the plant's readings on a period, and must have the latest as `delayed`.
 - At the end, each number is in history or lies in a gap, and a trend counts each once.
 """
 
@@ -23,7 +24,7 @@ from bridges import metric, reading
 from connectors_cases import GAS, ITS_READINGS, follow_server, have, lines, passes_for_good, start_server
 from edges import field, until, within
 
-AGE_S, QUEUE_MAX = 20, 100
+AGE_S, QUEUE_MAX, PERIOD_S = 20, 100, 5
 WORK = "--map", "scada/shared/=fleet/,scada/=p001/;field=/gas;field=/kw", "--sparkplug", "wind", "--stale-after", "0"
 AGEING = "--name", "ageing", "--map", "ageing/=p001/ageing/", "--stale-after", str(AGE_S)
 
@@ -123,6 +124,12 @@ class Plant:
         self.sources = self.registers + self.sets
         self.markers = [Source(site, "p001/marker", "scada/marker"), Edge(site, "marker")]
         site.found(4)
+        for node, interest in ("p003", "p001/"), ("p004", "p002/"):
+            site.end(node, signal.SIGTERM)
+            with (site.dir / f"fleet/{node}/config.toml").open("a") as config:
+                config.write(f'\n[interests]\nprefixes = ["{interest}"]\nperiod_s = {PERIOD_S}\n')
+            site.start(node)
+            site.await_live(node)
         site.start_broker(QUEUE_MAX)
         site.start_bridge(*AGEING)
         site.running["ageing"] = site.running["bridge"]
@@ -143,7 +150,11 @@ class Plant:
         left = list(sources)
 
         def is_right(source):
-            return [value for _, _, value in self.good([source])] == [source.truth()] * len(self.site.nodes)
+            shown = ((node, reading(self.site, source.key, node)) for node in self.site.nodes)
+            is_delayed = lambda node, it: node == "p004" and "delayed" in it and not it.get("stale")
+            return all(
+                (passes_for_good(it) or is_delayed(node, it)) and it["value"] == source.truth() for node, it in shown
+            )
 
         def are_all_right():
             left[:] = [it for it in left if not is_right(it)]
@@ -165,6 +176,16 @@ class Plant:
         self.heal(self.markers)
         wrong = lambda: [it for it in self.good(self.sources) if it[2] != it[0].truth()]
         self.expect("these (key, node, value, truth) are good and wrong", wrong)
+        self.expect("these lack their last number, and list no open gap", self.undeclared)
+
+    def undeclared(self):
+        shown = ((it, reading(self.site, it.key, "p002")["value"]) for it in self.registers)
+        behind = ((it, value, *self.history(it.key)) for it, value in shown if value != it.truth())
+        return [
+            (source, "p002", value)
+            for source, value, updates, gaps in behind
+            if not any(it["update"]["set"] == source.truth() for it in updates) and not any("open" in it for it in gaps)
+        ]
 
     def history(self, key):
         updates, gaps, after = [], [], ""

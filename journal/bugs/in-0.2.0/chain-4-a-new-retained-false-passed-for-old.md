@@ -10,4 +10,4 @@ A lead of an independent tester of the clients and connectors.
 
 **Test.** `brokers.retained_false_that_was_not_queued`.
 
-**Cost.** A broker that crashes and brings back an old retained `false` retracts. A second `false` at QoS 0, on top of a first that was never cleared, leaves the broker as it was, so nothing can tell it.
+**Cost.** A broker that crashes and brings back an old retained `false` retracts. A second `false` at QoS 0, on top of a first that was never cleared, leaves the broker as it was, so nothing can tell it. [vouch-1](vouch-1-a-retained-false-over-an-older-one.md) has since replaced this fix.

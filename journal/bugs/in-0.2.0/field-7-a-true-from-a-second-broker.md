@@ -14,4 +14,12 @@ Found by an independent tester of plants and gateways in the field.
 
 **A backlog in parts.** A second broker sends a window of words and waits a round trip, and that pause passed for a plant's. Now a pause shows nothing after five or more words at once: `brokers.trues_of_a_second_broker_in_parts`. That costs one more period after a backlog.
 
-**What no bridge can tell.** Take a living plant that says an undated `true` every 4 s after a minute's cut. Take a dead one whose second broker has fifteen queued, and sends one for each round trip of 4 s. The bridge's broker gets the same bytes at the same times, and the first must become safe. Only the plant can add what tells them apart, and a `timestamp` is checked if it is there. `brokers.trues_of_a_second_broker_one_by_one` is expected to fail.
+**A backlog that trickles in.** We had argued that this is the same bytes at the same times as a living plant. But the bridge knows how fast that plant spoke before, and a link that can carry it drains a backlog faster. So after a silence, undated words that come in under three quarters of the plant's period count only once they have gone on for as long as that silence, less 20 s. A plant that was never heard is taken to have the guide's 10 s. Tests: `brokers.trues_of_a_second_broker_one_by_one` and `a_backlog_that_trickles_in_is_no_word`. A plant that comes back at its own pace, or gives a `timestamp`, loses no time. One that comes back faster is `unknown` for up to as long again.
+
+**What no bridge can tell.** A backlog that comes at its plant's own pace, or slower, is that plant's bytes at that plant's times. `nor_is_a_backlog_that_comes_at_the_plants_own_pace` is expected to fail. A bridge also counts a silence only from its own start. These cures were argued, and not built:
+
+| Cure | Why not |
+|---|---|
+| Demand a `timestamp` or a counter after each silence | Every plant that follows the released guide would stay `unknown` after its bridge's first restart. Its operators would then give words by hand, which no silence ends. |
+| Retract after each silence, so that the plant must name something new | Each hiccup would raise NOT isolated with a crew aboard, and void provings. |
+| Put a nonce in the state's `retraction` | Other systems read that field, and the guide's own example reads it only once. |

@@ -11,3 +11,5 @@
 **Test.** `owed_cases.opcua_bridge_retracts_what_was_paid`.
 
 **Cost.** A stop beside a running turbine orders one more retraction, and takes at most 30 s. A bridge that is killed still retracts at its next start. Its last `false` may have followed a proving, and the same note is left either way.
+
+**Why that stays.** In one history the plant's last `false` comes just after a word or a proving that its node has yet to show, and the bridge is killed. In another it comes just before. The bridge's disk and the order are the same in both, and the first must retract. A date in the note would tell most apart, but only by clocks, and a wrong one would then drop a NOT isolated. This was argued, and not built. `vouching.killed_bridge_retracts_what_was_answered` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Cause.** `Tie::step` in `history/updates.rs` dates the gap from the `stale` mark, which is when the loss was noticed, and not from the last reading.
 
-**Open.**
+**Fix.** The gap runs from the last reading. An overflow of an OPC UA server's queue is marked in the same way, so its gap had the same fault and has the same cure.
+
+**Cost.** A steady sensor's gap takes in the time for which it was steady. It also needed [vouch-5](vouch-5-a-gap-at-a-healthy-rebirth.md), or each rebirth would have left such a gap.
 
 **Test.** `recall_cases.gap_of_an_edge_node_begins_at_its_will`.

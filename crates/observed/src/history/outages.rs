@@ -1,16 +1,58 @@
-//! An outage of a bridge's source shows only at the update that ends it, which may come after a query's span.
+//! An outage of a bridge's source shows only at the update that ends it, which may come after a query's span, or never.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewatch_fleet::Timestamp;
+
 use super::Query;
+use super::updates::Tie;
 use crate::View;
+use crate::sessions::listed;
+use crate::state::contribution::Contribution;
 use crate::state::entry::Body;
 
 /// Each takes a reading of a segment.
 const SEQUELS_MAX: usize = 16;
 
 impl Query {
+    /// The gaps of the outages that have yet to end: for each author, from the last reading of the key that has
+    /// been unheard for longest.
+    pub(crate) fn outages(&self, view: &View) -> Vec<Query> {
+        let authors = view.snapshots().chunk_by(|a, b| a.author == b.author);
+        let wanted = authors.filter(|it| self.wants(it[0].author));
+        let outages = wanted.filter_map(|branches| {
+            let (author, mut latest) = (branches[0].author, BTreeMap::new());
+            let sessions =
+                LazyCell::new(|| Some(listed(view, &view.roster.get(author)?.name).sessions));
+            view.roster.active(author)?;
+            for held in branches.iter().map(|it| &it.contribution) {
+                for key in self.keys_in(held) {
+                    let heard = Tie::before(held, key).map(|tie| match tie {
+                        Tie::Heard(id, time) => (time, sessions.iter().any(|it| it.contains(&id))),
+                        Tie::Lost(_, time) => (time, false),
+                    });
+                    let last = latest.entry(key).or_insert(heard);
+                    *last = heard.max(*last);
+                }
+            }
+            let lost =
+                latest.into_iter().filter_map(|(key, it)| Some((it.filter(|it| !it.1)?.0, key)));
+            // It may have been deleted since, or taken over by another writer.
+            let stands =
+                |key| view.get(key).is_some_and(|it| it.sessions.iter().any(|it| it.0 == author));
+            let (since, _) = BTreeSet::from_iter(lost).into_iter().find(|it| stands(it.1))?;
+            self.gap(author, (since, Timestamp(u64::MAX)))
+        });
+        outages.collect()
+    }
+
+    fn keys_in<'a>(&self, held: &'a Contribution) -> Vec<&'a str> {
+        let keys = held.keys.keys_from(&self.key).take_while(|it| it.starts_with(&self.key));
+        keys.filter(|it| self.names(it)).collect()
+    }
+
     /// The queries whose first updates end any outage that this one's span ends in. An outage takes all of a session's
     /// keys, so there is one for the oldest key of each session that has written since.
     pub fn sequels(&self, view: &View) -> Vec<Query> {
@@ -18,8 +60,7 @@ impl Query {
         let later = view.snapshots().iter().filter(|it| it.contribution.time > self.to);
         for snapshot in later.filter(|it| self.wants(it.author)) {
             let held = &snapshot.contribution;
-            let keys = held.keys.keys_from(&self.key).take_while(|it| it.starts_with(&self.key));
-            for key in keys.filter(|it| self.names(it)) {
+            for key in self.keys_in(held) {
                 for entry in held.entries_of(key).into_iter().filter(|it| it.time > self.to) {
                     let session = match entry.body {
                         Body::Value(it) => it.session,

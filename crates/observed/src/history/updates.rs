@@ -33,16 +33,16 @@ pub struct Past {
     pub unheard_since: Option<Timestamp>,
 }
 
-/// How a key that a bridge wrote last stands with its source, and since when.
+/// How a key that a bridge wrote last stands with its source, and when that was last heard.
 #[derive(Clone, Copy)]
-enum Tie {
+pub(super) enum Tie {
     Heard(u32, Timestamp),
-    /// It was marked `stale` there.
+    /// It was marked `stale` there, which is only when the loss was noticed.
     Lost(Place, Timestamp),
 }
 
 impl Tie {
-    fn before(base: &Contribution, key: &str) -> Option<Tie> {
+    pub fn before(base: &Contribution, key: &str) -> Option<Tie> {
         let entries = base.entries_of(key);
         let tied = entries.iter().filter_map(|entry| match &entry.body {
             Body::Value(measured) => Some((entry.time, measured.session?)),
@@ -53,7 +53,7 @@ impl Tie {
         let mut marks =
             entries.iter().filter(|it| matches!(it.body, Body::Mark(Quality::Stale, _)));
         let mark = marks.find(|it| it.time >= time);
-        Some(mark.map_or(Tie::Heard(session, time), |it| Tie::Lost(it.place(), it.time)))
+        Some(mark.map_or(Tie::Heard(session, time), |it| Tie::Lost(it.place(), time)))
     }
 
     /// Gives [`Past::unheard_since`] of the key's next op.
@@ -62,8 +62,8 @@ impl Tie {
         op: &Op,
         (place, time, session): (Place, Timestamp, Option<u32>),
     ) -> Option<Timestamp> {
-        if let (Op::Mark(Quality::Stale, _), Some(Tie::Heard(..))) = (op, *last) {
-            *last = Some(Tie::Lost(place, time));
+        if let (Op::Mark(Quality::Stale, _), Some(Tie::Heard(_, heard))) = (op, *last) {
+            *last = Some(Tie::Lost(place, heard));
         }
         matches!(op, Op::Set(..) | Op::Insert(_) | Op::Remove(..)).then_some(())?;
         match last.replace(Tie::Heard(session?, time))? {

@@ -53,7 +53,8 @@ impl Coverage {
 
     /// It reads each wanted author's facts, which may be a liar's.
     pub fn gaps(&self) -> Vec<Query> {
-        [lost_disks::gaps(&self.view, &self.query), self.tails.clone()].concat()
+        let Coverage { view, query, tails, .. } = self;
+        [lost_disks::gaps(view, query), tails.clone(), query.outages(view)].concat()
     }
 }
 

@@ -7,7 +7,7 @@
 //! - Nor has a reading whose own time is before that of one that came earlier. It is from a backlog, or its
 //!   clock was set back, and nothing tells which.
 //! - A register's write replaces all before it. A set's does not, so a set that may have missed a change
-//!   stays unvouched until its source has said it *whole*.
+//!   stays unvouched until its source has said it *whole*. Any may have, before its source was first followed.
 //! - Age counts from the date. The node counts it from the write, and only for a register. So a set, and a
 //!   reading that was saved late, fall *due* here, and are then marked.
 //!
@@ -54,16 +54,14 @@ pub struct Chain {
     /// Zero for any age.
     age_max: Duration,
     keys: BTreeMap<String, Link>,
-    /// Nothing was missed since the source was first followed.
-    is_from_the_start: bool,
     /// No key falls due before this.
     next_due: Option<Duration>,
 }
 
 #[derive(Default)]
 struct Link {
-    /// Of a set, once that is known.
-    is_whole: Option<bool>,
+    /// Of a set.
+    is_whole: bool,
     /// A reading of an earlier time than this is overtaken.
     not_before: Option<Timestamp>,
     /// The same, but never ahead of the bridge's clock, so that one wrong time does not bar all later ones.
@@ -105,21 +103,10 @@ impl Chain {
         (self.age_max / 16).max(SLACK_MIN)
     }
 
-    /// The source was never followed before, so a set that it has yet to mention lacks nothing.
-    pub fn start(&mut self) {
-        self.is_from_the_start = true;
-    }
-
-    /// It may have been followed before after all.
-    pub fn doubt_start(&mut self) {
-        self.is_from_the_start = false;
-    }
-
     /// Anything may have been missed.
     pub fn break_all(&mut self) {
-        self.is_from_the_start = false;
         self.keys.retain(|_, link| {
-            (link.is_whole, link.vouched) = (None, None);
+            (link.is_whole, link.vouched) = (false, None);
             link.reached.is_some()
         });
     }
@@ -127,19 +114,18 @@ impl Chain {
     /// A change of this key was missed. Says whether it was a whole set.
     pub fn break_key(&mut self, key: &str) -> bool {
         let was_whole = self.is_whole(key);
-        if self.is_from_the_start || self.keys.contains_key(key) {
-            let link = self.link(key);
-            (link.is_whole, link.vouched) = (Some(false), None);
+        if let Some(link) = self.keys.get_mut(key) {
+            (link.is_whole, link.vouched) = (false, None);
         }
         was_whole
     }
 
     pub fn mend_set(&mut self, key: &str) {
-        self.link(key).is_whole = Some(true);
+        self.link(key).is_whole = true;
     }
 
     pub fn is_whole(&self, key: &str) -> bool {
-        self.keys.get(key).is_some_and(|it| it.is_whole == Some(true))
+        self.keys.get(key).is_some_and(|it| it.is_whole)
     }
 
     pub fn is_vouched_for(&self, key: &str) -> bool {
@@ -149,21 +135,14 @@ impl Chain {
     /// Whether [`Chain::hear`] must be shown what the node has of this key from before.
     pub fn needs_earlier(&self, write: &Write, clock: Timestamp) -> bool {
         let link = self.keys.get(&write.update.key);
-        match write.update.source_time {
-            Some(time) => link.is_none_or(|it| it.reached.is_none()) && time.0 < clock - SLACK_MIN,
-            None if write.is_for_a_set() => {
-                self.is_from_the_start && link.is_none_or(|it| it.is_whole.is_none())
-            }
-            None => false,
-        }
+        link.is_none_or(|it| it.reached.is_none())
+            && write.update.source_time.is_some_and(|time| time.0 < clock - SLACK_MIN)
     }
 
     /// For a source that does not say which of its values is the present one.
     pub fn hear(&mut self, write: &mut Write, earlier: Option<&Reading>, clock: Timestamp) {
         if write.is_for_a_set() {
-            let is_new = self.is_from_the_start && earlier.is_none_or(|it| it.stale.is_none());
-            let link = self.link(&write.update.key);
-            link.is_whole = Some(link.is_whole.unwrap_or(is_new) && write.date.is_some());
+            self.link(&write.update.key).is_whole &= write.date.is_some();
         } else if let Some(time) = write.update.source_time.map(|it| it.0) {
             let link = self.link(&write.update.key);
             let saved = earlier.and_then(|it| Some(it.source_time?.0.min(it.time.0)));
@@ -231,10 +210,7 @@ impl Chain {
     fn link(&mut self, key: &str) -> &mut Link {
         if !self.keys.contains_key(key) {
             if self.keys.len() % KEYS_MAX == KEYS_MAX - 1 {
-                self.is_from_the_start = false;
-                let is_needed = |it: &Link| {
-                    it.is_whole == Some(true) || matches!(it.vouched, Some((_, Some(_))))
-                };
+                let is_needed = |it: &Link| it.is_whole || matches!(it.vouched, Some((_, Some(_))));
                 self.keys.retain(|_, link| is_needed(link));
             }
             self.keys.insert(key.into(), Link::default());
@@ -283,7 +259,8 @@ mod tests {
         ];
         for (breaks, was_known) in breaks.into_iter().flat_map(|it| [(it, true), (it, false)]) {
             let chain = &mut Chain::default();
-            chain.start();
+            assert!(!insert(chain, "a"));
+            chain.mend_set("a");
             assert!(!was_known || insert(chain, "a"));
             breaks(chain);
             assert!(!insert(chain, "a"));
@@ -295,7 +272,7 @@ mod tests {
     #[test]
     fn a_set_and_a_reading_that_was_saved_late_fall_due_by_their_dates() {
         let chain = &mut Chain::new(at(20));
-        chain.start();
+        chain.mend_set("set");
         insert(chain, "set");
         save(chain, json!({"key": "prompt", "set": 1}), Some(0), 4);
         save(chain, json!({"key": "late", "set": 1}), Some(1), 15);

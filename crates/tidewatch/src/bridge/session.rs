@@ -5,11 +5,12 @@
 //! nothing. A node that has lost its disk ends all sessions, and the plant is then asked again. Nothing is
 //! sent again from memory, since others may have written since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Reporter;
 use super::chain::Chain;
+use crate::api::Update;
 
 pub struct Session {
     id: Option<u32>,
@@ -19,7 +20,9 @@ pub struct Session {
     /// The node has lost values of the one before, and the source has yet to be asked again.
     pub follows_a_loss: bool,
     /// The keys that were written in it, for a source that can lose a part of itself.
-    pub written: BTreeSet<String>,
+    written: BTreeSet<String>,
+    /// Others, which have gone unless they are written again by then.
+    awaited: BTreeMap<String, Duration>,
 }
 
 impl Session {
@@ -30,6 +33,7 @@ impl Session {
             chain: Chain::new(Duration::from_secs(stale_after_s.into())),
             follows_a_loss: false,
             written: BTreeSet::new(),
+            awaited: BTreeMap::new(),
         }
     }
 
@@ -42,7 +46,25 @@ impl Session {
         self.id.take().inspect(|&id| reporter.end_session(id));
         (self.void_id, self.follows_a_loss) = (rand::random(), false);
         self.written.clear();
+        self.awaited.clear();
         self.chain.break_all();
+    }
+
+    pub fn note_written(&mut self, Update { key, set, .. }: &Update) {
+        if self.awaited.remove(key).is_some() || set.is_some() {
+            self.written.insert(key.clone());
+        }
+    }
+
+    pub fn await_again(&mut self, prefix: &str, until: Duration) {
+        let awaited = self.awaited.range_mut(prefix.to_owned()..);
+        awaited.take_while(|it| it.0.starts_with(prefix)).for_each(|it| *it.1 = until.min(*it.1));
+        let keys = self.written.extract_if(prefix.to_owned().., |key| key.starts_with(prefix));
+        self.awaited.extend(keys.map(|key| (key, until)));
+    }
+
+    pub fn take_overdue(&mut self, now: Duration) -> BTreeSet<String> {
+        self.awaited.extract_if(.., |_, until| *until <= now).map(|it| it.0).collect()
     }
 
     /// The node's values can't be trusted, though the source is heard.

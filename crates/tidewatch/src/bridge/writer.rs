@@ -34,8 +34,10 @@ const BATCH_UPDATES_MAX: usize = 1000;
 const BATCH_BYTES_MAX: usize = 256 << 10;
 /// Of those that were set aside. With the longest texts they make a batch's bytes.
 const ASIDE_UPDATES_MAX: usize = BATCH_BYTES_MAX / TEXT_BYTES_MAX;
-/// For a node that started with its bridge. It is waited once.
-const CATCH_UP_WAIT: Duration = Duration::from_secs(40);
+/// An edge node's devices are born right behind it.
+const BIRTHS_WAIT: Duration = Duration::from_secs(2);
+/// They take about as long as reading all of a large plant.
+const SINGLE_READS_MAX: usize = 1000;
 const LISTING_WAIT: Duration = Duration::from_secs(3);
 const LOGGED_CHARS_MAX: usize = 256;
 
@@ -59,14 +61,14 @@ pub enum Change {
     Absent(String),
     /// Some readings of this key were lost here, so history is to have a gap before its next.
     Missed(String),
-    /// This set was changed before its source was followed.
-    Preceded(String),
     /// As [`Change::Down`], at this time of its source.
     Failed(String, Time),
     /// Anything may have been missed here.
     Break,
     /// The part of the source whose keys have this prefix has gone, so their last values are stale.
     Gone(String),
+    /// That part is saying all its keys again, and nothing was lost. Those that it leaves out have gone.
+    Reborn(String),
     /// The source of this key has no value just now, so its last one is bad.
     Down(String),
     /// What may have replaced this key's value was dropped. If it has one, that is bad.
@@ -186,11 +188,6 @@ impl Writer {
         self.dropped_key.split('/').next().unwrap_or_default()
     }
 
-    /// The source that is now heard was never followed before.
-    pub fn start_chain(&self) {
-        self.session().chain.start();
-    }
-
     /// By how much a date may be too early, at no cost.
     pub fn slack(&self) -> Duration {
         self.session().chain.slack()
@@ -296,7 +293,9 @@ impl Writer {
     /// Returns once each change is saved, set aside or dropped, however long the node is away.
     pub fn apply_dated(&self, changes: impl IntoIterator<Item = (Change, Date)>) {
         let (mut batch, mut dropped) = (Batch::default(), 0);
+        let mut reached = None;
         for (change, date) in changes {
+            reached = reached.max(date);
             match change {
                 Change::Update(update) => dropped += self.add(&mut batch, Write { update, date }),
                 Change::Said(update) => dropped += self.add(&mut batch, self.hear(update, date)),
@@ -310,7 +309,6 @@ impl Writer {
                 }
                 Change::Absent(key) => _ = batch.absent.insert(key),
                 Change::Missed(key) => dropped += self.add(&mut batch, marked(key, Quality::Stale)),
-                Change::Preceded(key) => _ = self.session().chain.break_key(&key),
                 Change::Failed(key, time) => {
                     let null = Update { key, source_time: Some(time), ..Update::default() };
                     let key = self.hear(null, date).update.key;
@@ -323,15 +321,14 @@ impl Writer {
                     dropped += self.flush(&mut batch);
                     self.begin_session();
                 }
-                Change::Gone(prefix) => {
+                Change::Reborn(prefix) if self.aside().is_none_or(|it| it.is_empty()) => {
                     dropped += self.flush(&mut batch);
-                    let is_under = |key: &String| key.starts_with(&prefix);
-                    let keys = Vec::from_iter(self.session().written.extract_if(.., is_under));
-                    let mut marks =
-                        Vec::from_iter(keys.into_iter().map(|it| marked(it, Quality::Stale)));
-                    marks.retain(|it| !self.is_aside(it));
-                    marks.extend(self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix)));
-                    dropped += marks.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
+                    self.session().await_again(&prefix, date.unwrap_or_else(uptime) + BIRTHS_WAIT);
+                }
+                Change::Gone(prefix) | Change::Reborn(prefix) => {
+                    dropped += self.flush(&mut batch);
+                    self.session().await_again(&prefix, Duration::ZERO);
+                    dropped += self.mark_gone(Duration::ZERO, Some(&prefix));
                 }
                 Change::Down(key) => {
                     self.session().chain.break_key(&key);
@@ -345,6 +342,7 @@ impl Writer {
             }
         }
         dropped += self.flush(&mut batch);
+        dropped += self.mark_gone(reached.unwrap_or_else(uptime), None);
         self.look_for_room();
         self.sets().into_iter().for_each(|mut sets| self.tend(&mut sets));
         self.mark_due();
@@ -356,28 +354,27 @@ impl Writer {
         self.count(dropped);
     }
 
+    /// Marks the keys that were awaited `until` then, and those under `prefix` that are aside. The marks are a
+    /// batch of their own, so that history has a gap before each key's next reading.
+    fn mark_gone(&self, until: Duration, prefix: Option<&str>) -> i64 {
+        let keys = self.session().take_overdue(until);
+        let mut marks = Vec::from_iter(keys.iter().map(|it| marked(it.clone(), Quality::Stale)));
+        marks.retain(|it| !self.is_aside(it));
+        if let Some(aside) = self.aside().filter(|_| prefix.is_some() || !keys.is_empty()) {
+            let unsaved = aside.as_stale(prefix.unwrap_or_default()).into_iter();
+            marks.extend(unsaved.filter(|it| prefix.is_some() || keys.contains(&it.update.key)));
+        }
+        let batch = &mut Batch::default();
+        marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>() + self.flush(batch)
+    }
+
     fn hear(&self, update: Update, date: Date) -> Write {
         let (mut write, clock) = (Write { update, date }, jiff::Timestamp::now());
         let is_needed = self.session().chain.needs_earlier(&write, clock);
-        if is_needed && write.update.source_time.is_none() && !self.catches_up() {
-            self.session().chain.doubt_start();
-        }
         let earlier = is_needed.then(|| self.value(&write.update.key)).flatten();
         let own = earlier.filter(|it| it.author == self.node_name());
         self.session().chain.hear(&mut write, own.as_ref(), clock);
         write
-    }
-
-    /// Until then, a node on a new disk looks like one that never had a bridge.
-    fn catches_up(&self) -> bool {
-        let deadline = uptime() + CATCH_UP_WAIT;
-        while !self.has_caught_up() {
-            if uptime() >= deadline {
-                return false;
-            }
-            thread::sleep(LOOK_EVERY);
-        }
-        true
     }
 
     /// History is made of writes, and the last write stands. So each batch ends with the present value.
@@ -395,8 +392,9 @@ impl Writer {
     /// It comes before the session is reported again, which a wait for the node has stopped.
     fn mark_due(&self) {
         let mut due = self.session().chain.take_due(uptime());
+        let shown = self.values(&Vec::from_iter(due.iter().map(|it| &*it.0)));
         due.retain(|(key, vouched)| {
-            self.value(key).is_some_and(|it| vouched.is_shown_by(&it, self.node_name()))
+            shown.get(key).is_some_and(|it| vouched.is_shown_by(it, self.node_name()))
         });
         let marks = Vec::from_iter(due.into_iter().map(|(key, _)| marked(key, Quality::Stale)));
         marks.chunks(BATCH_UPDATES_MAX).for_each(|marks| self.mark_or_abandon(marks));
@@ -428,6 +426,19 @@ impl Writer {
             Err(ClientError::Problem(it)) if UPDATE_AT_FAULT.contains(&it.status) => Ok(None),
             values => Ok(values?.pop()),
         })
+    }
+
+    /// Of some keys in order, and perhaps of others. To ask for each of many would outlast the session.
+    fn values(&self, keys: &[&str]) -> BTreeMap<String, Reading> {
+        let by_owner = keys.chunk_by(|a, b| a.split('/').next() == b.split('/').next());
+        let read = |keys: &[&str]| match *keys {
+            [first, .., last] if keys.len() > SINGLE_READS_MAX => {
+                let alike = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
+                self.read(&String::from_iter(alike.map(|it| it.0)))
+            }
+            _ => keys.iter().filter_map(|key| self.value(key)).collect(),
+        };
+        by_owner.flat_map(read).map(|it| (it.key.clone(), it)).collect()
     }
 
     /// Returns 1, for the count.
@@ -631,8 +642,7 @@ impl Writer {
         let is_vouched_for = self.verdicts(writes).values().all(|&it| it);
         let mut session = self.session();
         if matches!(self.when_full, WhenFull::SetAside(_)) {
-            let readings = writes.iter().filter(|it| it.update.set.is_some());
-            session.written.extend(readings.map(|it| it.update.key.clone()));
+            writes.iter().for_each(|it| session.note_written(&it.update));
         }
         id.filter(|_| is_vouched_for).unwrap_or(session.void_id)
     }

@@ -304,6 +304,7 @@ pub trait Requests {
         self.subscribe_on(filters, Terms { fetches: true, keeps_flags: false, id: None })
     }
     fn subscribe_on(&self, filters: Vec<String>, terms: Terms) -> Result<()>;
+    fn unsubscribe(&self, filter: &str) -> Result<()>;
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()>;
     fn acknowledge(&self, id: u16) -> Result<()>;
     /// Asks something that changes nothing, if the connection's own pings may be too rare.
@@ -350,6 +351,12 @@ impl Session {
             self.requests.subscribe_on(filters.clone(), fetching)?;
         }
         self.requests.subscribe_on(filters, lasting)
+    }
+
+    /// Its subscriptions are not logged.
+    pub fn unannounced(self) -> Session {
+        self.ready_after_answers.set(None);
+        self
     }
 
     /// Whoever waits for the log's word may count on that first message being ahead of theirs.

@@ -13,7 +13,7 @@ use super::broker::{Message, Retention};
 use crate::bridge::Date;
 
 /// More than a node has keys.
-const TOPICS_MAX: usize = 1 << 18;
+pub const TOPICS_MAX: usize = 1 << 18;
 /// Messages that come closer together count as one of a beat.
 const BEAT_MIN: Duration = Duration::from_millis(500);
 /// Two spans of a beat may differ by this, and an eighth.
@@ -23,6 +23,8 @@ const JITTER: Duration = Duration::from_secs(1);
 pub struct Copies(BTreeMap<Hash, Retained>);
 
 struct Retained {
+    /// What the topic was last shown to retain, if anything.
+    shown: Option<Hash>,
     payload: Hash,
     date: Date,
     /// When the topic's last message came, and how long after the one before.
@@ -36,19 +38,34 @@ impl Copies {
         self.0.values_mut().for_each(|it| it.date = None);
     }
 
+    /// The broker was [asked](super::enquiry), and retains this.
+    pub fn note_retained(&mut self, stored: &Message) {
+        let (topic, payload) = digests(stored);
+        // One answer may be ahead of the topic's last message or behind it. Two alike show that unretained.
+        if let Some(known) = self.0.get_mut(&topic)
+            && known.shown.replace(payload) == Some(payload)
+            && known.payload != payload
+        {
+            (known.payload, known.date) = (payload, None);
+        }
+    }
+
     /// The date of a message that reached the bridge's own broker after `date`.
     pub fn date(&mut self, message: &Message, date: Date) -> Date {
         let is_flagged = message.retention.is_flagged();
-        if !is_flagged && self.0.is_empty() {
+        let may_be_retained = message.retention != Retention::Unretained;
+        if !may_be_retained && self.0.is_empty() {
             return date;
         }
-        let topic = Hash::of("mqtt topic", &message.topic);
-        let payload = Hash::of("mqtt payload", &message.payload().ok());
+        let (topic, payload) = digests(message);
+        let shown = is_flagged.then_some(payload);
         let came = (message.retention != Retention::Stored).then_some(message.received);
         let Some(known) = self.0.get_mut(&topic) else {
-            if is_flagged {
-                (self.0.len() < TOPICS_MAX).then_some(())?;
-                let retained = Retained { payload, date: came.and(date), last: came, span: None };
+            let has_room = self.0.len() < TOPICS_MAX;
+            (has_room || !is_flagged).then_some(())?;
+            if may_be_retained && has_room {
+                let retained =
+                    Retained { shown, payload, date: came.and(date), last: came, span: None };
                 self.0.insert(topic, retained);
             }
             return came.and(date);
@@ -59,11 +76,16 @@ impl Copies {
             return date;
         }
         let keeps_beat = came.is_some_and(|at| known.beat(at));
-        if payload != known.payload || keeps_beat {
+        known.shown = shown.or(known.shown);
+        if known.shown.is_none() || payload != known.payload || keeps_beat {
             (known.payload, known.date) = (payload, came.and(date));
         }
         date.and(known.date)
     }
+}
+
+fn digests(message: &Message) -> (Hash, Hash) {
+    (Hash::of("mqtt topic", &message.topic), Hash::of("mqtt payload", &message.payload().ok()))
 }
 
 impl Retained {
@@ -103,6 +125,14 @@ mod tests {
         }
         let overtaken = [(1, "0", Published), (2, "90", Unretained), (30, "0", Published)];
         assert_eq!(dates(overtaken), [Some(1), Some(2), None]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a copy passes for new")]
+    fn nor_is_a_copy_over_a_link_that_flaps_evenly() {
+        let flaps =
+            [(0, "0", Stored), (30, "0", Published), (60, "0", Published), (90, "0", Published)];
+        assert_eq!(dates(flaps), [None; 4], "a copy passes for new");
     }
 
     #[test]

@@ -10,12 +10,12 @@ use anyhow::{Result, ensure};
 use super::broker::{Broker, Delivery, Message, OnDisconnect, Retention};
 use super::copies::Copies;
 use super::doubts::{Doubts, is_shared, weigh_null, weigh_whole};
+use super::enquiry::Enquiry;
 use super::laps::Laps;
 use super::level::{Level, QUIET};
 use super::mapping::{self, Mapping, Null, Said};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
-use crate::api::Update;
 use crate::bridge::{Change, Date, Writer, uptime};
 
 const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
@@ -29,13 +29,11 @@ pub struct Notes {
     copies: Copies,
     /// How many connections in a row have had no probe back.
     unprobed: u32,
-    has_subscribed: bool,
 }
 
 impl Notes {
     pub fn new(saved: Saved, laps: Laps) -> Notes {
-        let has_subscribed = !saved.is_blank();
-        Notes { saved, laps, copies: Copies::default(), unprobed: 0, has_subscribed }
+        Notes { saved, laps, copies: Copies::default(), unprobed: 0 }
     }
 }
 
@@ -44,8 +42,6 @@ enum Due<'a> {
     /// With its date, and with the one that it has if it gives no time of its own.
     New(&'a Message, [Date; 2]),
     InDoubt(&'a Message),
-    /// Saving it would put it after later ones.
-    Stored(&'a Message),
     /// The broker has dropped some here.
     Break,
 }
@@ -59,7 +55,7 @@ pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
-    Notes { saved, laps, copies, unprobed, has_subscribed }: &mut Notes,
+    Notes { saved, laps, copies, unprobed }: &mut Notes,
 ) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
     let (own, connected) = (broker.own_topic(), uptime());
@@ -76,12 +72,10 @@ pub fn save_messages(
         session.be_ready_once_answered();
     }
     let _heard = writer.hear_source();
-    if !std::mem::replace(has_subscribed, true) && !session.welcome.is_resumed {
-        writer.start_chain();
-    }
     saved.reconnect();
     laps.reconnect();
     copies.break_all();
+    let mut enquiry = Enquiry::default();
     let (mut doubts, mut has_unnumbered) = (Doubts::default(), false);
     loop {
         let (began, messages) = (uptime(), session.messages(QUIET));
@@ -105,7 +99,8 @@ pub fn save_messages(
             let dates = [level.date, copies.date(message, level.date)];
             has_unnumbered |= message.id == 0;
             due.extend(match verdict {
-                _ if message.retention == Retention::Stored => Some(Due::Stored(message)),
+                // Saving it would put it after later ones.
+                _ if message.retention == Retention::Stored => None,
                 Verdict::New => Some(Due::New(message, dates)),
                 Verdict::InDoubt => Some(Due::InDoubt(message)),
                 Verdict::Old => None,
@@ -133,6 +128,10 @@ pub fn save_messages(
             level.want_cue();
         }
         level.cue_if_due(&session)?;
+        if !session.welcome.has_subscription_ids {
+            enquiry.answers()?.iter().for_each(|it| copies.note_retained(it));
+            enquiry.ask(broker, messages.iter().filter(|it| !it.topic.starts_with(&own)))?;
+        }
         // Its probe came behind the queue, and shows that the broker lets it publish there.
         if level.is_probed {
             laps.publish(broker, &session, level.probes_sent)?;
@@ -154,16 +153,6 @@ fn changes(
     let (message, is_in_doubt, [date, untimed]) = match *due {
         Due::New(message, dates) => (message, false, dates),
         Due::InDoubt(message) => (message, true, [None; 2]),
-        Due::Stored(message) => {
-            let said = message.payload().and_then(|it| mapping::read(map, &message.topic, it));
-            let of_a_set = |said| match said {
-                Said::Whole { key, .. } | Said::Update(Update { key, set: None, .. }) => {
-                    Some((Change::Preceded(key), None))
-                }
-                _ => None,
-            };
-            return said.into_iter().flatten().filter_map(of_a_set).collect();
-        }
         Due::Break => return vec![(Change::Break, None)],
     };
     if !is_in_doubt {

@@ -7,6 +7,7 @@
 mod broker;
 mod copies;
 mod doubts;
+mod enquiry;
 mod inbound;
 mod laps;
 mod level;

@@ -167,11 +167,6 @@ impl Saved {
         }
     }
 
-    /// No message has been noted yet.
-    pub fn is_blank(&self) -> bool {
-        self.prints.is_empty()
-    }
-
     pub fn reconnect(&mut self) {
         (self.place, self.is_past_queue) = (Place::Start, false);
     }

@@ -61,6 +61,10 @@ impl Requests for Client {
         Ok(self.subscribe_many(filters)?)
     }
 
+    fn unsubscribe(&self, filter: &str) -> Result<()> {
+        Ok(Client::unsubscribe(self, filter)?)
+    }
+
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
         let qos = if delivery == Delivery::AtMostOnce { QoS::AtMostOnce } else { QoS::AtLeastOnce };
         Ok(Client::publish(self, topic, qos, matches!(delivery, Delivery::Retained(_)), payload)?)

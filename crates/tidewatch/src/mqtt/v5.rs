@@ -98,6 +98,10 @@ impl Requests for Client {
         Ok(self.subscribe_many_with_properties(filters.into_iter().map(filter), properties)?)
     }
 
+    fn unsubscribe(&self, filter: &str) -> Result<()> {
+        Ok(Client::unsubscribe(self, filter)?)
+    }
+
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
         let (qos, life_s) = match delivery {
             Delivery::AtMostOnce => (QoS::AtMostOnce, None),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail};
 use srad_types::constants::BDSEQ;
 use srad_types::payload::{DataType, Metric, Payload, metric, property_value};
-use tidewatch_fleet::Timestamp;
+use tidewatch_fleet::{Hash, Timestamp};
 use tidewatch_observed::Value;
 use tidewatch_observed::state::limits::UNIT_BYTES_MAX;
 
@@ -23,6 +23,16 @@ pub struct Metrics {
     aliases: BTreeMap<(u64, String), BTreeSet<String>>,
     /// Some data has come with no name.
     relies_on_aliases: bool,
+    pub trust: Trust,
+}
+
+/// In its aliases.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Trust {
+    Confirmed,
+    /// Its edge node may never confirm them.
+    Lent,
+    Withheld,
 }
 
 struct Declared {
@@ -71,7 +81,8 @@ impl Terms {
 impl Metrics {
     pub fn born(keys: String, birth: &Payload, changes: &mut Vec<Change>) -> Metrics {
         let (declared, aliases) = Default::default();
-        let mut metrics = Metrics { keys, declared, aliases, relies_on_aliases: false };
+        let mut metrics =
+            Metrics { keys, declared, aliases, relies_on_aliases: false, trust: Trust::Confirmed };
         metrics.take(birth, true, changes);
         metrics
     }
@@ -90,6 +101,14 @@ impl Metrics {
 
     pub fn relies_on_aliases(&self) -> bool {
         self.relies_on_aliases
+    }
+
+    pub fn wants_confirming(&self) -> bool {
+        self.relies_on_aliases && self.trust != Trust::Confirmed
+    }
+
+    pub fn digest_of_aliases(&self) -> Hash {
+        Hash::of("aliases", &(&self.keys, &self.aliases))
     }
 
     pub fn len(&self) -> usize {
@@ -138,7 +157,10 @@ impl Metrics {
             if let Some(alias) = metric.alias.filter(|_| pass.is_birth) {
                 self.aliases.entry((alias, folder.into())).or_default().insert(name.clone());
             }
-            let terms = Terms::of(metric, outer);
+            let mut terms = Terms::of(metric, outer);
+            if alias.is_some() && self.trust == Trust::Withheld {
+                terms.quality = worse(terms.quality, Quality::Uncertain);
+            }
             if let Err(why) = self.take_one(&name, metric, terms, pass) {
                 pass.changes.push(Change::dropped(&format!("{}{name}", self.keys), why));
                 // The value that it replaces must not pass for the present one.

@@ -5,6 +5,9 @@
 //! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
 //! only the data of a device that was born since is read until then.
 //!
+//! A birth that is lost right behind another leaves no gap in the numbers. So new aliases are *confirmed* by one
+//! more birth. Until then their data is uncertain, if the edge node is known to answer.
+//!
 //! All edge nodes share the bridge's connection. A broker that has dropped one's messages may have dropped a
 //! quiet one's last too, which no number shows. So a gap is a break for the whole group.
 
@@ -13,14 +16,15 @@ mod metrics;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use srad_types::constants::{BDSEQ, NODE_CONTROL_REBIRTH};
 use srad_types::payload::{DataType, Message, Metric, Payload, metric};
+use tidewatch_fleet::Hash;
 
-use self::metrics::Metrics;
+use self::metrics::{Metrics, Trust};
 use crate::bridge::Change;
 
 const NAMESPACE: &str = "spBv1.0";
@@ -50,6 +54,8 @@ pub struct Group {
     pub keys: String,
     edges: BTreeMap<String, Edge>,
     is_broken: bool,
+    /// Of the aliases that births have given.
+    digests: BTreeSet<Hash>,
 }
 
 #[derive(Default)]
@@ -64,6 +70,8 @@ struct Edge {
     /// Its own metrics from before a gap. They serve only to place its devices' keys.
     former: Option<Metrics>,
     wants_birth: bool,
+    /// This life began as an answer.
+    was_asked_for: bool,
     /// How long the birth that was asked for is given.
     answer_wait: Option<Duration>,
     /// When its aliases were first found to be relied on.
@@ -76,6 +84,8 @@ struct Edge {
 struct Lasting {
     last_asked: Option<Instant>,
     gaps: u8,
+    owes_a_birth: bool,
+    has_answered: bool,
 }
 
 impl Edge {
@@ -104,6 +114,8 @@ impl Edge {
         if self.aliased_since.is_none() && self.born.values().any(Metrics::relies_on_aliases) {
             self.aliased_since = Some(now);
         }
+        self.wants_birth |=
+            self.answer_wait.is_none() && self.born.values().any(Metrics::wants_confirming);
         self.wants_birth |= self.aliased_since.take_if(|at| now >= *at + ALIASES_LIFE).is_some();
         let wait = if self.wants_birth { Some(REBIRTH_EVERY) } else { self.answer_wait };
         wait.is_some_and(|wait| self.lasting.last_asked.is_none_or(|at| now >= at + wait))
@@ -126,7 +138,7 @@ impl Edge {
 impl Group {
     pub fn new(node: &str, id: &str) -> Group {
         let (topics, keys) = (format!("{NAMESPACE}/{id}/"), format!("{node}/{id}/"));
-        Group { topics, keys, edges: BTreeMap::new(), is_broken: false }
+        Group { topics, keys, edges: BTreeMap::new(), is_broken: false, digests: BTreeSet::new() }
     }
 
     pub fn filter(&self) -> String {
@@ -181,6 +193,7 @@ impl Group {
                 let longer = edge.answer_wait.filter(|_| !edge.wants_birth).map(|it| it * 2);
                 edge.answer_wait = Some(longer.unwrap_or(ANSWER_WAIT).min(ALIASES_LIFE));
                 (edge.wants_birth, edge.lasting.last_asked) = (false, Some(now));
+                edge.lasting.owes_a_birth = true;
                 commands.push((format!("{}NCMD/{name}", self.topics), rebirth()));
             }
         }
@@ -210,11 +223,13 @@ impl Group {
                 return Ok(changes);
             }
         };
+        let mut is_unbroken = kind == "DBIRTH";
         match kind {
             "NDEATH" => {
                 let numbers = edge.birth_number.zip(birth_number(&payload));
                 if numbers.is_none_or(|(birth, death)| birth == death) {
-                    *edge = Edge::default();
+                    let lasting = Lasting { last_asked: None, gaps: 0, ..edge.lasting };
+                    *edge = Edge { lasting, ..Edge::default() };
                 } else {
                     // It may be an old will, or wrongly numbered. A living edge node soon shows which.
                     edge.born.values_mut().for_each(Metrics::make_stale);
@@ -224,8 +239,12 @@ impl Group {
                 return Ok(changes);
             }
             "NBIRTH" => {
-                let (birth_number, lasting) = (birth_number(&payload), edge.lasting);
-                *edge = Edge { birth_number, lasting, ..Edge::default() };
+                let (birth_number, mut lasting) = (birth_number(&payload), edge.lasting);
+                // Under another number it has lost its connection, though no will said so.
+                is_unbroken = edge.birth_number == birth_number;
+                let was_asked_for = std::mem::take(&mut lasting.owes_a_birth);
+                lasting.has_answered |= was_asked_for;
+                *edge = Edge { birth_number, was_asked_for, lasting, ..Edge::default() };
             }
             _ => edge.wants_birth |= !edge.born.contains_key(&None),
         }
@@ -261,10 +280,18 @@ impl Group {
         }
         // A birth too ends the life before it, and may not name all the same metrics.
         edge.born.remove(&device);
-        changes.push(Change::Gone(keys.clone()));
+        changes.push(if is_unbroken { Change::Reborn } else { Change::Gone }(keys.clone()));
         if kind.ends_with("BIRTH") {
             ensure!(edge.born.len() <= DEVICES_MAX, "it has {DEVICES_MAX} devices already");
-            edge.born.insert(device, Metrics::born(keys, &payload, &mut changes));
+            let (was_asked_for, has_answered) = (edge.was_asked_for, edge.lasting.has_answered);
+            let mut metrics = Metrics::born(keys, &payload, &mut changes);
+            if self.digests.len() >= METRICS_MAX {
+                self.digests.clear();
+            }
+            if self.digests.insert(metrics.digest_of_aliases()) && !was_asked_for {
+                metrics.trust = if has_answered { Trust::Withheld } else { Trust::Lent };
+            }
+            self.edge(name)?.born.insert(device, metrics);
         }
         Ok(changes)
     }

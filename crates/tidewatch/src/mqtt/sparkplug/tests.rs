@@ -26,6 +26,7 @@ fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<St
         }
         Change::Down(key) | Change::Spoilt(key) => format!("{key} down"),
         Change::Gone(prefix) => format!("{prefix} gone"),
+        Change::Reborn(prefix) => format!("{prefix} reborn"),
         Change::Dropped { .. } => "dropped".into(),
         other => panic!("{other:?} is not for Sparkplug"),
     };
@@ -44,6 +45,7 @@ fn group() -> Group {
     let mut group = Group::new("p", "wind");
     let birth = [life(7), declare("t", 1, DataType::Int8, IntValue(5))];
     assert_eq!(hear(&mut group, "NBIRTH/e", 255, &birth), ["p/wind/e/ gone", "p/wind/e/t 5 Good"]);
+    assert_eq!(hear(&mut group, "NBIRTH/e", 255, &birth)[0], "p/wind/e/ reborn");
     group
 }
 
@@ -51,9 +53,27 @@ fn group() -> Group {
 fn data_takes_its_name_and_type_from_the_latest_birth() {
     let (mut group, data) = (group(), [by_alias(1, IntValue(0xfe))]);
     assert_eq!(hear(&mut group, "NDATA/e", 0, &data), ["p/wind/e/t -2 Good"]);
+    assert_eq!(group.rebirths(Instant::now()), []);
     hear(&mut group, "NBIRTH/e", 0, &[declare("u", 1, DataType::UInt8, IntValue(0))]);
     assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["p/wind/e/u 254 Good"]);
-    assert_eq!(group.rebirths(Instant::now()), []);
+}
+
+#[test]
+fn new_aliases_are_confirmed_by_one_birth_and_known_ones_by_none() {
+    let (mut group, now, data) = (group(), Instant::now(), [by_alias(1, IntValue(1))]);
+    let lives = [
+        ("u", "Good", 1),
+        ("u", "Good", 0),
+        ("v", "Uncertain", 1),
+        ("w", "Good", 0),
+        ("w", "Good", 0),
+    ];
+    for (turn, (name, quality, asked)) in (0..).zip(lives) {
+        hear(&mut group, "NDEATH/e", 0, &[]);
+        hear(&mut group, "NBIRTH/e", 0, &[declare(name, 1, DataType::Int8, IntValue(0))]);
+        assert_eq!(hear(&mut group, "NDATA/e", 1, &data), [format!("p/wind/e/{name} 1 {quality}")]);
+        assert_eq!(group.rebirths(now + REBIRTH_EVERY * turn).len(), asked);
+    }
 }
 
 #[test]
@@ -167,7 +187,7 @@ fn a_template_is_a_folder_and_properties_give_unit_and_quality() {
     let rotor = TemplateValue(Template { metrics: vec![speed], ..Template::default() });
     assert_eq!(
         hear(&mut group(), "DBIRTH/e/d", 0, &[declare("rotor", 2, DataType::Template, rotor)]),
-        ["p/wind/e/d/ gone", "p/wind/e/d/rotor/speed 1.5rpm Bad"]
+        ["p/wind/e/d/ reborn", "p/wind/e/d/rotor/speed 1.5rpm Bad"]
     );
 }
 
