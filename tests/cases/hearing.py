@@ -182,7 +182,7 @@ def mapped_values(site, **broker):
     until("both jobs", lambda: site.log("bridge").count("subscribed") == 2)
     scada(site, "plain", 0.0)
     scada(site, "shared/limit", 80)
-    scada(site, "alarms", {"remove": "OIL"}, {"insert": "GAS"})
+    scada(site, "alarms", {"elements": []}, {"remove": "OIL"}, {"insert": "GAS"})
     birth(site, "NBIRTH/gw", 0, b"rpm", 7)
     keys = "p001/plain", "fleet/limit", "p001/alarms", "p001/wind/gw/rpm"
     until("the values", lambda: turn(site, False, keys, "")[0])

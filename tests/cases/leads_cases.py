@@ -433,7 +433,7 @@ def one_message_makes_a_set_current_that_lost_an_alarm(site, trigger):
     work = "--map", "scada/=p001/"
     alarms = lambda: bridges.reading(site, "p001/alarms", "p002")
     site.start_bridge(*work)
-    site.publish("scada/alarms", b'{"insert":"DOOR"}', "-q", "1")
+    site.publish("scada/alarms", b'{"elements":["DOOR"]}', "-q", "1")
     until("the set", lambda: alarms().get("stale") is False)
     site.end("bridge", signal.SIGTERM)
     site.mosquitto("mosquitto_pub", "scada/speed", "-q", "1", "-l", payload=b"11.4\n" * (1100 if trigger else 900))

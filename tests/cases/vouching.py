@@ -4,17 +4,19 @@ unshare -nm sh -c 'ip link set lo up; python3 vouching.py BIN_DIR [CASE...]'
 """
 
 import json
+import os
 import shutil
 import signal
 import sys
 import time
+from pathlib import Path
 
 import edges
 from bridges import follow_wind, metric, send_metrics
 from connectors_cases import FALSE, MAP, lines, passes_for_good, shown
 from edges import WORDS, field, until, within
 from field_cases import Tower
-from recall_cases import await_value, connect, level, say, stamp
+from recall_cases import SHARED, await_value, connect, level, say, stamp
 
 CASES = {}
 
@@ -193,6 +195,51 @@ def lost_disk_whose_successor_has_written_nothing(site):
     until("p001 to be in reach", lambda: "absent" not in site.get("/v1/observed/history?key=p001/gas", "p002"))
     listed = [gaps(site, "p001/gas", node) for node in ("p001", "p002")]
     return all(listed), f"90 was lost with its disk, and the gaps at p001 and p002 are {listed}"
+
+
+def found_on_0_2_0(site, nodes):
+    """Gives the upgrade, of all its nodes at once."""
+    new, edges.BIN = edges.BIN, Path(os.environ["EARLIER"], "released")
+    site.found(nodes)
+
+    def upgrade():
+        edges.BIN = new
+        for node in site.nodes:
+            site.end(node, signal.SIGTERM)
+            site.start(node)
+        for node in site.nodes:
+            site.await_live(node)
+
+    return upgrade
+
+
+@case
+def shared_alarm_of_0_2_0_is_cleared_by_an_empty_part(site):
+    upgrade = found_on_0_2_0(site, 1)
+    site.start_broker()
+    site.start_bridge(*SHARED)
+    say(site, "scada/shared/alarms", {"insert": "GAS"})
+    await_value(site, "fleet/alarms", ["GAS"])
+    site.end("bridge", signal.SIGTERM)
+    upgrade()
+    site.start_bridge(*SHARED)
+    level(site)
+    say(site, "scada/shared/alarms", {"elements": []})
+    level(site)
+    return passes_for_good(it := shown(site, "fleet/alarms")) and not it["value"], f"the node shows {it}"
+
+
+@case
+def unit_of_a_shared_reading_of_0_2_0(site):
+    upgrade = found_on_0_2_0(site, 2)
+    for node, update in ("p001", {"set": 5000, "unit": "kW"}), ("p002", {"set": 5, "unit": "MW"}), ("p001", {"set": 6}):
+        site.call("POST", "/v1/observed", {"updates": [{"key": "fleet/power"} | update]}, node)
+        for reader in site.nodes:
+            await_value(site, "fleet/power", update["set"], reader)
+    upgrade()
+    updates = until("the export", lambda: site.get("/v1/observed/export?prefix=fleet/")["updates"])
+    units = {it["update"]["set"]: it["update"].get("unit") for it in updates}
+    return units[5000] == "kW" and units[6] != "kW", f"6 MW is exported with the unit {units[6]}"
 
 
 if __name__ == "__main__":

@@ -173,6 +173,18 @@ fn a_reading_from_a_fast_clock_is_not_fresh_when_its_date_comes_round() {
 }
 
 #[test]
+#[should_panic(expected = "five minutes old")] // Open: docs/known-issues.md
+fn nor_is_a_reading_from_a_fast_clock_fresh_to_a_reader_that_starts_at_its_date() {
+    let mut network = Network::ring(2, &[1]);
+    network.nodes[0].clock_ahead = Duration::from_secs(300);
+    network.write(0, &[measure("p001/r", None, Some(60))]);
+    network.run(290.0);
+    network.restart(1);
+    network.run(15.0);
+    assert_eq!(standing(&network, "p001/r", &[]).is_stale, Some(true), "it is five minutes old");
+}
+
+#[test]
 fn each_list_of_sessions_is_dated_after_the_last_whatever_the_clock_did() {
     let mut network = Network::ring(2, &[1]);
     let list = |it: &Network| listed(&it.nodes[0].replica.view(), "p001");
