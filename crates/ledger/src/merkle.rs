@@ -87,6 +87,12 @@ impl Peaks {
         Subtree::peaks(self.size).zip(self.peaks.iter().copied())
     }
 
+    /// Whether the peaks alone show that this tree did not grow into `later`.
+    pub fn conflicts_with(&self, later: &Peaks) -> bool {
+        let mut pairs = self.iter().zip(later.iter());
+        later.size < self.size || pairs.any(|(ours, theirs)| ours.0 == theirs.0 && ours != theirs)
+    }
+
     /// Appends a leaf, and returns the subtrees that it completes, from the leaf up.
     pub fn push(&mut self, leaf: Hash) -> Vec<(Subtree, Hash)> {
         self.push_subtree(Subtree::leaf(self.size + 1), leaf)

@@ -26,6 +26,8 @@ pub(super) struct Backfill {
     /// The sweep goes down from here, and then from the top, so that an entry which no neighbour
     /// holds blocks no other.
     sweep_below: u64,
+    /// An answer did not fit what is here. Only a whole climb shows which of the two is false.
+    wants_whole_climbs: bool,
 }
 
 impl Archive {
@@ -63,6 +65,9 @@ impl Archive {
 
     /// A want that is under way stays as it was, though it may need fewer hashes by now.
     fn want_of(&self, subtree: Subtree, urgency: Urgency) -> Want {
+        if self.backfill.wants_whole_climbs {
+            return Want::Entries { subtree, steps: u8::MAX, urgency };
+        }
         let is_it = |want: &Want| match *want {
             Want::Entries { subtree: it, urgency: was, .. } => (it, was) == (subtree, urgency),
             _ => false,
@@ -129,7 +134,14 @@ impl Archive {
                 Verdict::Good
             }
             Ok(()) | Err(Rejection::Unanchored) => Verdict::Lacking,
-            Err(Rejection::False) => Verdict::False,
+            Err(Rejection::False) => {
+                self.backfill.wants_whole_climbs = true;
+                Verdict::False
+            }
+            Err(Rejection::Diverged) => {
+                self.has_diverged = true;
+                Verdict::Lacking
+            }
         }
     }
 }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Entry;
-use tidewatch_ledger::merkle::{Subtree, branch};
+use tidewatch_ledger::merkle::{Peaks, Subtree, branch};
 
 use super::tables::Key;
 use super::{Archive, KEPT_LEVEL};
@@ -28,6 +28,20 @@ pub enum Rejection {
     /// It may be true, but it reaches no hash that we trust.
     Unanchored,
     False,
+    /// It belongs to the certified order, and what this node had ordered before it jumped does not.
+    Diverged,
+}
+
+impl Excerpt {
+    /// Whether it climbs to a peak by its own hashes alone.
+    fn belongs_to(&self, order: &Peaks) -> bool {
+        let mut top = (self.subtree, hash_entries(self.subtree, &self.entries, &mut Vec::new()));
+        let siblings = self.siblings.iter().map_while(|&it| it);
+        for (parent, sibling) in self.subtree.ancestors(order.size()).skip(1).zip(siblings) {
+            top = (parent, top.0.join(top.1, sibling));
+        }
+        order.iter().any(|peak| peak == top)
+    }
 }
 
 impl Archive {
@@ -67,6 +81,7 @@ impl Archive {
         for (step, at) in subtree.ancestors(size).enumerate() {
             match self.hash_of(at) {
                 Some(trusted) if trusted == hash => proven = Some(learned.len()),
+                Some(_) if excerpt.belongs_to(&self.order) => return Err(Rejection::Diverged),
                 Some(_) => return Err(Rejection::False),
                 None => learned.push((at, hash)),
             }

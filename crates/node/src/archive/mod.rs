@@ -132,6 +132,8 @@ pub struct Archive {
     /// No client is told that a later entry is final, but for a retraction. This node would forget
     /// it, and may be all that a refounding has.
     shown_max: u64,
+    /// It holds entries that the certified order is proved to lack.
+    has_diverged: bool,
 }
 
 impl Archive {
@@ -141,6 +143,7 @@ impl Archive {
             unfiled: Unfiled::default(),
             held: tables.get(Key::Held).unwrap_or_default(),
             shown_max: u64::MAX,
+            has_diverged: false,
             searched: tables.get(Key::Searched).unwrap_or_default(),
             certificate: tables.get(Key::Certificate),
             successions: (0..).map_while(|epoch| tables.get(Key::Succession(epoch))).collect(),

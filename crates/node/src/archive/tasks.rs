@@ -67,6 +67,8 @@ pub enum Report {
     /// Each with whether it was granted.
     Found(Vec<(Hash, bool)>),
     Remembered(String),
+    /// The certified order, of this length, does not begin with what this node had ordered.
+    Diverged(u64),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
     /// Signatures that were to be kept, each with a kept one that it conflicts with.
@@ -153,6 +155,9 @@ impl Archive {
             Task::Read(request) => {
                 let answer = self.answer(request.want).map_or(Answer::Lacking, Answer::Entries);
                 return Some(Report::Read(request, answer));
+            }
+            Task::Tick(..) if self.has_diverged => {
+                return Some(Report::Diverged(self.order.size()));
             }
             Task::Tick(now, unavailable) => {
                 self.pass_over(&unavailable);

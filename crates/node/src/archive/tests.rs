@@ -127,8 +127,27 @@ fn liars_cost_only_time() {
     peers.extend(manners.map(|manner| Peer { manner, ..history.peer(|_| true) }));
     peers.push(history.peer(|_| true));
     run(&mut peers, |peers| peers[0].archive.missing() == 0);
-    assert!(history.is_all_at(&mut peers[0]));
+    assert!(history.is_all_at(&mut peers[0]) && !peers[0].archive.has_diverged);
     peers[0].archive.prove_final(&history.id(333)).unwrap().verify(&history.genesis).unwrap();
+}
+
+#[test]
+fn a_jump_from_another_order_is_noticed_and_no_other_is() {
+    let history = history(44);
+    for (length, differs) in
+        [1, 5, 32, 37, 40, 43, 44].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut entries = history.entries[..length].to_vec();
+        entries[0].refusal = differs.then_some(Refusal::Expired);
+        let mut peers = [history.restart(Memory::default(), 0), history.peer(|_| true)];
+        entries.iter().for_each(|entry| peers[0].archive.append(entry));
+        let is_plain = peers[0].archive.order.conflicts_with(history.ledger.order());
+        if !is_plain {
+            peers[0].archive.anchor(history.ledger.order());
+            run(&mut peers, |it| it[0].archive.has_diverged || it[0].archive.missing() == 0);
+        }
+        assert_eq!(is_plain || peers[0].archive.has_diverged, differs, "after {length}");
+    }
 }
 
 fn tamper(answer: Answer, change: fn(&mut Excerpt)) -> Option<Answer> {

@@ -177,6 +177,9 @@ impl Node {
         if certified.certificate.checkpoint.height <= self.agreement.head() {
             return self.accept_certificate(now, &certified.certificate, out);
         }
+        if self.ledger().order().conflicts_with(certified.ledger.order()) {
+            return self.log.diverge(certified.ledger.position(), out);
+        }
         tracing::info!(
             position = certified.ledger.position(),
             "caught up to a certified checkpoint"

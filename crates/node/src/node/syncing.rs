@@ -124,6 +124,7 @@ impl Node {
                 self.inquiry(now).take_up(peer, news);
             }
             Report::Found(all) => all.into_iter().for_each(|(id, it)| self.resolve(id, it)),
+            Report::Diverged(position) => self.log.diverge(position, out),
             Report::Remembered(key) => self.proposals.remembered(&key),
             report => self.sync.reported(
                 report,
