@@ -74,6 +74,16 @@ pub fn ensure_unused(dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Such a link passes for a file that is not there.
+pub fn ensure_no_broken_link(path: &Path) -> Result<()> {
+    ensure!(
+        !path.is_symlink() || path.try_exists()?,
+        "{} is a link that leads nowhere. Mount its volume, or remove it",
+        path.display()
+    );
+    Ok(())
+}
+
 /// A new or renamed file survives a power cut only once its folder is flushed.
 pub fn flush_folder_of(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());

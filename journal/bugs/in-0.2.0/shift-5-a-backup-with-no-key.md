@@ -8,6 +8,8 @@
 
 **Cause**, from reading the code. `copy_logs_and_small_files` takes every `NotFound` for a draft that has been renamed, and nothing checks the copy.
 
-**Fix.** None yet.
+**Fix.** A link that leads nowhere fails the backup, and `doctor` too if it is `data/`. Before the copy gets its name, it must have a key and a genesis file that can be read, and a log of decisions. That catches an empty mount point as well.
 
-**Test.** `shift_cases.backup_has_no_key_and_no_data`.
+**Cost.** A folder whose `data/` is lost can't be backed up until its node has run.
+
+**Test.** `shift_cases.backup_has_no_key_and_no_data`. Also `shift_cases.backup_is_of_an_empty_mount_point`.

@@ -48,6 +48,7 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
     let make = || {
         ensure_room(&node, &partial)?;
         copy(&node, &backup)?;
+        ensure_whole(&backup, &node)?;
         fs::rename(&partial, to).with_context(unmade)
     };
     if let Err(error) = make() {
@@ -61,6 +62,22 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
     print::line(format!("Backed up {} to {}.", dir.display(), to.display()));
     print::line("To restore it, stop the node and put this folder in its place. Never run both.");
     Ok(ExitCode::SUCCESS)
+}
+
+/// A volume that is not mounted looks like an empty folder.
+fn ensure_whole(backup: &Folder, node: &Folder) -> Result<()> {
+    let is_unused = backup.unused_key_path().exists();
+    ensure!(
+        is_unused || backup.data().join(disk::DECISION_LOG).exists(),
+        "{} has no log of decisions. Mount its volume or, if it is lost, let the node catch up first",
+        node.data().display()
+    );
+    let unfit = || format!("no node could start from a copy of {}", node.path().display());
+    backup.key().with_context(unfit)?;
+    if !is_unused {
+        backup.genesis().with_context(unfit)?;
+    }
+    Ok(())
 }
 
 fn ensure_room(node: &Folder, to: &Path) -> Result<()> {
@@ -97,13 +114,14 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
 
 /// Leaves out the history and the databases in `data`. Others, as a refounding leaves them, are
 /// not in use, and are copied like any file.
-fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> io::Result<()> {
+fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> Result<()> {
     let is_in_use = from == data;
     let later =
         [disk::OBSERVED_HISTORY, disk::OBSERVED_INDEX, disk::DATABASE, disk::SPARE_DATABASE];
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
         let (from, to) = (from.join(&name), to.join(&name));
+        files::ensure_no_broken_link(&from)?;
         if is_in_use && later.iter().any(|it| name.to_string_lossy().starts_with(it)) {
             continue;
         }
@@ -119,9 +137,9 @@ fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> io::Result<
                 Ok(_) => File::open(&to)?.sync_all()?,
                 // A draft that has since taken its final name.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error).context(format!("can't copy {}", from.display())),
             }
         }
     }
-    File::open(to)?.sync_all()
+    Ok(File::open(to)?.sync_all()?)
 }
