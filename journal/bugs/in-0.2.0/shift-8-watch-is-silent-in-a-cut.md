@@ -8,6 +8,8 @@
 
 **Cause**, from reading the code. `watch` says NOT WATCHING only if its stream breaks, and a cut-off node keeps that open.
 
-**Fix.** None yet.
+**Fix.** Both watches ask for the status each second, and say `NOT CURRENT` and `Current again` on standard error. `pending` gives the warning that `log` gives.
 
-**Test.** `shift_cases.watch_at_a_node_that_is_cut_off`.
+**Cost.** A request a second for each watch.
+
+**Test.** `shift_cases.watch_at_a_node_that_is_cut_off`. Also `shift_cases.other_commands_that_look_tell_of_a_cut`.

@@ -359,7 +359,7 @@ fn warn_of_gaps(page: &History, is_first: bool) {
 /// Outlives its node's restarts, and says so whenever it has missed something.
 fn watch(common: &Common, prefix: &str) -> Result<()> {
     let (client, mut after) = (common.connection.client()?, None);
-    keep_watching(|connected| {
+    keep_watching(common, |connected| {
         let events = client.events(&path("/stream", [("prefix", prefix)], after.as_deref()))?;
         connected();
         for event in events {

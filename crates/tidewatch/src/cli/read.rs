@@ -1,7 +1,7 @@
 //! The commands that only look.
 
 use std::process::ExitCode;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -17,6 +17,8 @@ use crate::api::{
     Status, Time, Traffic, csv_header, csv_row,
 };
 use crate::client::{Client, ClientError};
+
+const STATUS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -257,6 +259,13 @@ pub(super) fn warn_unless_current(current: bool, as_of: Time, risk: &str) {
     }
 }
 
+/// Not among the rows, which may be going to a file.
+fn warn_unless_live(status: &Status, risk: &str) {
+    if status.state != NodeState::Live {
+        eprintln!("NOT CURRENT: this view is from {}. {risk}", print::time(status.as_of));
+    }
+}
+
 fn members(Members { current, as_of, members, .. }: Members) {
     warn_unless_current(current, as_of, "Members may have joined or left since.");
     let rows = members.into_iter().map(|member| {
@@ -276,6 +285,7 @@ fn members(Members { current, as_of, members, .. }: Members) {
 fn pending(view: &View) -> Result<()> {
     let client = view.common.connection.client()?;
     let mut page: PendingPage = view.get(&client, "/v1/pending")?;
+    warn_unless_live(&client.get("/v1/status")?, "Others may be pending, and these be decided.");
     header(&view.common);
     loop {
         page.pending.iter().for_each(|record| entry(&view.common, record));
@@ -290,14 +300,7 @@ fn log(view: &View, after: u64, filter: &Filter, csv: bool) -> Result<()> {
     let page_after =
         |after| view.get::<OrderPage>(&client, &format!("/v1/order?after={after}&{filter}"));
     let mut page = page_after(after)?;
-    let Status { state, as_of, .. } = client.get("/v1/status")?;
-    if state != NodeState::Live {
-        // Not among the rows, which may be going to a file.
-        eprintln!(
-            "NOT CURRENT: this view is from {}. Later entries may be missing.",
-            print::time(as_of)
-        );
-    }
+    warn_unless_live(&client.get("/v1/status")?, "Later entries may be missing.");
     if csv {
         print::line(csv_header().trim_end())
     } else {
@@ -318,7 +321,7 @@ fn watch(common: &Common, after: Option<u64>) -> Result<()> {
     let Status { fleet, position, .. } = client.get("/v1/status")?;
     let mut after = after.unwrap_or(position);
     header(common);
-    keep_watching(|connected| {
+    keep_watching(common, |connected| {
         let records = client.stream(fleet, after)?;
         connected();
         for record in records {
@@ -333,8 +336,11 @@ fn watch(common: &Common, after: Option<u64>) -> Result<()> {
 /// Follows a stream again whenever it breaks, and tells the user of each break and each recovery.
 /// `follow` calls its argument once it has the stream.
 pub fn keep_watching(
+    common: &Common,
     mut follow: impl FnMut(&mut dyn FnMut()) -> Result<(), ClientError>,
 ) -> Result<()> {
+    let client = common.connection.client()?;
+    thread::spawn(move || tell_of_cuts(&client));
     let mut told = false;
     loop {
         let outcome = follow(&mut || {
@@ -350,6 +356,22 @@ pub fn keep_watching(
             _ => {}
         }
         sleep(RETRY_PAUSE);
+    }
+}
+
+/// A node that is cut off keeps its streams open, and they are as silent as on a quiet day.
+fn tell_of_cuts(client: &Client) {
+    let mut was_live = true;
+    loop {
+        if let Ok(status) = client.get::<Status>("/v1/status") {
+            let is_live = status.state == NodeState::Live;
+            match std::mem::replace(&mut was_live, is_live) {
+                true => warn_unless_live(&status, "What happens elsewhere may not be shown."),
+                false if is_live => eprintln!("Current again."),
+                false => {}
+            }
+        }
+        sleep(STATUS_EVERY);
     }
 }
 
