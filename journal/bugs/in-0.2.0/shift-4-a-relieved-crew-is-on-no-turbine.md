@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. `isOn` in `lockouts.js` takes crews from the dispatch and the holds, and not from those who have a lock on. The list is filtered by it too.
 
-**Fix.** None yet.
+**Fix.** `isOn` counts the crew of each person who has a lock on, for the verdict and the list alike.
 
 **Test.** `shift_cases.crew_that_was_relieved_is_searched_for`.

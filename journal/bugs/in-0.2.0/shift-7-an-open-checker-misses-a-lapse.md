@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. The timer in `check.js` calls `judge`, which looks only at the age. The lapse is checked once, in `verifyPermit`.
 
-**Fix.** None yet.
+**Fix.** `checkDates` has all of the verdict that turns on the clock, and the timer calls it too.
 
 **Test.** `shift_cases.checker_is_left_open_past_a_provings_end`.

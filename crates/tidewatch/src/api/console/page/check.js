@@ -2,7 +2,7 @@
 
 import { badge, byId, element, setText } from "./dom.js";
 import { decodeQR } from "./noble/noble.min.js";
-import { UnknownRoster, verifyPermit } from "./verify.js";
+import { UnknownRoster, checkDates, verifyPermit } from "./verify.js";
 import { keptRosters } from "./offline.js";
 import { clock, permitTerms, span } from "./words.js";
 
@@ -23,7 +23,17 @@ function tell(kind, word, ...lines) {
   if (!shown) byId("outcome").scrollIntoView({ block: "nearest" });
 }
 
+function reject(error) {
+  if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
+  else tell("refused", "The permit does NOT hold", error.message);
+}
+
 function judge(permit) {
+  try {
+    checkDates(permit);
+  } catch (error) {
+    return reject(error);
+  }
   const age = Date.now() - permit.time;
   const granted = `The fleet granted this ${span(age)} ago`;
   const heading = age > BOARD_WITHIN_MS ? ["refused", "Too old to board on", `${granted}. Only a live node can say more.`] : ["warning", granted];
@@ -38,8 +48,7 @@ function check(code) {
     judge(permit);
     shown = permit;
   } catch (error) {
-    if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
-    else tell("refused", "The permit does NOT hold", error.message);
+    reject(error);
   }
 }
 

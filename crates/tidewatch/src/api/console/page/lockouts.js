@@ -60,7 +60,8 @@ function isOn({ dispatch, locks, holds = [] }, asked) {
   const crews = [dispatch, ...holds].map((it) => it?.crew).filter(Boolean);
   const locked = [...locks.map(({ person }) => person), ...holds.filter(({ kind }) => kind === "lock").map(({ owner }) => owner)];
   const people = view.register?.people.filter(({ name, crew }) => locked.includes(name) || crews.includes(crew)) ?? [];
-  return [...crews, ...locked].some((name) => isLike(name, asked)) || people.some((person) => isCalled(person, asked));
+  const theirCrews = people.map(({ crew }) => crew).filter(Boolean);
+  return [...crews, ...theirCrews, ...locked].some((name) => isLike(name, asked)) || people.some((person) => isCalled(person, asked));
 }
 
 /** Only a current view may say that a turbine has no lockout. */

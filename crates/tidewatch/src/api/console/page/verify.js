@@ -28,11 +28,7 @@ export function verifyPermit(text, rosters) {
   const root = rootOf(leaf, siblings, otherPeaks, checkpoint.position);
   if (!root || !equalBytes(root, checkpoint.orderHash)) throw new Error("It is not what the fleet signed.");
   if (!leaf.turbine || !leaf.boarding) throw new Error("It permits nothing.");
-  const until = leaf.boarding.proved_dead?.until;
-  if (Date.now() + CLOCK_ERROR_MAX_MS < leaf.time) {
-    throw new UnknownRoster("This phone's clock is before the permit's own date, so it may have lapsed. Set the clock.");
-  }
-  if (Date.now() > until) throw new Error(`It lapsed at ${clock(until, 0)}, and this phone's clock is past that.`);
+  checkDates({ ...leaf.boarding, time: leaf.time });
   const [newest] = rosters;
   const keepsKey = (id) => newest.members[id]?.key === roster.members[id].key;
   if (!isOverAThird(attesters.filter(keepsKey), newest.members)) {
@@ -40,6 +36,15 @@ export function verifyPermit(text, rosters) {
   }
   const hasOtherText = text.replace(CODE, "").trim() !== "";
   return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, hasOtherText };
+}
+
+/** The part of the verdict that turns on the time. */
+export function checkDates({ time, proved_dead }) {
+  const until = proved_dead?.until;
+  if (Date.now() + CLOCK_ERROR_MAX_MS < time) {
+    throw new UnknownRoster("This phone's clock is before the permit's own date, so it may have lapsed. Set the clock.");
+  }
+  if (Date.now() > until) throw new Error(`It lapsed at ${clock(until, 0)}, and this phone's clock is past that.`);
 }
 
 function hash(label, ...parts) {
