@@ -60,11 +60,14 @@ class Site(Fleet):
     def tidewatch(self, *words):
         subprocess.run([self.programs / "tidewatch", *words], check=True, stdout=subprocess.DEVNULL)
 
-    def sheets(self):
-        self.tidewatch("signing-page", self.home / "page")
+    def serve_signing_page(self):
         files = functools.partial(QuietFiles, directory=self.home / "page")
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), files)
         threading.Thread(target=server.serve_forever, daemon=True).start()
+        return f"http://sign.localhost:{server.server_port}"
+
+    def sheets(self):
+        self.tidewatch("signing-page", self.home / "page")
         point = serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
         keys = {name: "passkey:" + it.public_key().public_bytes(*point).hex() for name, it in self.passkeys.items()}
         turbines = [f"T{n},54,6,{'p002' if n == 4 else 'p001'},true" for n in range(1, 5)]
@@ -73,8 +76,7 @@ class Site(Fleet):
         (folder / "turbines.csv").write_text("\n".join(["name,latitude,longitude,platform,needs_isolation", *turbines]))
         (folder / "crews.csv").write_text("name,vessel\nC3,\nC4,\n")
         (folder / "people.csv").write_text("\n".join(["name,full_name,role,crew,key", *people]))
-        origin = f"http://sign.localhost:{server.server_port}"
-        return "--register", folder, "--domain", "localhost", "--signing-origin", origin
+        return "--register", folder, "--domain", "localhost", "--signing-origin", self.serve_signing_page()
 
     def post(self, path, body, at="p001"):
         headers = {"Authorization": f"Bearer {self.nodes[at]['token']}", "Content-Type": "application/json"}

@@ -7,6 +7,7 @@ Each case needs a network namespace of its own.
 
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
@@ -223,7 +224,8 @@ def says_not_isolated_in_a_cut(turbine, loses_disk):
         until("an answer", lambda: (it := phone.text("#outcome")) and "Sending" not in it)
         if was_asked := "To sign" in phone.text("#outcome"):
             phone.sign("ada")
-            phone.shows("#outcome", "Pending")
+            # A node with a sound disk promises nothing for a name that it lacks, which may be a slip.
+            phone.shows("#outcome", "Pending" if loses_disk or turbine == "T4" else "may or may not count")
         said = phone.text("#outcome")
         cut("-d", address, how="-D"), cut("-s", address, how="-D")
         fleet.wait_live("p001")
@@ -281,6 +283,202 @@ def withdrawal_of_a_draft_is_tried_again(site, trigger):
     site.command("sign", other, "--yes", *keys("cy"), node="p002")
     on = until("a read", lambda: [locks(site, "T043")])[0]
     return on == ["bo"], f"the withdrawal gave {code}: {last(printed)} The locks are {on}"
+
+
+def case(story):
+    CASES[story.__name__] = story
+
+
+@case
+def plants_name_another_turbine_by_a_slip(site):
+    """shift-2. T044 was meant. It must be unknown until its word, whether or not anyone runs `doctor`."""
+    holds, detail = plant_is_missed(site, lambda text: f'plants = ["TO44"]\n{text}', may_refuse=False)
+    is_named = re.search(r"^FAIL .*plants", site.command("doctor", "--dir", "fleet/p001")[1], re.MULTILINE)
+    return holds and bool(is_named), f"{detail}. In the end doctor names it: {bool(is_named)}"
+
+
+def replace_key(site, key):
+    site.must("new", "person", key)
+    site.must("register", "revoke", "ada", *keys("cat"), node="p001")
+    site.must("register", "offer", "ada", f"{key}.pub", node="p001")
+    site.must("register", "enrol", "ada", f"{key}.pub", "--key", key, *keys("cat", "cy"), node="p002")
+
+
+@case
+def older_of_two_revoked_keys_says_not_isolated(site):
+    """shift-3. Ada is aboard with her first key. It must count there, and on no other turbine."""
+    found(site)
+    send_crew(site, "T043", "ada")
+    replace_key(site, "second.key")
+    site.must("register", "revoke", "ada", *keys("cat"), node="p002")
+    until("it to be safe", lambda: site.is_safe("T043", "p002"))
+    codes = [site.command("isolated", it, "--no-longer", *keys("ada"), node="p002")[0] for it in ("T043", "T044")]
+    holds, detail = never_safe(site, "T043", f"her NOT isolated of T043 and T044 gave {codes}", 3)
+    return holds and codes == [0, 3], detail
+
+
+@case
+def key_that_was_enrolled_in_the_cut_says_not_isolated(site):
+    """shift-3. p004 can't tell whose it is, and Ada gives no `--person`."""
+    site.found(4, register=True)
+    send_crew(site, "T043")
+    with fourth_node_cut_off(site):
+        replace_key(site, "new.key")
+        printed = site.command("isolated", "T043", "--no-longer", "--key", "new.key", "--wait", 0, node="p004")[1]
+    is_barred = within(60, lambda: site.get("/v1/lockouts/T043", "p002")["lockout"]["reported_by"] == "ada")
+    return bool(is_barred), f"she was told {printed!r}. After the cut it is barred in her name: {is_barred}"
+
+
+@case
+def empty_key_holds_up_no_not_isolated(site):
+    """shift-3. A profile has `TIDEWATCH_KEY=`, at the turbine's own platform."""
+    found(site)
+    send_crew(site, "T043")
+    os.environ["TIDEWATCH_KEY"] = ""
+    code, printed = site.command("isolated", "T043", "--no-longer", node="p001")
+    del os.environ["TIDEWATCH_KEY"]
+    holds, detail = never_safe(site, "T043", f"the NOT isolated gave {code}: {printed!r}", 3)
+    return holds and code == 0, detail
+
+
+@contextlib.contextmanager
+def first_node_cut_off(fleet):
+    ends = [(way, fleet.nodes["p001"]["peer"].split(":")[0]) for way in ("-d", "-s")]
+    [cut(*it) for it in ends]
+    yield
+    [cut(*it, how="-D") for it in ends]
+
+
+def begin_not_isolated(phone, turbine):
+    phone.reload()
+    phone.fill("#turbine", turbine)
+    phone.tap("#not-isolated")
+    phone.tap("#confirm")
+
+
+def is_barred_by(fleet, turbine, speaker):
+    def said_by():
+        return fleet.get(f"lockouts/{turbine}", "p002")["lockout"].get("reported_by") or ""
+
+    return bool(within(60, lambda: speaker in said_by())), f"{turbine} is barred by {said_by() or 'nobody'}"
+
+
+@case
+def console_retracts_its_own_new_turbine_with_no_passkey(_):
+    """shift-9. T5 was given to p001 in its cut. Its operator is asked to sign, and has nothing to sign with."""
+    with console() as (fleet, phone):
+        (rows := fleet.folder / "rows").mkdir()
+        (rows / "turbines.csv").write_text("name,latitude,longitude,platform\nT5,54,6,p001\n")
+        with first_node_cut_off(fleet):
+            fleet.run("register change --register rows @cat @cy", "lockout T5 @sam", at="p002")
+            until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
+            begin_not_isolated(phone, "T5")
+            phone.shows("#outcome", "To sign")
+        return is_barred_by(fleet, "T5", "p001")
+
+
+@case
+def console_in_a_cut_offers_to_sign_for_its_own_turbine(_):
+    """shift-9. For all that p001 knows, T1 has long since gone to another platform."""
+    with console() as (fleet, phone):
+        fleet.make_safe()
+        with first_node_cut_off(fleet):
+            until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
+            begin_not_isolated(phone, "T1")
+            phone.shows("#confirm", "Sign it too")
+            phone.tap("#confirm")
+            phone.sign("ada")
+            phone.shows("#outcome", "Pending")
+
+        def signers():
+            entries = fleet.get("order", "p002")["entries"]
+            return sorted(it.get("signed_by", []) for it in entries if it.get("isolated") is False and it["status"] == "final")
+
+        return bool(within(60, lambda: signers() == [[], ["ada"]])), f"the retractions are signed by {signers()}"
+
+
+@case
+def passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
+    """shift-9. The first register names another signing page, as it may name none."""
+    with console() as (fleet, phone):
+        fleet.motion(f"register --signing-origin {fleet.serve_signing_page()}")
+        fleet.run("lockout T4 @sam")
+        time.sleep(5)
+        with first_node_cut_off(fleet):
+            fleet.kill("p001")
+            shutil.rmtree(fleet.folder / "p001/data")
+            fleet.start("p001")
+            until("p001 to answer", lambda: fleet.get("status")["state"])
+            begin_not_isolated(phone, "T4")
+            phone.sign("ada")
+            phone.shows("#outcome", "Pending")
+        return is_barred_by(fleet, "T4", "ada")
+
+
+@case
+def console_is_reloaded_at_a_node_that_can_not_read_its_tokens(_):
+    """shift-9. It must sign in, call nothing safe, and take a NOT isolated."""
+    with console() as (fleet, phone):
+        fleet.make_safe()
+        fleet.run("lockout T4 @sam")
+        sound = (tokens := fleet.folder / "p001/tokens.json").read_text()
+        tokens.write_text(sound[:20])
+        begin_not_isolated(phone, "T4")
+        phone.shows("#state", "No view")
+        phone.shows("#verdict", "Unknown")
+        phone.sign("ada")
+        verdict = is_barred_by(fleet, "T4", "ada")
+        tokens.write_text(sound)
+        phone.shows("#outcome", "Final")
+        phone.shows("#state", "Live")
+        return verdict
+
+
+@case
+def console_withdraws_the_other_tries_of_a_draft(_):
+    """shift-10. Sue ends a handover that she has signed. Only the order can void her other tries."""
+    with console() as (fleet, phone):
+        fleet.run("lockout T1 @sam")
+        phone.press("More about T1")
+        phone.press("Hand over lockout")
+        phone.fill("#to", "sue")
+        phone.tap("#confirm")
+        phone.sign("sue")
+        phone.shows("#outcome", "Signed by sue")
+        phone.tap("#end-draft")
+        phone.shows("#confirm", "Withdraw other tries")
+        phone.tap("#confirm")
+        phone.shows("#confirm", "Continue")
+        phone.tap("#confirm")
+        phone.sign("sue")
+        phone.shows("#outcome", "Final")
+        entry = fleet.get("order")["entries"][-1]
+        return (entry["kind"], entry["signed_by"]) == ("withdraw", ["sue"]), f"the order ends in {entry}"
+
+
+@case
+def backup_is_of_an_empty_mount_point(site):
+    """shift-5. `data/` is where a volume should be mounted."""
+    site.found(4)
+    site.end("p004", signal.SIGTERM)
+    (data := site.dir / "fleet/p004/data").rename(site.dir / "away")
+    data.mkdir()
+    code, printed = site.command("backup", "--dir", "fleet/p004", "backup")
+    return code == 1 and not list(site.dir.glob("backup*")), f"it gave {code}: {printed!r}"
+
+
+@case
+def other_commands_that_look_tell_of_a_cut(site):
+    """shift-8. So must `pending --stale`, and a watch of telemetry, which must also tell of its end."""
+    site.found(4)
+    node = {"TIDEWATCH_URL": f"http://{site.nodes['p004']['api']}", "TIDEWATCH_TOKEN": site.nodes["p004"]["token"]}
+    site.spawn("watch", [edges.BIN / "tidewatch", "observed", "watch"], node)
+    with fourth_node_cut_off(site):
+        until("p004 to notice", lambda: site.get("/v1/status", "p004")["state"] != "live")
+        printed = site.must("pending", "--stale", node="p004")
+        is_told = within(10, lambda: "NOT CURRENT" in site.log("watch"))
+    holds = is_told and "NOT CURRENT" in printed and within(60, lambda: "Current again" in site.log("watch"))
+    return bool(holds), f"`pending` printed {printed!r}, and the watch {site.log('watch')!r}"
 
 
 if __name__ == "__main__":

@@ -43,6 +43,10 @@ impl PersonalKey {
         let digits = self.hash().to_string();
         [&digits[..4], &digits[4..8], &digits[8..12], &digits[12..16]].join("-")
     }
+
+    pub(crate) fn is_a_fingerprint(text: &str) -> bool {
+        text.split('-').map(str::len).eq([4; 4])
+    }
 }
 
 impl fmt::Display for PersonalKey {

@@ -20,6 +20,22 @@ pub struct Meters {
     pub flushes: Counter,
     /// From the node's asking for each flush to its hearing back.
     pub flush_micros: Counter,
+    pub recent_flush_micros: MovingAverage,
+}
+
+/// Of about the last eight samples, which one thread takes.
+#[derive(Debug, Default)]
+pub struct MovingAverage(AtomicU64);
+
+impl MovingAverage {
+    pub fn add(&self, sample: u64) {
+        let before = Some(self.get()).filter(|&it| it > 0).unwrap_or(sample);
+        self.0.store((before * 7 + sample) / 8, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Debug, Default)]

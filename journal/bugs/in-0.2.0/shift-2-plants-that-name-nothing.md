@@ -8,6 +8,8 @@
 
 **Cause**, from reading the code. `[farms]` takes any key, so the line makes a farm named `plants`. Nothing compares `plants` with the register, or an unused farm with the roster.
 
-**Fix.** None yet.
+**Fix.** No slip in a setting may make a turbine need less. A start refuses an unused farm that is named like a setting or lists what no member can be called, and a name in `plants` that is a range, a list or a pattern. Every other table already refused unknown keys. The running node holds `plants` against the register: if a name is none of its own rows, all its turbines are taken to have a plant, and `doctor` fails. A start can't refuse such a name, since its register may be old.
 
-**Test.** `shift_cases.plants_are_added_at_the_end_of_the_configuration` and `shift_cases.plants_name_no_turbine`.
+**Cost.** A platform that still lists a turbine which has moved away needs a word for each of its others, until its file is corrected. With no register, a well-formed wrong name can't be told from a right one.
+
+**Test.** `shift_cases.plants_are_added_at_the_end_of_the_configuration` and `shift_cases.plants_name_no_turbine`. Also `shift_cases.plants_name_another_turbine_by_a_slip`, `no_table_swallows_the_plants` and `each_plant_is_one_name`.

@@ -8,6 +8,12 @@
 
 **Cause**, from reading the code. `forms.isolation` never sends `signed`. `reporters` in `api/drafts.rs` takes the old ledger's refusal for a need of nobody's signature, so the draft is proposed at once.
 
-**Fix.** None yet.
+**Fix.** A node that is not live, and does not know the turbine, sends the retraction unsigned at once and keeps the draft open for a signature. To ask for the signature alone would have silenced an operator with no passkey, whose own platform had been given the turbine. Three relatives went with it:
 
-**Test.** `shift_cases.console_on_a_lost_disk_retracts_a_later_turbine` and `shift_cases.console_retracts_a_turbine_that_was_added_in_its_cut`.
+- A node that is behind may be wrong that a turbine is its own. Its console offers *Sign it too* while only that node has the retraction.
+- On a lost disk the node knew only the first register's signing page. It now notes the page in `signing.json`, outside `data/`.
+- With a damaged `tokens.json`, a reloaded console could not sign in. It now needs only the status, and says *No view*.
+
+**Cost.** Such a retraction is in the order twice, and the unsigned one may be refused. A node that is installed afresh from its founding folder, in a cut, still knows only the first signing page. A key file works there.
+
+**Test.** `shift_cases.console_on_a_lost_disk_retracts_a_later_turbine` and `shift_cases.console_retracts_a_turbine_that_was_added_in_its_cut`. Also, in a browser of a phone's size, `console_retracts_its_own_new_turbine_with_no_passkey`, `console_in_a_cut_offers_to_sign_for_its_own_turbine`, `passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later` and `console_is_reloaded_at_a_node_that_can_not_read_its_tokens`.

@@ -205,6 +205,11 @@ impl Ledger {
         self.roster().by_name(self.register()?.vessel_of_crew(crew)?)
     }
 
+    /// Whose key it is, or was until it ended.
+    pub fn owner_of(&self, fingerprint: &str) -> Option<&str> {
+        self.work.owner_of(fingerprint)
+    }
+
     /// The keys that wait to be enrolled.
     pub fn offers(&self) -> impl Iterator<Item = &Offer> {
         self.work.offers.iter().filter(|offer| self.agreed_time <= offer.until)

@@ -455,7 +455,7 @@ impl Work {
     /// Says whose they were.
     pub fn spend_signatures(&mut self, case: &Case) -> Vec<String> {
         if let Decision::Retraction(it) = &case.request.decision {
-            let reporter = self.reporter(it, case).map(|it| (it.name.clone(), it.key.clone()));
+            let reporter = self.reporter(it, case).map(|it| (it.name.to_owned(), it.key.clone()));
             let signed = self.challenge(case).1;
             if let Some((name, key)) = &reporter {
                 self.spent.insert(name, key, signed, case.time);

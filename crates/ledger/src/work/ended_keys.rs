@@ -1,9 +1,10 @@
 //! People's keys that were revoked or replaced, or whose owners were removed.
 //!
-//! For a while, each person's last may still have signed a retraction that is on its way. And none
+//! For a while, each may still have signed a retraction that is on its way. And none
 //! comes back by a row of the register: only an enrolment, which its holder signs before two
 //! controllers, can do that.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -15,9 +16,11 @@ use crate::{PersonalKey, Register};
 
 /// A lost phone a day for ten years, in about 300 KB. The oldest then goes.
 const KEYS_MAX: usize = 4096;
+/// Of one person's, the newest. Each may cost a check of a signature.
+const RETRACTING_MAX: usize = 8;
 
-/// With when each ended. A person's last is under their name. An earlier one is under a space and
-/// its fingerprint, which is nobody's name.
+/// With when each ended. A person's last is under their name. An earlier one is under a space, its
+/// fingerprint, a space and their name, which is nobody's name.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EndedKeys(BTreeMap<String, (PersonalKey, Timestamp)>);
 
@@ -36,7 +39,7 @@ impl EndedKeys {
                 && let Some(earlier) = self.0.insert(person.name.clone(), (key.clone(), now))
                 && edition >= Edition::Rules7
             {
-                self.0.insert(format!(" {}", earlier.0.fingerprint()), earlier);
+                self.0.insert(format!(" {} {}", earlier.0.fingerprint(), person.name), earlier);
             }
         }
         while edition >= Edition::Rules7
@@ -47,15 +50,26 @@ impl EndedKeys {
         }
     }
 
-    /// The one that may still sign this person's retraction, and when it ended.
-    pub fn last_of(
+    /// Those that may still sign this person's retraction, and when each ended.
+    pub fn of(
         &self,
         person: &str,
         now: Timestamp,
         edition: Edition,
-    ) -> Option<&(PersonalKey, Timestamp)> {
+    ) -> Vec<&(PersonalKey, Timestamp)> {
         let counts = |ended| edition == Edition::Rules6 || now.since(ended) <= RETRACTS_FOR;
-        self.0.get(person).filter(|(_, ended)| counts(*ended))
+        let own = self.by_owner().filter(|&(owner, it)| owner == person && counts(it.1));
+        let mut own = Vec::from_iter(own.map(|it| it.1));
+        own.sort_by_key(|(_, ended)| Reverse(*ended));
+        own.truncate(RETRACTING_MAX);
+        own
+    }
+
+    pub fn by_owner(&self) -> impl Iterator<Item = (&str, &(PersonalKey, Timestamp))> {
+        self.0.iter().map(|(under, it)| {
+            let earlier = under.strip_prefix(' ').and_then(|it| it.split_once(' '));
+            (earlier.map_or(under.as_str(), |(_, owner)| owner), it)
+        })
     }
 
     pub fn contains(&self, key: &PersonalKey) -> bool {

@@ -8,6 +8,8 @@
 //! outlasted its wait in a cut. Nobody in a cut can know that their key has ended, so even one that
 //! had counts, but only on a turbine where its owner is at work: a thief can't stop all the others.
 //!
+//! A node that does not know whose a key is names the signature by the key's fingerprint.
+//!
 //! One that would bar no turbine is refused, so `final` always means that some turbine is barred.
 
 use tidewatch_fleet::Hash;
@@ -19,19 +21,29 @@ use crate::{Isolation, PersonalKey, Refusal, Retracted, Role, Signer, is_same_na
 
 /// Someone whose signature on a retraction holds.
 pub(super) struct Reporter<'a> {
-    pub name: &'a String,
+    pub name: &'a str,
     pub key: &'a PersonalKey,
     /// That key had ended when they signed.
     is_late: bool,
 }
 
 impl Work {
+    /// Whose key it is, or was.
+    pub fn owner_of(&self, fingerprint: &str) -> Option<&str> {
+        let people = self.register.as_deref()?.people();
+        let enrolled = people.filter_map(|it| Some((it.name.as_str(), it.key.as_ref()?)));
+        let mut all = enrolled.chain(self.ended_keys.by_owner().map(|(owner, it)| (owner, &it.0)));
+        all.find(|(_, key)| key.fingerprint() == fingerprint).map(|(owner, _)| owner)
+    }
+
     fn signer<'a>(&'a self, case: &Case<'a>) -> Option<Reporter<'a>> {
         let (register, (name, signature)) =
             (self.register.as_deref()?, case.request.signatures().first()?);
+        let may_be_a_key = case.edition >= Edition::Rules7 && PersonalKey::is_a_fingerprint(name);
+        let name = may_be_a_key.then(|| self.owner_of(name)).flatten().unwrap_or(name);
         let person = register.person(name).ok();
         let name = person.map_or(name, |it| &it.name);
-        let ended = self.ended_keys.last_of(name, case.time, case.edition);
+        let ended = self.ended_keys.of(name, case.time, case.edition).into_iter();
         // A date from before the time was set can't be compared with any.
         let names = |setting| case.request.consent.iter().any(|it| it.after.contains(&setting));
         let is_dated = case.edition == Edition::Rules6 || self.settings.receipt.is_none_or(names);
@@ -56,16 +68,16 @@ impl Work {
     }
 
     /// They have a grant on it, or their crew has.
-    fn works_on(&self, person: &String, turbine: &str) -> bool {
+    fn works_on(&self, person: &str, turbine: &str) -> bool {
         self.lockouts.on(turbine).into_iter().flat_map(|it| it.as_holds()).any(|grant| {
-            grant.owner.person() == Some(person)
+            grant.owner.person().is_some_and(|it| it == person)
                 || grant.crew().is_some_and(|crew| self.is_of_crew(person, crew))
         })
     }
 
     /// Whose it is, unless it is a plant's. With no signature that counts, that is a token at a node.
     fn speaker(&self, it: &Retracted, case: &Case) -> Option<String> {
-        self.reporter(it, case).map(|it| it.name.clone()).or_else(|| {
+        self.reporter(it, case).map(|it| it.name.to_owned()).or_else(|| {
             case.token()
                 .filter(|_| case.request.is_by_a_person() && case.edition >= Edition::Rules7)
         })

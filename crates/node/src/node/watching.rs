@@ -36,6 +36,11 @@ impl Node {
         self.presence.declared_plants()
     }
 
+    /// How many of those the register does not give this platform.
+    pub fn stray_plants(&self) -> usize {
+        self.presence.stray_plants()
+    }
+
     /// Says whether the bridge is new to a turbine. If so, its answer should wait while
     /// [`Node::has_unsaved_doubts`].
     pub fn take_bridge_report(&mut self, now: Now, report: Report) -> Result<bool, ReportTooLarge> {

@@ -178,6 +178,10 @@ impl Presence {
         self.watches.declared_plants()
     }
 
+    pub fn stray_plants(&self) -> usize {
+        self.watches.stray_plants()
+    }
+
     /// The sessions that this node should list, given those that it does.
     pub fn sessions(&mut self, now: Duration, listed: &List, listers: MemberSet) -> BTreeSet<u32> {
         self.last_signs.listers = listers;

@@ -56,6 +56,8 @@ pub(crate) struct Watches {
     expected: BTreeMap<Listener, u32>,
     /// The turbines that are declared to have a plant.
     plants: Vec<String>,
+    /// Those of them that the register does not give this platform. Each could be a slip for any that it does.
+    stray_plants: usize,
     /// The latest that each plant can have last said "not isolated", and whether a word has answered it.
     falses: BTreeMap<Key, (Duration, bool)>,
     /// Those that the register last gave this platform.
@@ -196,13 +198,18 @@ impl Watches {
         &self.plants
     }
 
+    pub fn stray_plants(&self) -> usize {
+        self.stray_plants
+    }
+
     fn has_a_plant(&self, key: &Key) -> bool {
         self.plants.iter().any(|it| it == ANY_TURBINE || is_same_name(it, &key.turbine))
     }
 
     fn miss_unheard_plant(&mut self, key: &Key) {
         let watch = &self.kept.all[key];
-        if self.has_a_plant(key) && (!watch.has_a_word() || watch.listeners().next().is_none()) {
+        let may_have_one = self.has_a_plant(key) || self.stray_plants > 0;
+        if may_have_one && (!watch.has_a_word() || watch.listeners().next().is_none()) {
             self.kept.change(key, |it| it.end(Ended::Unheard));
         }
     }
@@ -403,6 +410,12 @@ impl Watches {
             std::mem::replace(&mut self.rows, rows_of(ledger, me).map(String::from).collect());
         for moved in before.iter().filter(|it| platform_of(ledger, it) != Some(me)) {
             self.end(moved, Ended::Unheard);
+        }
+        let is_own =
+            |name: &str| name == ANY_TURBINE || self.rows.iter().any(|it| is_same_name(it, name));
+        let strays = self.plants.iter().filter(|it| !self.is_a_trial && !is_own(it)).count();
+        if std::mem::replace(&mut self.stray_plants, strays) < strays {
+            self.kept.keys().iter().for_each(|key| self.miss_unheard_plant(key));
         }
         if !is_live {
             return;

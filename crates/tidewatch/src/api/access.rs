@@ -127,7 +127,8 @@ async fn need_of(api: &Api, head: &Parts, body: Option<&[u8]>) -> Need {
     let is_vital = match (&head.method, &Vec::from_iter(head.uri.path().split('/').take(6))[..]) {
         (&Method::GET, ["", "v1", "status" | "whoami"]) => true,
         (&Method::POST, ["", "v1", "decisions" | "drafts"]) => body.is_none_or(retracts),
-        (&Method::POST, ["", "v1", "drafts", id, "signatures"]) => api.drafts.retracts(id).await,
+        (&Method::GET, ["", "v1", "drafts", id])
+        | (&Method::POST, ["", "v1", "drafts", id, "signatures"]) => api.drafts.retracts(id).await,
         (&Method::POST, ["", "v1", "turbines", _, "isolation"]) => {
             body.is_none_or(|body| !Word::read(body).isolated)
         }

@@ -18,8 +18,8 @@ use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Rules, Signature, Timestamp};
 use tidewatch_ledger::{
-    Amendment, Assertion, Consent, Decision, Person, PersonalSignature, Proposal, Refusal,
-    Register, Request, Retracted, Role, Signer, words,
+    Amendment, Assertion, Consent, Decision, Person, PersonalKey, PersonalSignature, Proposal,
+    Refusal, Register, Request, Retracted, Role, Signer, words,
 };
 use tidewatch_node::{Known, Node, ProposeError};
 use tokio::sync::{Mutex, MutexGuard};
@@ -47,7 +47,7 @@ const RULES_OF_PREMISES: Rules = 7;
 pub struct Drafts {
     by_challenge: Mutex<BTreeMap<Hash, Arc<Held>>>,
     /// The last that were ended with a signature on them, oldest first: see [`Draft::to_withdraw`].
-    ended: Mutex<VecDeque<Proposal>>,
+    ended: Mutex<VecDeque<(Draft, Proposal)>>,
 }
 
 struct Held {
@@ -212,9 +212,13 @@ pub struct PasskeyAnswer {
 }
 
 impl Signing {
+    fn key(&self) -> Option<PersonalKey> {
+        self.key.as_ref()?.parse().ok()
+    }
+
     fn person<'a>(&self, register: Option<&'a Register>) -> Result<&'a Person, Refusal> {
         let register = register.ok_or(Refusal::NoRegister)?;
-        let key = self.key.as_ref().and_then(|it| it.parse().ok());
+        let key = self.key();
         let owner = register.people().find(|it| key.is_some() && it.key == key);
         owner.map_or_else(|| register.person(&self.person), Ok)
     }
@@ -240,7 +244,7 @@ impl Signing {
 
 impl Drafts {
     pub(super) async fn ended(&self, id: Hash) -> Option<Proposal> {
-        self.ended.lock().await.iter().find(|it| it.id() == id).cloned()
+        self.ended.lock().await.iter().map(|it| &it.1).find(|it| it.id() == id).cloned()
     }
 
     pub(super) async fn retracts(&self, id: &str) -> bool {
@@ -305,9 +309,10 @@ async fn begin(
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     // That bounds what it takes to keep.
     request.validate().map_err(Problem::invalid)?;
+    let noted = api.signing_origin.clone();
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
-        let origin = ledger.register().and_then(|it| it.signing_origin()).map(String::from);
+        let origin = noted.latest(node);
         Ok::<_, Problem>((
             ledger.consent(&request, time),
             (origin, ledger.needs_signing_page(&request.decision), ledger.words()),
@@ -415,9 +420,12 @@ async fn advance(
         Decision::Retraction(_) if !request.signatures().is_empty() => Vec::new(),
         Decision::Retraction(_) => {
             let is_a_persons = held.is_a_persons;
-            api.node
-                .with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons))
-                .await?
+            let needs =
+                api.node.with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons));
+            match needs.await? {
+                Err(Refusal::UnknownTurbine { .. }) => send_ahead(api, held, &request).await?,
+                needs => needs.unwrap_or_default(),
+            }
         }
         _ => {
             let needs = api.node.recalling(key, move |node, now, earlier| {
@@ -494,11 +502,26 @@ impl Draft {
 
 /// Who is to sign a retraction. Whether it breaks a rule is left to the node, which takes one in
 /// every state. On a lost disk it may not know that there is a register.
-fn reporters(node: &Node, now: Timestamp, request: &Request, is_a_persons: bool) -> Vec<Signer> {
+fn reporters(
+    node: &Node,
+    now: Timestamp,
+    request: &Request,
+    is_a_persons: bool,
+) -> Result<Vec<Signer>, Refusal> {
     let ledger = node.ledger();
     match is_a_persons && (ledger.register().is_some() || !node.has_been_live()) {
-        true => vec![Signer::Role(Role::Technician)],
-        false => ledger.screen_newcomer(node.me(), request, now).unwrap_or_default(),
+        true => Ok(vec![Signer::Role(Role::Technician)]),
+        false => ledger.screen_newcomer(node.me(), request, now),
+    }
+}
+
+/// For a turbine that may have been added since this node last heard. It could be this platform's, so the
+/// retraction goes at once with no signature. It could be another's, so it needs one all the same.
+async fn send_ahead(api: &Api, held: &Held, request: &Request) -> Result<Vec<Signer>, Problem> {
+    let unsigned = Request { consent: None, ..request.clone() };
+    match save(api, if held.is_by_hand { unsigned.by_hand() } else { unsigned }, None).await {
+        Err(refusal @ WriteError::Refused(ProposeError::Refused(_))) => Err(refusal.into()),
+        _ => Ok(vec![Signer::Role(Role::Technician)]),
     }
 }
 
@@ -539,22 +562,29 @@ async fn add_signature(
     signing: Signing,
 ) -> Result<(), Problem> {
     let (mut request, decision) = (draft.request.clone(), draft.request.decision.clone());
+    let fingerprint = signing.key().map(|it| it.fingerprint());
+    let sought = fingerprint.clone().filter(|_| held.retracts);
     let view = api.node.with(move |node, now, _| {
         let ledger = node.ledger();
         (
+            sought.and_then(|it| ledger.owner_of(&it).map(String::from)),
             ledger.register().cloned(),
             ledger.roster().rules,
             now.uptime,
             node.date_for(now, &decision),
         )
     });
-    let (register, rules, uptime, time) = view.await?;
+    let (owner, register, rules, uptime, time) = view.await?;
     let register = register.as_deref();
-    let (person, role) = match signing.person(register) {
-        Ok(person) => (person.name.clone(), person.role),
-        // They may have been enrolled since this node last heard.
-        Err(_) if held.retracts => (signing.person.clone(), Role::Technician),
-        Err(refusal) => return Err(explain(refusal, register)),
+    let (person, role) = match (owner, signing.person(register)) {
+        (Some(owner), _) => (owner, Role::Technician),
+        (_, Ok(person)) => (person.name.clone(), person.role),
+        // They may have been enrolled since this node last heard. The order can tell whose a key is.
+        (_, Err(_)) if held.retracts => {
+            let unnamed = fingerprint.filter(|_| signing.person.is_empty());
+            (unnamed.unwrap_or_else(|| signing.person.clone()), Role::Technician)
+        }
+        (_, Err(refusal)) => return Err(explain(refusal, register)),
     };
     let signed = (person, signing.signature(draft)?);
     if draft.decision.is_some() || request.signatures().contains(&signed) {
@@ -595,6 +625,8 @@ async fn add_signature(
 
 /// End a draft, and its token's other drafts of the same, so that nobody can add the last signature.
 ///
+/// An answer that has `to_withdraw` is given again to a repeat.
+///
 /// If the answer has a `decision`, one of them has been proposed: withdraw that.
 /// A `person` token must be one that the draft was begun or signed with.
 #[utoipa::path(
@@ -607,7 +639,14 @@ pub async fn withdraw(
     Path(id): Path<ShortId>,
 ) -> Result<Json<Draft>, Problem> {
     carries_signatures(&bearer)?;
-    let held = api.drafts.get(&id).await?;
+    let held = match api.drafts.get(&id).await {
+        Ok(held) => held,
+        Err(gone) => {
+            let ended = api.drafts.ended.lock().await;
+            let earlier = ended.iter().find(|(it, _)| id.range().contains(&it.id));
+            return earlier.map(|(it, _)| Json(it.clone())).ok_or(gone);
+        }
+    };
     // A signature that is being checked counts first.
     drop(held.draft.lock().await);
     let has_a_part =
@@ -636,7 +675,7 @@ pub async fn withdraw(
         let signed = api.node.with(move |node, now, _| node.sign_to_withdraw(now, request)).await?;
         shown.to_withdraw = signed.as_ref().map(Proposal::id);
         let mut ended = api.drafts.ended.lock().await;
-        ended.extend(signed);
+        ended.extend(signed.map(|it| (shown.clone(), it)));
         if ended.len() > DRAFTS_MAX {
             ended.pop_front();
         }

@@ -40,6 +40,7 @@ mod register;
 mod retracting;
 mod search;
 mod short_id;
+mod signing_origin;
 pub mod sources;
 mod status;
 mod time;
@@ -119,6 +120,7 @@ pub struct Api {
     start: u32,
     /// As they were at the start.
     folder_mark: Option<u32>,
+    signing_origin: Arc<signing_origin::Note>,
     certificate_end: Option<tidewatch_fleet::Timestamp>,
 }
 
@@ -141,6 +143,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         node,
         late: late::Notes::open(&folder).into(),
         folder_mark: folder.mark(),
+        signing_origin: signing_origin::Note::read(&folder).into(),
         certificate_end: certificate_dates(&folder, &config).map(|it| *it.end()),
         folder,
         tokens,
@@ -156,6 +159,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(unheeded::follow(api.clone()));
+    tokio::spawn(signing_origin::keep(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(keeping::run_errands(api.clone(), retention));

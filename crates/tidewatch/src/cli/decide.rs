@@ -215,8 +215,11 @@ impl Terms {
     pub fn withdraw(&self, id: &str) -> Result<ExitCode> {
         let client = self.waiter.common.connection.client()?;
         let mut id = id.to_owned();
-        if let Some(draft) = draft_named(&client, &id) {
-            let ended = client.post(&format!("/v1/drafts/{}/withdrawal", draft.id), &json!({}));
+        // One that an earlier run has ended can't be read, but its end can be asked for again.
+        let is_open = draft_named(&client, &id).is_some();
+        let path = format!("/v1/drafts/{}/withdrawal", print::segment(&id));
+        let ended = client.post(&path, &json!({}));
+        if is_open || ended.is_ok() {
             let ended: Draft = ended.context("the draft may yet be signed. Run this again")?;
             let Some(decision) = ended.decision else {
                 return self.void_other_tries(&client, &id, &ended);
@@ -244,7 +247,7 @@ impl Terms {
         if !ended.signed_by.is_empty() {
             let signers = print::plain(&ended.signed_by.join(" or "));
             eprintln!(
-                "NOTE: any try at the same at ANOTHER node still stands. Withdraw it there, with the key of {signers}."
+                "NOTE: any try at the same at ANOTHER node still stands. Withdraw it there, or run this again here, with the key of {signers}."
             );
         }
         if is_json {

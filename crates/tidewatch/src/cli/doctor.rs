@@ -129,6 +129,7 @@ fn running_node(folder: &Folder, config: &Config) -> Findings {
                 ("key", use_of_keys(&metrics)),
                 ("clock", clock_against_fleet(&metrics)),
             ];
+            findings.extend(stray_plants(&metrics, config).map(|it| ("config", Err(it))));
             findings.extend(old_certificate(&metrics, folder, config).map(|it| ("tls", it)));
             return findings;
         }
@@ -185,6 +186,14 @@ fn expiry(text: &str, end: Timestamp, remedy: &str) -> Result<Finding> {
     })
 }
 
+fn stray_plants(metrics: &Metrics, Config { plants, .. }: &Config) -> Option<anyhow::Error> {
+    let count = Some(metrics.get("stray_plants")).filter(|&it| it > 0.)?;
+    Some(anyhow!(
+        "the register does not give this platform {count} of the turbines that `plants` named at its \
+         start, so each of its own needs a word. Compare {plants:?} with `tidewatch register show`, and restart"
+    ))
+}
+
 /// A start can't refuse these, since the member may yet join.
 fn stray_interests(folder: &Folder, config: &Config) -> Option<Finding> {
     let mut prefixes = config.interests().ok()?.prefixes?;
@@ -228,6 +237,7 @@ fn exposure(folder: &Folder, config: &Config) -> Result<Finding> {
 }
 
 fn space(folder: &Folder) -> Result<Finding> {
+    crate::files::ensure_no_broken_link(&folder.data())?;
     if !folder.data().exists() {
         return Ok(Note("data/ is gone. The node will make it again, and catch up".into()));
     }
@@ -287,8 +297,10 @@ fn history(folder: &Folder, config: &Config) -> Result<Finding> {
 fn flushes(metrics: &Metrics) -> Result<Finding> {
     ensure!(metrics.get("disk_failed") == 0., "the node can save nothing. Its log says why");
     let mean = metrics.get("flush_seconds_total") / metrics.get("flushes_total").max(1.);
-    let text = format!("{:.1} ms on average", mean * 1e3);
-    Ok(if mean > FLUSH_MAX_S { Note(format!("{text}: the disk is slow")) } else { Sound(text) })
+    // Release 0.2.0 has only the mean since its start.
+    let recent = metrics.0.get("recent_flush_seconds").copied().unwrap_or(mean);
+    let text = format!("{:.1} ms on average, and {:.1} ms lately", mean * 1e3, recent * 1e3);
+    Ok(if recent > FLUSH_MAX_S { Note(format!("{text}: the disk is slow")) } else { Sound(text) })
 }
 
 fn version(metrics: &Metrics) -> Result<Finding> {

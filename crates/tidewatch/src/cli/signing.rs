@@ -5,14 +5,15 @@
 //! asked for.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use serde_json::Value;
 use tidewatch_fleet::{Crypto, Purpose, Timestamp};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Consent, Decision, Request, Retracted, is_same_name, words,
+    CLOCK_ERROR_MAX, Consent, Decision, PersonalKey, Request, Retracted, is_same_name, words,
 };
 
 use super::print;
@@ -26,6 +27,8 @@ pub struct Keys {
     /// Your personal key. With a register, nearly every decision needs one. Give it twice if two
     /// people sign at this terminal.
     #[arg(id = "key", long, env = "TIDEWATCH_KEY", value_name = "FILE")]
+    // An empty name is a key that can't be opened, which holds up no NOT isolated.
+    #[arg(value_parser = OsStringValueParser::new().map(PathBuf::from))]
     files: Vec<PathBuf>,
 }
 
@@ -49,7 +52,7 @@ impl Keys {
         }
         let mut known = owners(client)?;
         let open = |file: &PathBuf| {
-            let key = Key::open(file)?;
+            let key = open_key(file)?;
             let public = key.public().to_string();
             if !known.contains_key(&public) && catch_up() {
                 known = owners(client)?;
@@ -63,6 +66,11 @@ impl Keys {
     }
 }
 
+pub fn open_key(file: &Path) -> Result<Key> {
+    ensure!(file != Path::new(""), "--key or TIDEWATCH_KEY is empty. Name your key's file");
+    Key::open(file)
+}
+
 /// By public key. One that is enrolled is its holder's, whoever it was offered for.
 pub fn owners(client: &Client) -> Result<HashMap<String, String>> {
     let Register { people, offers, .. } = client.get("/v1/register?stale=true")?;
@@ -74,7 +82,9 @@ impl Signer {
     /// An ordered enrolment does not list the new key's owner, who must have signed it.
     pub fn has_signed(&self, record: &Record) -> bool {
         let enrolled = record.subject.person.iter().filter(|_| record.kind == "enrol");
-        record.signed_by.iter().chain(enrolled).any(|it| *it == self.person)
+        // The node did not know whose key it is, and the order has found that out.
+        let is_unnamed = self.person == PersonalKey::File(self.key.public()).fingerprint();
+        record.signed_by.iter().chain(enrolled).any(|it| *it == self.person || is_unnamed)
     }
 
     pub fn sign(&self, draft: &Draft) -> Result<Signing> {

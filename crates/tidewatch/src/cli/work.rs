@@ -143,7 +143,7 @@ pub enum Command {
         // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]
         no_longer: bool,
-        /// Your name in the register, for a node that is too far behind to know your key.
+        /// Your name in the register, for a node that is too far behind to know your key. Only rules 6 need it.
         #[arg(long, requires = "no_longer")]
         person: Option<String>,
         /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed

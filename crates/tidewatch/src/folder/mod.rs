@@ -11,12 +11,14 @@
 //! tokens.json       hashes of the API's tokens
 //! starts.json       the node's last starts, on whichever `data/`
 //! disks.json        which `data/` it last ran on, and last voted on
+//! signing.json      where the signing page is
 //! traffic.json      what the link has carried this month
 //! data/             all else that the running node writes
 //! ```
 
 mod interests;
 mod lock;
+mod names;
 mod networks;
 mod owner;
 pub mod register;
@@ -229,6 +231,10 @@ impl Folder {
         self.path.join("traffic.json")
     }
 
+    pub fn signing_origin_path(&self) -> PathBuf {
+        self.path.join("signing.json")
+    }
+
     pub fn starts_path(&self) -> PathBuf {
         self.path.join("starts.json")
     }
@@ -274,6 +280,7 @@ impl Folder {
             )
         })?;
         config.check_networks().with_context(|| path.display().to_string())?;
+        config.check_names().with_context(|| path.display().to_string())?;
         ensure!(
             config.monthly_gb.is_none_or(|it| it > 0.0 && it.is_finite()),
             "{}: monthly_gb is a budget, so set it above zero or leave it out",

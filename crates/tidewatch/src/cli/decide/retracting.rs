@@ -16,7 +16,6 @@ use crate::api::{Draft, IDEMPOTENCY_KEY_BYTES_MAX, Lockouts, Outcome, Record, Re
 use crate::cli::print;
 use crate::cli::signing::{self, Signer};
 use crate::client::{Client, ClientError};
-use crate::keystore::Key;
 
 const USE_THE_RADIO: &str = "Other nodes may still call the turbine safe: warn the crew by radio, and say it again at another node.";
 
@@ -31,8 +30,9 @@ impl Terms {
         let (mut key, mut person) = (self.idempotency_key.clone().filter(is_sound), person);
         let mut say = |file: Option<&Path>| {
             let person = person.take().unwrap_or_default().into();
-            let signer =
-                file.and_then(|it| or_unsigned(Key::open(it))).map(|key| Signer { person, key });
+            let signer = file
+                .and_then(|it| or_unsigned(signing::open_key(it)))
+                .map(|key| Signer { person, key });
             self.say(client, given, signer, &key.take().unwrap_or_else(fresh_key))
         };
         let outcome = match self.keys.files() {
@@ -81,7 +81,7 @@ impl Terms {
             Ok(Sent::As(id)) => self.waiter.follow_id(client, id, signers),
             Ok(Sent::Record(record)) => self.waiter.follow(client, *record, signers),
             Err(Failure::Refused(problem)) => {
-                if signer.is_some() && problem.code == "not_platform" {
+                if signer.is_some() && matches!(&*problem.code, "not_platform" | "bad_signature") {
                     eprintln!(
                         "NOTE: the signature did NOT count. If this node is behind and does not know your key, give --person."
                     );

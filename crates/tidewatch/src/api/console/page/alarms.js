@@ -19,6 +19,8 @@ const STATES = {
   isolated: { kind: "danger", word: "Cut off", cause: "This node is cut off from the fleet." },
   catching_up: { kind: "warning", word: "Catching up", cause: "This node is catching up." },
 };
+const NO_VIEW = { kind: "danger", word: "No view", cause: "This node answers, but gives no view. It still takes NOT isolated." };
+const stateOf = ({ state, answers }) => (answers ? NO_VIEW : STATES[state]);
 
 const RISKS = {
   not_isolated: { kind: "danger", mark: "Not isolated", several: "People may be on turbines that are not known to be isolated." },
@@ -44,7 +46,7 @@ export const howOld = ({ age }) => (age === null ? "of unknown age" : `${span(ag
 
 export function showAlarms(trust) {
   const isUnsure = trust.current && !view.areAlarmsCurrent;
-  const { kind, word } = isUnsure ? { kind: "warning", word: "Live, alarms unknown" } : STATES[trust.state];
+  const { kind, word } = isUnsure ? { kind: "warning", word: "Live, alarms unknown" } : stateOf(trust);
   showList(byId("state"), [word], () => badge(kind, word));
   document.title = `${view.status.name}: ${word} · Tidewatch`;
   document.body.classList.toggle("old", !trust.current);
@@ -88,8 +90,8 @@ export function showAlarms(trust) {
   }
 }
 
-function oldView({ state }) {
-  const [{ kind, word, cause }, { standing }] = [STATES[state], view.status];
+function oldView(trust) {
+  const [{ kind, word, cause }, { standing }] = [stateOf(trust), view.status];
   const headline = standing === "active" ? cause : `This node was ${standing}, and the fleet no longer answers it.`;
   const upgrade = view.status.must_upgrade ? ` It must be upgraded: ${view.status.must_upgrade}.` : "";
   return { kind, brief: word, headline, aged: true, detail: `Any turbine may be locked out, with a crew aboard.${upgrade}` };

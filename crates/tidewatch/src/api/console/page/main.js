@@ -38,7 +38,8 @@ async function keepNewRoster() {
 async function signIn() {
   try {
     view.who = await read("whoami");
-    await Promise.all([refreshLockouts(), refreshRegister()]);
+    const [{ reason }] = await Promise.allSettled([refreshLockouts(), refreshRegister()]);
+    if (!view.status) throw reason;
   } catch (error) {
     byId("sign-in").hidden = false;
     // The browser sends no header with other characters.

@@ -67,6 +67,10 @@ export function outcomeOf(record) {
 export const unknown = (why) => ["warning", "Unknown", `${why} ${FIND_OUT}`];
 /** @type {(why: string) => Outcome} */
 export const unsaved = (why) => ["refused", "Not saved", `It may or may not count: ${named(why)}`];
+/** @type {(outcome: Outcome) => Outcome} What became of a request, for someone who has tried to end its draft. */
+export const tooLate = ([kind, word, sentence]) =>
+  (kind === "refused" ? [kind, word, `The request itself was refused: ${sentence}`]
+    : ["refused", "NOT ended", `It had been proposed already, and ${word.startsWith("Final") ? "WAS GRANTED" : "may be granted"}. ${sentence}`]);
 /** @type {Outcome} */
 export const EXPIRED = ["refused", "Expired", "It was not signed in time, so it was not proposed. Ask again."];
 

@@ -3,7 +3,7 @@
 import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { complaint, post, read } from "./node.js";
-import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
+import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, tooLate, unknown, unsaved, withWarning } from "./outcome.js";
 import { Declined, signDraft, signDraftHere } from "./passkeys.js";
 import { forget, keyOfDraft, leaveToDialog, note } from "./requests.js";
 import { LEASE_MS, hasExpired, isOverdue, moment, msSince, trust, view } from "./view.js";
@@ -15,6 +15,7 @@ const LOST = "This page has lost its node, so this may not be saved at all. Use 
 /** Longer than a double tap takes. */
 const READING_MS = 800;
 
+const freshKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 const pause = () => new Promise((resolve) => setTimeout(resolve, 500));
 
 /** Stands for the dialog now open, so that a late answer can't land in another one. */
@@ -54,7 +55,7 @@ function open(fields) {
     tell(...outcome) {
       if (!self.isShowing() || self.told === String(outcome)) return;
       self.told = String(outcome);
-      const [kind, word, sentence] = withWarning(outcome, self.isRetraction);
+      const [kind, word, sentence] = withWarning(self.wasEndedLate ? tooLate(outcome) : outcome, self.isRetraction);
       byId("outcome").replaceChildren(element(`p.${kind}`, badge(kind, word), sentence));
       byId("dismiss").scrollIntoView({ block: "nearest" });
     },
@@ -120,7 +121,7 @@ export function propose({ fields = [], words, decision, caution, needsReason }) 
         setText("question", self.words);
         setText("dismiss", "Close");
       }
-      Object.assign(self, { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), isRetraction: retracts(request) });
+      Object.assign(self, { key: freshKey(), isRetraction: retracts(request) });
       note(self.key, { words: self.words, isRetraction: self.isRetraction });
       send(self, request);
     } catch (error) {
@@ -140,9 +141,9 @@ export function propose({ fields = [], words, decision, caution, needsReason }) 
 }
 
 /** The node may be lost or cut off while the form is open. */
-export function showCaution({ current, state }) {
+export function showCaution({ current, state, answers }) {
   if (!opened?.caution) return;
-  setText("caution", current || opened.key ? opened.caution : `${opened.caution} ${state === "lost" ? LOST : CUT_OFF}`);
+  setText("caution", current || answers || opened.key ? opened.caution : `${opened.caution} ${state === "lost" ? LOST : CUT_OFF}`);
 }
 
 /** Opens a draft that someone else began, for the next to sign. */
@@ -177,9 +178,19 @@ async function send(self, request, isInDoubt = false) {
     if (!isInDoubt) return self.tell("warning", "Not taken", named(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, so it may or may not be saved. Sending again is safe.");
   }
+  if (self.isRetraction && (draft.signing_origin || view.register?.domain)) self.signToo = () => signToo(self.words, request);
   if (draft.decision) return follow(self, draft.renewal ?? draft.decision);
   note(self.key, { draft: draft.id, isUnsigned: true });
   if (self.isShowing()) gather(self, draft);
+}
+
+/** A node that is behind may be wrong that a NOT isolated needs no signature: the turbine may have left its platform. */
+function signToo(words, request) {
+  const self = Object.assign(open([]), { words, key: freshKey(), isRetraction: true });
+  byId("answers").disabled = true;
+  setText("dismiss", "Close");
+  note(self.key, { words, isRetraction: true });
+  send(self, { ...request, signed: true });
 }
 
 function conclude(self, outcome) {
@@ -201,7 +212,7 @@ async function gather(self, draft) {
   const isOpen = () => self.isShowing() && !draft.decision && !isGone;
   const tellNeeds = () => self.tell(isRetraction ? "warning" : "pending", "To sign",
     `${draft.signed_by.length > 0 ? `Signed by ${draft.signed_by.join(", ")}. ` : ""}`
-    + `It needs ${allOf(draft.needs)}, at ${view.status.name}. Nothing is proposed until then.`);
+    + `It needs ${allOf(draft.needs)}, at ${view.status.name}. ${isRetraction ? "Do not count on it" : "Nothing is proposed"} until then.`);
   // Answers can cross, and signatures are only ever added.
   const take = (later) => {
     const isNews = later.decision || later.signed_by.length > draft.signed_by.length;
@@ -226,12 +237,16 @@ async function gather(self, draft) {
     if (record) follow(self, record.id);
   }
   async function endDraft() {
+    self.isToEnd = true;
     try {
       const last = await post(`drafts/${draft.id}/withdrawal`);
-      if (last.decision) return take(last);
+      if (draft.decision) return;
       isGone = true;
-      const others = last.signed_by.length ? " A try at another node still stands: end it there too." : "";
+      if (last.decision) return follow(self, last.decision);
+      const remedy = last.to_withdraw ? "end it there too, or withdraw it here" : "end it there too";
+      const others = last.signed_by.length ? ` A try at another node still stands: ${remedy}.` : "";
       conclude(self, ["normal", "Ended", `Nothing was proposed, and nobody can sign this draft now.${others}`]);
+      if (last.to_withdraw) self.offer("Withdraw other tries…", () => propose(withdraw(last.to_withdraw, words)));
     } catch (error) {
       if (isOpen()) self.tell("warning", "Not ended", `It may still be signed. ${complaint(error)}`);
     }
@@ -246,6 +261,7 @@ async function gather(self, draft) {
   }
   async function sign(askPhone) {
     signings++;
+    self.isToEnd = false;
     try {
       const signature = await askPhone();
       note(key, { words, isRetraction, draft: draft.id, isUnsigned: false });
@@ -295,6 +311,7 @@ async function gather(self, draft) {
 
 async function follow(self, id) {
   note(self.key, { id });
+  self.wasEndedLate = self.isToEnd;
   self.offer();
   let record = { status: "pending", isolated: !self.isRetraction, only_here: !trust().current };
   self.tell(...outcomeOf(record));
@@ -306,6 +323,7 @@ async function follow(self, id) {
     self.tell(...(answer ? outcomeOf(record) : unknown("It was saved, and may be final by now. The node does not say.")));
     const mayWithdraw = wait > 0 && record.kind !== "withdraw" && !self.isRetraction;
     if (mayWithdraw) self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
+    if (self.signToo && answer?.only_here && !answer.signed_by?.length) self.offer("Sign it too…", self.signToo);
     await paused;
   }
 }

@@ -10,6 +10,7 @@ export const LEASE_MS = 5000;
 const ORDER_SHOWN = 12;
 const REGISTER_MS_MAX = 30_000;
 const REGISTER_KINDS = ["offer_key", "enrol", "revoke", "register", "motion"];
+const UNREAD = { current: false, as_of: null, lockouts: [], safe_to_board: [] };
 
 export const view = {
   status: null,
@@ -28,6 +29,7 @@ export const view = {
   /** The name and role of the token that signed in. */
   who: null,
   asked: moment(),
+  statusAsked: moment(),
 };
 
 // The steady clock stops while a tablet sleeps, and the wall clock can be set back. Take the worse.
@@ -42,12 +44,14 @@ const silence = () => msSince(view.asked);
 /** By the node's clock, since the tablet's may be anything. */
 export const now = () => Date.parse(view.status.time) + silence();
 
-/** `state` is the node's own, or "lost". `age` is in milliseconds, and null if it is unknown. */
+/** `state` is the node's own, or "lost", even if it still `answers` with its status. `age` is in milliseconds, and null if it is unknown. */
 export function trust() {
   const { status, ledger } = view;
   const asOf = Date.parse(ledger.as_of);
   const age = asOf > 0 ? now() - asOf : null;
-  if (silence() > LEASE_MS) return { current: false, state: "lost", age };
+  if (silence() > LEASE_MS || ledger === UNREAD) {
+    return { current: false, state: "lost", answers: msSince(view.statusAsked) <= LEASE_MS, age };
+  }
   if (status.state === "live" && ledger.current) return { current: true, state: "live", age };
   return { current: false, state: status.state === "live" ? "catching_up" : status.state, age };
 }
@@ -55,6 +59,9 @@ export function trust() {
 export async function refreshLockouts() {
   const asked = moment();
   const status = await read("status");
+  view.statusAsked = asked;
+  // A NOT isolated needs no more than the status, and a node that can't read its tokens gives no more.
+  if (!view.ledger || view.ledger === UNREAD) Object.assign(view, { asked, status, ledger: UNREAD });
   // Pending first: a proposal that becomes final between the two reads is then in both, not neither.
   const { pending } = await readAll("pending", "pending");
   const [ledger, { alarms, current: areAlarmsCurrent }] = await Promise.all([read("lockouts"), read("alarms")]);
