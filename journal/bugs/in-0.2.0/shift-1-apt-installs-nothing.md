@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. The workspace's version is still 0.2.0, and both apt and `doctor` go by that alone.
 
-**Fix.** None yet.
+**Fix.** The version is 0.3.0, and raising it is the first step of making a release. The case fails whenever the version is that of a release in the changelog, other than the newest section.
 
 **Test.** `shift_cases.package_has_the_version_of_the_last_release`.
