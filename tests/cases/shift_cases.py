@@ -392,7 +392,9 @@ def console_in_a_cut_offers_to_sign_for_its_own_turbine(_):
 
         def signers():
             entries = fleet.get("order", "p002")["entries"]
-            return sorted(it.get("signed_by", []) for it in entries if it.get("isolated") is False and it["status"] == "final")
+            return sorted(
+                it.get("signed_by", []) for it in entries if it.get("isolated") is False and it["status"] == "final"
+            )
 
         return bool(within(60, lambda: signers() == [[], ["ada"]])), f"the retractions are signed by {signers()}"
 
@@ -452,8 +454,8 @@ def console_withdraws_the_other_tries_of_a_draft(_):
         phone.tap("#confirm")
         phone.sign("sue")
         phone.shows("#outcome", "Final")
-        entry = fleet.get("order")["entries"][-1]
-        return (entry["kind"], entry["signed_by"]) == ("withdraw", ["sue"]), f"the order ends in {entry}"
+        last_two = {it["kind"]: it["status"] for it in fleet.get("order")["entries"][-2:]}
+        return last_two == {"withdraw": "final", "handover": "refused"}, f"the order ends in {last_two}"
 
 
 @case
