@@ -10,6 +10,6 @@
 
 **Fix.** A link that leads nowhere fails the backup, and `doctor` too if it is `data/`. Before the copy gets its name, it must have a key and a genesis file that can be read, and a log of decisions. That catches an empty mount point as well.
 
-**Cost.** A folder whose `data/` is lost can't be backed up until its node has run.
+**Cost.** A folder whose `data/` is lost can't be backed up until its node has run. The command waits 15 s for the log before it fails, in case that node is starting.
 
 **Test.** `shift_cases.backup_has_no_key_and_no_data`. Also `shift_cases.backup_is_of_an_empty_mount_point`.

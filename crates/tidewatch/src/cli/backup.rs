@@ -13,15 +13,18 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use super::print;
+use super::{RETRY_PAUSE, print};
 use crate::disk::{self, Database, Segments};
 use crate::files;
 use crate::folder::Folder;
 
 const DATABASES: [&str; 2] = [disk::DATABASE, disk::SPARE_DATABASE];
+const START_WAIT_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -46,6 +49,7 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
     ensure!(to.symlink_metadata().is_err(), unmade());
     DirBuilder::new().mode(0o700).create(&partial).with_context(unmade)?;
     let make = || {
+        await_log(&node);
         ensure_room(&node, &partial)?;
         copy(&node, &backup)?;
         ensure_whole(&backup, &node)?;
@@ -64,17 +68,28 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn has_a_log(folder: &Folder) -> bool {
+    folder.unused_key_path().exists() || folder.data().join(disk::DECISION_LOG).exists()
+}
+
+/// A node that is starting on an empty disk is about to make one.
+fn await_log(node: &Folder) {
+    let deadline = Instant::now() + START_WAIT_MAX;
+    while !has_a_log(node) && Instant::now() < deadline {
+        sleep(RETRY_PAUSE);
+    }
+}
+
 /// A volume that is not mounted looks like an empty folder.
 fn ensure_whole(backup: &Folder, node: &Folder) -> Result<()> {
-    let is_unused = backup.unused_key_path().exists();
     ensure!(
-        is_unused || backup.data().join(disk::DECISION_LOG).exists(),
+        has_a_log(backup),
         "{} has no log of decisions. Mount its volume or, if it is lost, let the node catch up first",
         node.data().display()
     );
     let unfit = || format!("no node could start from a copy of {}", node.path().display());
     backup.key().with_context(unfit)?;
-    if !is_unused {
+    if !backup.unused_key_path().exists() {
         backup.genesis().with_context(unfit)?;
     }
     Ok(())
