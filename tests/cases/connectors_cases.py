@@ -635,8 +635,8 @@ def alarm_story(site, payload):
     site.found(1)
     site.start_broker()
     site.start_bridge(*MAP)
-    site.publish("scada/alarms", b'{"insert":"A20"}', "-q", "1")
-    until("the set", lambda: site.value("p001/alarms"))
+    site.publish("scada/alarms", b'{"elements":["A20"]}', "-q", "1")
+    until("the set", lambda: passes_for_good(shown(site, "p001/alarms")))
     site.publish("scada/alarms", payload, "-q", "1")
     time.sleep(5)
     it = shown(site, "p001/alarms")
@@ -670,7 +670,7 @@ def ageing_story(site, payload):
 cases(
     14,
     ageing_story,
-    set_of_a_dead_plant={"payload": b'{"insert":"A20"}'},
+    set_of_a_dead_plant={"payload": b'{"elements":["A20"]}'},
     set_of_a_dead_plant_control={"payload": b"A20"},
 )
 

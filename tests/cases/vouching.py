@@ -122,7 +122,7 @@ def birth_on_a_new_connection_leaves_a_gap_with_no_will(site):
 
 @case
 def lost_birth_behind_one_that_moved_aliases(site):
-    """An edge node that answers is configured twice in a row. The second birth gives the alias 1 to Gas, and is lost."""
+    """An edge node that answers is configured twice. The second birth gives the alias 1 to Gas, and is lost."""
     follow_wind(site)
     site.spawn("asked", ["mosquitto_sub", "-h", site.broker_at[0], "-t", "spBv1.0/wind/NCMD/gw", "-F", "%t"])
     key, asked = "p001/wind/gw/RotSpd", lambda: site.log("asked").count("NCMD")

@@ -12,6 +12,7 @@ has started, whose reads then open with no mark (K23).
 | Cure | Why not |
 |---|---|
 | Believe a list only with a sign of the last minute | By count 50 kbit/s at each of 480 nodes, on links of 64. |
+| Let the sign that is given every ten minutes expire | It would take two of those, which is longer than the default age limit. |
 | Votes carry the digest of sessions | Beats are summed, and have no room for a word of each author's. |
 | Order each end of a session | A flapping device would load the order that lockouts wait in. |
 | Mark reads until neighbours of a third of the weight have answered | No node of a large fleet has such neighbours, so every read would be marked for good. |

@@ -11,3 +11,5 @@ Found by an independent tester of observed state and history.
 **Cases.** `state_cases.a_reading_turns_stale_though_its_nodes_clock_was_ahead`.
 
 **Cost.** Such readings are stale while either clock is that wrong. A reader's restart forgets what it remembered.
+
+**A reader that starts at the reading's date** holds the bytes of a reading that a right clock has just written, so one with a new disk can't tell. One that only restarts could, if it saved when it had first seen each fast clock. That was not built. `nor_is_a_reading_from_a_fast_clock_fresh_to_a_reader_that_starts_at_its_date` is expected to fail.
