@@ -69,6 +69,7 @@ impl Node {
             neighbours: neighbours.clone(),
             ready: mesh.responsive().intersection(&self.may_hear_updates()),
             feeds: authors.map(|author| mesh.feed(author)).collect(),
+            far: self.far(now),
             down_bits_s: neighbours.iter().filter_map(down_bits_s).collect(),
             wide_uplinks: neighbours.iter().filter(is_wide).collect(),
             local: mesh.local(),

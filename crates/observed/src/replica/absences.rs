@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
 
 use super::Replica;
+use super::feeds::ALL_TRIED_WITHIN;
 use crate::View;
 use crate::history::{Query, lost_disks};
 use crate::port::Routes;
@@ -63,6 +64,8 @@ struct Contact {
     routed_since: Option<Duration>,
     claimed_since: Option<Duration>,
     is_linked: bool,
+    /// It is heard from beyond every route, and that stands for one.
+    is_far: bool,
     is_level: bool,
     /// When it last was, or else when this start first knew of it.
     level_at: Now,
@@ -80,22 +83,26 @@ impl Replica {
             routed_since: None,
             claimed_since: None,
             is_linked: false,
+            is_far: false,
             is_level: false,
             level_at: now,
         };
         self.absences.0.resize(self.roster.members.len(), new);
         for (author, it) in (0..).map(MemberId).zip(&mut self.absences.0) {
-            // This node has been paused, and its routes are from before that.
-            if it.is_level && it.lags(now.uptime) {
+            // This node has been paused, and its routes are from before that. Or the route has just been lost.
+            let was_far = std::mem::replace(&mut it.is_far, routes.far.contains(author));
+            if it.is_level && it.lags(now.uptime) || it.is_far && !was_far {
                 (it.is_level, it.routed_since) = (false, None);
             }
-            it.routed_since = routes.feed(author).and(it.routed_since.or(Some(now.uptime)));
+            let is_reached = it.is_far || routes.feed(author).is_some();
+            let search = if it.is_far { ALL_TRIED_WITHIN } else { Duration::ZERO };
+            it.routed_since = it.routed_since.or(Some(now.uptime)).filter(|_| is_reached);
             it.is_linked = routes.ready.contains(author);
             it.claimed_since = self.claims.get(author).and(it.claimed_since.or(Some(now.uptime)));
             it.is_level = it.routed_since.is_some_and(|since| match it.claimed_since {
                 // In the ordinary run of things, a claim is just ahead of its push.
                 Some(claimed) => it.is_level && now.uptime < claimed + self.cadence.settle,
-                None => it.is_level || now.uptime >= since + self.cadence.patience(),
+                None => it.is_level || now.uptime >= since + search + self.cadence.patience(),
             });
             it.level_at = if it.is_level { now } else { it.level_at };
         }
@@ -126,7 +133,10 @@ impl Replica {
     }
 
     pub fn has_route_to(&self, author: MemberId) -> bool {
-        self.absences.0.get(author.index()).is_some_and(|it| it.routed_since.is_some())
+        self.absences
+            .0
+            .get(author.index())
+            .is_some_and(|it| it.routed_since.is_some() && !it.is_far)
     }
 
     /// A liar can make up a route, so an author that is no neighbour must also be `in_reach` by the order's evidence.

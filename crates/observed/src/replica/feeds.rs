@@ -4,6 +4,9 @@
 //! to hold what a feed has kept from us, we make a *detour* and subscribe there for a while, as
 //! Plumtree grafts a link. Only a neighbour that has delivered earns one, and they last twice as
 //! long each time, so a feed that goes on withholding is soon rarely tried.
+//!
+//! An author that is beyond every route is taken from each neighbour in turn, until one brings it. Only a subscription
+//! makes a neighbour with interests take it live, so no probe would find it there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,16 +18,21 @@ use super::cadence::Cadence;
 use super::message::{Message, Pace};
 use super::outbox::Outbox;
 use super::store::Store;
+use crate::port::Routes;
 
 /// A detour first lasts for twice the time that it takes to notice a withholder, and at most this
 /// many doublings of that.
 const DOUBLINGS_MAX: u32 = 6;
+/// Every neighbour has had its turn for a far author by then, unless that leaves each too little time to answer.
+pub(super) const ALL_TRIED_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Feed {
     /// Where we are subscribed, and when we last said so.
     peer: Option<MemberId>,
     subscribed_at: Duration,
+    /// If no route leads to it, whose turn it is.
+    guess: Option<MemberId>,
     /// Its cursor for us is not where we stand, so we must say so again.
     is_out_of_step: bool,
     pace: Pace,
@@ -131,6 +139,26 @@ impl Feeds {
         }
     }
 
+    /// One that `takes` an author from us has no turn, since both would starve. If all do, it is they who must move on.
+    pub fn guess(
+        &mut self,
+        now: Duration,
+        routes: &Routes,
+        cadence: &Cadence,
+        takes: impl Fn(MemberId, MemberId) -> bool,
+    ) {
+        for author in routes.far.iter() {
+            let all_do = routes.ready.iter().all(|it| takes(it, author));
+            let peers = || routes.ready.iter().filter(|&it| all_do || !takes(it, author));
+            let feed = self.of(author);
+            let turn = (ALL_TRIED_WITHIN / peers().count().max(1) as u32).max(cadence.patience());
+            let is_over =
+                feed.peer.is_none() || now >= feed.subscribed_at.max(feed.admitted_at) + turn;
+            let next = || peers().find(|&it| Some(it) > feed.peer).or(peers().next());
+            feed.guess = is_over.then(next).flatten();
+        }
+    }
+
     /// Tells each neighbour what has changed, for the authors that may be taken now, each at its `pace`.
     pub fn subscribe(
         &mut self,
@@ -149,8 +177,9 @@ impl Feeds {
             let holds =
                 |it: &Detour| now < it.until && it.around == routed && routes.ready.contains(it.by);
             let detour = detours.next_if(|it| *it.0 == author).map(|it| *it.1);
-            // With no route, the last feed is as good a guess as any.
-            let Some(peer) = detour.filter(holds).map(|it| it.by).or(routed).or(feed.peer) else {
+            // For one that is not heard, the last feed is as good a guess as any.
+            let guess = feed.guess.filter(|_| routes.far.contains(author)).or(feed.peer);
+            let Some(peer) = detour.filter(holds).map(|it| it.by).or(routed).or(guess) else {
                 continue;
             };
             // What was pushed before it last heard from us says nothing of its cursor.

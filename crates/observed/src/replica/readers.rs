@@ -74,6 +74,10 @@ enum Told {
 }
 
 impl Readers {
+    pub fn reads(&self, peer: MemberId, author: MemberId) -> bool {
+        self.by_peer.get(&peer).is_some_and(|it| it.cursors.contains_key(&author))
+    }
+
     /// `footings` are of the whole snapshots that `peer` holds.
     pub fn subscribe(
         &mut self,

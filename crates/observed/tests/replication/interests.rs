@@ -78,6 +78,48 @@ fn urgent_keys_come_live_through_a_relay_that_does_not_want_their_author() {
     assert_eq!(network.read(READER, SPEED), register(0));
 }
 
+/// A chain that forks at its far end. Routes reach three hops.
+fn beyond_the_routes() -> Network {
+    let mut network = Network::ring(8, &[]);
+    network.link((0..6).map(|it| (it, it + 1)).chain([(5, 7)]).collect());
+    network.write(0, &[insert(ALARMS, "A0")]);
+    network.run(20.0);
+    for node in 4..8 {
+        network.nodes[node].paths.feeds[0] = None;
+        network.nodes[node].paths.far.insert(id(0));
+    }
+    network
+}
+
+#[test]
+fn an_alarm_from_beyond_the_routes_comes_live_past_neighbours_with_interests() {
+    for with_interests in [3..4, 3..6, 1..8] {
+        let mut network = beyond_the_routes();
+        (4..8).for_each(|node| network.restart(node));
+        with_interests.for_each(|node| take_only(&mut network, node, &[], 1e9));
+        network.run(60.0);
+        network.write(0, &[insert(ALARMS, "A1")]);
+        network.run(5.0);
+        (0..8).for_each(|it| assert_eq!(network.read(it, ALARMS), elements(&["A0", "A1"]), "{it}"));
+    }
+}
+
+#[test]
+fn an_author_beyond_the_routes_is_absent_only_while_it_is_not_heard() {
+    let mut network = beyond_the_routes();
+    let is_absent = |it: &Network| {
+        let (query, heard) = (Query::of(ALARMS, Some(id(0))), MemberSet::from_iter([id(0)]));
+        it.nodes[6].replica.coverage(&query, &heard, &[].into()).absent.contains(id(0))
+    };
+    network.run(1.0);
+    assert!(is_absent(&network), "it may have just died");
+    network.run(30.0);
+    assert!(!is_absent(&network));
+    network.nodes[6].paths.far.remove(id(0));
+    network.run(1.0);
+    assert!(is_absent(&network));
+}
+
 #[test]
 fn a_removal_takes_an_insertion_that_was_seen_only_in_a_bulletin() {
     let mut network = diamond();

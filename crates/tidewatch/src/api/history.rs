@@ -396,8 +396,10 @@ pub(super) async fn await_disk(
     let began = Instant::now();
     loop {
         let departures = api.node.archive(|it| it.departures()).await?;
-        let (in_reach, query) =
-            (api.node.with(|it, now, _| it.in_reach(now)).await?, wanted.clone());
+        let (in_reach, query) = (
+            api.node.with(|it, now, _| it.in_reach(now).union(&it.far(now))).await?,
+            wanted.clone(),
+        );
         let look = api.node.telemetry().with(move |replica, now, _| {
             replica.attend(now.uptime, &query);
             replica.coverage(&query, &in_reach, &departures)
