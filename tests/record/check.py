@@ -6,6 +6,7 @@ check.py FOLDER [EXAMPLES]
 import bisect
 import collections
 import copy
+import functools
 import json
 import math
 import sys
@@ -19,7 +20,7 @@ FLEET, LOOKED, BROKEN = N["fleet"][0], collections.Counter(), collections.defaul
 TURBINES, CALLS, END = FLEET["turbines"], N["call"], N["call"][-1]["at"]
 OK = [it for it in CALLS if it["status"] == 200 and it["method"] == "GET" and "unreadable" not in it["answer"]]
 clock = lambda text: datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp() - FLEET["wall"]
-reads = lambda path: [it for it in OK if it["path"].split("?")[0] == path]
+reads = functools.cache(lambda path: [it for it in OK if it["path"].split("?")[0] == path])
 
 
 def check(name, holds, *seen):
@@ -637,6 +638,51 @@ for it in N["state"]:
             it,
         )
 
+# Answers about one key, turbine or alarm
+
+TOLD = {(it["node"], it["key"]): it for it in reversed(N["proposal"]) if it["id"]}
+# No client may see a position until some seconds after its node has.
+states_in = lambda a, b: STATES[top(a) : top(b + 8) + 1]
+crew_aboard = lambda x: sorted(p for p in x["locks"].values() if FLEET["crew_of"][p] == x["dispatch"][1])
+for it in CALLS:
+    path, a, node, sent = it["path"], it["answer"], it["node"], it["sent"]
+    if path.startswith("/v1/decisions?key=") and it["status"] in (200, 404):
+        told = TOLD[node, path.split("=")[1]]
+        e = BY_ID.get(told["id"], {})
+        if not spoilt(node, told["sent"], it["at"]) or e.get("position", math.inf) <= top(sent - 30):
+            check("a key finds its decision", a.get("id") == told["id"] or e.get("code") == "repeated", it, told)
+    elif path.startswith("/v1/lockouts/") and it["status"] in (200, 404):
+        turbine = path.split("/")[3].split("?")[0]
+        could = [x.get(turbine) for x in states_in(sent - 30 * ("stale" in path), it["at"])]
+        crewed = [x for x in could if x and x["dispatch"]]
+        if it["status"] == 404:
+            check("a turbine is called free only if it is", None in could, it)
+        elif a.get("safe_to_board"):
+            check("one turbine is safe", a["current"] and a["lockout"]["id"] in [x["id"] for x in crewed], it)
+        elif path.endswith("/permit"):
+            lists = [(x["dispatch"][1], crew_aboard(x)) for x in crewed]
+            check("a permit is of the latest change", (a["crew"], sorted(a["people"])) in lists, it)
+    elif path == "/v1/status" and a.get("state") == "live":
+        if len(steady := set(leads(node, sent - 45, it["at"]))) == 1 and abs(ahead := steady.pop()) != 30:
+            check("a wrong clock is reported, and no other", bool(a["clock_alarm"]) == bool(ahead), it, ahead)
+    elif path == "/v1/alarms" and a.get("current"):
+        raised, could = {(x["kind"], x["turbine"]) for x in a["alarms"]}, states_in(sent - 30, it["at"])
+        check("nothing is overdue or held", not {"overdue", "held"} & {kind for kind, _ in raised}, it)
+        for name, x in could[0].items():
+            if x["locks"] and all(s.get(name) == x for s in could):
+                if x["word"] and not x["word"]["isolated"]:
+                    check("alarms", ("not_isolated", name) in raised, "not_isolated", name, node, sent)
+                is_first_crew = x["dispatch"] and BY_ID[x["dispatch"][0]]["kind"] == "dispatch"
+                if is_first_crew and len(crew_aboard(x)) < len(x["locks"]):
+                    check("alarms", ("stray_lock", name) in raised, "stray_lock", name, node, sent)
+for turbine, said in SAID.items():
+    words = [e for e in ORDER if e["kind"] == "isolation" and e["status"] == "final" and e["turbine"] == turbine]
+    for (_, _, was), (at, acked, isolated) in zip(said, said[1:]):
+        if was and not isolated and acked < END - 150:
+            standing = [e for e in words if e["position"] <= top(at)][-1:]
+            standing += [e for e in words if top(at) < e["position"] <= top(acked + 150)]
+            check("a plant's false retracts", not all(e["isolated"] for e in standing), turbine, at, acked)
+
 # Observed state
 
 BATCHES = {node: [it for it in N["batch"] if it["node"] == node] for node in NAMES}
@@ -803,7 +849,9 @@ for last in N["last"]:
                 batches[-1]["sure so far"],
             )
 for it in N["history"]:
-    author, gaps = it["key"].split("/")[0], it.get("gaps", [])
+    author = it["key"].split("/")[0]
+    # A wrong clock can make a gap take in the whole run. An author that has kept its disk needs none.
+    gaps = it.get("gaps", []) if spoilt(author, 0) or BAD[author][0][0] < END else []
     check("history answers", it["updates"] is not None, it["node"], it["key"])
     got = [n for n, _ in it["updates"] or [] if n is not None]
     in_gap = lambda a, b: any(

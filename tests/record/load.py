@@ -5,6 +5,7 @@ unshare -nmpf --kill-child --mount-proc sh -c \\
 
 In the environment, GEO=1 adds satellite links and weather, THIN=64 narrows three of them to so many kbit/s,
 CLOCKS=1 sets clocks wrong, and SMALL=400m gives each node a disk of that size, which faults then fill.
+SPARED=p001,v002 names nodes that are only paused and cut off, as are their bridges, so that they run throughout.
 """
 
 import collections
@@ -45,6 +46,7 @@ TECHS, BOSSES, CONTROLLERS = [f"tech{k}" for k in "abcdef"], ["sam", "sue", "sid
 CREW_OF = {name: CREWS[k] for k, name in enumerate(TECHS)}
 NODES, RUNNING, KEYS, ROOTS, STATE = {}, {}, {}, collections.deque(maxlen=300), {}
 GEO, CLOCKS, THIN, SMALL = (os.environ.get(it) for it in ("GEO", "CLOCKS", "THIN", "SMALL"))
+SPARED = os.environ.get("SPARED", "").split(",")
 LINKS = None
 now = lambda: round(time.monotonic() - T0, 3)
 
@@ -673,7 +675,7 @@ def cut_off(chance, node):
         + [lambda: cut([node], others(node), False), lambda: cut(others(node), [node], False)]
     )()
     span(chance)
-    if chance.random() < 0.3:
+    if chance.random() < 0.3 and node not in SPARED:
         kill(chance, node), time.sleep(5)
     heal()
 
@@ -977,9 +979,9 @@ def faults(chance, number):
         BUSY.update(victims)
     try:
         if not DONE.is_set():
-            fault = chance.choice(WHOLE if whole else LOCAL)
+            fault = chance.choice(WHOLE if whole else [pause, cut_off] if victims[0] in SPARED else LOCAL)
             note("fault", kind=fault.__name__, victims=victims)
-            fault(chance, victims if whole else victims[0])
+            fault(chance, [it for it in victims if fault is split or it not in SPARED] if whole else victims[0])
             await_voting(*victims)
             if not whole:
                 command("backup", "--dir", f"fleet/{victims[0]}", f"backups/{victims[0]}-{int(now()):05}")
@@ -993,8 +995,23 @@ def site_faults(chance, site):
         return
     with SITE_LOCKS[site]:
         fault, name = chance.choice([kill, pause]), chance.choice(["bridge", "broker"]) + "-" + site
+        if site in SPARED and name.startswith("bridge"):
+            fault = pause
         note("fault", kind=f"{fault.__name__}_{name[:6]}", victims=[name])
         fault(chance, name)
+
+
+def gauge(chance):
+    """Notes what each node and bridge takes of memory, files and disk."""
+    for name, process in RUNNING.copy().items():
+        try:
+            lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+            sizes = {it.split(":")[0]: int(it.split()[1]) for it in lines if it.startswith(("RssAnon", "Threads"))}
+            disk = sum(it.stat().st_blocks // 2 for it in Path(f"fleet/{name}").rglob("*"))
+            note("size", who=name, files=len(os.listdir(f"/proc/{process.pid}/fd")), disk_kb=disk, **sizes)
+        except OSError:  # A fault has just ended it, or taken its folder.
+            pass
+    DONE.wait(30)
 
 
 THREADS = []
@@ -1125,6 +1142,7 @@ def main():
     THREADS.extend(
         [*(worker(crews, k) for k in range(4)), worker(words), worker(repeats), *(worker(plant, it) for it in SITES)]
     )
+    worker(gauge)
     [worker(follower, it) for it in ("p001", "v001")]
     THREADS.extend(worker(historian, k) for k in range(2))
     [threading.Thread(target=subscriber, args=(it,), daemon=True).start() for it in ("p002", "p004", "v002")]

@@ -1,0 +1,13 @@
+# logbook-3: an export that ends in a device's outage has no gap
+
+**Found by** an independent tester of the record of requests.
+
+**Promise.** `docs/history.md`: `gaps` are the spans in which updates may be missing.
+
+**How it showed.** A Sparkplug device died and was born again behind a real bridge, while its edge node went on. For a span that ended in the outage, the key's history listed the gap and the group's export listed none.
+
+**Cause.** The fix of recall-3, `Query::sequels` in `history/outages.rs`, reads only each session's oldest key. It takes an outage to be of all a session's keys, but a device's death is of some.
+
+**Open.**
+
+**Test.** `logbook_cases.export_that_ends_in_a_devices_outage_has_no_gap`.
