@@ -623,6 +623,8 @@ for it in OK:
                     )
 for it in N["state"]:
     s = it["said"]
+    if any(x["node"] == it["site"] and x["began"] < it["at"] < x["at"] + 4.5 for x in N["expelled"]):
+        continue  # A liar answers in its node's place.
     if s.get("state") in ("free", "locked") and clock(s["valid_until"]) > it["at"]:
         made = clock(s["valid_until"]) - 10
         could = [x.get(s["turbine"]) for x in STATES[top(made - 30) : top(it["at"] + 5) + 1]]
