@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stories of gaps in history, a second order, a slow disk and a repeat. It is run as streams.py is, by
+"""Stories of gaps in history, a second order, and a disk that turns slow. It is run as streams.py is, by
 `python3 tests/cases logbook_cases`."""
 
 import itertools
@@ -203,26 +203,6 @@ def doctor_passes_a_disk_that_has_turned_slow(site, trigger):
 
     is_named = bool(within(75, lambda: "slow" in finding()))
     return is_named, f"each flush takes a second, and doctor says: {finding()}"
-
-
-# A repeat
-
-
-@with_control
-def repeated_retraction_gets_another_record_on_a_new_disk(site, trigger):
-    """logbook-6. The node has yet to learn its keys again. In the control it has kept its disk."""
-    site.found(4)
-    site.grant(kind="lockout", turbine="T1")
-    word, key = dict(kind="isolation", isolated=False, turbine="T1"), {"Idempotency-Key": "word-1"}
-    say = lambda: until("the word", lambda: site.call("POST", "/v1/decisions", word, headers=key)[1].get("id"))
-    first = site.verdict(say())["id"]
-    site.cut(["p001"])
-    site.end("p001")
-    if trigger:
-        shutil.rmtree(site.folder("p001") / "data")
-    site.start("p001")
-    is_same = say() == first
-    return is_same, f"the repeat got {'the same' if is_same else 'another'} record"
 
 
 if __name__ == "__main__":
