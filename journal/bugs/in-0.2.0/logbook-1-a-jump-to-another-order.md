@@ -10,6 +10,8 @@ This takes over a third of the weight to sign twice, which is when the alarm is 
 
 **Cause.** `Node::jump` in `node/deciding.rs` compares a certificate only if it is at or below the node's head. Nothing checks that a later ledger's order begins with the node's own.
 
-**Open.**
+**Fix.** A node stops before it jumps if the later order is shorter, or differs in a peak that both have. Otherwise the archive finds out as it closes the gap: after an answer that does not fit, it asks for whole climbs, and one that reaches a certified peak against a hash of its own stops the node. Nothing more is sent in an honest fleet, and a liar can't make such a climb.
 
-**Test.** `logbook_cases.node_jumps_to_a_ledger_that_lacks_its_own_order`.
+**Still open.** In the second way the node is live until that answer has come, since nothing waits for the archive. To wait would make every return depend on a neighbour's archive, and was not tried.
+
+**Tests.** `a_jump_from_another_order_is_noticed_and_no_other_is` and `logbook_cases.node_that_jumped_from_another_order_stops`. `node_jumps_to_a_ledger_that_lacks_its_own_order` shows what is left.
