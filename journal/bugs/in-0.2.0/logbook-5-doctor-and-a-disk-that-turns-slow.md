@@ -8,6 +8,6 @@
 
 **Cause.** `flushes` in `cli/doctor.rs` takes the mean since the node started. The longer it has run, the longer a slow disk passes.
 
-**Open.**
+**Fix.** The node keeps a moving average of about its last eight flushes, as `tidewatch_recent_flush_seconds`, and `doctor` goes by that.
 
 **Test.** `logbook_cases.doctor_passes_a_disk_that_has_turned_slow`.
