@@ -123,11 +123,15 @@ impl Browser {
 
     /// The text of each visible element that matches.
     pub fn texts(&self, selector: &str) -> Vec<String> {
-        let visible = format!(
-            "[...document.querySelectorAll({selector:?})].filter(it => it.checkVisibility())"
-        );
-        serde_json::from_value(self.evaluate(&format!("{visible}.map(it => it.innerText)")))
-            .unwrap()
+        let [texts] = self.texts_at_once([selector]);
+        texts
+    }
+
+    /// All from one drawing of the page.
+    pub fn texts_at_once<const N: usize>(&self, selectors: [&str; N]) -> [Vec<String>; N] {
+        let visible = "[...document.querySelectorAll(selector)].filter(it => it.checkVisibility())";
+        let script = format!("{selectors:?}.map(selector => {visible}.map(it => it.innerText))");
+        serde_json::from_value::<Vec<_>>(self.evaluate(&script)).unwrap().try_into().unwrap()
     }
 
     pub fn has(&self, selector: &str, text: &str) -> bool {

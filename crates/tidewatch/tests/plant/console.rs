@@ -62,9 +62,12 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.shows("#alarms", "This node is cut off");
     assert!(aboard.has("#alarms", " s old") && aboard.has("#verdict", "Unknown"));
     assert_eq!(aboard.texts("#alarms li").len(), 1);
-    ashore.shows("#alarms", "3 members out of reach");
-    assert_eq!(ashore.texts("#alarms li").len(), 1);
-    assert_eq!(ashore.texts("#chart .dark"), ["p011", "v001", "v002"]);
+    let [alarms, dark] = eventually("an alarm for the three", || {
+        let shown = ashore.texts_at_once(["#alarms li", "#chart .dark"]);
+        shown[0].iter().any(|it| it.contains("3 members out of reach")).then_some(shown)
+    });
+    assert_eq!(alarms.len(), 1);
+    assert_eq!(dark, ["p011", "v001", "v002"]);
 
     // Both sides want T007. Only one has a supermajority.
     aboard.click("#lock-out");
