@@ -5,8 +5,8 @@ use tidewatch_sim::boarding::Act::*;
 use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Shape, Site, Source, Story};
 
 const STORIES: u64 = 200;
-/// Each is the first to find one of the planted bugs.
-const FURTHER: &[u64] = &[282, 354, 654, 713, 993, 1622];
+/// Each is the first to find one of the planted bugs, or was once misjudged.
+const FURTHER: &[u64] = &[282, 354, 654, 713, 993, 1622, 101_952, 102_217];
 
 #[test]
 fn drawn_stories_hold() {

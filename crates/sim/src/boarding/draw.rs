@@ -41,6 +41,9 @@ impl Story {
             Story { seed, shape: Pair, has_register: true, sites: Vec::new(), acts: Vec::new() };
         let mut pen = Pen { rng: ChaCha8Rng::seed_from_u64(seed), story };
         pen.story.shape = pen.pick(&[Pair, Pair, Pair, Pair, Three, Three, Weightless, Four]);
+        if seed % 8 == 7 {
+            pen.story.shape = pen.pick(&[Chain, Alongside, BehindAGuest]);
+        }
         pen.story.has_register = pen.rng.random_ratio(3, 4);
         pen.story.sites = (0..pen.pick(&[1, 1, 2])).map(|_| pen.site()).collect();
         let all = [
@@ -48,9 +51,16 @@ impl Story {
             Proving, Job, Job, Crash, LostDisk, FullDisk, Cut, Cut, Keys,
         ];
         let count = pen.rng.random_range(3..7);
-        let themes = Vec::from_iter(all.choose_multiple(&mut pen.rng, count).copied());
+        let mut themes = Vec::from_iter(all.choose_multiple(&mut pen.rng, count).copied());
 
         let (mut timed, mut at) = (Vec::new(), pen.pick(&[0, 8, 20, 20]));
+        // Most faults of a NOT isolated take several acts within one outage of the node that hears it.
+        if seed % 16 == 3 {
+            timed.push((20, pen.pick(&[Act::Cut(0), Act::Cut(1), Act::FillDisk(0)])));
+            let work = [Running, Denial, Word, Proving, Job, Keys];
+            themes = work.choose_multiple(&mut pen.rng, 3).copied().chain([Denial]).collect();
+            at = 21;
+        }
         for _ in 0..pen.rng.random_range(4..12) {
             let (theme, mut then) = (pen.pick(&themes), at);
             for act in pen.episode(theme) {

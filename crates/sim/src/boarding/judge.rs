@@ -210,6 +210,7 @@ impl Case<'_> {
         let run = self.record.run.filter(|it| {
             it.host == self.record.platform_at(self.lockout.position)
                 && self.now <= it.last_heard + BEAT
+                && !self.has_word_by_hand(it.host, it.last_heard)
                 && self.is_old(it.first_heard.max(self.open_since(it.host, true)))
         });
         let Some(run) = run else { return Ok(()) };

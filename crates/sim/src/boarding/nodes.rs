@@ -15,6 +15,7 @@ const TICK: Duration = Duration::from_millis(250);
 
 pub struct Nodes {
     pub fleet: Fleet,
+    shape: Shape,
     folders: Vec<Folder>,
 }
 
@@ -57,11 +58,37 @@ impl Nodes {
         };
         let mut fleet = Fleet::found_with(layout, rows, story.seed);
         fleet.waive_rules();
-        let mut nodes = Nodes { fleet, folders: vec![Folder::default(); weights.len()] };
+        story.shape.guest().inspect(|&it| fleet.hosts[it].paths.is_metered = true);
+        let mut nodes =
+            Nodes { fleet, shape: story.shape, folders: vec![Folder::default(); weights.len()] };
+        nodes.heal();
         let declared = story.sites.iter().enumerate().filter(|(_, it)| it.is_declared);
         nodes.folders[0].plants = declared.map(|(turbine, _)| spelling(turbine, 0)).collect();
         (0..weights.len()).for_each(|host| nodes.start(host));
         nodes
+    }
+
+    /// Gives it every link that its shape has.
+    pub fn heal(&mut self) {
+        match self.shape.links() {
+            Some(links) => self.fleet.keep_only(links.iter().copied()),
+            None => self.fleet.heal(),
+        }
+    }
+
+    /// Whether both run, and so do all on some way between them.
+    pub fn are_connected(&self, one: usize, other: usize) -> bool {
+        let hosts = &self.fleet.hosts;
+        let (mut reached, mut next) = (Vec::from_iter(hosts[one].node().map(|_| one)), 0);
+        while let Some(&from) = reached.get(next) {
+            for to in (0..hosts.len()).filter(|it| !hosts[from].deaf_to.contains(it)) {
+                if hosts[to].node().is_some() && !reached.contains(&to) {
+                    reached.push(to);
+                }
+            }
+            next += 1;
+        }
+        reached.contains(&other)
     }
 
     pub fn now(&self) -> Duration {

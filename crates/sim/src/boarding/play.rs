@@ -24,6 +24,8 @@ const SLOW_FLUSH: Duration = Duration::from_millis(1500);
 const SAFE_WITHIN: Duration = Duration::from_secs(25);
 /// For a retraction that a bridge has just been rid of to be final.
 const CALM: Duration = Duration::from_secs(3);
+/// Until then a node can't tell that a bridge has gone, and a word would rest on it.
+const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -50,6 +52,7 @@ struct Play<'a> {
     rotation: Option<(usize, Stewards)>,
     /// Something has happened that no plant can answer.
     needs_a_person: bool,
+    bridge_moved_at: Duration,
     /// How far the order has been read.
     position: u64,
     /// By turbine and host, in the last round.
@@ -86,6 +89,7 @@ impl Play<'_> {
             full_since: vec![None; hosts],
             rotation: None,
             needs_a_person: false,
+            bridge_moved_at: Duration::ZERO,
             position: 0,
             is_safe: vec![vec![false; hosts]; turbines],
             shown: is_told.then(|| vec![vec![String::new(); hosts]; turbines]),
@@ -150,6 +154,7 @@ impl Play<'_> {
             }
         }
         self.wait(CALM, |_| false)?;
+        self.wait(MISSED_WITHIN, |it| it.nodes.now() >= it.bridge_moved_at + MISSED_WITHIN)?;
         self.demand("every `false` to be ordered", PROMISED, |it| {
             it.bridges.iter().all(|bridge| bridge.is_idle(it.nodes.now())) && it.is_settled()
         })?;
@@ -160,6 +165,11 @@ impl Play<'_> {
                 self.demand("the plant's word to make it safe", MINUTE, is_safe)?;
             } else if !is_safe(self) {
                 let platform = self.truth.turbines[turbine].platform();
+                // With no register, a word at any other member is refused, and its speaker is told where to go.
+                let word =
+                    self.nodes.lockout(platform, turbine).and_then(|it| it.isolation.as_ref());
+                let standing = word.filter(|it| it.isolated && !self.story.has_register);
+                let platform = standing.map_or(platform, |it| it.by.index());
                 self.act(Act::Give(turbine, platform, Giver::Supervisor, 0, Fate::Left));
                 self.demand("a supervisor's word to make it safe", SAFE_WITHIN, is_safe)?;
             }
@@ -211,10 +221,7 @@ impl Play<'_> {
         self.truth.survey(
             self.nodes.now(),
             hosts.iter().all(|it| !it.disk_is_full),
-            |one, other| {
-                [one, other].iter().all(|&it| hosts[it].node().is_some())
-                    && !hosts[one].deaf_to.contains(&other)
-            },
+            |one, other| self.nodes.are_connected(one, other),
         );
         self.learn_verdicts();
         self.turbines()
@@ -322,6 +329,7 @@ impl Play<'_> {
                 let (bridge, record) = (bridges.get_mut(it)?, &mut truth.turbines[it]);
                 bridge.stop(record);
                 bridge.host ^= 1;
+                self.bridge_moved_at = now;
                 bridge.start(now, record);
                 // What it still owed goes to a node that may have no right to say it.
                 record.denials.iter_mut().for_each(|it| it.is_void |= it.by.is_none());
@@ -385,7 +393,7 @@ impl Play<'_> {
             }
             Act::Cut(host) => nodes.fleet.cut(&[host].into()),
             Act::CutPlatforms => nodes.fleet.cut(&[0, 1].into()),
-            Act::Heal => nodes.fleet.heal(),
+            Act::Heal => nodes.heal(),
             Act::RevokeKey => self.people.revoke_key(nodes),
             _ => {}
         }

@@ -24,6 +24,12 @@ pub enum Shape {
     Weightless,
     /// Four equals, on satellite links.
     Four,
+    /// Five, each linked only to the next. The last decides alone.
+    Chain,
+    /// As `Three`, but the second is a guest, and linked only to the first.
+    Alongside,
+    /// As `Three`, but the second is a guest, and the first's only way out.
+    BehindAGuest,
 }
 
 /// A turbine.
@@ -158,10 +164,25 @@ impl Shape {
     pub(super) fn weights(self) -> &'static [u32] {
         match self {
             Shape::Pair => &[1, 5],
-            Shape::Three => &[1, 1, 7],
+            Shape::Three | Shape::Alongside | Shape::BehindAGuest => &[1, 1, 7],
+            Shape::Chain => &[1, 1, 1, 1, 11],
             Shape::Weightless => &[0, 1, 5],
             Shape::Four => &[1; 4],
         }
+    }
+
+    /// None if all are linked to all.
+    pub(super) fn links(self) -> Option<&'static [(usize, usize)]> {
+        match self {
+            Shape::Chain => Some(&[(0, 1), (1, 2), (2, 3), (3, 4)]),
+            Shape::Alongside => Some(&[(1, 0), (0, 2)]),
+            Shape::BehindAGuest => Some(&[(0, 1), (1, 2)]),
+            _ => None,
+        }
+    }
+
+    pub(super) fn guest(self) -> Option<usize> {
+        matches!(self, Shape::Alongside | Shape::BehindAGuest).then_some(1)
     }
 
     /// The first so many hosts weigh under a third, and so may lose their disks.
