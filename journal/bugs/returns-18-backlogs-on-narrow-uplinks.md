@@ -1,4 +1,6 @@
-# returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)
+# returns-18: many backlogs in a fleet of narrow uplinks take over two minutes
+
+[It has since been mended](in-0.2.0/K53-backlogs-on-narrow-uplinks.md).
 
 **How it showed.** Seed 7400001497 with liars, at f6f3823, settled about 155 s after the heal. No liar had a part in it.
 

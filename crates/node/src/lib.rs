@@ -20,6 +20,7 @@ mod io;
 mod log;
 mod neighbours;
 mod node;
+mod polls;
 mod pool;
 pub mod presence;
 mod proposals;
