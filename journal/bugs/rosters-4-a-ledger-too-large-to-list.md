@@ -17,7 +17,7 @@ Evidence stays in the order alone, and the ledger says where. The same liars now
 **A second fix.** Once passing starts had room for 1,024, the test was no longer the worst case. With all those, and dates that take ten bytes, 159 liars could take the ledger to over 13 MB, by arithmetic.
 Now an honest mark is shorter, one whose numbers are longer than an honest one's takes the room of two, and the ledger keeps half of a vouched hash. The test reaches 9.6 MB, and allows 0.9 more for what it leaves out. Lockouts, which only a trial fleet's liars can make, are not counted. The test fills both kinds of start, adds withdrawals and recalls, and has a twin, `nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers`.
 
-**Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 144 bytes where it was 272. So it takes 159 liars some 1,300 new keys to pass two minutes at 2 Mbit/s, and 960 no longer do.
+**Open until [K55](in-0.2.0/K55-vouches-had-no-bound.md).** Vouches have no bound: each key that is replaced gives each liar another say, of 144 bytes where it was 272. So it takes 159 liars some 1,300 new keys to pass two minutes at 2 Mbit/s, and 960 no longer do.
 That only moves the limit, and `nor_can_those_who_stay_through_more` is marked as expected to fail. Each new key of a liar's own gives it 44 kB of marks too.
 A quota for each voucher would lose what only one honest member holds: a liar's say looks just like a dark vessel's ([a5](a5-a-thief-of-a-retired-key.md)), so each must leave something.
 The cure is to give vouches entries, chained like [keyed ones](outside-23-an-old-repeat-on-a-new-disk.md), and keep only the says in the ledger. A node could then not tell whether a retired key's snapshot counts until it

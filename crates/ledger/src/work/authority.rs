@@ -146,19 +146,21 @@ impl Work {
                 let (request, author) = (enclosed.request(), enclosed.author());
                 // Only the very signature that is to be spent shows that this is what its owner
                 // signed, and not a copy that its node has spoilt or stripped to be withdrawn instead.
-                let (is_signed, case) = (case.request.consent.is_some(), case.of(enclosed));
+                let (withdrawal, case) = (case.request, case.of(enclosed));
                 let signed = self.enrolled_signatories(&case);
                 let signers: Vec<_> = signed.iter().map(|it| it.person.name.clone()).collect();
                 if !signers.is_empty() {
-                    (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner)
-                } else if is_signed && self.stands_for_every_try(&case) {
-                    self.authority(&case).map_err(|_| Refusal::DoneOtherwise)?
-                } else if request.signatures().is_empty()
-                    && !matches!(self.authority(&case), Ok((People(_), _)))
-                {
-                    (Token(author, Some(request.operator.clone())), Refusal::NotOwner)
-                } else {
-                    return Err(Refusal::NotWithdrawable);
+                    return Ok((People(vec![Signer::OneOf(signers)]), Refusal::NotOwner));
+                }
+                let is_blank = withdrawal.consent.is_some() && self.stands_for_every_try(&case);
+                match self.authority(&case) {
+                    _ if !request.signatures().is_empty() => return Err(Refusal::NotWithdrawable),
+                    Ok(owner @ (People(_), _)) if is_blank => owner,
+                    Ok((People(_), _)) => return Err(Refusal::NotWithdrawable),
+                    Err(_) if is_blank && !withdrawal.signatures().is_empty() => {
+                        return Err(Refusal::DoneOtherwise);
+                    }
+                    _ => (Token(author, Some(request.operator.clone())), Refusal::NotOwner),
                 }
             }
             _ => (AnyToken, Refusal::NotOwner),

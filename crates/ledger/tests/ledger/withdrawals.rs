@@ -471,3 +471,12 @@ fn an_owner_withdraws_the_end_of_a_grant_at_a_node_that_has_never_seen_it() {
         }
     }
 }
+
+#[test]
+fn a_token_can_draft_the_withdrawal_of_its_release_at_a_node_that_lacks_the_lockout() {
+    let mut fleet = Fleet::of(4);
+    let release = fleet.sign(0, Decision::Release { lockout: Hash([7; 32]) });
+    let (draft, _) = fleet.draft(0, Decision::Withdraw(Enclosed::of(&release)));
+    let draft = Request { operator: release.request().operator.clone(), ..draft };
+    assert_eq!(fleet.ledger.screen(release.author(), &draft, fleet.time, [].iter()), Ok(()));
+}
