@@ -3,7 +3,7 @@
 //! No signature is checked here. The simulation knows what each person really signed, and that is
 //! what a granted entry is held to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
@@ -31,6 +31,8 @@ pub(crate) struct Rules {
     retracted: BTreeSet<String>,
     /// The ids that were retracted with no register, while no live lockout had them.
     retracted_ids: Vec<Hash>,
+    /// When each lockout was last granted a word of isolation.
+    words: BTreeMap<Hash, Timestamp>,
     /// What the entry before this one withdrew.
     withdrawn: Option<(Hash, Who)>,
 }
@@ -76,6 +78,9 @@ impl Rules {
             };
             require(is_not_its_to_say, "a retraction always stands")?;
         }
+        if let (Decision::Isolation { lockout, .. }, None) = (proposal.decision(), &entry.refusal) {
+            self.words.insert(*lockout, self.time);
+        }
         if let (Decision::Withdraw(enclosed), Some(refusal)) = (proposal.decision(), &entry.refusal)
         {
             use Refusal::*;
@@ -97,6 +102,7 @@ impl Rules {
                         .is_some_and(|&(_, until)| until > asked.0),
                     Some(Step::Isolation { lockout, .. }) => {
                         live(lockout).is_some_and(|it| it.is_isolated)
+                            && self.words.get(&lockout) > Some(&asked)
                     }
                     step => is_unmodelled || step.is_some_and(|it| self.lockouts.is_done(&it)),
                 }

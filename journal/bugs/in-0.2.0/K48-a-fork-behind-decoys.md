@@ -12,6 +12,7 @@ Strays have a room of their own in the archive, oldest out first. Under their he
 The bounds: `neighbours_that_flood_share_four_checks_a_second_evenly`, `what_is_passed_on_takes_a_fiftieth_of_the_uplink`, `strays_far_ahead_keep_to_their_own_room_and_the_first_to_come_go_first`.
 
 **Cost.** While a liar signs strays, each node spends up to four checks of a sum a second and a fiftieth of its uplink. It keeps up to 128 MiB, or a 64th of the free disk, and 96 kB more for each neighbour.
+With no liar, 16 simulated nodes had much the same times and traffic as before, through a cut, a return and a rush. It was not measured at 480.
 No message changed. A node of 0.2.0 passes on only what it did.
 
 **What is left.** A neighbour's strays past some thousand that wait are dropped unchecked, as a full link would drop them: `so_do_they_behind_more_decoys_than_a_node_takes_from_a_neighbour` is expected to fail.
