@@ -50,5 +50,7 @@ its 90 afterwards. The finder's cure was to doubt both. But then whatever a rest
 So the doubt is narrowed twice. A start that this very folder has listed has ended for a fact, which covers every lost or restored `data/`. And what comes while the node is catching up,
 and is the earlier by the clocks, is presumed to be so. Everything else is a rival. The bound is signed with the backup's first write, so readers doubt a rival even if the backup never hears of it.
 
+The second narrowing hid a saved write, and [was taken out again](../bugs/in-0.2.0/leads-14-a-dark-originals-later-write.md).
+
 A new kind of fact would be malformed to 0.2.0. The bounds are therefore horizons under two new hidden keys, which that release folds and never reads.
 `showing.the_last_release_has_the_same_digest_of_a_backups_doubts` plays both releases together.

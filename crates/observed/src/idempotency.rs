@@ -37,6 +37,9 @@ pub struct IdempotencyKey {
 /// Two that share it only share their part of the memory.
 type Client = [u8; 4];
 
+/// In the place of a client, so that a [`Head`] keeps its layout: the first add that came with no ticket.
+const UNTICKETED: Client = [0; 4];
+
 impl IdempotencyKey {
     /// Two clients that choose the same key have named different writes.
     pub fn new(client: &str, key: &str) -> IdempotencyKey {
@@ -134,6 +137,8 @@ impl Head {
 #[derive(Debug)]
 pub struct Memory {
     head: Head,
+    /// The start that was listed last before this one, if it had this memory.
+    listed: Option<StartId>,
     /// Each with its number, or with zero if it is from before this memory began.
     entries: BTreeMap<IdempotencyKey, (Entry, u64)>,
     oldest_first: BTreeMap<Client, VecDeque<IdempotencyKey>>,
@@ -142,15 +147,19 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// It goes on from the log's last `head` only if that is of the start which was `listed` last beside
-    /// the key. Otherwise another disk may have been used since.
+    /// It goes on from the last of the log's `heads` only if that memory had the start which was `listed` last
+    /// beside the key. Otherwise another disk may have been used since. Later starts may have found no room to be listed.
     pub fn recover(
-        (head, listed): (Option<Head>, Option<StartId>),
+        (heads, listed): (&[Head], Option<StartId>),
         entries: Vec<(Entry, u64)>,
         (start, random): (StartId, u64),
     ) -> Memory {
-        let lost_at = head.as_ref().and_then(|it| it.lost_at);
-        let head = head.filter(|it| Some(it.start) == listed);
+        let lost_at = heads.last().and_then(|it| it.lost_at);
+        let had_it = |last: &Head| {
+            heads.iter().any(|it| Some(it.start) == listed && it.is_of_one_memory_with(last))
+        };
+        let head = heads.last().cloned().filter(had_it);
+        let listed = listed.filter(|_| head.is_some());
         let is_new = head.is_none();
         let mut head = head.unwrap_or(Head {
             ticket: Ticket { memory: random, number: 0 },
@@ -163,7 +172,8 @@ impl Memory {
         head.ticket.number =
             (head.ticket.number / WRITES_OF_A_START + 1).saturating_mul(WRITES_OF_A_START);
         let (entries_by_key, oldest_first, taken) = Default::default();
-        let mut memory = Memory { head, entries: entries_by_key, oldest_first, taken, is_new };
+        let mut memory =
+            Memory { head, listed, entries: entries_by_key, oldest_first, taken, is_new };
         entries
             .into_iter()
             .for_each(|(it, number)| memory.keep(it, if is_new { 0 } else { number }));
@@ -172,6 +182,12 @@ impl Memory {
 
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    /// What a new segment of the log must have.
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
+        let starts = self.listed.into_iter().chain([self.head.start]);
+        starts.map(|start| Head { start, ..self.head.clone() })
     }
 
     pub fn ticket(&self) -> Ticket {
@@ -204,6 +220,18 @@ impl Memory {
         let Head { ticket: now, forgotten, forgotten_of_all, .. } = &self.head;
         let forgotten = forgotten.get(&key.client).unwrap_or(&0).max(forgotten_of_all);
         ticket.memory == now.memory && (*forgotten..=now.number).contains(&ticket.number)
+    }
+
+    /// For the last write, if it adds and had no ticket, and so may repeat one of a lost disk's. True for the first.
+    pub fn note_unticketed(&mut self) -> bool {
+        let Head { ticket, forgotten, .. } = &mut self.head;
+        *forgotten.entry(UNTICKETED).or_insert(ticket.number) == ticket.number
+    }
+
+    pub fn may_have_forgotten_a_repeat(&self) -> bool {
+        let Head { forgotten, forgotten_of_all, .. } = &self.head;
+        let lost = forgotten.iter().filter(|it| *it.0 != UNTICKETED).map(|it| it.1);
+        forgotten.get(&UNTICKETED).is_some_and(|it| it <= lost.fold(forgotten_of_all, Ord::max))
     }
 
     /// Whether a lost branch has brought back this very write. `keys` are the member's.
@@ -268,7 +296,7 @@ mod tests {
 
     #[test]
     fn a_busy_client_loses_only_its_own_keys_and_tickets() {
-        let mut memory = Memory::recover((None, None), Vec::new(), (StartId(0), 7));
+        let mut memory = Memory::recover((&[], None), Vec::new(), (StartId(0), 7));
         let (modest, busy) =
             (IdempotencyKey::new("plant", "1"), IdempotencyKey::new("bridge", "0"));
         let first = memory.ticket();
@@ -287,11 +315,11 @@ mod tests {
     #[test]
     fn a_ticket_outlasts_a_restart_but_not_another_disk() {
         let key = IdempotencyKey::new("plant", "1");
-        let memory = Memory::recover((None, None), Vec::new(), (StartId(5), 7));
+        let memory = Memory::recover((&[], None), Vec::new(), (StartId(5), 7));
         let ticket: Ticket = memory.ticket().to_string().parse().unwrap();
         let after = |listed| {
-            let head = Some(memory.head().clone());
-            Memory::recover((head, Some(listed)), Vec::new(), (StartId(3), 8)).reaches(ticket, key)
+            let head = [memory.head().clone()];
+            Memory::recover((&head, Some(listed)), Vec::new(), (StartId(3), 8)).reaches(ticket, key)
         };
         assert_eq!([memory.start(), StartId(2)].map(after), [true, false]);
     }

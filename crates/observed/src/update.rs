@@ -102,6 +102,10 @@ pub enum WriteError {
     Full(Flaw),
     #[error("this client has its share of the node's room for keys. Delete some")]
     OverShare,
+    #[error(
+        "there is no room yet, and other members' deletions may be on their way; try again shortly"
+    )]
+    AwaitsDeletions,
     #[error("this idempotency key was used for other updates")]
     KeyReused,
     #[error(
@@ -329,7 +333,7 @@ impl<'a> Composer<'a> {
         let others = Unpacked::default().take(key, sharers);
         let own = author.tip.entries_of(key);
         let mut context = Context::new(author, key, self.time, sharers, (own, &others));
-        context.garbage(false).into_iter().for_each(|op| self.push(key, op));
+        context.garbage().into_iter().for_each(|op| self.push(key, op));
         self.account_for(key, &context);
     }
 

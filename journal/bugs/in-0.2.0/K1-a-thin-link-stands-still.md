@@ -23,3 +23,5 @@ Found by the lab, in `thin-links`. [returns-23](../returns-23-five-minutes-for-a
 The fix brought out [strain-1](strain-1-fetching-was-no-strain.md).
 
 **Not run.** Other seeds, 480 nodes, and `three-days-dark`, whose thin vessel may have had the same cause.
+
+`a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write` is still expected to fail. Its 24,000 values take 4.8 MB, and 128 kbit/s carry 5.3 MB from its first write to its deadline. Keys, headers and decisions take more than the difference.

@@ -13,3 +13,4 @@ Found by an independent tester of upkeep, as what was left of upkeep-3.
 **Cost.** What was given up crosses the link again, at history's priority. Two more messages, which 0.2.0 ignores, and a listing of the folder every 15 s.
 
 **What is left.** History is still lost, and listed as a gap, if every disk that has it fills before any of them has had room and a link to take it back.
+`so_it_does_though_all_are_full_at_once` is expected to fail. With no byte left on any of them, each node must give up either that history or its vote, and [the design](../../design/what-goes-for-room-comes-back.md) keeps the vote.

@@ -12,4 +12,15 @@ Found by the simulator's adversary, as a5.
 
 **Cost.** An honest late copy raises the same doubt. An alarm that it had cleared stays, in doubt, until it is cleared again.
 
-**What is left.** A removed member has no successor to sign for the earlier values, and one that loses its disk absorbs both as it catches up. Only `observed_late` tells of those. Each node could keep the snapshot that was replaced, but nodes with one digest would then show different states.
+**Later.** A successor absorbed whatever came while it was catching up. So it ended the doubt if it had lost its disk, and, as the new test showed, if it had merely been down.
+Now a key signs once that it has caught up on its former ones (`#inherited`), and a fetched branch of theirs waits until the node has all that might say so.
+The test is `it_stays_in_doubt_though_the_successor_was_down_or_loses_its_disk`. It costs one batch for each new key.
+We first took any earlier start of the new key for that sign. That put honest writes in doubt in 17 of 1,500 drawn stories, where a new key began on an old backup in a cut.
+
+**What is left.** A removed member has no successor to sign for the earlier values: `so_it_is_if_the_member_was_removed` is expected to fail. Only `observed_late` tells of it. These cures were weighed, and none was built:
+
+| | |
+|---|---|
+| Each node keeps the snapshot that was replaced | Nodes with one digest would show different states. |
+| Every vouched snapshot stands beside the others | Honest nodes vouch for different ones, so each removal would leave its last seconds in doubt for good. Nobody could write those keys again. |
+| Only those that were vouched for late stand apart | The ledger does not keep when a vouch came, and its layout is pinned. A prompt thief would pass too. |

@@ -13,3 +13,6 @@ Found by a review, as what was left of observed-6. With states of over 128 KiB i
 **Cost.** A liar can take 16 MiB more of each node's memory, and of each segment's opening.
 
 **What is left.** A node sets aside at most 256 branches of an author, in 16 MiB. A liar's look the same, so some bound must stand. A node that never held one says nothing of it.
+
+`so_it_does_though_they_are_too_many_to_set_aside` shows it with 330 disks, and is expected to fail. No rule has bounded room, drops nothing and converges. A node that refused new branches in the place of dropping old ones would keep what came first,
+so a liar with 400 branches could keep honest nodes apart for good.

@@ -13,3 +13,6 @@
 **Cost.** No telemetry is taken while that proposal is pending, which in a stall may be long.
 
 **What is left** is a limit. A node that is removed without having heard of the proposal, as in a cut, goes on confirming. What it then offers has the same bytes as what a thief of its key would sign afterwards. It stays on its disk, and comes in if the member is readmitted.
+
+A node that is paused or starved for the whole vote is in the same place: `what_a_member_saved_before_it_was_starved_and_removed_reaches_the_fleet` is expected to fail. Its write there is confirmed before the removal is proposed, so no refusal can help.
+A removal can't wait for the member's last word, since it is mostly of one that is dead or captured. A time of grace only moves the edge, and lets a thief write for that long.

@@ -13,3 +13,5 @@ Found by an independent tester of the earlier testers' leads.
 **Cost.** A patch and a round trip for each urgent change that is read, up to five a second. In a cut or a stall, for each that comes. One more kind of record.
 
 **What is left.** An alarm is shown without its whole if that takes over 3 s, or if readers have used up their allowance. It is then lost if its author and every relay are lost before they have sent it. To hide the alarm would be worse.
+`an_alarm_that_was_shown_reaches_the_fleet_though_its_batch_never_came` is expected to fail. No surviving node there ever had the batch, and a batch applies whole or not at all.
+The vessel could wait for it without end, and a relay that withholds batches could then hide any alarm. Or excerpts could spread as updates in their own right, which the design weighs. That was not built.

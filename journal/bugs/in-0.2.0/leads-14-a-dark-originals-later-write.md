@@ -14,4 +14,10 @@ Found by an independent tester of the earlier testers' leads.
 
 **Later.** A write that reaches the backup while that is catching up, and is the earlier by the clocks, is presumed to be so. After an hour it was dropped, so an original that came back later than that could not put it in doubt. Now only a write to that key drops it: `an_original_that_was_presumed_to_have_stopped_has_its_write_back_however_late_it_returns`. Until then it takes room. [kept-9](kept-9-a-lost-disk-ends-a-backups-doubt.md) narrowed the presumption too.
 
-**What is left** is a limit. If that original never returns, [two histories are signed alike](../../design/kept-before-it-is-shown.md#backups). History does not say `unordered` for these.
+**Last.** If that original never returned, its write stayed hidden with no doubt, since [two histories are signed alike](../../design/kept-before-it-is-shown.md#backups). We had called that a limit, but it was a choice to guess.
+The presumption is gone, with its fact and its second kind of order: some 150 lines. Both values are shown in either history, and history says `unordered`.
+The test is `a_dark_originals_later_write_is_shown_though_its_clock_is_slow_and_it_never_returns`.
+
+That costs doubt after a true restore of a whole folder, in the keys that the node writes before its original's later writes have come. An alarm that it clears then is back, in doubt, until it is cleared again.
+A lost or restored `data/` beside the same `starts.json` still leaves none.
+To keep that rare, a backup's first start holds each write for up to six seconds while it catches up.

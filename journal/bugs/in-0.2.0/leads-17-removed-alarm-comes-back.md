@@ -11,3 +11,7 @@ Found by an independent tester of suspected faults.
 **Tests.** `what_was_removed_comes_back_only_in_doubt_at_a_reader_that_has_its_remover_and_not_its_writer`, `leads_cases.removed_alarm_comes_back`.
 
 **Cost.** One entry for each writer's stream, at most 64 in a cell, for 30 days. A deleted key keeps its tallies only while its deleter has used under a sixteenth of its room. Past those bounds an entry can still come back with no doubt.
+
+**Later.** Tallies no longer expire, and a cell keeps 2,048: `what_was_removed_comes_back_only_in_doubt_after_a_year_or_among_many_writers`. By arithmetic, one set from which all 480 members have removed each other's elements then takes about 5 MB at each node.
+The bound on deleted keys stands, since their tallies would otherwise use up the deleter's room for good: `so_does_a_key_whose_deleter_has_used_much_of_its_room` is expected to fail.
+One tally for all of a writer's keys would cure it. It was not built: unless it is minutes old, it has every reader doubt all those keys after each deletion.

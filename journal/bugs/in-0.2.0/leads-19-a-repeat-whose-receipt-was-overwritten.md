@@ -12,4 +12,6 @@ Found by an independent tester of the earlier testers' leads.
 
 **Cost.** Up to 16,384 hashes for each branch that returns with receipts.
 
-**What is left.** That memory is of 16,384 keys. A repeat that it has lost too, before the branches meet, still counts twice.
+**Later.** That memory is of 16,384 keys, and a repeat that it had lost too still counted twice, with no doubt. Any memory ends, so the node now says that it can't tell.
+Once it has forgotten an add that came with no ticket, each returning batch whose counters it has all added to since is noted as a retry, and those counters are in doubt. Clients with tickets never meet this.
+The test is `a_repeat_that_its_new_disk_has_forgotten_leaves_its_counters_in_doubt`. The cost is that the doubt may be needless, and lasts until the counter is deleted.

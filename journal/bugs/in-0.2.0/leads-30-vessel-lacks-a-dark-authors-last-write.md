@@ -13,4 +13,4 @@ Any older snapshot that a probe does fetch puts off the next by a whole period (
 
 **Cost.** A patch whenever a member goes dark. Up to four in a period, where there were two, of an author whose clock is slow by over a period.
 
-**K2** had this symptom in the scenario `farms`, on several machines. That has not been run again, so it is not shown that these were its causes.
+**K2** had this symptom in the scenario `farms`, on several machines. With that seed, 1991765024, 48 real processes in dev builds now kept every promise, and agreed 601 s after the last write, on a period of 600. It was not run at 480, so it is not shown that these were its causes.

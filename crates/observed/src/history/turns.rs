@@ -14,6 +14,7 @@ use super::Query;
 use crate::format8;
 use crate::state::facts;
 use crate::state::lineage::Lineage;
+use crate::state::meetings::Meetings;
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::{KeyId, Place};
 use crate::view::View;
@@ -102,7 +103,7 @@ fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, 
     let branches = Vec::from_iter(branches.iter().map(|it| &it.contribution));
     let (named, held) =
         (facts::named(&branches), || branches.iter().flat_map(|it| it.vector.starts()));
-    let lineage = Lineage::of(keys, held(), &named);
+    let (lineage, meetings) = (Lineage::of(keys, held(), &named), Meetings::of(&branches));
     // Two branches number their eras apart, so only one counts for each signing key.
     let numbered = branches.iter().map(|it| format8::eras(it));
     let by_key = numbered.filter_map(|it| Some((KeyId::of_stream(*it.keys().next()?), it)));
@@ -115,7 +116,10 @@ fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, 
     starts.dedup();
     let mut is_ordered = starts.is_sorted_by(|&a, &b| {
         let [first, second] = [a, b].map(|start| Place { start, sequence: 1 });
-        old_era(a).and(old_era(b)).is_some() || lineage.is_before(first, second)
+        let sequence = branches.iter().map(|it| it.vector.reached(a)).max().unwrap_or(1);
+        old_era(a).and(old_era(b)).is_some()
+            || lineage.is_before(first, second)
+                && !meetings.leave_open(Place { sequence, ..first }, second, &lineage)
     });
     // Nothing orders two disks of format 8 that were never joined.
     let old = branches

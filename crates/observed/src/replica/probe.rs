@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
-use tidewatch_mesh::Class;
+use tidewatch_mesh::{Class, RELAY_BITS_S};
 
 use super::Replica;
 use super::message::{Claimed, Message, Probe, Request, Standing};
@@ -94,6 +94,28 @@ impl Replica {
         outbox.send(peer, Class::Observed, &Message::Request(probe));
         self.probed.insert(peer);
         self.probed_at = now.uptime;
+    }
+
+    /// Shows each neighbour that has probed the seal of one author that is being pushed here, and not there. If that
+    /// is further along another side of a fork, it asks for nothing. It goes ahead of pushes, which may leave no room
+    /// for the answer itself. A thin link is spared it.
+    pub(super) fn show_unpushed(&mut self, now: Duration, outbox: &mut Outbox) {
+        for (peer, (quiet, salt)) in std::mem::take(&mut self.quiet_at) {
+            let is_pushed = |&it: &MemberId| {
+                it != peer
+                    && !self.subscribers.takes(peer, it)
+                    && self.feeds.pushed_at(it).is_some_and(|at| now < at + self.cadence.quiet)
+            };
+            let pushed = quiet.iter().filter(is_pushed);
+            let branches = Vec::from_iter(pushed.flat_map(|it| self.store.holding(it).branches()));
+            if let Some(at) = (salt as usize).checked_rem(branches.len())
+                && outbox.routes.ready.contains(peer)
+                && outbox.routes.down_bits_s(peer) >= RELAY_BITS_S
+            {
+                let seal = (branches[at].author, branches[at].seal);
+                outbox.send(peer, Class::Observed, &Message::Skipped(vec![seal]));
+            }
+        }
     }
 
     pub(super) fn take_differences(

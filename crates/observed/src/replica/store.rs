@@ -143,7 +143,7 @@ impl Store {
             next_name: newest_segment.map(|it| it.after(Duration::from_millis(1))),
             bytes: later.map(Vec::len).sum(),
         };
-        let (mut authors, mut keyed, mut head) = (Vec::new(), Vec::new(), None::<Head>);
+        let (mut authors, mut keyed, mut heads) = (Vec::new(), Vec::new(), Vec::<Head>::new());
         let mut delayed = (MemberSet::new(), Duration::ZERO);
         let (mut old_notes, mut excerpts) = (Notes::default(), BTreeMap::new());
         let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
@@ -155,10 +155,10 @@ impl Store {
                     keyed.extend(entries.into_iter().map(|it| (it, 0)));
                 }
                 (Some((Record::Memory(next), _)), _) => {
-                    if head.is_some_and(|it| !it.is_of_one_memory_with(&next)) {
+                    if heads.last().is_some_and(|it| !it.is_of_one_memory_with(&next)) {
                         keyed.iter_mut().for_each(|it| it.1 = 0);
                     }
-                    head = Some(next);
+                    heads.push(next);
                 }
                 (Some((Record::Delayed(authors, period), _)), _) => delayed = (authors, period),
                 (Some((Record::Noted8(notes), _)), _) => old_notes.noted.extend(notes),
@@ -200,8 +200,8 @@ impl Store {
         keyed.retain(|it| own.covers(it.0.place) || was_renamed(it.0.place, own));
         authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         let listed = starts.last().copied().filter(|_| !is_copy);
-        let has_a_past = is_copy || head.is_some() || !starts.is_empty();
-        let memory = Memory::recover((head, listed), keyed, (start, random));
+        let has_a_past = is_copy || !heads.is_empty() || !starts.is_empty();
+        let memory = Memory::recover((&heads, listed), keyed, (start, random));
         let mut store = Store {
             authors,
             nobody: Kept::default(),
@@ -474,8 +474,11 @@ impl Store {
     }
 
     /// For a batch that is yet to be logged.
-    pub fn remember(&mut self, entry: Entry) {
+    pub fn remember(&mut self, entry: Entry, may_add_again: bool) {
         let number = self.memory.insert(entry);
+        if may_add_again && self.memory.note_unticketed() {
+            self.log(record::memory(self.memory.head()));
+        }
         self.log(record::keyed(vec![(entry, number)]));
     }
 
@@ -522,7 +525,7 @@ impl Store {
             let mut opening: Vec<_> =
                 snapshots.map(|it| record::snapshot(it, &BTreeMap::new())).collect();
             opening.insert(0, record::opening(opened, opening.len()));
-            opening.push(record::memory(self.memory.head()));
+            opening.extend(self.memory.heads().map(|it| record::memory(&it)));
             opening
                 .extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
             let (delayed, period) = &self.delayed;

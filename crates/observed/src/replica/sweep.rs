@@ -13,7 +13,7 @@ use tidewatch_fleet::Now;
 use super::Replica;
 use crate::port;
 use crate::state::Flaw;
-use crate::state::dictionary::KEYS_MAX;
+use crate::state::dictionary::{KEYS_MAX, SHARED};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
 use crate::update::{BATCH_UPDATES_MAX, WriteError};
@@ -24,12 +24,17 @@ const USED_ONE_IN: usize = 16;
 const STEPS_AT_ONCE_MAX: usize = KEYS_MAX / BATCH_UPDATES_MAX + 2;
 /// Between sweeps, or ten times what the last one took if that is longer.
 const REST: Duration = Duration::from_secs(10);
+/// A node that is fetching does not say for so long that it is full, which a client takes as final.
+const DELETIONS_WAIT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default)]
 pub struct Sweep {
     due_at: Duration,
     /// Until then, no refused write has a sweep made for it.
     in_vain_until: Duration,
+    /// When writes were first and last refused for want of room, and whether the last was told to wait.
+    short: Option<(Duration, Duration)>,
+    awaits: bool,
     /// How many turns the sweep under way has had.
     turns: u32,
     /// The last key that the sweep under way has looked at.
@@ -66,16 +71,32 @@ impl Replica {
         let lacks_room =
             |it: &_| matches!(it, Err(WriteError::Full(Flaw::Full) | WriteError::OverShare));
         let first = write(self);
-        if !lacks_room(&first) || now.uptime < self.sweep.in_vain_until {
+        if !lacks_room(&first) {
             return first;
         }
-        (self.sweep.after, self.sweep.turns) = Default::default();
-        (0..STEPS_AT_ONCE_MAX).all(|_| self.sweep_step(now));
-        let second = write(self);
-        if lacks_room(&second) {
+        let Sweep { in_vain_until, short, .. } = self.sweep;
+        let since =
+            short.filter(|it| now.uptime < it.1 + DELETIONS_WAIT).map_or(now.uptime, |it| it.0);
+        self.sweep.short = Some((since, now.uptime));
+        let has_shared = |it: &Snapshot| {
+            it.contribution.keys.keys_from(SHARED).next().is_some_and(|it| it.starts_with(SHARED))
+        };
+        let awaits = now.uptime < since + DELETIONS_WAIT
+            && !self.behind().is_empty()
+            && self.store.snapshots(Some(self.me)).any(has_shared);
+        let mut answer = first;
+        if mem::replace(&mut self.sweep.awaits, awaits) && !awaits || now.uptime >= in_vain_until {
+            self.take_backlog(now.uptime, None);
+            (self.sweep.after, self.sweep.turns) = Default::default();
+            (0..STEPS_AT_ONCE_MAX).all(|_| self.sweep_step(now));
+            answer = write(self);
+            if !lacks_room(&answer) {
+                (self.sweep.short, self.sweep.awaits) = (None, false);
+                return answer;
+            }
             self.sweep.in_vain_until = now.uptime + REST;
         }
-        second
+        if awaits { Err(WriteError::AwaitsDeletions) } else { answer }
     }
 
     /// False once it has come to the last key.

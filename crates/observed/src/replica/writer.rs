@@ -6,7 +6,7 @@
 
 mod absorbing;
 mod forgetting;
-mod presuming;
+mod meeting;
 mod rate;
 mod repeats;
 
@@ -22,7 +22,7 @@ use tidewatch_fleet::{
 };
 
 use self::absorbing::Overlap;
-use self::presuming::Presuming;
+use self::meeting::Folders;
 use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
@@ -78,7 +78,7 @@ pub struct Writer {
     heard: Vec<StartId>,
     /// When other disks' starts last wrote, for its first batch to note.
     ends: BTreeMap<StartId, Timestamp>,
-    presuming: Presuming,
+    folders: Folders,
     /// The buckets for which this start has signed a horizon.
     forgotten: Buckets,
     /// The keys for receipts, the next to be used first.
@@ -100,6 +100,8 @@ pub struct Writer {
     logged: Vec<Commit>,
     saving: Vec<Commit>,
     saved_through: u64,
+    /// It has every branch of ours that its first neighbours had. It has caught up once it has met those.
+    has_fetched: bool,
     pub has_caught_up: bool,
     pub has_twin: bool,
     pub may_have_traces: bool,
@@ -129,7 +131,7 @@ impl Writer {
             tip: Contribution::default(),
             facts: Facts::default(),
             met: BTreeSet::new(),
-            presuming: Presuming::new(start, &earlier, copied),
+            folders: Folders::new(start, &earlier, copied),
             heard: earlier,
             ends: BTreeMap::new(),
             forgotten: Buckets::default(),
@@ -147,6 +149,7 @@ impl Writer {
             logged: Vec::new(),
             saving: Vec::new(),
             saved_through: 0,
+            has_fetched: false,
             has_caught_up: false,
             has_twin: false,
             may_have_traces: true,
@@ -218,7 +221,8 @@ impl Writer {
                 held.insert(key.clone(), vec![(entry.request(), place)]);
             }
             self.receipts += 1;
-            store.remember(entry);
+            let adds = updates.iter().any(|it| matches!(it.action, Action::Add(_)));
+            store.remember(entry, adds && client.is_some_and(|it| it.ticket.is_none()));
         }
         self.may_have_traces |= batch.steps.iter().any(leaves_a_trace);
         self.has_freed |= updates.iter().any(|update| update.action.takes_away());
@@ -291,7 +295,7 @@ impl Writer {
         open.batches.extend(packed);
         self.heard.clear();
         self.ends.clear();
-        self.presuming.signed(self.has_caught_up);
+        self.folders.signed();
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);
             self.review_facts(store);

@@ -1,7 +1,7 @@
 //! What a member signs about itself, in keys that no client can name, and what follows from that.
 //!
 //! - Which starts came before each of its own (see `lineage`).
-//! - How much had come of those that ran in other folders (see `presumptions`).
+//! - How much had come of those that ran in other folders (see `meetings`).
 //! - That it has forgotten some traces. Its *horizon* says what it held then, so an entry that turns up
 //!   later may be one that they had taken, and is in doubt.
 //! - A *receipt* for each batch that had an idempotency key. Two for one request show a *repeat*.
@@ -16,8 +16,8 @@ use super::cell;
 use super::contribution::Contribution;
 use super::entry::{self, Body, Entry, Total};
 use super::lineage::Lineage;
+use super::meetings::{MET, Meetings};
 use super::pack::{Pack, Unpack};
-use super::presumptions::{MET, PRESUMED, Presumptions};
 use super::vector::{KeyId, Place};
 use crate::format8;
 
@@ -27,7 +27,7 @@ pub const AFTER_HIDDEN: &str = "$";
 pub const STARTS: &str = "#starts";
 pub const HORIZONS: &str = "#horizons";
 pub const REPEATS: &str = "#repeats";
-/// The batches that count in the place of a repeat, though they were sent after it.
+/// The batches that count in the place of a repeat, though they were sent after it, or that may have one which is forgotten.
 pub const RETRIES: &str = "#retries";
 
 /// An honest member has a few, and one more for each lost disk that came back too late.
@@ -208,7 +208,7 @@ impl Contribution {
     pub(crate) fn has_the_facts_of(&self, other: &Contribution) -> bool {
         let is_same = |key| self.packed_cell(key) == other.packed_cell(key);
         self.vector.has_the_streams_of(&other.vector)
-            && [STARTS, HORIZONS, REPEATS, RETRIES, PRESUMED, MET].into_iter().all(is_same)
+            && [STARTS, HORIZONS, REPEATS, RETRIES, MET].into_iter().all(is_same)
     }
 }
 
@@ -216,7 +216,7 @@ impl Contribution {
 #[derive(Debug, Default)]
 pub struct Facts {
     pub lineage: Lineage,
-    presumptions: Presumptions,
+    meetings: Meetings,
     horizons: Vec<(Place, Horizon)>,
     /// Each with whether it is known what that added.
     repeats: BTreeMap<Place, bool>,
@@ -259,18 +259,13 @@ impl Facts {
         let retried = noted(RETRIES).flat_map(|(place, adds)| {
             adds.into_iter().flatten().map(move |it| ((it.0, place), it.1))
         });
-        let (retried, presumptions) = (retried.collect(), Presumptions::of(branches));
-        Facts { lineage, presumptions, horizons, repeats, added_again, retried }
+        let (retried, meetings) = (retried.collect(), Meetings::of(branches));
+        Facts { lineage, meetings, horizons, repeats, added_again, retried }
     }
 
     /// Whether the batch at `a` is known to have been written before that at `b`.
     pub fn is_before(&self, a: Place, b: Place) -> bool {
-        self.lineage.is_before(a, b) && !self.presumptions.leave_open(a, b, &self.lineage)
-    }
-
-    /// Whether that is no mere presumption, which the machine that wrote `a` could yet overturn.
-    pub fn is_surely_before(&self, a: Place, b: Place) -> bool {
-        self.lineage.is_before(a, b) && !self.presumptions.leave_unproven(a, b, &self.lineage)
+        self.lineage.is_before(a, b) && !self.meetings.leave_open(a, b, &self.lineage)
     }
 
     pub fn repeats(&self) -> impl Iterator<Item = Place> {

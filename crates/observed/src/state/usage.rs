@@ -3,8 +3,8 @@
 //! Every node holds an author to hard bounds. The author holds itself to a lower [`QUOTA`] of what
 //! is live, and the difference is for taking things away: a removal may need a key and a tombstone,
 //! and a deleted key keeps its slot. Once deleted keys take half of that difference, the author
-//! *compacts* its dictionary. That moves every slot, so other nodes must fetch its pages anew, and
-//! the margin is what keeps it rare.
+//! may *compact* its dictionary. That moves every slot, so other nodes must fetch its pages anew, and get
+//! none of its updates meanwhile. So it waits until little would be left to fetch, or it needs the room.
 
 use std::collections::BTreeMap;
 
@@ -132,7 +132,11 @@ impl Contribution {
         (all.keys > margin.keys || all.bytes > margin.bytes) && {
             let void = self.packed_cells().filter(|(_, it)| cell::is_void(it));
             let sizes: Vec<_> = void.map(|(key, it)| key.len() + it.len() + ENTRY_BYTES).collect();
-            sizes.len() > margin.keys || sizes.iter().sum::<usize>() > margin.bytes
+            let void = Usage { keys: sizes.len(), bytes: sizes.iter().sum() };
+            let is_due = |of: fn(Usage) -> usize| {
+                of(void) > of(margin) && (of(all) > of(QUOTA) || of(void) > of(all) / 4 * 3)
+            };
+            is_due(|it| it.keys) || is_due(|it| it.bytes)
         }
     }
 

@@ -28,9 +28,9 @@ use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::{QUOTA, SET_BYTES_MAX, TOMBSTONES_MAX};
-use crate::state::vector::KeyId;
+use crate::state::vector::{KeyId, Place};
 use crate::view::rivals::{Graves, Rivals};
-use crate::view::tallies::Tally;
+use crate::view::tallies::{self, Tally};
 
 /// Authors' updates reach a reader in any order. One that saw a tombstone go before the write that
 /// it named would show that write again for a moment, so a tombstone outlasts the usual delays.
@@ -39,9 +39,8 @@ pub(crate) const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
 /// A cell that is larger forgets its traces, even while a lost disk may yet come back. It fits 8,192 of them.
 const TRACED_BYTES_MAX: usize = SET_BYTES_MAX * 3 / 4;
 
-/// Tallies are kept for a vessel that is dark: the latest so many of a cell, for so long.
-const TALLIES_MAX: usize = 64;
-const TALLIES_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+/// Tallies are kept for a vessel that is dark, however long: the latest so many of a cell.
+const TALLIES_MAX: usize = 2048;
 /// They keep a deleted key in use, and may do so only within one part in so many of their author's room.
 const TALLIED_ONE_IN: usize = 16;
 
@@ -130,7 +129,7 @@ impl<'a> Context<'a> {
     pub fn ops(&mut self, action: &'a Action) -> Option<Vec<Op>> {
         let (mut ops, mut tombstones) = (Vec::new(), BTreeMap::new());
         if !self.is_written {
-            ops.extend(self.garbage(true));
+            ops.extend(self.garbage());
         }
         ops.extend(self.remarks(action).into_iter().map(Remark::op));
         let op = match action {
@@ -312,7 +311,7 @@ impl<'a> Context<'a> {
     }
 
     /// Drops what nobody needs any more of our cell, in a sweep or before a write.
-    pub fn garbage(&mut self, is_for_a_write: bool) -> Vec<Op> {
+    pub fn garbage(&mut self) -> Vec<Op> {
         let kind = self.kind;
         let (me, own) = (self.author.me, &self.members[0].1);
         let rivals = Rivals::new(me, self.author.facts, own);
@@ -328,10 +327,12 @@ impl<'a> Context<'a> {
         // Our write changes the name of our cell as a whole, so what was taken by that must go first.
         let is_taken_whole = self.graves.wholes.iter().any(|it| it.author == me);
         let (mut writes, mut gone, mut forgotten) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let mut liars = self.false_talliers();
         let young = TOMBSTONE_AGE_MIN.as_millis() as u64;
         for (entry, at) in own.iter().zip(0..) {
             if matches!(entry.body, Body::Tombstone(tag, _) if tag.author != me)
                 && self.now.0.abs_diff(entry.time.0) < young
+                && !tallies::is_denial(entry)
             {
                 continue;
             }
@@ -343,12 +344,12 @@ impl<'a> Context<'a> {
             };
             let is_gone = match &entry.body {
                 _ if Tally::of(entry).is_some() => false,
+                Body::Tombstone(tag, _) if tallies::is_denial(entry) => !liars.remove(&tag.author),
                 Body::Tombstone(tag, takes) if tag.author != me => {
                     self.is_spent((tag, *takes), &mut writes)
                 }
                 Body::Total(_) if is_forgettable => true,
-                _ if is_for_a_write => rivals.is_hidden(entry),
-                _ => rivals.is_hidden_for_good(entry),
+                _ => rivals.is_hidden(entry),
             };
             if is_gone {
                 gone.push(at);
@@ -368,12 +369,27 @@ impl<'a> Context<'a> {
             left.extend(rivals.of(entry).filter(|it| forgotten.remove(&it.name()).is_some()));
         }
         self.has_forgotten |= !forgotten.is_empty();
-        let tallies = self.renew_tallies(&mut gone);
+        let mut tallies = self.renew_tallies(&mut gone);
+        tallies.extend(liars.into_iter().map(tallies::denial));
         gone.extend(forgotten.into_values());
         gone.sort_unstable();
         gone.dedup();
         let prune = (!gone.is_empty()).then_some(Op::Prune(gone));
         prune.into_iter().chain((!tallies.is_empty()).then_some(Op::Bury(tallies))).collect()
+    }
+
+    /// The members that have a tally of the running start which can't be true.
+    fn false_talliers(&self) -> BTreeSet<MemberId> {
+        let (&Author { me, start, tip, .. }, others) = (self.author, &self.members[1..]);
+        let Some(start) = start.filter(|_| !others.is_empty()) else { return BTreeSet::new() };
+        let end = Place { start, sequence: tip.vector.reached(start) };
+        let lies = tallies::untrue(&self.graves, (me, end), &self.members[0].1);
+        let has_one = |entries: &[Entry]| {
+            entries
+                .iter()
+                .any(|it| matches!(it.body, Body::Tombstone(tag, _) if lies.contains(&tag)))
+        };
+        others.iter().filter(|it| !lies.is_empty() && has_one(&it.1)).map(|it| it.0).collect()
     }
 
     /// Those that stand for the tombstones which are `gone`. Adds the positions of those that have served.
@@ -401,10 +417,10 @@ impl<'a> Context<'a> {
         let most = if has_room { TALLIES_MAX } else { 0 };
         let mut room = most.saturating_sub(by_stream.len());
         held.sort_by_key(|it| Reverse(it.1));
-        for (Tally { writer, through, .. }, time, at) in held {
+        for (Tally { writer, through, .. }, _, at) in held {
             match by_stream.get_mut(&(writer, through.start)) {
                 Some(renewed) => *renewed = through.max(*renewed),
-                None if room > 0 && self.now.since(time) < TALLIES_KEPT_FOR => {
+                None if room > 0 => {
                     room -= 1;
                     continue;
                 }

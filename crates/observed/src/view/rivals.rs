@@ -105,13 +105,6 @@ impl<'e, 'a> Rivals<'e, 'a> {
         self.of(entry).any(|rival| self.hides(rival, entry)) || self.is_buried_by_itself(entry)
     }
 
-    /// Whether no fact that is yet to come can bring it back, so that it may be dropped unasked.
-    pub fn is_hidden_for_good(&self, entry: &Entry<'a>) -> bool {
-        let is_sure = |rival: &Entry| self.facts.is_surely_before(entry.place(), rival.place());
-        self.of(entry).any(|rival| self.hides(rival, entry) && is_sure(rival))
-            || self.is_buried_by_itself(entry)
-    }
-
     /// A repeat may have come after what its first came before.
     fn hides(&self, rival: &Entry, entry: &Entry) -> bool {
         let is_repeat =
@@ -242,7 +235,7 @@ impl<'t> Graves<'t> {
         }
     }
 
-    fn between(&self, low: Tag, high: Tag) -> impl Iterator<Item = (Tag, Takes)> {
+    pub fn between(&self, low: Tag, high: Tag) -> impl Iterator<Item = (Tag, Takes)> {
         let is_within = move |it: &(Tag, Takes)| it.0 <= high;
         let named = self.named[self.named.partition_point(|it| it.0 < low)..].iter().copied();
         let counted = self.counted.map(|it| it.counts.range((low, Takes::NOTHING)..));

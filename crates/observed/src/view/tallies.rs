@@ -5,19 +5,25 @@
 //! stream: a place, and how many entries up to there were left. That number only falls. A reader that counts
 //! more, or has yet to reach the place, may hold one that was removed, and doubts them all.
 //!
-//! A tally is packed as a tombstone that takes nothing, so a release that knows of none shows nothing for it.
+//! Only the writer can tell that a tally is untrue. With its next write to the key it then leaves a *denial*, and
+//! readers heed no more of that member's tallies of its entries there.
+//!
+//! Both are packed as tombstones that take nothing, so a release that knows of neither shows nothing for them.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{MemberId, StartId};
 
+use super::rivals::Graves;
 use crate::state::cell;
-use crate::state::entry::{Body, Entry, Takes};
+use crate::state::entry::{Body, Entry, Subject, Takes};
 use crate::state::tag::{Dot, Tag};
 use crate::state::vector::Place;
 
 /// The upper half of its nonce.
 const TALLY: u32 = 0x7a11;
+const DENIAL: Dot = Dot { place: Place { start: StartId(0), sequence: 1 }, nonce: 0x7a12 << 16 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Tally {
@@ -33,15 +39,43 @@ impl Tally {
     }
 
     pub fn of(entry: &Entry) -> Option<Tally> {
-        let Body::Tombstone(Tag { author, dot }, Takes::NOTHING) = entry.body else { return None };
+        let Body::Tombstone(tag, takes) = entry.body else { return None };
+        Tally::in_tombstone((tag, takes))
+    }
+
+    fn in_tombstone((Tag { author, dot }, takes): (Tag, Takes)) -> Option<Tally> {
         let tally = Tally { writer: author, through: dot.place, left: dot.nonce as u16 };
-        (dot.nonce >> 16 == TALLY).then_some(tally)
+        (dot.nonce >> 16 == TALLY && takes == Takes::NOTHING).then_some(tally)
     }
 
     pub fn tombstone(self) -> (Tag, Takes) {
         let dot = Dot { place: self.through, nonce: TALLY << 16 | u32::from(self.left) };
         (Tag { author: self.writer, dot }, Takes::NOTHING)
     }
+}
+
+pub(crate) fn denial(liar: MemberId) -> (Tag, Takes) {
+    (Tag { author: liar, dot: DENIAL }, Takes::NOTHING)
+}
+
+pub(crate) fn is_denial(entry: &Entry) -> bool {
+    matches!(entry.body, Body::Tombstone(tag, takes) if (tag, takes) == denial(tag.author))
+}
+
+/// The tallies that a `writer` knows to be false, given the `end` of its stream and its `entries`.
+pub(crate) fn untrue(
+    graves: &Graves,
+    (writer, end): (MemberId, Place),
+    entries: &[Entry],
+) -> BTreeSet<Tag> {
+    let [low, high] = [(0, 0), (u64::MAX, u32::MAX)].map(|(sequence, nonce)| Tag {
+        author: writer,
+        dot: Dot { place: Place { sequence, ..end }, nonce },
+    });
+    let held = LazyCell::new(|| places(entries));
+    let is_untrue = |it: Tally| it.through > end || count(&held, it.through) > it.left;
+    let all = graves.between(low, high);
+    all.filter(|&it| Tally::in_tombstone(it).is_some_and(is_untrue)).map(|it| it.0).collect()
 }
 
 /// By stream, the last batch whose entries for one key may have been removed.
@@ -56,9 +90,15 @@ impl Suspects {
         holds: impl Fn(MemberId, Place) -> bool,
     ) -> Suspects {
         let (mut suspects, mut sorted) = (Suspects::default(), BTreeMap::new());
-        let entries = members.iter().filter(|it| is_member(it.0)).flat_map(|it| &it.1);
-        for Tally { writer, through, left } in entries.filter_map(Tally::of) {
+        let removers = members.iter().filter(|it| is_member(it.0));
+        let tallies =
+            removers.flat_map(|(by, it)| it.iter().filter_map(Tally::of).map(|it| (*by, it)));
+        for (remover, Tally { writer, through, left }) in tallies {
             let Ok(at) = members.binary_search_by_key(&writer, |it| it.0) else { continue };
+            let (tag, takes) = denial(remover);
+            if !cell::on(&members[at].1, Subject::Tombstone(tag, takes)).is_empty() {
+                continue;
+            }
             let held = sorted.entry(writer).or_insert_with(|| places(&members[at].1));
             if count(held, through) > left || !holds(writer, through) {
                 let last = suspects.0.entry((writer, through.start)).or_default();

@@ -33,3 +33,22 @@ fn every_add_counts_though_too_many_lost_disks_to_show_meet_while_their_author_i
         assert!(network.nodes.iter().all(|it| it.replica.incomplete().is_empty()));
     }
 }
+
+#[test]
+#[should_panic(expected = "some adds are lost")] // Open: K8
+fn so_it_does_though_they_are_too_many_to_set_aside() {
+    const DISKS: usize = 330;
+    let mut network = Network::ring(2, &[]);
+    let mut holder = Disk::default();
+    for _ in 0..DISKS {
+        network.restart_with(0, Disk::default(), Vec::new());
+        network.write(0, &[add("p001/n", 1)]);
+        let branch = network.nodes[0].replica.view().snapshots()[0].clone();
+        holder.log.push(tidewatch_observed::record::snapshot(&branch, &Default::default()));
+    }
+    network.restart_on(1, holder);
+    network.link(vec![(0, 1)]);
+    network.run(900.0);
+    assert!(network.nodes[1].replica.incomplete().is_empty());
+    assert_eq!(network.read(1, "p001/n"), counter(DISKS as i128), "some adds are lost");
+}

@@ -121,7 +121,6 @@ fn a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides() {
 }
 
 #[test]
-#[should_panic(expected = "no proof")] // Open: votes-21
 fn so_it_is_though_a_hundred_others_are_writing_too() {
     for seed in 0..8 {
         let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
@@ -717,4 +716,102 @@ fn whatever_version_vectors_a_liar_has_left_on_each_disk_all_end_with_the_same()
         network.link(vec![(1, 2), (2, 3)]);
         network.settle(|node| node != 0, 100);
     }
+}
+
+#[test]
+#[should_panic(expected = "an author's room")] // Open: K42
+fn a_liar_takes_no_more_than_twice_an_authors_room() {
+    let mut network = Network::ring(2, &[]);
+    let branch = |number: u64| {
+        let text = |at| Update {
+            key: format!("p001/{at}"),
+            action: Action::Set(Value::Text(format!("{number}{at:04}").repeat(800))),
+        };
+        let (nothing, updates) = (Contribution::default(), Vec::from_iter((0..4000).map(text)));
+        let batch = compose((id(0), "p001"), &nothing, Timestamp(0), &updates, |_| Vec::new());
+        let next = nothing.fold(Owner::Checked, stream(number), &batch.unwrap().pack()).unwrap();
+        let key = trial::member_key(0);
+        record::snapshot(
+            &Snapshot::sign(&network.crypto, &key, id(0), stream(number), next),
+            &BTreeMap::new(),
+        )
+    };
+    let log = (0..3).map(branch).collect();
+    network.restart_on(1, Disk { log, ..Disk::default() });
+    let times = network.nodes[1].replica.view().bytes() as f64 / f64::from(16 << 20);
+    assert!(times <= 2.0, "it takes {times:.1} times an author's room");
+}
+
+/// Every neighbour holds the same of a flooder, in pages that are too long for one answer.
+#[test]
+fn a_slow_neighbour_does_not_keep_a_returning_node_from_a_flooders_long_pages() {
+    const SLOW: usize = 1;
+    const RETURNING: usize = 4;
+    let mut network = Network::ring(5, &[]);
+    let apart = vec![(0, SLOW), (0, 2), (2, 3)];
+    network.link(apart.clone());
+    for lot in 0..15 {
+        let text = |at| Update {
+            key: format!("p001/{lot}/{at}"),
+            action: Action::Set(Value::Text(format!("{lot:02}{at:03}").repeat(800))),
+        };
+        network.write(0, &Vec::from_iter((0..100).map(text)));
+    }
+    network.settle(|it| it != RETURNING, 300);
+    network.capacities.insert(SLOW, Capacity { up_bits_s: 200_000, down_bits_s: 2_000_000 });
+    network.link([&apart[..], &[(SLOW, RETURNING)]].concat());
+    network.run(10.0);
+    network.link([&apart[..], &[SLOW, 2, 3].map(|it| (it, RETURNING))].concat());
+    network.settle(all, 110);
+}
+
+/// Both sides have their runs, and the forker has fallen silent. They meet through nodes that hold none of those.
+#[test]
+fn drawn_forks_of_any_lengths_are_proven_once_their_sides_meet() {
+    let is_proven = |&seed: &u64| {
+        let mut network = Network::new(9, Crypto::simulated(Hash::ZERO), seed);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        network.link(vec![(1, 2), (3, 4)]);
+        for side in [1, 3] {
+            let (mut base, mut unsent) = (Contribution::default(), None::<Run>);
+            let (length, signs) =
+                (2f64.powf(rng.random_range(0.0..12.0)), rng.random_range(0.02..1.0));
+            for after in 0..length as u64 {
+                let updates = [add("fleet/n", side as i64)];
+                let (run, next) = next_run(&network, (0, "p001"), &base, after, &updates);
+                if !unsent.as_mut().is_some_and(|it| it.extend(&run)) {
+                    unsent = Some(run);
+                }
+                if rng.random_bool(signs) || after + 1 == length as u64 {
+                    network.inject(0, side, &Message::push(unsent.take().unwrap()));
+                    network.tick();
+                }
+                base = next;
+            }
+        }
+        network.run(10.0);
+        let path = [2].into_iter().chain(5..rng.random_range(5..=9)).chain([4]);
+        let path = Vec::from_iter(path);
+        network.link(path.windows(2).map(|it| (it[0], it[1])).chain([(1, 2), (3, 4)]).collect());
+        (0..300).any(|_| {
+            network.run(1.0);
+            network.nodes.iter().any(|node| !node.proofs.is_empty())
+        })
+    };
+    assert_eq!(Vec::from_iter(seeds(0..60).filter(|it| !is_proven(it))), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "digests still differ after 120 s")] // Open: K60
+fn a_returning_node_has_all_of_a_flooders_keys_within_two_minutes() {
+    let mut network = Network::ring(2, &[]);
+    for lot in 0..40 {
+        let text = |at| Update {
+            key: format!("p001/{lot}/{at}"),
+            action: Action::Set(Value::Text(format!("{lot:02}{at:03}").repeat(800))),
+        };
+        network.write(0, &Vec::from_iter((0..100).map(text)));
+    }
+    network.link(vec![(0, 1)]);
+    network.settle(all, 120);
 }

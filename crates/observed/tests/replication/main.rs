@@ -30,6 +30,7 @@ mod showing;
 mod standing;
 mod starts;
 mod starved;
+mod tallies;
 mod thin_links;
 mod twins;
 mod units;

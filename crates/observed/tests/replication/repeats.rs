@@ -1148,3 +1148,52 @@ fn a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only
     network.write(0, &[delete("p001/never")]);
     assert_eq!(network.nodes[0].replica.view().cells(), cells);
 }
+
+#[test]
+fn a_repeat_that_its_new_disk_has_forgotten_leaves_its_counters_in_doubt() {
+    for has_tickets in [false, true] {
+        let [_, (mut network, disk)] = lost_disks();
+        let links = network.links();
+        network.cut_off(|it| it == 0);
+        network.restart_on(0, disk);
+        for number in 0..17_000 {
+            let ticket = has_tickets.then_some(network.nodes[0].replica.ticket());
+            let (key, updates) = match number {
+                100 => (if has_tickets { "second" } else { "first" }.into(), adds().to_vec()),
+                _ => (number.to_string(), vec![add("p001/other", 1)]),
+            };
+            let key = Some(IdempotencyKey::new("plant", &key));
+            network.try_write_with(0, &updates, (key, ticket)).unwrap();
+            (number % 100 == 0).then(|| network.tick());
+        }
+        network.run(1.0);
+        network.restart(0);
+        network.link(links);
+        all_count(&mut network, 11);
+        let is_in_doubt = |key| network.nodes[1].replica.view().get(key).unwrap().in_doubt;
+        let doubts = ["p001/n", "fleet/n", "p001/other"].map(is_in_doubt);
+        assert_eq!(doubts, [!has_tickets, !has_tickets, false]);
+    }
+}
+
+/// A full disk may have room in the log, and none for a new list.
+#[test]
+fn a_ticket_outlasts_starts_that_could_not_be_listed_but_not_another_disk() {
+    let mut network = Network::ring(2, &[1]);
+    network.run(1.0);
+    let (ticket, listed) = (network.nodes[0].replica.ticket(), network.nodes[0].starts.clone());
+    let send = |network: &mut Network, key: &str| {
+        let key = Some(IdempotencyKey::new("plant", key));
+        network.try_write_with(0, &adds(), (key, Some(ticket))).err()
+    };
+    for key in ["a", "b", "c"] {
+        network.restart_with(0, network.nodes[0].disk.clone(), listed.clone());
+        network.uptime += Duration::from_secs(7 * 3600);
+        assert_eq!(send(&mut network, key), None);
+        network.run(1.0);
+    }
+    let first = network.nodes[0].disk.clone();
+    network.restart_on(0, Disk::default());
+    network.restart_on(0, first);
+    assert_eq!(send(&mut network, "d"), Some(WriteError::OutcomeUnknown));
+}

@@ -126,3 +126,47 @@ fn until_those_deletions_have_come_a_node_shows_the_keys_and_says_that_it_is_ful
     network.run(15.0);
     network.write(0, &more);
 }
+
+fn job(lot: usize, job: usize) -> String {
+    format!("fleet/jobs/{lot}/{job}")
+}
+
+fn lot_of(lot: usize, update: fn(&str) -> Update) -> Vec<Update> {
+    (0..5000).map(|it| update(&job(lot, it))).collect()
+}
+
+fn pair_on_a_lan() -> Network {
+    let mut network = Network::ring(2, &[1]);
+    let lan = tidewatch_mesh::Capacity { up_bits_s: 100_000_000, down_bits_s: 100_000_000 };
+    network.capacities.extend([(0, lan), (1, lan)]);
+    network
+}
+
+/// The adder goes on as soon as the deleter has its last lot, whether or not the deletions have come.
+#[test]
+fn deletions_keep_up_with_the_jobs_that_another_member_adds() {
+    let mut network = pair_on_a_lan();
+    for lot in 0..38 {
+        network.write(0, &lot_of(lot, |it| set(it, 1)));
+        while network.read(1, &job(lot, 4999)).is_none() {
+            network.tick();
+        }
+        network.write(1, &lot_of(lot, delete));
+        let late = (0..lot).filter(|&it| network.read(0, &job(it, 0)).is_some()).count();
+        assert!(late < 5, "the deletions of {late} lots are late");
+    }
+}
+
+#[test]
+fn a_node_that_is_fetching_deletions_does_not_say_that_it_is_full() {
+    let mut network = pair_on_a_lan();
+    (0..40).for_each(|lot| network.write(0, &lot_of(lot, |it| set(it, 1))));
+    network.settle(all, 120);
+    let one_more = |network: &mut Network| network.try_write(0, &[set("fleet/next", 1)]).err();
+    assert!(matches!(one_more(&mut network), Some(WriteError::Full(_))));
+    (0..3).for_each(|lot| _ = network.try_write(1, &lot_of(lot, delete)).unwrap());
+    network.run(1.0);
+    assert_eq!(one_more(&mut network), Some(WriteError::AwaitsDeletions));
+    network.settle(all, 8);
+    assert_eq!(one_more(&mut network), None);
+}

@@ -744,3 +744,69 @@ fn what_a_thief_of_a_retired_key_replaces_or_takes_away_is_shown_in_doubt_until_
     );
     assert_eq!(network.nodes[2].replica.view().roots().count(), 1);
 }
+
+fn remove_the_member(network: &mut Network) {
+    let roster = Arc::make_mut(&mut network.roster);
+    roster.members[0].standing = tidewatch_fleet::Standing::Removed;
+    roster.epoch += 1;
+}
+
+/// Member 0 has saved a 1. Gives what a thief of its key would sign to make that a 2.
+fn saved_and_forged() -> (Network, Snapshot) {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/r", 1)]);
+    rest(&mut network);
+    let last = network.nodes[0].replica.view().snapshots()[0].clone();
+    let (start, own) = (last.seal.place.start, last.contribution());
+    let batch = compose((id(0), "p001"), own, network.now().wall, &[set("p001/r", 2)], |_| vec![]);
+    let forged = own.fold(Owner::Checked, start, &batch.unwrap().pack()).unwrap();
+    let forged = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), start, forged);
+    (network, forged)
+}
+
+#[test]
+fn it_stays_in_doubt_though_the_successor_was_down_or_loses_its_disk() {
+    for disk in ["same", "old", "empty"] {
+        let (mut network, forged) = saved_and_forged();
+        let old = network.nodes[0].disk.clone();
+        switch_key(&mut network);
+        network.run(150.0);
+        let links = network.links();
+        network.cut_off(|it| it == 0);
+        bring_in(&mut network, vec![forged]);
+        match disk {
+            "same" => network.restart(0),
+            "old" => network.restore(0, old),
+            _ => network.restart_on(0, Disk::default()),
+        }
+        network.link(links);
+        rest(&mut network);
+        network.write(0, &[add("p001/other", 1)]);
+        rest(&mut network);
+        assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]), "on the {disk} disk");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the saved value is gone")] // Open: K5
+fn so_it_is_if_the_member_was_removed() {
+    let (mut network, forged) = saved_and_forged();
+    remove_the_member(&mut network);
+    network.cut_off(|it| it == 0);
+    network.run(150.0);
+    bring_in(&mut network, vec![forged]);
+    assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]), "the saved value is gone");
+}
+
+#[test]
+#[should_panic(expected = "it has reached nobody")] // Open: kept-8
+fn what_a_member_saved_before_it_was_starved_and_removed_reaches_the_fleet() {
+    let mut network = Network::ring(3, &[1]);
+    network.run(5.0);
+    network.write(0, &[add("p001/n", 1)]);
+    network.nodes[0].starved_until = network.uptime + std::time::Duration::from_secs(10);
+    network.run(5.0);
+    remove_the_member(&mut network);
+    network.run(60.0);
+    assert_eq!(network.read(2, "p001/n"), counter(1), "it has reached nobody");
+}

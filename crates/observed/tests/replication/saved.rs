@@ -1162,6 +1162,37 @@ fn removing_a_liars_elements_one_by_one_is_refused_in_the_end_and_a_deletion_is_
     assert_eq!(network.read(2, "fleet/s"), None);
 }
 
+/// Member 2 removes the liar's elements until it is refused. Gives the next of them.
+fn with_a_full_remover() -> (Network, Update) {
+    let (mut network, junk) = beside_a_liars_large_set(1);
+    let (removals, mut removed) = (junk.iter().map(|it| crate::remove("fleet/s", it)), 0);
+    for size in [BATCH_UPDATES_MAX, 1000, 100, 10, 1] {
+        let batch = |from| Vec::from_iter(removals.clone().skip(from).take(size));
+        while network.try_write(2, &batch(removed)).is_ok() {
+            removed += size;
+            network.run(0.2);
+        }
+    }
+    (network, crate::remove("fleet/s", &junk[removed]))
+}
+
+#[test]
+#[should_panic(expected = "CellFull")] // Open: K43
+fn a_liars_alarm_can_be_removed_at_a_node_that_has_removed_20_000_of_them() {
+    let (mut network, removal) = with_a_full_remover();
+    network.write(2, &[removal]);
+}
+
+#[test]
+fn it_can_be_removed_at_any_other_node() {
+    let (mut network, removal) = with_a_full_remover();
+    network.write(1, std::slice::from_ref(&removal));
+    network.settle(|node| node != 0, 30);
+    let Some(Content::Set(left)) = network.read(2, "fleet/s") else { panic!("no set") };
+    assert!(left.contains(&"A1".into()));
+    assert!(left.into_iter().all(|it| Action::Remove(it) != removal.action));
+}
+
 #[test]
 fn a_liar_whose_elements_fill_the_removers_cell_keeps_no_other_alarm_from_being_raised_or_cleared()
 {

@@ -131,3 +131,20 @@ fn a_read_that_shows_nothing_of_an_excerpt_leaves_its_author_on_its_period() {
     network.run(10.0);
     assert_eq!(network.read(VESSEL, "p001/speed"), register(0));
 }
+
+#[test]
+#[should_panic(expected = "the alarm is lost")] // Open: leads-13
+fn an_alarm_that_was_shown_reaches_the_fleet_though_its_batch_never_came() {
+    let mut network = line(true);
+    network.nodes[RELAY].answers_only_probes = true;
+    network.nodes[RELAY].tampers = |it| {
+        if let Message::Push { deltas, .. } = it {
+            deltas.clear();
+        }
+    };
+    raise(&mut network, 1);
+    assert_eq!(show(&mut network, ALARM), Ok(register(1)));
+    network.link(vec![(VESSEL, SHORE)]);
+    network.run(60.0);
+    assert_eq!(network.read(SHORE, ALARM), register(1), "the alarm is lost");
+}

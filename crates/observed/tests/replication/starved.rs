@@ -53,3 +53,23 @@ fn starved_replicas_agree_soon_after_they_have_a_processor_again() {
         println!("settled in {} s", network.settle(all, 30));
     }
 }
+
+#[test]
+#[should_panic(expected = "they took")] // Open: K59
+fn replicas_that_stay_starved_agree_within_two_minutes() {
+    let mut network = Network::ring(6, &[1]);
+    network.run(10.0);
+    (0..6).for_each(|node| _ = network.try_write(node, &noise(node, 4000, 40, 0)).unwrap());
+    let began = network.uptime;
+    let has_all =
+        |network: &Network| network.nodes.iter().all(|it| it.replica.view().cells() == 6 * 4000);
+    while !has_all(&network) {
+        assert!(network.uptime < Duration::from_secs(3600), "they never agree");
+        network.run(0.2);
+        let until = network.uptime + Duration::from_secs(10);
+        network.nodes.iter_mut().for_each(|it| it.starved_until = until);
+        network.run(10.0);
+    }
+    let took = network.uptime - began;
+    assert!(took.as_secs() <= 120, "they took {took:?}");
+}

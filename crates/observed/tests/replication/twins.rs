@@ -154,19 +154,26 @@ fn readers_doubt_it_though_the_backup_never_hears_of_it() {
     assert_eq!(network.shown(READER, "p001/r"), Shown::Either([90, 0].map(Value::Int).into()));
 }
 
+/// An original that goes on writing, by a slow clock, signs the same.
 #[test]
-fn a_backup_that_writes_before_it_has_caught_up_outranks_an_original_that_had_stopped() {
+fn a_backup_that_writes_before_it_has_caught_up_is_shown_first_beside_an_original_that_had_stopped()
+{
     let mut network = backup_of_a_dark_original(0.0);
     network.nodes[TWIN].is_isolated = true;
     network.write(0, &[set("p001/r", 90), insert("p001/s", "FOG")]);
     network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "FOG")]);
     bring_home(&mut network);
+    assert_eq!(network.shown(READER, "p001/r"), Shown::Either([0, 90].map(Value::Int).into()));
+    let fog = Shown::Doubted(elements(&["FOG", "GAS"]).unwrap(), vec![Value::Text("FOG".into())]);
+    assert_eq!(network.shown(READER, "p001/s"), fog);
+    network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "FOG")]);
+    network.run(10.0);
     assert_eq!(network.shown(READER, "p001/r"), sure(register(0)));
     assert_eq!(network.shown(READER, "p001/s"), sure(elements(&["GAS"])));
 }
 
 #[test]
-fn so_it_does_though_it_restarts_before_it_has_caught_up() {
+fn so_it_is_though_it_restarts_before_it_has_caught_up() {
     let mut network = backup_of_a_dark_original(0.0);
     network.link(vec![(0, VESSEL)]);
     network.write(0, &[set("p001/r", 90)]);
@@ -174,7 +181,18 @@ fn so_it_does_though_it_restarts_before_it_has_caught_up() {
     network.restart(TWIN);
     network.nodes[TWIN].is_isolated = true;
     bring_home(&mut network);
+    assert_eq!(network.shown(READER, "p001/r"), Shown::Either([0, 90].map(Value::Int).into()));
+}
+
+#[test]
+fn a_backup_that_writes_once_its_originals_updates_have_come_is_in_no_doubt() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.write(0, &[set("p001/r", 90), insert("p001/s", "FOG")]);
+    bring_home(&mut network);
+    network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "FOG")]);
+    network.run(10.0);
     assert_eq!(network.shown(READER, "p001/r"), sure(register(0)));
+    assert_eq!(network.shown(READER, "p001/s"), sure(elements(&["GAS"])));
 }
 
 #[test]
@@ -216,4 +234,33 @@ fn an_original_that_was_presumed_to_have_stopped_has_its_write_back_however_late
     network.run(30.0);
     assert_eq!(network.shown(READER, "p001/r"), Shown::Either([0, 90].map(Value::Int).into()));
     assert_eq!(network.read(READER, "p001/s"), elements(&["GAS"]));
+}
+
+#[test]
+fn a_dark_originals_later_write_is_shown_though_its_clock_is_slow_and_it_never_returns() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.nodes[TWIN].is_isolated = true;
+    network.write(TWIN, &[set("p001/r", 0), remove("p001/s", "GAS")]);
+    network.nodes[0].clock_behind = std::time::Duration::from_secs(5);
+    network.write(0, &[set("p001/r", 90), insert("p001/s", "GAS")]);
+    bring_home(&mut network);
+    network.nodes[TWIN].is_isolated = false;
+    for seconds in [0.0, 4000.0] {
+        network.run(seconds);
+        assert_eq!(network.shown(READER, "p001/r"), Shown::Either([0, 90].map(Value::Int).into()));
+        assert_eq!(network.read(READER, "p001/s"), elements(&["GAS"]));
+    }
+}
+
+#[test]
+fn a_backup_has_writes_wait_for_its_originals_updates_but_only_for_seconds() {
+    let mut network = backup_of_a_dark_original(0.0);
+    network.link(Vec::new());
+    let waits = |network: &Network, node: usize| {
+        network.nodes[node].replica.awaits_its_original(std::time::Duration::ZERO)
+    };
+    assert_eq!([0, TWIN].map(|it| waits(&network, it)), [false, true]);
+    assert!(!network.nodes[TWIN].replica.awaits_its_original(std::time::Duration::from_secs(5)));
+    bring_home(&mut network);
+    assert!(!waits(&network, TWIN));
 }

@@ -57,8 +57,9 @@ impl From<WriteError> for Problem {
             WriteError::TooOften { .. } => (StatusCode::TOO_MANY_REQUESTS, "busy_key"),
             WriteError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             WriteError::Disk(_) => return Problem::unavailable("disk_failed", error),
-            // A bridge drops a batch that gets a 409, and keeps one that gets this.
+            // A bridge drops a batch that gets a 409, and keeps one that gets these.
             WriteError::NotAMember => return Problem::unavailable("not_a_member", error),
+            WriteError::AwaitsDeletions => return Problem::unavailable("not_current", error),
             WriteError::BatchSize(0)
             | WriteError::BadKey(_)
             | WriteError::NotFinite(_)

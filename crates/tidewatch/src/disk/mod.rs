@@ -25,7 +25,7 @@ pub use owed::Owed;
 pub use room::{HANGS, Keeper, Room};
 pub use segments::{Arrivals, Limit, Outlook, Retention, Segments};
 pub use shares::SavedShares;
-pub use starts::Starts;
+pub use starts::{Listed, Starts};
 pub use writer::Writer;
 
 pub const DECISION_LOG: &str = "decisions.log";

@@ -57,7 +57,7 @@ impl Starts {
         format!("{FOLDER}{}", identity.map(|it| hex::encode(it.0)).unwrap_or_default())
     }
 
-    /// Returns once that is flushed. It must be before `start` signs anything.
+    /// Returns once that is flushed. It must be before anyone is told of what `start` has signed.
     pub fn list(&self, Listed { starts, copied }: &Listed, start: StartId) {
         let dropped = starts.len().saturating_sub(STARTS_LISTED_MAX - 1);
         let kept = starts[dropped..].iter().chain([&start]);

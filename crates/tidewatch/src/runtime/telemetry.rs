@@ -23,7 +23,7 @@ use tracing::{error, warn};
 use super::Stopped;
 use super::queue::Queue;
 use crate::clock::Clock;
-use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Starts, Writer};
+use crate::disk::{Contents, DiskError, Listed, Log, SavedShares, Segments, Starts, Writer};
 use crate::folder;
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
@@ -32,7 +32,7 @@ const NICENESS: i32 = 10;
 const CALLS_MAX: usize = 256;
 /// Older ones go unanswered, for their askers will have given up.
 const QUESTIONS_UNREAD_MAX: usize = 8;
-/// The replica says for how long a keyed write waits for a lost disk's receipts. This is in case it has stopped.
+/// The replica says for how long a write waits for a lost disk's updates. This is in case it has stopped.
 const RECEIPTS_WAIT_MAX: Duration = Duration::from_secs(6);
 
 type Call = Box<dyn FnOnce(&mut Worker, Now) + Send>;
@@ -61,6 +61,7 @@ pub struct Glance {
     /// Those under whose retired keys something has come in long after the retirement.
     pub late_arrivals: MemberSet,
     takes_keyed_writes: bool,
+    holds_writes: bool,
 }
 
 /// Whose batch it is, and what it gave to have that applied only once.
@@ -109,10 +110,11 @@ impl Telemetry {
         Sender { token, key, ticket }: Sender,
         parse: impl FnOnce() -> Result<(Vec<Update>, Option<u32>), E> + Send + 'static,
     ) -> Result<Written, E> {
-        if key.is_some() {
-            let mut glances = self.glance.subscribe();
-            let _ = timeout(RECEIPTS_WAIT_MAX, glances.wait_for(|it| it.takes_keyed_writes)).await;
-        }
+        let mut glances = self.glance.subscribe();
+        let may_write = |it: &Glance| {
+            it.ticket.is_some() && !it.holds_writes && (key.is_none() || it.takes_keyed_writes)
+        };
+        let _ = timeout(RECEIPTS_WAIT_MAX, glances.wait_for(may_write)).await;
         let (tell, saved) = oneshot::channel();
         let turn = self.writes.turn().await.ok_or(WriteError::Overloaded)?;
         let written = self.call_in(turn, move |worker, now| {
@@ -241,9 +243,9 @@ impl Thread {
             };
             let (mut replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
             replica.allow_backlog();
-            starts.list(&earlier, replica.start_id());
             let worker = Worker {
                 replica,
+                unlisted: Some((starts, earlier)),
                 outputs: Vec::new(),
                 has_saved: false,
                 log,
@@ -286,6 +288,8 @@ impl Thread {
 
 struct Worker {
     replica: Replica,
+    /// Until the log has this start. On a full disk it may never, and has then confirmed nothing.
+    unlisted: Option<(Starts, Listed)>,
     outputs: Vec<Output>,
     has_saved: bool,
     log: Writer<()>,
@@ -323,7 +327,12 @@ impl Worker {
                     let _ = reports.send(self.replica.turn(now, *briefing, &mut self.outputs));
                 }
                 Message::Call(call) => call(&mut self, now),
-                Message::Flushed(Ok(())) => self.replica.flushed(now, &mut self.outputs),
+                Message::Flushed(Ok(())) => {
+                    if let Some((starts, earlier)) = self.unlisted.take() {
+                        starts.list(&earlier, self.replica.start_id());
+                    }
+                    self.replica.flushed(now, &mut self.outputs);
+                }
                 Message::Flushed(Err(failure)) => {
                     let failure = (self.on_failure)(&failure);
                     self.replica.flush_failed(failure.clone());
@@ -371,6 +380,7 @@ impl Worker {
                 unheard: replica.unheard(),
                 late_arrivals: replica.late_arrivals(now.uptime),
                 takes_keyed_writes: !replica.awaits_receipts(now.uptime),
+                holds_writes: replica.awaits_its_original(now.uptime),
                 view: Some(view),
                 disk_failure: replica.disk_failure().cloned(),
             };

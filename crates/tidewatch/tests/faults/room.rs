@@ -281,24 +281,30 @@ fn a_full_disk_gives_up_copies_only_if_that_lets_the_node_start() {
     assert!(room.reclaim() && disk.segments("from-1") == 8);
 }
 
-#[test]
-fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
-    let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
-    let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
+fn whole(parcel: &Parcel) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while let more @ [_, ..] = parcel.lend(bytes.len() as u64) {
+        bytes.extend(more);
+    }
+    bytes
+}
+
+/// Has a keeper take member 0's newest segment.
+fn share_the_newest(own: &Segments, kept: &Segments) -> Label {
     let (name, me) = (own.newest().unwrap(), MemberId(0));
     let [parcel] = &own.parcels(name, me).unwrap()[..] else { panic!("it is one parcel") };
-    let whole = |parcel: &Parcel| {
-        let mut bytes = Vec::new();
-        while let more @ [_, ..] = parcel.lend(bytes.len() as u64) {
-            bytes.extend(more);
-        }
-        bytes
-    };
     let label = parcel.label();
     kept.keep(&mut Arrivals::default(), me, &Part { label, offset: 0, bytes: whole(parcel) })
         .unwrap();
     assert!(own.note_sent(name, me, &[label], false).unwrap());
+    label
+}
 
+#[test]
+fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
+    let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
+    let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
+    let (me, label) = (MemberId(0), share_the_newest(&own, &kept));
     let mut pair = [(&author, &own, me), (&keeper, &kept, MemberId(1))];
     for _ in 0..4 {
         let [(disk, segments, member), (_, others, other)] = pair;
@@ -319,4 +325,40 @@ fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
         assert!(segments.find(member, (me, label)).is_some(), "no disk has it");
         pair.reverse();
     }
+}
+
+#[test]
+#[should_panic(expected = "no disk has it")] // Open: K3
+fn so_it_does_though_all_are_full_at_once() {
+    let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
+    let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
+    let (me, label) = (MemberId(0), share_the_newest(&own, &kept));
+    let pair = [(&author, &own, me), (&keeper, &kept, MemberId(1))];
+    for (disk, segments, member) in pair {
+        let room = Room::at(&disk.data);
+        for fill in (0..DISK_MB).take_while(|_| segments.find(member, (me, label)).is_some()) {
+            disk.fill(&fill.to_string());
+            room.reclaim();
+        }
+    }
+    assert!(pair.iter().any(|it| it.1.find(it.2, (me, label)).is_some()), "no disk has it");
+}
+
+#[test]
+fn a_ticket_outlasts_a_start_on_a_full_disk() {
+    let mut fleet = Fleet::found(1);
+    let disk = SmallDisk::under(&fleet, 0);
+    disk.start(&mut fleet, 0);
+    fleet.await_state(0, "live");
+    let batch = json!({"updates": [{"key": "p001/n", "add": 1}]});
+    let ticket = fleet.client(0).write(&batch, "first", None).unwrap().ticket;
+    fleet.kill(0);
+    disk.fill("junk");
+    disk.start(&mut fleet, 0);
+    std::thread::sleep(Duration::from_secs(3));
+    fleet.kill(0);
+    fs::remove_file(disk.data.join("junk")).unwrap();
+    disk.start(&mut fleet, 0);
+    fleet.await_state(0, "live");
+    assert!(!fleet.client(0).write(&batch, "second", ticket.as_deref()).unwrap().repeat);
 }

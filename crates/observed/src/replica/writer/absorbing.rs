@@ -22,13 +22,16 @@ use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::Owner;
 use crate::state::entry::Entry;
-use crate::state::facts::{self, Facts, STARTS};
+use crate::state::facts::{self, Fact, Facts, STARTS};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, STARTS_MAX};
 use crate::update::Composer;
 use crate::view::contested::is_contested;
 use crate::view::rivals::Rivals;
+
+/// A key signs here, once, that it has caught up on its member's former keys.
+const INHERITED: &str = "#inherited";
 
 /// Each try reads all of both branches.
 const RETRY_EVERY: Duration = Duration::from_secs(30);
@@ -60,7 +63,7 @@ impl Writer {
             store.remember_receipts(&branch.contribution);
             self.has_twin |= self.is_twin(branch);
             self.hear_of(branch);
-            self.presume(branch, store);
+            self.note_meeting(branch);
         }
         let running = Vec::from_iter(branches.extract_if(.., |it| self.may_be_running(it, store)));
         self.overlap = if running.is_empty() { self.overlap } else { Overlap::Found };
@@ -74,8 +77,8 @@ impl Writer {
         for branch in running.iter().filter(|it| self.may_absorb(it)) {
             self.note_repeats(&branch.contribution, &mut notes, store);
         }
-        let settles = !notes.is_empty()
-            || !running.is_empty() && self.unsigned_bounds().iter().any(|it| !it.is_empty());
+        let settles =
+            !notes.is_empty() || !running.is_empty() && !self.unsigned_bounds().is_empty();
         // Once a former key's branch is under our signature, it needs no vouch.
         if self.has_begun() || settles || self.base.is_some_and(|it| it.key() != self.key_id()) {
             self.tidy(notes, store);
@@ -101,7 +104,29 @@ impl Writer {
         }
     }
 
-    /// Whether that would find anything to do.
+    /// Meets the branches of former keys that waited for this. Any that come from now on are late.
+    pub fn catch_up(&mut self, time: Timestamp, store: &mut Store) {
+        if !std::mem::replace(&mut self.has_fetched, true) {
+            for branch in
+                self.others(store).iter().filter(|it| it.key() != KeyId::of_stream(self.start))
+            {
+                self.met.remove(&branch.seal.content);
+            }
+            self.meet_branches(time, store);
+            let is_an_heir = self.tip.vector.places().iter().any(|it| it.key() != self.key_id());
+            if is_an_heir && !self.has_inherited(&[&self.tip]) {
+                let mut notes = Composer::new(&self.tip, time);
+                notes.note(INHERITED, Fact::After(Vec::new()));
+                self.tidy(notes, store);
+            }
+        }
+    }
+
+    fn has_inherited(&self, heirs: &[&Contribution]) -> bool {
+        facts::under(heirs, INHERITED).iter().any(|it| it.0.key() == self.key_id())
+    }
+
+    /// Whether [`Writer::meet_branches`] would find anything to do.
     pub fn has_a_branch_to_meet(&self, store: &Store) -> bool {
         self.others(store).iter().any(|it| !self.met.contains(&it.seal.content))
     }
@@ -221,7 +246,7 @@ impl Writer {
             entries.retain(|it| !was_taken(key, it));
             let rivals = Rivals::new(self.me, &facts, entries);
             let mut is_hidden =
-                Vec::from_iter(entries.iter().map(|it| rivals.is_hidden_for_good(it))).into_iter();
+                Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
             entries.retain(|_| is_hidden.next() == Some(false));
         });
         drop(was_taken);
@@ -238,15 +263,23 @@ impl Writer {
         }
     }
 
-    /// One that this start found on its disk may have come late in an earlier one. But what this very folder
+    /// One that this start found on its disk may have come late in an earlier one, and so may one that it fetches as
+    /// it catches up. That waits for the branches that would tell. But what this very folder
     /// wrote when it had been put back to a former key is no thief's.
     fn contests_late(&self, branch: &Snapshot, store: &Store) -> bool {
+        let is_from_disk = store.old_notes.met.contains(&branch.seal.content);
+        if !is_from_disk && !self.has_fetched {
+            return true;
+        }
+        let others = self.others(store);
+        let apart = others.iter().filter(|it| it.key() == self.key_id()).map(|it| &it.contribution);
+        let tip = self.base.filter(|it| it.key() == self.key_id()).map(|_| &self.tip);
+        let heirs = Vec::from_iter(apart.chain(tip));
         let start = branch.seal.place.start;
-        (self.has_caught_up || store.old_notes.met.contains(&branch.seal.content))
-            && (!self.presuming.is_own(start) || self.tip.vector.reached(start) > 0)
-            && self.base.is_some_and(|it| it.key() == self.key_id())
-            && self.tip.packed_cells().any(|(key, _)| {
-                !facts::is_hidden(key) && is_contested(&[&self.tip], &[&branch.contribution], key)
+        (self.has_caught_up || is_from_disk || self.has_inherited(&heirs))
+            && (!self.folders.is_own(start) || heirs.iter().any(|it| it.vector.reached(start) > 0))
+            && heirs.iter().flat_map(|it| it.packed_cells()).any(|(key, _)| {
+                !facts::is_hidden(key) && is_contested(&heirs, &[&branch.contribution], key)
             })
     }
 

@@ -1,14 +1,16 @@
 //! Finding the batches that this member has applied twice, or is about to.
 //!
 //! A batch is known by its receipt in the signed state and by its entry in this disk's memory. Either may outlast the
-//! other, so both are always asked.
+//! other, so both are always asked. Once neither can tell, the counters that a returning branch added to are in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Writer;
 use crate::replica::store::Store;
+use crate::state::cell;
 use crate::state::contribution::Contribution;
-use crate::state::facts::{self, Fact, Facts, REPEATS, RETRIES, Repeat, Request, STARTS};
+use crate::state::entry::{self, Body, Entry};
+use crate::state::facts::{self, Fact, Facts, REPEATS, RETRIES, Receipt, Repeat, Request, STARTS};
 use crate::state::vector::Place;
 use crate::update::Composer;
 
@@ -17,6 +19,29 @@ impl Writer {
     pub fn receipt_for(&mut self, request: Request) -> Option<Place> {
         let held = self.held_receipts.get_or_insert_with(|| facts::requests_by_key(&self.tip));
         held.values().flatten().find(|it| it.0 == request).map(|it| it.1)
+    }
+
+    /// Notes as a retry each batch of a `branch` that the tip may have repeated: it has added to the same counters since
+    /// they parted. One note is enough for each counter.
+    fn doubt_counters(&self, branch: &Contribution, receipts: &[Receipt], notes: &mut Composer) {
+        let has_added = |key: &&str| {
+            let is_unseen = |it: &Entry| matches!(&it.body, Body::Total(it) if !branch.vector.covers(it.through));
+            self.tip.entries_of(key).iter().any(is_unseen)
+        };
+        let keys = self.tip.packed_cells().filter(|it| !cell::is_plain(it.1)).map(|it| it.0);
+        let counters = BTreeSet::from_iter(keys.filter(has_added).map(entry::digest));
+        let mut doubted = BTreeSet::new();
+        for (place, _, request, adds) in receipts.iter().filter(|it| !self.tip.vector.covers(it.0))
+        {
+            if receipts.iter().any(|it| it.2 == *request && it.0 != *place) {
+                continue;
+            }
+            let keys = || adds.iter().flatten().map(|it| it.0);
+            if keys().all(|it| counters.contains(&it)) && keys().any(|it| !doubted.contains(&it)) {
+                doubted.extend(keys());
+                notes.note(RETRIES, Fact::Repeat(*place, adds.clone()));
+            }
+        }
     }
 
     /// Notes those that come to light as the tip meets a `branch`, so that they outlast their receipts.
@@ -45,6 +70,9 @@ impl Writer {
                     }
                 }
             }
+        }
+        if store.memory.may_have_forgotten_a_repeat() {
+            self.doubt_counters(branch, &receipts, notes);
         }
         let noted = both.map(|it| Facts::of(&[it], &self.keys));
         let lineage = Facts::of(&both, &self.keys).lineage;
