@@ -13,6 +13,3 @@ Found by the lab's scenario `two-thousand`: [the runs](../../design/beyond-one-m
 **Cost.** Where that share is used up, a fork that nothing cites takes longer to prove.
 
 **Open.** The scenario needs 40 machines and has not been played again. The runs list three more limits at that size, so a fleet of 2,000 may well still fail.
-
-**The other repairs.** Answers to wants have 36% of the uplink, and lifelines a fifth. The slow path had a fixed rate, which was a quarter of the thinnest link, and now has a sixteenth at most.
-`all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most` holds the last two to that.

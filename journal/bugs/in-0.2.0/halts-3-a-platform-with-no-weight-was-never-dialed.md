@@ -11,5 +11,3 @@ Found by `swarm --unhealed`, seed 510000001378. It was not shown on real process
 **What we tried.** Turns for every node failed the mesh's test of even load, by 1%. That test fails on 5 of 12 other seeds with the old draws, and 4 with turns, so it told us nothing. A well-linked node still draws as it did.
 
 **Test.** `so_does_a_vessel_that_is_live_without_it`.
-
-Seed 510000002275, a tree of 38, had not finished its roll call after two minutes. One of its links kept dropping, and each word waited 1.5 s at every hop for a push that could not come. A node that has started and has no routes to a quorum now offers at once.

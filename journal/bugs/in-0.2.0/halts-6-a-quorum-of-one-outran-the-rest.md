@@ -6,6 +6,6 @@ Found by `swarm --unhealed`, seed 510000002048. It was not shown on real process
 
 **Cause.** The rest between rounds is the period less the time that beats are expected to travel. A quorum that waits for no satellite took that off all the same.
 
-**Fix.** After twelve rounds that were quicker than a hop, each takes the whole period.
+**Fix.** A round begins no sooner than four fifths of the period after the last.
 
 **Test.** `a_quorum_of_one_guest_keeps_the_pace_of_any_other`.

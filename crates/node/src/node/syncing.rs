@@ -9,7 +9,6 @@ use tidewatch_mesh::{Owed, Path};
 use super::Node;
 use crate::Effect;
 use crate::archive::{Report, Task};
-use crate::rounds::{ADRIFT, DIRECT_MEMBERS_MAX};
 use crate::sync::{Context, Neighbour};
 use crate::wire::Post;
 
@@ -44,10 +43,7 @@ impl Node {
             is_lean: self.mesh.is_lean(),
             is_behind: self.is_behind(),
             is_in_the_past: self.is_in_the_past(now),
-            is_unrouted: self.agreement.roster().members.len() > DIRECT_MEMBERS_MAX
-                && !self.rounds.progress.has_moved_within(now, ADRIFT)
-                && !self.has_been_live()
-                && !self.has_routes_to_a_quorum(),
+            is_unrouted: !self.has_routes_to_a_quorum(),
             listeners,
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };

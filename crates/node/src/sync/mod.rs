@@ -85,7 +85,7 @@ pub(crate) struct Context<'a> {
     pub is_behind: bool,
     /// It is gaining on them, so most of what it holds as pending has been ordered.
     pub is_in_the_past: bool,
-    /// It has started in a large fleet and finds no routes to a quorum, so no push is worth waiting for.
+    /// It has no routes to a quorum, so no push is worth waiting for.
     pub is_unrouted: bool,
     /// The neighbours that have a use for offers.
     pub listeners: MemberSet,
