@@ -1,6 +1,4 @@
-# returns-18: many backlogs in a fleet of narrow uplinks take over two minutes
-
-[It has since been mended](in-0.2.0/K53-backlogs-on-narrow-uplinks.md).
+# returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)
 
 **How it showed.** Seed 7400001497 with liars, at f6f3823, settled about 155 s after the heal. No liar had a part in it.
 

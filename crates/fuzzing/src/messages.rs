@@ -168,8 +168,7 @@ fn unrouted() -> Vec<u8> {
     let mut passed = tidewatch_node::Events::at(height);
     (passed.sums, passed.beats) = (vec![liars_sum(&beat)], vec![beat]);
     let pleas = Unrouted::Pleas(vec![Plea { mark, height, signature }]);
-    let (poll, answer) = (Unrouted::Poll(mark.marker), Unrouted::Unsigned(mark.marker, height));
-    let all = [Unrouted::Unfed, Unrouted::Passed(passed), pleas, poll, answer];
+    let all = [Unrouted::Unfed, Unrouted::Passed(passed), pleas];
     [vec![0], join(&all.map(|it| codec::encode(&Message::Unrouted(it))))].concat()
 }
 

@@ -3,7 +3,7 @@
 //! - *Filling*: we are short of neighbours, or of ones that we chose ourselves. Liars can dial us
 //!   as often as they like, but our own draws by weight land on them less than a third of the time.
 //! - *Probing*: two islands that each have enough neighbours would otherwise never meet. Each node
-//!   goes through the whole roster and dials only if it has no route, so a dark member is dialed
+//!   draws from the whole roster and dials only if it has no route, so a dark member is dialed
 //!   about once an interval by the fleet as a whole, and not by everyone at once when it returns.
 //! - *Joining*: we have a route to a partner and no link, or a line needs a relay that is no partner.
 
@@ -24,7 +24,7 @@ const BACK_OFF_DOUBLINGS_MAX: u32 = 4;
 const BRIEF_LINKS: u32 = 4;
 const BRIEF: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(2);
-const PROBE_IN_NEED_EVERY: Duration = Duration::from_secs(1);
+const PROBE_WITHOUT_QUORUM_EVERY: Duration = Duration::from_secs(1);
 /// A third of the fleet may return at once, and its handshakes should not fill the link.
 const JOINS_AT_ONCE: usize = 4;
 
@@ -42,8 +42,6 @@ pub(crate) struct Outlook<'a> {
     /// Those that would only shed a link drawn for filling, after paying for its handshake.
     pub spared: &'a MemberSet,
     pub has_quorum: bool,
-    /// Most of its dials fail, so it may be the only way between those that it does reach.
-    pub has_few_links: bool,
     pub doubts_routes: bool,
     /// How many dials to have under way for the sake of filling.
     pub wanted: usize,
@@ -62,8 +60,6 @@ pub(crate) struct Dialer {
     /// Brief links in a row, and when the last was lost.
     brief: BTreeMap<MemberId, (u32, Duration)>,
     probe_at: Duration,
-    /// Those that have had their turn.
-    probed: MemberSet,
 }
 
 impl Dialer {
@@ -119,24 +115,13 @@ impl Dialer {
         chosen.extend(joins.iter().choose_multiple(rng, JOINS_AT_ONCE));
         chosen.iter().for_each(|&peer| _ = free.remove(peer));
         if probing {
-            let is_sparse = outlook.has_few_links && !self.back_off.is_empty();
-            let every =
-                if outlook.has_quorum && !is_sparse { PROBE_EVERY } else { PROBE_IN_NEED_EVERY };
+            let every = if outlook.has_quorum { PROBE_EVERY } else { PROBE_WITHOUT_QUORUM_EVERY };
             self.probe_at = now + every.mul_f64(rng.random_range(0.5..1.5));
-            // A member with no weight may be the only way to others, and unable to call us.
+            // The only way to a quorum may be a member with no weight.
             let weightless = outlook.dialable.difference(&outlook.roster.voters());
-            let theirs = if outlook.has_quorum {
-                weightless.len() as f64 / outlook.dialable.len() as f64
-            } else {
-                0.5
-            };
-            let drawn = match () {
-                () if is_sparse => self.next_to_probe(outlook.dialable, rng),
-                () if !weightless.is_empty() && rng.random_bool(theirs) => {
-                    draw(outlook.roster, &weightless, rng)
-                }
-                () => draw(outlook.roster, outlook.dialable, rng),
-            };
+            let is_theirs = !outlook.has_quorum && !weightless.is_empty() && rng.random();
+            let drawn =
+                draw(outlook.roster, if is_theirs { &weightless } else { outlook.dialable }, rng);
             let is_unreached = |member| outlook.doubts_routes || !outlook.reached.contains(member);
             chosen.extend(drawn.filter(|&it| is_unreached(it) && free.remove(it)));
         }
@@ -157,14 +142,6 @@ impl Dialer {
         chosen.truncate(allowed);
         chosen.iter().for_each(|&peer| _ = self.dials.insert(peer));
         chosen
-    }
-
-    /// Each in turn. Where few answer, draws could miss those for minutes.
-    fn next_to_probe(&mut self, all: &MemberSet, rng: &mut ChaCha8Rng) -> Option<MemberId> {
-        if all.is_subset(&self.probed) {
-            self.probed = MemberSet::new();
-        }
-        all.difference(&self.probed).iter().choose(rng).inspect(|&it| _ = self.probed.insert(it))
     }
 }
 

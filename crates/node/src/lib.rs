@@ -20,7 +20,6 @@ mod io;
 mod log;
 mod neighbours;
 mod node;
-mod polls;
 mod pool;
 pub mod presence;
 mod proposals;

@@ -65,10 +65,6 @@ pub enum Unrouted {
     /// Overdue markers, signed by their authors.
     Pleas(Vec<Plea>),
     Signs(presence::Tip),
-    /// From a node that the rounds are too slow to prove current.
-    Poll(Marker),
-    /// A voter's answer: it has signed no beat from this height up.
-    Unsigned(Marker, Height),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

@@ -35,8 +35,6 @@ const DISPLACE_EVERY: Duration = Duration::from_secs(2);
 /// and for any one caller this often, so that liars can neither hold every place nor churn them.
 const DISPLACE_FOR_ONE_EVERY: Duration = Duration::from_secs(600);
 const STRANDED_WITHIN: Duration = Duration::from_secs(60);
-/// Time to catch up, and to have what it holds ordered.
-const STRANDED_TURN: Duration = Duration::from_secs(40);
 /// Liars can all seem stranded, so with those there are at most this many times the cap.
 const OVERFLOW_MAX: usize = 4;
 const LEFT_ALONE_FOR: Duration = Duration::from_secs(45);
@@ -194,6 +192,11 @@ impl Mesh {
         let idle = if self.relaying { idle.count() } else { 0 };
         let is_needed =
             self.is_needed(link.peer) || (self.is_drawn(link) && drawn <= self.drawn_min());
+        // Bytes that are dear are no reason to cut it off again. A link that can't carry them is.
+        let is_needed = is_needed
+            || link.was_stranded
+                && link.reach.neighbours.len() <= 1
+                && !self.measured.is_lean(self.links.len());
         let is_on_trial = link.path.via < self.uplinks.in_use();
         // It would only dial another, and a handshake costs its farm more than an idle link.
         let kept = self.target() + usize::from(self.carrying.defers);
@@ -223,45 +226,15 @@ impl Mesh {
             )
         };
         let spares = (0..self.links.len()).filter(|&at| spare(&self.links[at]) == Some(true));
-        if let Some(at) = self.least_missed(now, spares.collect()) {
+        // One that kept only lean neighbours would have no host, and no sound route.
+        let is_useless = |link: &Link| self.is_lean && self.lean_peers.contains(link.peer);
+        if let Some(at) =
+            spares.max_by_key(|&at| (is_useless(&self.links[at]), self.links[at].seniority))
+        {
             self.links[at].leave_at = Some(now + LEAVE_NOTICE);
             self.turned_away_at.insert(self.links[at].peer, now);
             self.are_routes_stale = true;
         }
-    }
-
-    /// Bytes that are dear are no reason to cut anyone off. A link that can't carry them is, and the
-    /// stranded then take turns.
-    fn least_missed(&self, now: Duration, mut spares: Vec<usize>) -> Option<usize> {
-        let is_full = self.measured.is_lean(self.links.len());
-        let is_stranded =
-            |link: &Link| (link.was_stranded || is_full) && link.reach.neighbours.len() <= 1;
-        // One that kept only lean neighbours would have no host, and no sound route.
-        let is_useless = |link: &Link| self.is_lean && self.lean_peers.contains(link.peer);
-        spares.sort_by_key(|&at| (is_useless(&self.links[at]), self.links[at].seniority));
-        let last = |is_so: &dyn Fn(&Link) -> bool| {
-            spares.iter().copied().rfind(|&at| is_so(&self.links[at]))
-        };
-        let harmless = last(&|link| !is_stranded(link) && !self.is_only_way_on(link));
-        if !is_full {
-            return harmless;
-        }
-        let others = self.links.iter().filter(|it| !it.is_leaving() && !is_stranded(it));
-        (harmless.filter(|_| others.count() > self.target()))
-            .or_else(|| last(&|it| is_stranded(it) && now >= it.connected_at + STRANDED_TURN))
-            .or_else(|| last(&is_stranded))
-            .or_else(|| last(&|_| true))
-    }
-
-    /// Whether it leads to some member that no other link does.
-    fn is_only_way_on(&self, link: &Link) -> bool {
-        let mut beyond = link.reach.neighbours.difference(&self.neighbours);
-        beyond.remove(self.me);
-        let others = self.links.iter().filter(|it| it.peer != link.peer && !it.is_leaving());
-        let sound = others.filter(|it| it.is_responsive).map(|it| &it.reach);
-        !sound
-            .fold(beyond, |rest, it| rest.difference(&it.neighbours).difference(&it.within_two))
-            .is_empty()
     }
 
     pub(super) fn dial(&mut self, now: Duration) {
@@ -308,7 +281,6 @@ impl Mesh {
                 (false, false) => &MemberSet::new(),
             },
             has_quorum: self.reaches_quorum(),
-            has_few_links: links * 2 <= usual,
             doubts_routes: self.doubts_routes(),
             wanted: short.max(self.drawn_min().saturating_sub(drawn)),
             partners: &partners,

@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, Now, Round};
-use tidewatch_mesh::Class;
+use tidewatch_fleet::{Height, Now, Round};
 use tidewatch_order::{Cargo, Checked, Order};
 
 use super::{Node, Stage};
 use crate::agreement::Agreement;
 use crate::freshness::{Footing, Proofs};
 use crate::tuning::HEARTBEAT;
-use crate::wire::{Marker, Message, Post, Unrouted};
-use crate::{Effect, Lane, PROOF_WAIT, Payload};
+use crate::{Effect, Payload};
 
 /// What the view shows, which counts once the order has come far enough.
 #[derive(Default)]
@@ -48,7 +46,7 @@ impl Node {
         let footing = Footing {
             frontier,
             members,
-            is_slow: self.rounds.is_slow(now),
+            is_slow: self.rounds.progress.is_slow(now),
             fleet: frontier.max(self.neighbours.typical().frontier),
             signs: self.is_voting(now) && !self.is_behind() && !self.rounds.is_resting,
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
@@ -57,57 +55,6 @@ impl Node {
         self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime));
         let Stage { rounds, scene, key, .. } = self.stage(now);
         rounds.plead(key, scene);
-    }
-
-    pub(super) fn poll(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if !self.freshness.is_lapsing(now.uptime)
-            || !self.rounds.progress.has_moved_within(now, PROOF_WAIT)
-            || self.is_behind()
-            || self.mesh.is_faded()
-        {
-            return;
-        }
-        let (roster, frontier) = (self.agreement.roster(), self.agreement.frontier());
-        let voters = roster.voters().intersection(self.neighbours.members());
-        if roster.weight_of(&voters) + roster.weight(self.me) >= roster.quorum()
-            && let Some(number) = self.freshness.polls.draw(now.uptime, frontier, &mut self.rng)
-        {
-            self.unsigned_from(now).inspect(|&it| self.freshness.polls.hear(self.me, number, it));
-            let poll = Message::Unrouted(Unrouted::Poll(number));
-            Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out }
-                .send_to_all(&Vec::from_iter(voters.iter()), Lane::Express, &poll);
-        }
-    }
-
-    /// Until it is cleared, a node does not know what it has signed.
-    fn unsigned_from(&self, now: Now) -> Option<Height> {
-        let fence = self.clearance.saved().0.of(tidewatch_order::Lane::Beat);
-        self.is_voting(now).then(|| fence.max(self.agreement.at(0)))
-    }
-
-    pub(super) fn answer_poll(
-        &mut self,
-        now: Now,
-        (peer, number): (MemberId, Marker),
-        out: &mut Vec<Effect>,
-    ) {
-        let Some(height) = self.unsigned_from(now) else { return };
-        let mut post = Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        if post.may_answer(peer, Class::Decisions) {
-            post.answer(
-                peer,
-                Lane::Express,
-                &Message::Unrouted(Unrouted::Unsigned(number, height)),
-            );
-        }
-    }
-
-    /// Only under the key that votes in this epoch, and not once that may have been retired.
-    pub(super) fn hear_answer(&mut self, peer: MemberId, number: Marker, unsigned_from: Height) {
-        if [self.mesh.roster(), self.latest_roster()].map(|it| it.epoch) == [unsigned_from.epoch; 2]
-        {
-            self.freshness.polls.hear(peer, number, unsigned_from);
-        }
     }
 
     /// To be called before anything more is decided.
@@ -146,9 +93,6 @@ impl Node {
             self.freshness.prove(as_of);
             self.neighbours.refute(now.uptime, (as_of, self.agreement.frontier()));
             self.clock.see_round(clocks);
-        }
-        if self.has_rules() {
-            self.freshness.prove_by_polls(view, order);
         }
         // It has then taken the fleet's time, which it will sign.
         if self.has_been_live()

@@ -84,16 +84,10 @@ impl Node {
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
             }
             Message::OfferNotes(mut ids) => {
-                let own = ids.iter().filter(|id| id.author() == self.me);
-                own.for_each(|&id| self.pool.note_holder(id, peer));
                 ids.retain(|&id| self.is_lacking(now, id) && self.is_worth_fetching(now, id));
                 self.sync.offered(peer, ids.into_iter());
             }
             Message::Presence(said) => self.receive_presence(now, peer, said, out),
-            Message::Unrouted(Unrouted::Poll(number)) => self.answer_poll(now, (peer, number), out),
-            Message::Unrouted(Unrouted::Unsigned(number, from)) => {
-                self.hear_answer(peer, number, from)
-            }
             message => {
                 match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
                 {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{MemberSet, Now, PublicKey, Roster};
+use tidewatch_fleet::{Now, PublicKey, Roster};
 use tidewatch_ledger::Chain;
 use tidewatch_mesh::{Owed, Path};
 
@@ -15,12 +15,6 @@ use crate::wire::Post;
 impl Node {
     pub(super) fn tick_sync(&mut self, now: Now, out: &mut Vec<Effect>) {
         let now = self.steadied(now);
-        self.sync.acknowledge(self.pool.take_new_backlog(), self.agreement.roster());
-        if !self.pool.backlog().is_empty() {
-            let signers = self.agreement.recent_signers();
-            self.pool.readers = signers.unwrap_or_else(|| self.agreement.roster().voters());
-            self.pool.readers.remove(self.me);
-        }
         let neighbour = |(peer, summary)| Neighbour {
             peer,
             proven: self.mesh.proven(peer),
@@ -30,7 +24,6 @@ impl Node {
         let mut listeners =
             self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
         listeners.extend(self.rounds.host());
-        listeners = listeners.union(&self.guests_that_make_the_heads(&listeners));
         let context = &Context {
             me: self.me,
             reach: self.reach(),
@@ -43,7 +36,6 @@ impl Node {
             is_lean: self.mesh.is_lean(),
             is_behind: self.is_behind(),
             is_in_the_past: self.is_in_the_past(now),
-            is_unrouted: !self.has_routes_to_a_quorum(),
             listeners,
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
@@ -52,17 +44,6 @@ impl Node {
         if self.proposals.is_time_to_look(now.uptime) {
             self.proposals.look_for_verdicts(&self.agreement.ledger, out);
         }
-    }
-
-    /// Guests are spared offers, unless they are most of the weight that signs around here.
-    fn guests_that_make_the_heads(&self, listeners: &MemberSet) -> MemberSet {
-        let (view, near) = (&self.agreement.view, self.neighbours.members());
-        let signers = view.authors(view.frontier().saturating_sub(1));
-        let guests = signers.intersection(near).difference(listeners);
-        let mut others = listeners.clone();
-        others.insert(self.me);
-        let are_most = view.weight_of(&guests) > view.weight_of(&others.intersection(signers));
-        if are_most { guests } else { MemberSet::new() }
     }
 
     /// Has the link's credit go where the requests went.

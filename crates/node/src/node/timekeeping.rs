@@ -52,7 +52,7 @@ impl Node {
     /// The best guess, for where late is worse than early: this node's clock, unless it can see that
     /// to be wrong. Only a current node can see that it is fast.
     pub fn fleet_time(&self, now: Now) -> Timestamp {
-        self.clock.guess(now, self.freshness.current_by_rounds(now.uptime).is_some())
+        self.clock.guess(now, self.freshness.is_current(now.uptime))
     }
 
     /// With the time that this node signs into its events in place of its wall clock's.
@@ -69,7 +69,7 @@ impl Node {
     /// What the wall clock is held against. The steady clock may have begun at one that was up to a minute
     /// fast, which only the voters' clocks can show.
     fn yardstick(&self, now: Now) -> Timestamp {
-        let proven = self.freshness.current_by_rounds(now.uptime);
+        let proven = self.freshness.proven().filter(|_| self.freshness.is_current(now.uptime));
         let most = proven.and_then(|at| self.clock.at_most(now.uptime.saturating_sub(at)));
         let steady = self.steadied(now).wall;
         let is_blind = Skew::of(now.wall, steady) == Skew::None;
@@ -92,10 +92,6 @@ impl Node {
     }
 
     pub(super) fn keep_time(&mut self, now: Now) {
-        self.clock.step(
-            now,
-            &self.agreement.ledger,
-            self.freshness.current_by_rounds(now.uptime).is_some(),
-        );
+        self.clock.step(now, &self.agreement.ledger, self.freshness.is_current(now.uptime));
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! A proposal that is still here long after that is *backlog*. There can be days of it, which half
 //! the fleet has never heard of and nobody is standing by for. So it is never pushed, never assumed
-//! to be in a pool that has not said so, and is offered and carried only a little at a time.
+//! to be in another's pool, and is offered and carried only a little at a time.
 //!
 //! An author's retractions have a few places whatever its share, and whatever it has been proven to do.
 
@@ -46,7 +46,7 @@ const HEARING_RATE: Bucket = Bucket { gap: Duration::from_millis(750), burst: 64
 
 /// Someone is likely to be waiting for a proposal this young.
 pub(crate) const FRESH: Duration = Duration::from_secs(20);
-pub(crate) const OVERDUE: Duration = Duration::from_millis(1500);
+const OVERDUE: Duration = Duration::from_millis(1500);
 /// An event spreads what it carries, so a carried proposal can wait.
 const OVERDUE_ONCE_CARRIED: Duration = Duration::from_secs(12);
 /// An event is read in the tick after what it mentions has come.
@@ -62,11 +62,6 @@ pub(crate) struct Pool {
     pub shares: Shares,
     pub wall: Timestamp,
     patchy: Patchy,
-    /// The others who sign rounds, and so must be able to read a mention.
-    pub readers: MemberSet,
-    /// Those who have said that they hold each proposal of this node's backlog.
-    holders: BTreeMap<Origin, MemberSet>,
-    new_backlog: Vec<Origin>,
     notes: BTreeMap<NoteId, Held>,
     /// What each is taken to mean. A fresh proposal takes the place of any other.
     mentions: BTreeMap<Mention, Origin>,
@@ -160,10 +155,6 @@ impl Pool {
             Verified::Proposal(proposal) => Some(proposal),
             Verified::Word(_) => None,
         }
-    }
-
-    pub fn is_motion(&self, origin: Origin) -> bool {
-        self.proposal(origin).is_some_and(|it| matches!(it.decision(), Decision::Motion(_)))
     }
 
     pub fn mentioned(&self, mention: Mention) -> Option<&Arc<Proposal>> {
@@ -365,16 +356,11 @@ impl Pool {
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
-        self.new_backlog.push(origin);
         self.mentions.entry(Mention::of(origin)).or_insert(origin);
         self.notes.insert(
             note.id(),
             Held { note, since: now, overdue_at: now, is_surplus: false, was_pushed: true },
         );
-    }
-
-    pub fn take_new_backlog(&mut self) -> Vec<Origin> {
-        std::mem::take(&mut self.new_backlog)
     }
 
     pub fn take_arrivals(&mut self) -> Vec<Arc<Proposal>> {
@@ -466,24 +452,10 @@ impl Pool {
 
     /// Whether other pools are likely to hold it, so that an event need only mention it.
     pub fn has_spread(&self, origin: Origin) -> bool {
-        match self.backlog.contains(&origin) {
-            true => self.holders.get(&origin).is_some_and(|it| self.readers.is_subset(it)),
-            false => {
-                !self.is_surplus(origin)
-                    && self.is_welcome(origin.author)
-                    && !self.patchy.contains(origin.author)
-            }
-        }
-    }
-
-    /// Motions always travel whole, so that those which waited together are ordered together.
-    pub fn note_holder(&mut self, id: NoteId, peer: MemberId) {
-        if let NoteId::Proposal(origin) = id
-            && self.backlog.contains(&origin)
-            && !self.is_motion(origin)
-        {
-            self.holders.entry(origin).or_default().insert(peer);
-        }
+        !self.backlog.contains(&origin)
+            && !self.is_surplus(origin)
+            && self.is_welcome(origin.author)
+            && !self.patchy.contains(origin.author)
     }
 
     /// Another member than its author has carried it. If it has only just come, it was fetched for that.
@@ -533,7 +505,6 @@ impl Pool {
             self.counts.entry(id.author()).and_modify(|count| *count -= 1);
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
-                self.holders.remove(&origin);
                 self.retractions.remove(&origin);
                 self.urgent.remove(&origin);
                 self.placed.remove(&origin);

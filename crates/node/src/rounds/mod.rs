@@ -235,7 +235,6 @@ impl Rounds {
         let Scene { now, agreement, pool, mesh, budget, rng, .. } = scene;
         let post = &mut Post { now, budget, informed: mesh.informed(), out };
         let pushed = self.gossip.send((agreement, pool), &around, peers, rng, post);
-        self.gossip.pass_pleas(|peer| self.slow_path.pleas.news_for(peer), &around, post);
         self.slow_path.send((self.me, &self.gossip.lifelines()), (agreement, pool), &around, post);
         self.send_about_forks(agreement, &around, rng, post);
         pushed

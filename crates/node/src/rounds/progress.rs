@@ -10,8 +10,6 @@ pub(super) const STALL: Duration = Duration::from_secs(4);
 pub(crate) const ADRIFT: Duration = Duration::from_secs(10);
 /// In rounds much longer than this, a voter's own beats lapse before they have proved it current.
 const SLOW: Duration = Duration::from_secs(5);
-/// There its beats are too late to be listed, and its marker takes a round or two to reach a lister.
-const SLOW_OFF_THE_GRID: Duration = Duration::from_millis(1500);
 
 /// The frontier, and since when it has stood there.
 pub(crate) struct Progress {
@@ -44,8 +42,7 @@ impl Progress {
     }
 
     /// Whether the fleet is making rounds, and slowly. One long round may have been a cut.
-    pub fn is_slow(&self, now: Now, is_off_the_grid: bool) -> bool {
-        let slow = if is_off_the_grid { SLOW_OFF_THE_GRID } else { SLOW };
-        self.took.min(self.took_before) > slow && self.has_moved_within(now, ADRIFT * 2)
+    pub fn is_slow(&self, now: Now) -> bool {
+        self.took.min(self.took_before) > SLOW && self.has_moved_within(now, ADRIFT * 2)
     }
 }

@@ -418,11 +418,6 @@ impl Rounds {
         self.voter.markers.set_own(marker);
     }
 
-    pub fn is_slow(&self, now: Now) -> bool {
-        let is_off_the_grid = self.gossip.is_unfed() || self.voter.markers.is_pleading();
-        self.progress.is_slow(now, is_off_the_grid && self.gossip.is_roomy())
-    }
-
     /// Sends its marker by the slow path too, if the grid is failing it. A node with no vote may.
     pub fn plead(&mut self, key: &SecretKey, scene: Scene) {
         let is_away = self.gossip.is_far_behind() || scene.is_jumping;

@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, Roster, codec};
-use tidewatch_ledger::{Certificate, Origin};
+use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, codec};
+use tidewatch_ledger::Certificate;
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{Fetcher, Peers, Sources, Verdict, Want as _};
 
@@ -40,7 +40,6 @@ pub use self::visits::{BOOTSTRAP, is_visitor};
 use crate::agreement::Agreement;
 use crate::archive::{Report, Task};
 use crate::pool::Pool;
-use crate::rounds::DIRECT_MEMBERS_MAX;
 use crate::wire::{Message, NoteId, Post, Summary};
 use crate::{Effect, Lane};
 
@@ -85,8 +84,6 @@ pub(crate) struct Context<'a> {
     pub is_behind: bool,
     /// It is gaining on them, so most of what it holds as pending has been ordered.
     pub is_in_the_past: bool,
-    /// It has no routes to a quorum, so no push is worth waiting for.
-    pub is_unrouted: bool,
     /// The neighbours that have a use for offers.
     pub listeners: MemberSet,
 }
@@ -167,13 +164,6 @@ impl Syncer {
 
     pub fn offered(&mut self, peer: MemberId, lacking: impl Iterator<Item = NoteId>) {
         self.offers.offered(peer, self.peers.misses(peer), lacking);
-    }
-
-    /// An author that knows all to hold its backlog need only mention it. Only in a small fleet can it know.
-    pub fn acknowledge(&mut self, backlog: Vec<Origin>, roster: &Roster) {
-        if roster.members.len() <= DIRECT_MEMBERS_MAX {
-            self.offers.unacknowledged.extend(backlog);
-        }
     }
 
     /// A note has come, whether or not it was asked for, and the pool has had its look.

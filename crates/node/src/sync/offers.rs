@@ -16,8 +16,7 @@ use tidewatch_ledger::{Ledger, Origin};
 use tidewatch_mesh::Class;
 
 use super::{Context, Want, serve};
-use crate::pool::{self, Pool, Turn};
-use crate::rounds::DIRECT_MEMBERS_MAX;
+use crate::pool::{Pool, Turn};
 use crate::wire::{Message, NoteId, Post};
 use crate::{DATAGRAM_BYTES_MAX, Lane};
 
@@ -32,8 +31,6 @@ const LEAVES_FANOUT: usize = 3;
 const IDS_MAX: usize = 128;
 /// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 8;
-/// There a backlog is ordered as fast as it spreads, and travels in no other way.
-const SMALL_FLEETS_BACKLOG_IDS_MAX: usize = 48;
 /// A neighbour may have lacked the room or the roster for a note when it was first offered.
 const START_OVER: Duration = Duration::from_secs(60);
 /// Few take longer than this to be final.
@@ -47,8 +44,6 @@ const REPEAT_PER_BYTE: Duration = Duration::from_millis(6);
 
 #[derive(Default)]
 pub(super) struct Offers {
-    /// Backlog that has come. It is offered back to its author, which so learns who holds it.
-    pub unacknowledged: Vec<Origin>,
     links: BTreeMap<MemberId, Link>,
     /// The notes that are lacking here, with who offered each first, and all who have.
     lacking: BTreeMap<NoteId, (MemberId, MemberSet)>,
@@ -124,23 +119,11 @@ impl Offers {
         self.due = now + OFFER_INTERVAL;
         self.rotate(now, &context.those(|it| context.listeners.contains(it.peer)), rng);
         self.repeat_own(context, rng, post);
-        self.acknowledge(context, post);
         let leaves = self.next_leaves(now, context);
         for &peer in self.audience.iter().chain(&leaves) {
             if post.has_room_for(peer, Class::DecisionCatchUp) {
                 self.links.entry(peer).or_default().offer(peer, context, post);
             }
-        }
-    }
-
-    fn acknowledge(&mut self, context: &Context, post: &mut Post) {
-        let (mut came, linked) =
-            (std::mem::take(&mut self.unacknowledged), context.those(|_| true));
-        came.retain(|it| linked.contains(it.author) && context.pool.backlog().contains(it));
-        came.sort_unstable();
-        for its in came.chunk_by(|a, b| a.author == b.author).flat_map(|it| it.chunks(IDS_MAX)) {
-            let ids = its.iter().copied().map(NoteId::Proposal).collect();
-            post.send(its[0].author, Lane::Control, &Message::OfferNotes(ids));
         }
     }
 
@@ -194,30 +177,21 @@ impl Offers {
 
 impl Link {
     /// Goes round and round the backlog, beginning with our own, which may be nowhere else.
-    fn next_backlog(&mut self, me: MemberId, pool: &Pool, most: usize) -> Vec<Origin> {
+    fn next_backlog(&mut self, me: MemberId, pool: &Pool) -> Vec<Origin> {
         let own = Origin { author: me, start: StartId(0), sequence: 0 };
         let from = self.backlog_offered.map_or(Bound::Included(own), Bound::Excluded);
         let backlog = pool.backlog();
         let round = backlog.range((from, Bound::Unbounded)).chain(backlog).copied();
-        let next: Vec<_> = round.take(most.min(backlog.len())).collect();
+        let next: Vec<_> = round.take(BACKLOG_IDS_MAX.min(backlog.len())).collect();
         self.backlog_offered = next.last().copied();
-        // Whoever carries one should have them all, or each would end an epoch.
-        if next.iter().any(|&it| pool.is_motion(it)) {
-            let rest = backlog.iter().filter(|&&it| pool.is_motion(it) && !next.contains(&it));
-            return next.iter().chain(rest.take(BACKLOG_IDS_MAX)).copied().collect();
-        }
         next
     }
 
     fn offer(&mut self, peer: MemberId, context: &Context, post: &mut Post) {
         let (now, &Context { me, pool, .. }) = (post.now.uptime, context);
-        let due_by = if context.is_unrouted { now + pool::OVERDUE } else { now };
-        let turns: Vec<Turn> = pool.overdue(due_by, self.offered).take(IDS_MAX).collect();
+        let turns: Vec<Turn> = pool.overdue(now, self.offered).take(IDS_MAX).collect();
         self.offered = turns.last().copied().or(self.offered);
-        let is_small = context.agreement.roster().members.len() <= DIRECT_MEMBERS_MAX;
-        let is_wide = context.those(|it| !it.summary.is_guest).contains(peer) && !context.is_lean;
-        let most = if is_small && is_wide { SMALL_FLEETS_BACKLOG_IDS_MAX } else { BACKLOG_IDS_MAX };
-        let backlog = self.next_backlog(me, pool, most).into_iter().map(NoteId::Proposal);
+        let backlog = self.next_backlog(me, pool).into_iter().map(NoteId::Proposal);
         let mut ids: Vec<_> = turns.iter().map(|&(_, id)| id).chain(backlog).collect();
         let is_pressed = context.is_in_the_past
             || context.is_behind && (context.is_lean || post.budget.is_congested());

@@ -194,7 +194,6 @@ impl Peer {
             is_lean,
             is_behind: false,
             is_in_the_past: false,
-            is_unrouted: false,
             listeners: MemberSet::new(),
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: MemberSet::new(), out };

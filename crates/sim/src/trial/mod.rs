@@ -164,11 +164,7 @@ impl Trial {
         let mut settled_in = Duration::ZERO;
         if self.rng.random_ratio(1, 3) {
             // The rest are a quorum, and must manage with whatever only the frail ones knew.
-            let mut dark: BTreeSet<usize> = self.frail.iter().copied().collect();
-            // Frailty may have passed to the anchor, and some hosts have no other way to the rest.
-            if self.faults.iter().any(|it| matches!(it, Fault::Path(_))) {
-                dark.remove(&self.anchor);
-            }
+            let dark: BTreeSet<usize> = self.frail.iter().copied().collect();
             self.tell("but the frail hosts go dark".into());
             self.fleet.cut(&dark);
             self.crews.work(&mut self.fleet, Duration::from_secs(1))?;

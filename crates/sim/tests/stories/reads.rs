@@ -50,13 +50,10 @@ fn a_read_wakes_an_idle_fleet_whether_or_not_its_node_votes() -> Outcome {
     Ok(())
 }
 
-/// Evidence lapses on its way, so the node is not live. The proof holds however long it took.
+/// Evidence lapses on its way, so no node is live. The proof holds however long it took.
 #[test]
 fn a_patient_read_gets_its_proof_though_rounds_take_a_quarter_of_a_minute() -> Outcome {
     let (mut fleet, mut crews) = settled(7)?;
-    // Its neighbours are then too few for a poll.
-    fleet.hosts[0].deaf_to.extend(1..4);
-    (1..4).for_each(|host| _ = fleet.hosts[host].deaf_to.insert(0));
     fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(15));
     crews.work(&mut fleet, seconds(120))?;
     assert_ne!(status(&fleet, 0).state, State::Live);

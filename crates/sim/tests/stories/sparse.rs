@@ -1,7 +1,6 @@
 //! Fleets that the grid can't serve, and that are never healed. Each story is one way in which a
 //! route or a role once decided whether a message travelled at all.
 
-use tidewatch_node::Capacity;
 use tidewatch_sim::{Blow, Nat, Unhealed};
 
 use super::*;
@@ -46,24 +45,6 @@ fn a_long_chain_certifies_the_end_of_an_epoch() {
     play(layout(&[1; 16], 0, Profile::LEO), &[], acts);
 }
 
-/// Sums that come from both sides overlap, and so count some members twice.
-#[test]
-fn the_middle_of_a_long_chain_has_a_certificate_within_a_minute_of_each_entry() -> Outcome {
-    let mut fleet = Fleet::started(layout(&[1; 19], 0, Profile::LEO), 1);
-    fleet.settle(seconds(60))?;
-    for host in &mut fleet.hosts {
-        let place = |it: usize| it * 5 % 19;
-        host.deaf_to.extend((0..19).filter(|&it| place(it).abs_diff(place(host.index)) > 1));
-    }
-    lock_out(&mut fleet, 2, "A").unwrap();
-    let due = fleet.now() + seconds(60);
-    while status(&fleet, 2).certified_position == 0 {
-        assert!(fleet.now() < due, "it has no certificate");
-        fleet.run(seconds(1))?;
-    }
-    Ok(())
-}
-
 #[test]
 fn relays_behind_nat_decide_through_metered_platforms() {
     let hide = (0..4).map(|host| Blow::Move(host, Some(Nat::Symmetric))).collect();
@@ -105,45 +86,6 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
     );
 }
 
-/// Five arms of five. A round takes over 3 s, and nearly every marker has to be pleaded.
-#[test]
-fn far_members_of_a_large_tree_stay_live() {
-    let links = (1..26).map(|host: usize| (host.saturating_sub(5), host)).collect();
-    let layout = Layout { watches_signatures: false, ..layout(&[1; 26], 0, Profile::GEO) };
-    play(layout, &[6, 7, 8], vec![vec![Blow::KeepOnly(links)]]);
-}
-
-/// Every member of this chain is unfed, and has more to pass on than its link could carry.
-#[test]
-fn all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most() -> Outcome {
-    const UP_BITS_S: u64 = 64_000;
-    let mut fleet = Fleet::found(layout(&[1; 7], 0, Profile::LEO), 1);
-    for host in &mut fleet.hosts {
-        host.set_capacity(Capacity { up_bits_s: UP_BITS_S, down_bits_s: 2_000_000 });
-        host.deaf_to.extend((0..7).filter(|&it| host.index.abs_diff(it) > 1));
-        host.start(Duration::ZERO);
-    }
-    let kind = codec::encode(&Message::Unrouted(tidewatch_node::wire::Unrouted::Unfed))[0];
-    let bits = |fleet: &Fleet| 8 * fleet.hosts[3].bytes_by_kind().get(&kind).unwrap_or(&0);
-    let mut crews = Crews::new(60, 40, 1);
-    crews.work(&mut fleet, seconds(120))?;
-    let before = bits(&fleet);
-    crews.work(&mut fleet, seconds(120))?;
-    let percent = (bits(&fleet) - before) * 100 / (120 * UP_BITS_S);
-    assert!((10..=26).contains(&percent), "{percent}%");
-    Ok(())
-}
-
-#[test]
-fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
-    let mut fleet = Fleet::found(layout(&[0, 1], 1, Profile::GEO), 1);
-    fleet.hosts[1].paths.is_metered = true;
-    (0..2).for_each(|host| fleet.start(host));
-    Crews::new(200, 40, 1).work(&mut fleet, seconds(30))?;
-    assert!(status(&fleet, 1).round <= 5 * 30, "{}", status(&fleet, 1).round);
-    Ok(())
-}
-
 /// Nothing is pushed to guests, and the hub is the only one to offer them the words of the roll call.
 #[test]
 fn a_star_of_many_guests_starts_from_cold() -> Outcome {
@@ -166,47 +108,6 @@ fn a_vessel_finds_the_one_platform_in_its_reach_though_that_has_no_weight() -> O
     fleet.run(seconds(60))?;
     assert_eq!(status(&fleet, vessel).peers, 1);
     Ok(())
-}
-
-/// The platform can't call the vessel, which has its quorum and lacks nothing.
-#[test]
-fn so_does_a_vessel_that_is_live_without_it() -> Outcome {
-    let (weights, vessel) = ([[0].as_slice(), &[1; 26]].concat(), 26);
-    let mut fleet = Fleet::found(layout(&weights, 1, Profile::GEO), 1);
-    fleet.hosts[vessel].paths.is_metered = true;
-    fleet.hosts[0].deaf_to.extend(1..vessel);
-    fleet.hosts[1..vessel].iter_mut().for_each(|host| _ = host.deaf_to.insert(0));
-    (1..=vessel).for_each(|host| fleet.start(host));
-    fleet.run(seconds(20))?;
-    fleet.start(0);
-    while status(&fleet, 0).state != State::Live {
-        assert!(fleet.now() < seconds(140), "{:?}", status(&fleet, 0));
-        fleet.run(seconds(1))?;
-    }
-    Ok(())
-}
-
-/// It has more links than it wants, and the one that it needs is to a guest.
-#[test]
-fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
-    let weights = Vec::from_iter((0..26).map(|host| u32::from(host == 0)));
-    let links = (2..12).map(|leaf| (1, leaf)).chain([(0, 2)]).collect();
-    let cut = vec![Blow::Kill((12..26).collect()), Blow::KeepOnly(links)];
-    play(layout(&weights, 24, Profile::GEO), &[1, 2], vec![cut, vec![Blow::Restart(vec![2])]]);
-}
-
-/// All the voters are guests, and nothing is pushed to those.
-#[test]
-fn a_hub_with_no_vote_passes_proposals_on_as_fast_as_they_come() -> Outcome {
-    let mut fleet = Fleet::found(layout(&[0, 1, 1, 1, 0, 0, 0, 0], 7, Profile::GEO), 1);
-    fleet.hosts.iter_mut().for_each(|host| host.paths.is_metered = true);
-    (0..8).for_each(|host| fleet.start(host));
-    fleet.settle(seconds(60))?;
-    for number in 0..180 {
-        lock_out(&mut fleet, 4 + number % 4, &format!("T{number}")).unwrap();
-        fleet.run(Duration::from_millis(500))?;
-    }
-    fleet.settle(seconds(30)).map(drop)
 }
 
 /// The slowest of some lockouts, once `liars` have claimed for a while to be far ahead.

@@ -25,7 +25,7 @@ struct Unchecked {
 }
 
 impl Attestations {
-    /// Takes a sum for one checkpoint.
+    /// Takes a sum of one part.
     pub fn receive(&mut self, now: Duration, peer: MemberId, sum: Sum) {
         if self.counts.get(&peer) == Some(&PER_PEER_MAX) {
             self.drop_smaller(peer, sum.parts[0].1.len());

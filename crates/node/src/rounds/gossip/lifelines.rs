@@ -63,7 +63,6 @@ struct Line {
     /// Until then the other end has said that it is unfed.
     unfed_until: Duration,
     sent_at: Duration,
-    pleaded_at: Duration,
     busy_until: Duration,
     known: BTreeMap<Height, Known>,
 }
@@ -199,6 +198,7 @@ impl Gossip {
             if !is_listening || now < line.sent_at + GATHER {
                 continue;
             }
+            let down_bits_s = around.mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
             for round in lowest.round..=frontier.round + LIVE_ROUNDS {
                 let height = agreement.at(round);
                 let held = held(height, &self.rounds, agreement);
@@ -208,53 +208,19 @@ impl Gossip {
                 };
                 let news = line.known.entry(height).or_default().take_news(peer, held);
                 if !news.is_empty() {
-                    line.send((peer, Unrouted::Passed(news)), busy_until, around, post);
+                    let message = Message::Unrouted(Unrouted::Passed(news));
+                    let bits = 8 * (codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES);
+                    let takes =
+                        |bits_s: u64| Duration::from_secs_f64(bits as f64 / bits_s.max(1) as f64);
+                    let up_bits_s = post.budget.capacity().up_bits_s;
+                    *busy_until = now.max(*busy_until) + takes(up_bits_s / UPLINK_ONE_IN);
+                    line.busy_until =
+                        now.max(line.busy_until) + takes(down_bits_s / DOWNLINK_ONE_IN);
                     line.sent_at = now;
+                    post.send(peer, Lane::Express, &message);
                 }
             }
         }
-    }
-
-    /// They take what events leave of the share. Where every marker is a plea, the slow path has too little.
-    pub fn pass_pleas(
-        &mut self,
-        mut news_for: impl FnMut(MemberId) -> Option<Unrouted>,
-        around: &Surroundings,
-        post: &mut Post,
-    ) {
-        let (now, Lifelines { lines, busy_until, .. }) = (post.now.uptime, &mut self.lifelines);
-        let mut turns = Vec::from_iter(lines);
-        turns.sort_by_key(|(_, line)| line.pleaded_at);
-        for (&peer, line) in turns {
-            if now >= line.busy_until.max(*busy_until).max(line.pleaded_at + GATHER * 2)
-                && around.keeps_up(peer, self.reached.0)
-                && post.informed.contains(peer)
-            {
-                line.pleaded_at = now;
-                if let Some(pleas) = news_for(peer) {
-                    line.send((peer, pleas), busy_until, around, post);
-                }
-            }
-        }
-    }
-}
-
-impl Line {
-    fn send(
-        &mut self,
-        (peer, news): (MemberId, Unrouted),
-        all_busy_until: &mut Duration,
-        around: &Surroundings,
-        post: &mut Post,
-    ) {
-        let (now, message) = (post.now.uptime, Message::Unrouted(news));
-        let bits = 8 * (codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES);
-        let takes = |bits_s: u64| Duration::from_secs_f64(bits as f64 / bits_s.max(1) as f64);
-        let up_bits_s = post.budget.capacity().up_bits_s;
-        let down_bits_s = around.mesh.capacity(peer).map_or(0, |it| it.down_bits_s);
-        *all_busy_until = now.max(*all_busy_until) + takes(up_bits_s / UPLINK_ONE_IN);
-        self.busy_until = now.max(self.busy_until) + takes(down_bits_s / DOWNLINK_ONE_IN);
-        post.send(peer, Lane::Express, &message);
     }
 }
 

@@ -80,8 +80,6 @@ impl Gossip {
     fn is_by_the_grid(&self, now: Duration, Source { peer, way }: Source) -> bool {
         match way {
             _ if self.host() == Some(peer) => self.lifelines.is_fed(now, peer),
-            // Its rounds are slow for want of room, of which a lifeline would take more.
-            Way::Own if !self.is_roomy() && self.host().is_none() => true,
             Way::Own => !self.is_guest() || now < self.reached.1 + STALL,
             _ => self.feeds.relays().any(|(_, relay)| relay == peer),
         }
@@ -368,14 +366,9 @@ impl Gossip {
 
     /// A member's own is also added to those of its line.
     pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
-        // Further parts list those who count again, as they do once sums have met off the grid.
-        let [(checkpoint, signers), again @ ..] = &sum.parts[..] else { return };
-        let is_own = again.is_empty() && signers.iter().eq([peer]);
-        if sum.purpose != Purpose::Attestation
-            || again.len() >= Sum::MULTIPLICITY_MAX
-            || again.iter().any(|it| it.0 != *checkpoint)
-            || self.forgers.refuses(now, peer, is_own)
-        {
+        let [(_, signers)] = &sum.parts[..] else { return };
+        let is_own = signers.iter().eq([peer]);
+        if sum.purpose != Purpose::Attestation || self.forgers.refuses(now, peer, is_own) {
             return;
         }
         if is_own {

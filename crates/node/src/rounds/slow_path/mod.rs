@@ -29,9 +29,9 @@ use crate::pool::Pool;
 use crate::wire::{Message, NoteId, Post};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// In all, and no more than this part of the uplink. A lean node takes a quarter of the first.
-const BITS_S_MAX: u64 = 32_000;
-const UPLINK_ONE_IN: u64 = 16;
+/// 32 kbit/s in all. A lean node takes a quarter of that.
+const WAIT_PER_BYTE: Duration = Duration::from_micros(250);
+const LEAN_SLOWER: u32 = 4;
 /// To each neighbour, and no more than this part of its downlink, since it has other neighbours.
 const LINK_BITS_S_MAX: u64 = 4000;
 const DOWNLINK_ONE_IN: u64 = 128;
@@ -103,7 +103,7 @@ impl SlowPath {
             let wait = if lifelines.contains(peer) { SURVEY_EVERY } else { OVERDUE };
             let overdue = self.proposals.iter().filter(|(_, since)| now >= **since + wait);
             let news = [
-                self.pleas.news_for(peer).map(Message::Unrouted),
+                self.pleas.news_for(peer),
                 lacks_certificate.then(|| link.attestations(theirs.certified, agreement)).flatten(),
                 // The others have had offers.
                 theirs.is_guest.then(|| link.offer(overdue.map(|it| *it.0))).flatten(),
@@ -115,9 +115,8 @@ impl SlowPath {
                 let bits_s =
                     (down_bits_s / DOWNLINK_ONE_IN).clamp(LINK_BITS_S_MAX / 16, LINK_BITS_S_MAX);
                 link.free_at = now + Duration::from_secs(8) * bytes / bits_s as u32;
-                let most = if around.is_lean { BITS_S_MAX / 4 } else { BITS_S_MAX };
-                let bits_s = (post.budget.capacity().up_bits_s / UPLINK_ONE_IN).clamp(1, most);
-                self.free_at = now + Duration::from_secs(8) * bytes / bits_s as u32;
+                self.free_at =
+                    now + WAIT_PER_BYTE * bytes * if around.is_lean { LEAN_SLOWER } else { 1 };
                 return news.iter().flatten().for_each(|it| post.send(peer, Lane::Control, it));
             }
         }

@@ -13,7 +13,7 @@ use tidewatch_fleet::{
 };
 
 use crate::agreement::Agreement;
-use crate::wire::{Mark, Unrouted};
+use crate::wire::{Mark, Message, Unrouted};
 
 /// In one message, which then fits a packet.
 const BATCH_MAX: usize = 10;
@@ -23,7 +23,7 @@ const GAP: Duration = Duration::from_secs(3);
 const LIFE: Duration = Duration::from_secs(20);
 /// From the frontier, either way.
 const NEAR_ROUNDS: Round = 64;
-/// Each neighbour may have a plea checked in vain this often,
+/// Each neighbour may have a plea checked this often, which is more than an honest one sends,
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// and may be so far ahead of that.
 const CHECKED_AHEAD_MAX: Duration = Duration::from_secs(4);
@@ -99,7 +99,8 @@ impl Pleas {
             } else if height.epoch == frontier.epoch
                 && height.round.abs_diff(frontier.round) <= NEAR_ROUNDS
                 && self.has_room(now, (mark.author, height), GAP / 2)
-                && self.check((now, peer), &plea, agreement)
+                && self.may_check(now, peer)
+                && plea.holds(agreement)
             {
                 let told = MemberSet::from_iter([peer, mark.author]);
                 self.by_author.insert(mark.author, Held { plea, came_at: now, told });
@@ -109,23 +110,16 @@ impl Pleas {
         taken
     }
 
-    /// Those that hold are bounded by the gap between their author's.
-    fn check(
-        &mut self,
-        (now, peer): (Duration, MemberId),
-        plea: &Plea,
-        agreement: &Agreement,
-    ) -> bool {
+    fn may_check(&mut self, now: Duration, peer: MemberId) -> bool {
         let until = self.checked_until.entry(peer).or_default();
         *until < now + CHECKED_AHEAD_MAX && {
-            let holds = plea.holds(agreement);
-            *until = now.max(*until) + CHECK_EVERY * u32::from(!holds);
-            holds
+            *until = now.max(*until) + CHECK_EVERY;
+            true
         }
     }
 
     /// Those that have waited longest, so that to plead often is to go to the back.
-    pub fn news_for(&mut self, peer: MemberId) -> Option<Unrouted> {
+    pub fn news_for(&mut self, peer: MemberId) -> Option<Message> {
         let mut untold = Vec::from_iter(self.by_author.values_mut());
         untold.retain(|it| !it.told.contains(peer));
         untold.sort_by_key(|it| it.came_at);
@@ -134,7 +128,7 @@ impl Pleas {
             it.plea
         };
         let pleas = Vec::from_iter(untold.into_iter().take(BATCH_MAX).map(tell));
-        (!pleas.is_empty()).then_some(Unrouted::Pleas(pleas))
+        (!pleas.is_empty()).then_some(Message::Unrouted(Unrouted::Pleas(pleas)))
     }
 
     pub fn age(&mut self, now: Duration) {

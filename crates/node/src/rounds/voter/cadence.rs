@@ -90,10 +90,7 @@ impl Cadence {
     fn rests_until(&self, period: Duration) -> Duration {
         let rested =
             self.reached_at + period.saturating_sub(self.transit() + TICK + self.pace.detour);
-        // A quorum that waits for no link has no transit, and would outrun all that do.
-        let least = self.pace.busy_period * 4 / 5;
-        self.last_began_at
-            .map_or(Duration::ZERO, |last| rested.min(last + period + period / 5).max(last + least))
+        self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period + period / 5))
     }
 
     /// An idle fleet may be woken at any moment, so the candidates of the rounds below this stand now.

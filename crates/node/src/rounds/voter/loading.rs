@@ -16,7 +16,6 @@ use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
 use crate::pool::Pool;
-use crate::rounds::DIRECT_MEMBERS_MAX;
 use crate::witness::lapses_with;
 
 /// For the lengths of a load's parts to grow in.
@@ -35,10 +34,6 @@ const NEGLECTED_ROUNDS: Round = 10;
 /// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
 /// The ledger refuses a person's signature once 256 of their later ones have overtaken it.
 const AHEAD_MAX: usize = 192;
-/// More than a few rounds could carry whole.
-const LONG_BACKLOG: usize = 64;
-/// An author of a small fleet stands about this often.
-const MENTIONED_ROUNDS: Round = 8;
 
 type Pending<'a> = (&'a Arc<Proposal>, Duration);
 
@@ -117,12 +112,6 @@ impl Loading<'_> {
         if self.whole_bytes_max == 0 && !self.is_stuck {
             queue.retain(|it| !is_whole(it));
         }
-        if !self.is_stuck && self.is_backlog_being_mentioned() {
-            queue.retain(|it| {
-                matches!(it.decision(), Decision::Motion(_) | Decision::Retraction(_))
-                    || !(is_whole(it) && self.pool.backlog().contains(&it.origin()))
-            });
-        }
         // Heads go on, even if nobody can read the mentions in time.
         if is_headless(self.order) && !self.is_stuck && self.is_understudy(round) {
             room = room.min(UNABRIDGED_BYTES_MAX);
@@ -155,16 +144,6 @@ impl Loading<'_> {
         chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
         load.proposals = chosen.into_iter().map(Into::into).collect();
         load
-    }
-
-    /// To carry some of it whole would then take the room that the rest needs to spread. No load that
-    /// travels whole is so heavy.
-    fn is_backlog_being_mentioned(&self) -> bool {
-        let rounds = self.order.last_head().saturating_sub(MENTIONED_ROUNDS)..=self.view.frontier();
-        let mut recent = rounds.flat_map(|it| self.view.all_cargo(it));
-        self.view.roster().members.len() <= DIRECT_MEMBERS_MAX
-            && self.pool.backlog().len() > LONG_BACKLOG
-            && recent.any(|it| codec::encoded_len(&it.load) > HEAVY_BYTES_MAX)
     }
 
     fn is_understudy(&self, round: Round) -> bool {

@@ -128,10 +128,6 @@ impl Markers {
         own.filter(|_| self.pleads_for > 0).map(|own| own.marker.pleaded())
     }
 
-    pub fn is_pleading(&self) -> bool {
-        self.pleads_for > 0
-    }
-
     pub fn take_pleaded(&mut self, mark: Mark) {
         let waiting = Waiting { mark, came_at: self.now, may_repeat_at: self.now, rounds: 0 };
         self.pleaded.insert(mark.author, waiting);

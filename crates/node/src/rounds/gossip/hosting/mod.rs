@@ -122,10 +122,6 @@ impl Gossip {
         self.hosting.host.as_ref().map(|host| host.peer)
     }
 
-    pub fn is_roomy(&self) -> bool {
-        self.hosting.is_roomy
-    }
-
     /// The rounds from this one up will come unasked. To fetch them too would slow the host's copies.
     pub(super) fn first_pushed(&self, now: Duration, around: &Surroundings) -> Option<Height> {
         let host = self.hosting.host.as_ref()?;
