@@ -18,7 +18,6 @@ use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
 use super::Replica;
 use super::message::Pace;
 use super::strain::Strain;
-use super::upstream::Upstream;
 use crate::history::Query;
 use crate::port::Routes;
 use crate::state::dictionary::SHARED;
@@ -59,7 +58,6 @@ pub struct Tiers {
     interests: Interests,
     is_over_budget: bool,
     pub strain: Strain,
-    pub upstream: Upstream,
     /// Those that the interests name, and in a roster of how many.
     named: (MemberSet, usize),
     attended_until: BTreeMap<MemberId, Duration>,
@@ -201,19 +199,17 @@ impl Replica {
                 || self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
         });
         let mut delayed = tiers.periodic.union(&stranded).union(&self.store.set_back);
-        tiers.upstream.expire(now);
-        delayed.extend(tiers.waking.keys().copied().chain(tiers.upstream.fetching().iter()));
+        delayed.extend(tiers.waking.keys().copied());
         self.store.set_delayed(now, delayed, tiers.period);
         self.ask_for_refreshes(now);
     }
 
-    /// The authors that were taken on a period, here or further up, and whose updates since then are on their way.
+    /// The authors that were taken on a period, and whose updates since then are on their way.
     pub(super) fn yet_to_wake(&self, routes: &Routes) -> MemberSet {
         let is_owed = |&(&author, since): &(&MemberId, &Option<Duration>)| {
             routes.feed(author).is_some() && (since.is_some() || self.claims.get(author).is_some())
         };
-        let owed = self.tiers.waking.iter().filter(is_owed).map(|it| *it.0);
-        self.tiers.upstream.fetching().union(&owed.collect())
+        self.tiers.waking.iter().filter(is_owed).map(|it| *it.0).collect()
     }
 
     /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.
