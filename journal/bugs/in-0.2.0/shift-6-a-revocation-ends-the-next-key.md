@@ -8,7 +8,8 @@
 
 **Cause**, from reading the code. `Revoke` names a person, and has no premise of the key that its signer meant.
 
-**Fix.** Under rules 7 a revocation names the key that its node knew. It is refused as `not_as_signed` if the present key is another, and was enrolled after the revocation was signed.
-To go by the key alone would have refused, at a node that is behind, the revocation of a new key that has been stolen too. `premises::a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed` has both.
+**Open. A fix was undone.** A revocation named the key that its node knew, and was refused if the present key was another, enrolled after its date. A second independent tester showed on real processes that a node
+which restarts in a cut is both behind and early. Its revocation of a stolen new key was refused, and that key took its owner's lock off. That is worse, so the refusal is gone.
+The ledger still notes both facts. What is left to try is that a node whose date is unsure names no key, and that such a revocation ends any.
 
-**Test.** `shift_cases.pending_revocation_ends_the_next_key`.
+**Tests.** `shift_cases.pending_revocation_ends_the_next_key` and `premises::a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed` are expected to fail.

@@ -14,7 +14,7 @@ use crate::edition::Edition;
 use crate::lockouts::{Change, Lockouts};
 use crate::once::spent::Reports;
 use crate::vouches::Shares;
-use crate::{Consent, Doubt, Register, Revisions, is_same_name, skeleton};
+use crate::{Doubt, Register, Revisions, is_same_name, skeleton};
 
 /// Ten times the longest cut that we plan for. So long may a retraction be on its way.
 pub(super) const RETRACTS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -25,7 +25,7 @@ pub(crate) struct Annex {
     pub opened_after: Option<u64>,
     pub unchecked: Unchecked,
     pub revisions: Revisions,
-    /// When each person got their present key.
+    /// When each person got their present key. No verdict reads it.
     pub keyed: BTreeMap<String, Timestamp>,
     pub moves: Moves,
     pub locks_off: LocksOff,
@@ -79,14 +79,6 @@ impl Work {
     /// What a revocation names, to show which key its node knew.
     pub fn key_premise(&self, person: &str) -> Option<Hash> {
         Some(self.register().ok()?.person(person).ok()?.key.as_ref()?.hash())
-    }
-
-    /// Whether a revocation was meant for an earlier key. A node may be behind, and its dates early, so it
-    /// takes both another key and an earlier date to show that. In doubt the key is revoked.
-    pub(super) fn is_for_an_earlier_key(&self, person: &str, consent: &Consent) -> bool {
-        let row = self.register().and_then(|it| it.person(person));
-        row.is_ok_and(|it| Some(&consent.at) < self.annex.keyed.get(&it.name))
-            && self.key_premise(person).is_some_and(|it| !consent.after.contains(&it))
     }
 }
 
