@@ -391,11 +391,14 @@ def retraction_after_repeats(site, repeats):
     spoil_flushes(site, HANG)
     for _ in range(repeats):
         retract_t1(site, 0.02)
-    until("T1 to be unsafe", lambda: is_t1_retracted(site)), time.sleep(6)
-    last = [it for it in site.order("turbine=T1", "p002") if it["status"] == "final"][-1]
+    until("T1 to be unsafe", lambda: is_t1_retracted(site))
+    granted = lambda: [it for it in site.order("turbine=T1", "p002") if it["status"] == "final"]
+    # Four are sent at once. The rest are held as one, which would bar T1 again if it came after the word.
+    within(30, lambda: sum(it.get("isolated") is False for it in granted()) >= min(repeats, 5)), time.sleep(6)
+    last = granted()[-1]
     word = site.verdict(site.propose("p002", kind="isolation", isolated=True, lockout=lockout, after=last["position"]), "p002")
     if not within(5, lambda: is_t1_safe(site)):
-        raise streams.Unplayable(word)
+        raise streams.Unplayable((word, granted()[-1], site.get("/v1/lockouts/T1?stale=true", "p002")["isolation_state"]))
     time.sleep(2)
     said, answer = time.monotonic(), retract_t1(site, 2)
     is_heard = within(15, lambda: is_t1_retracted(site))
