@@ -32,3 +32,17 @@ Thirty cures were undone, one at a time, by the entries at the end of `tests/pla
 
 The misses were not traced. Most need three or four acts in one order, which the drawing seldom gives: a word is refused after its signing mostly in a cut, and its bridge must be dead too.
 So a clean search of a few thousand is weak evidence against such faults.
+
+## Chains, guests and three more misjudgements
+
+Three of 7,500 further seeds failed. Each was traced, and in each the node was right.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 101903 | The healing's one word came 5.5 s after a bridge had moved away, while its last report still counted. So the word rested on it. | The healing waits out the ten seconds. |
+| 101952 | With no register, the word was given at a member other than the one whose word stood, which rules 7 refuse. | It is given at that one. |
+| 102217 | `Running` fired beside an ended proving, though the turbine was safe by an operator's word from after the plant's last `false`. | Such a word ends the run. |
+
+The oracle missed [reach-1 and reach-3](signs-reach-every-node.md), since all its fleets were linked all to all. Now one story in eight has a chain or a guest, and one in sixteen
+puts its acts within one outage, which boarding-7, 9a and connectors-1 seem to need. That replaced 38 of the first 200 stories, but none of the seeds in the table of its power.
+**The undone cures have not been played against the new drawing**, so that table stands as it was. Nor has a long search been run on it.

@@ -27,3 +27,8 @@ Only the chosen one was built. The others' figures are arithmetic, for 480 membe
 
 With no register, a claim that is first made beyond a cut is unknown until the cut ends. Nothing in the order tells a reader whom to miss. A register does.
 A node of wire format 9 makes no offers, so behind one a sign still has to be asked for.
+
+## Cost
+
+Nothing while no sign says anything new and the grid works: `nobody_goes_on_offering_or_following_once_the_grid_is_back` shows that among eight, simulated.
+Otherwise a node sends ten offers a second at most, which is 5 to 40 kbit/s by arithmetic, in a fleet of any size. It has not been measured at 480.
