@@ -8,4 +8,4 @@ Found by the fixer of [votes-21](../votes-21-a-forker-that-never-fell-quiet.md),
 
 **Test.** `so_it_is_though_a_hundred_others_are_writing_too` passes unchanged. `drawn_forks_of_any_lengths_are_proven_once_their_sides_meet` draws sides of 1 to 4,096 batches, up to four nodes apart. Its 60 seeds held before the fix too.
 
-**Cost.** At most 150 bytes and one signature check for each probe. Thin links get none: with them, a simulated vessel on 128 kbit/s missed its three minutes.
+**Cost.** At most 150 bytes and one signature check for each probe. Thin links get none. A simulated vessel on 128 kbit/s missed its three minutes once this was in, and we suspect the seals.
