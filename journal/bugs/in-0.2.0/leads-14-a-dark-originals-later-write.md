@@ -21,3 +21,4 @@ The test is `a_dark_originals_later_write_is_shown_though_its_clock_is_slow_and_
 That costs doubt after a true restore of a whole folder, in the keys that the node writes before its original's later writes have come. An alarm that it clears then is back, in doubt, until it is cleared again.
 A lost or restored `data/` beside the same `starts.json` still leaves none.
 To keep that rare, a backup's first start holds each write for up to six seconds while it catches up.
+It also put a backup's add in doubt under its original's horizon, which broke `entries.a_backup_from_before_the_upgrade`. But a deletion after that add would have taken the counter's earlier totals too. So an add that follows one which stands is not doubted.

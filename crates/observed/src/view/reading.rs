@@ -3,6 +3,7 @@
 //! Only what is surely gone is hidden. What may stand is shown, and said to be in doubt. Clocks choose only
 //! among entries that no fact orders.
 
+use std::cell::LazyCell;
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -105,6 +106,14 @@ pub(super) fn read<'a>(
         let Some(first) = left.next() else { continue };
         let (facts, has_left) = (view.facts(author), view.roster.active(author).is_none());
         let (rivals, is_late) = (Rivals::new(author, facts, entries), facts.lateness(key));
+        // Only a deletion takes a total, and one that was forgotten would have taken the earlier totals too.
+        let is_total = |it: &Entry| matches!(it.body, Body::Total(_));
+        let kept = LazyCell::new(|| {
+            let kept = entries.iter().filter(|it| is_total(it) && !is_late(it.place()));
+            kept.map(Entry::place).min_by_key(|it| facts.lineage.turn(it.start))
+        });
+        let follows_a_kept_total =
+            |it: &Entry| is_total(it) && kept.is_some_and(|kept| facts.is_before(kept, it.place()));
         for entry in [first].into_iter().chain(left).filter(|it| !rivals.is_hidden(it)) {
             // It does not matter which is the later of two that say the same.
             let agrees = |rival: &Entry| {
@@ -114,7 +123,7 @@ pub(super) fn read<'a>(
             };
             let is_in_doubt = rivals.is_crowded
                 || !rivals.of(entry).all(agrees)
-                || is_late(entry.place())
+                || is_late(entry.place()) && !follows_a_kept_total(entry)
                 || suspects.has(author, entry)
                 || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
             let is_outdated =
