@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""What the annex of rules 7 keeps, on real processes.
+
+    python3 annex_cases.py BIN_DIR CASE
+
+Run it in a network namespace of its own. It needs `iptables`.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+import rosters
+from rosters import by, cut, heal, holds, shown, until, verdict
+from tools_cases import get
+from yard_cases import is_safe, leave_pending
+
+CASES = {}
+
+
+def with_control(story):
+    CASES[story.__name__] = lambda fleet: story(fleet, True)
+    CASES[f"{story.__name__}_control"] = lambda fleet: story(fleet, False)
+    return story
+
+
+@with_control
+def revocation_after_a_restart_in_a_cut_spares_a_stolen_key(fleet, restarts):
+    """annex-1. While p4 has no power, Ann enrols a new key and loses it. p4 starts with no link, and a controller
+    revokes her key there. In the control p4 is cut off but keeps running."""
+    p1, p2, _, p4 = rosters.found_with_a_register(fleet)
+    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
+    get(p4, "/v1/lockouts"), cut(p4)
+    if restarts:
+        p4.end()
+    time.sleep(20)
+    fleet.run("new", "person", "fresh")
+    fleet.run("register", "offer", "ann", "fresh.pub", *p2.flags())
+    get(p1, "/v1/lockouts")
+    by(fleet, "fresh", "cat", "cy")(p1, "register", "enrol", "ann", "fresh.pub")
+    by(fleet, "fresh")(p1, "lock-on", "T1")
+    time.sleep(30)
+    if restarts:
+        p4.start()
+    until("p4 to answer", lambda: p4.status().get("name"))
+    revocation = leave_pending(fleet, p4, "cat", "register", "revoke", "ann")
+    heal()
+    outcome = verdict(p4, revocation)
+    get(p1, "/v1/lockouts")
+    code, _ = shown(fleet, "lock-off", "T1", "--key", "fresh", *p1.flags())
+    holds(code != 0, f"the revocation came after the enrolment, and is {outcome}. The lost key has taken her lock off")
+    until("a permit", lambda: p1.call("/v1/lockouts/T1/permit")[0] == 200)
+
+
+@with_control
+def old_platform_retracts_by_an_id_that_nobody_knows(fleet, is_moved):
+    """annex-4. T1 has just left p4, or in the control has not. A NOT isolated at p4 has a slip in its lockout's id."""
+    p1, _, p3, p4 = rosters.found_with_a_register(fleet)
+    platform = p3 if is_moved else p4
+    (fleet.dir / "change").mkdir()
+    row = f"name,latitude,longitude,platform,needs_isolation\nT1,54.3,6.2,{platform.name},true\n"
+    (fleet.dir / "change/turbines.csv").write_text(row)
+    by(fleet, "cat", "cy")(p1, "register", "change", "--register", "change")
+    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
+    get(platform, "/v1/lockouts"), by(fleet)(platform, "isolated", "T1")
+    until("T1 to be safe", lambda: is_safe(p1, "T1"))
+    _, word = p4.call("/v1/decisions", {"kind": "isolation", "isolated": False, "lockout": "ab" * 32})
+    outcome = verdict(p4, word["id"])
+    alarms = lambda: [it["kind"] for it in get(p1, "/v1/alarms")["alarms"]]
+    holds(not is_safe(p1, "T1"), f"the NOT isolated is {outcome}, and T1 is still safe. The alarms are {alarms()}")
+    after = get(platform, "/v1/lockouts/T1")["lockout"]["retraction"]
+    by(fleet, "sam")(platform, "isolated", "T1", "--after", after)
+    until("T1 to be safe again", lambda: is_safe(p1, "T1"))
+
+
+if __name__ == "__main__":
+    rosters.CASES, rosters.CASE_SECONDS_MAX = CASES, 800
+    sys.exit(rosters.play(Path(sys.argv[1]).resolve(), sys.argv[2]) if sys.argv[2:] else __doc__)
