@@ -34,7 +34,10 @@ pub fn run(input: &[u8]) {
         for change in group.hear(&topic, Ok(&payload)).unwrap_or_default() {
             match change {
                 Change::Update(it) => assert!(it.key.starts_with("p001/wind/") && it.set.is_some()),
-                Change::Gone(prefix) | Change::Down(prefix) | Change::Spoilt(prefix) => {
+                Change::Gone(prefix)
+                | Change::Reborn(prefix)
+                | Change::Down(prefix)
+                | Change::Spoilt(prefix) => {
                     assert!(prefix.starts_with("p001/wind/"))
                 }
                 Change::Backfill { past, present } => {
