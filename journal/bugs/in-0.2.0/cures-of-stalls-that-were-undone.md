@@ -9,3 +9,5 @@ The whole CI on a120c29a failed eight simulated tests and two cases.
 **A needless doubt.** Drawn story 948 shows a right value in doubt. It passed on 388aa63a, and the likely cause is dcb9cada, the cure of K4. That stays, since a write that is lost in silence is worse. `no_value_is_doubted_for_no_reason` is expected to fail. It is untraced.
 
 **Untraced.** `field.opcua_clock_that_began_in_1601` once gave up waiting for its bridge's first word, at a load of about 400.
+
+`rounds_that_come_while_…` still fails with those cures undone, so another change after 388aa63a is its cause. It is expected to fail. The test that was written to show K59 passes, and so does not show it.

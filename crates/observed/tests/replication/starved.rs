@@ -55,7 +55,6 @@ fn starved_replicas_agree_soon_after_they_have_a_processor_again() {
 }
 
 #[test]
-#[should_panic(expected = "they took")] // Open: K59
 fn replicas_that_stay_starved_agree_within_two_minutes() {
     let mut network = Network::ring(6, &[1]);
     network.run(10.0);
