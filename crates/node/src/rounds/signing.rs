@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    CheckedSum, Height, MemberId, Now, Purpose, Round, SecretKey, Sum, Weight, codec,
+    CheckedSum, Height, MemberId, Now, Purpose, Round, SecretKey, Sum, Timestamp, Weight, codec,
 };
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
@@ -208,7 +208,12 @@ impl Rounds {
             Event::List(list) => {
                 events.lists.push((Checked::sign(list, crypto, key).signed().clone(), None))
             }
-            Event::Beat(beat) => {
+            Event::Beat(mut beat) => {
+                // Those who stayed up may have cited it long ago, and their clocks would meet its deadlines.
+                let first = *self.voter.first_beat.get_or_insert(height);
+                if beat.time >= Timestamp::UNKNOWN && !leads(height, first, 1) {
+                    beat.cargo = [].into();
+                }
                 let sum = crypto.sign_sum(key, self.me, Purpose::Event, height, beat.hash());
                 events.sums.push(sum.into_inner());
                 events.beats.push(beat);

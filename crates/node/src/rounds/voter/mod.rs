@@ -44,6 +44,8 @@ pub(super) struct Voter {
     pub unflushed: VecDeque<Held>,
     /// When the last event to be flushed was signed, and how long that took.
     pub signed_at: Duration,
+    /// Since this start.
+    pub first_beat: Option<Height>,
     pub flush_took: Duration,
     /// When the uplink will have sent the proposals of its own that it has pushed.
     pub pushing_until: Duration,
