@@ -174,6 +174,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Following the operator's guide, word for word](design/following-the-guide.md)
 - [CI, side by side](design/ci-side-by-side.md)
 - [The promises of 0.2.0](design/the-promises-of-0.2.0.md)
+- [Which limits are limits](design/which-limits-are-limits.md)
 
 ## Measuring
 

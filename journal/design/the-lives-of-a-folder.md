@@ -31,4 +31,4 @@ We built a cure, and undid it (it is in f8a49949). The old disk resumed once *al
 But it signs afresh an event that reached nobody, which the simulator showed in three seeds of twelve. We thought that harmless. A tester then mounted the true volume again: it sent that event, and an honest member was expelled (mooring-1).
 That volume could have been made to drop its events. A whole original folder that returns could not, since it knows of no stand-in.
 
-So there are two histories that no running node can tell apart: the true disk is gone for good, or it holds an unheard vote and will return. It stays a limit. `doctor` names the cause at that member, and at the others says that no round ends.
+So there are two histories that no running node can tell apart: the true disk is gone for good, or it holds an unheard vote and will return. It stays open, and [a review](which-limits-are-limits.md) found a cure that is left to try. `doctor` names the cause at that member, and at the others says that no round ends.

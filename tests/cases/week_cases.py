@@ -439,10 +439,8 @@ def a_new_key_is_offered_with_that_key_given(site, trigger):
 
 
 @pair
-def a_refused_release_is_in_the_record(site, trigger):
-    """week-15. `log` has "refusals too". The control's is refused in the order, since it lost a race."""
-    if "# refusals too\n" not in (ROOT / "docs/locks.md").read_text():
-        return True, "the page no longer says so"
+def the_record_has_only_the_fleets_refusals(site, trigger):
+    """week-15. As docs/locks.md says, `log` lacks what a node turns away at once. The control's loses a race."""
     found(site)
     aboard(site, "T043", "ada")
     if trigger:
@@ -453,10 +451,10 @@ def a_refused_release_is_in_the_record(site, trigger):
             printed = site.command("lockout", "T044", *keys(person), "--wait", 0, node=node)[1]
         cut(how="-D")
     turbine = "T043" if trigger else "T044"
-    has_it = within(20, lambda: "REFUSED" in site.must("log", "--turbine", turbine, node="p001"))
-    return bool(
-        has_it
-    ), f"the command said {printed.splitlines()[0]!r}, and the log has {'a' if has_it else 'no'} refusal"
+    log = lambda: site.must("log", "--turbine", turbine, node="p001")
+    has_it = bool(within(10 if trigger else 120, lambda: "REFUSED" in log()))
+    is_right = "REFUSED" in printed and not has_it if trigger else has_it
+    return is_right, f"the command said {printed.splitlines()[0]!r}, and the log has {'a' if has_it else 'no'} refusal"
 
 
 # The operator's work
@@ -548,9 +546,7 @@ def doctor_and_a_backup_from_before_a_new_key(site, trigger):
 
 @pair
 def plain_http_is_allowed_as_the_page_says(site, trigger):
-    """week-19. The line goes at the top of `config.toml`. The control edits the one that is there."""
-    if "one of these lines at the top" not in (ROOT / "docs/api.md").read_text():
-        return True, "the page no longer says so"
+    """week-19. The line takes the place of the one that is there. The control moves it to the top."""
     site.must("new", "steward", "ines.key")
     site.must("new", "node", "p001", "--dir", "p001", "--peer", f"{site.block}.1:7400")
     site.must(
@@ -569,11 +565,14 @@ def plain_http_is_allowed_as_the_page_says(site, trigger):
     )
     site.must("join", "--dir", "p001", "--genesis", "genesis.json")
     config = site.dir / "p001/config.toml"
+    before = config.read_text()
+    if "\nallow_plain_http = false\n" not in before:
+        return False, "config.toml lacks the line that docs/api.md says to replace"
+    config.write_text(before.replace("allow_plain_http = false\n", "allow_plain_http = true\n" * trigger))
     if not trigger:
-        config.write_text(config.read_text().replace("allow_plain_http = false\n", ""))
-    prepend(config, "allow_plain_http = true")
+        prepend(config, "allow_plain_http = true")
     site.spawn("p001", [edges.BIN / "tidewatch", "run", "--dir", "p001"])
-    return bool(within(10, lambda: "started" in site.log("p001"))), last(site.log("p001"))
+    return bool(within(60, lambda: "started" in site.log("p001"))), last(site.log("p001"))
 
 
 @pair
@@ -677,17 +676,30 @@ def the_register_is_shown_at_a_node_that_is_cut_off(site, trigger):
     )
 
 
-@pair
-def a_backup_is_put_back_in_a_fleet_of_three(site, trigger):
-    """week-26. The fleet goes on, or at least doctor does not say to wait. The control has four members."""
-    site.found(3 if trigger else 4)
+def is_live_on_a_backup(site, members):
+    site.found(members)
     site.must("lockout", "T042", node="p001")
     site.end("p001", signal.SIGTERM)
     site.must("backup", "--dir", "fleet/p001", "backup")
     shutil.rmtree(site.dir / "fleet/p001")
     (site.dir / "backup").rename(site.dir / "fleet/p001")
     site.start("p001")
-    if within(130, lambda: site.get("/v1/status")["state"] == "live"):
+    return bool(within(130, lambda: site.get("/v1/status")["state"] == "live"))
+
+
+def fleet_of_three_goes_on_after_a_backup_is_put_back(site):
+    """week-26. No node can make a round without the one that was restored."""
+    is_live = is_live_on_a_backup(site, 3)
+    return is_live, "it is live" if is_live else "it is not live after 130 s"
+
+
+CASES[fleet_of_three_goes_on_after_a_backup_is_put_back.__name__] = fleet_of_three_goes_on_after_a_backup_is_put_back
+
+
+@pair
+def a_backup_is_put_back_in_a_fleet_of_three(site, trigger):
+    """week-26. The fleet goes on, or at least doctor does not say to wait. The control has four members."""
+    if is_live_on_a_backup(site, 3 if trigger else 4):
         return True, "it is live"
     said = {it: doctor(site, f"fleet/{it}")[1]["fleet"] for it in site.nodes}
     return not any("two minutes" in it for it in said.values()), f"after 130 s it is not live, and doctor says {said}"

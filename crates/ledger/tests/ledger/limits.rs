@@ -120,7 +120,7 @@ fn a_zone_in_an_address_gets_into_no_ledger() {
 
 /// docs/promises.md: "A saved proposal ends final or refused, exactly once."
 #[test]
-#[should_panic(expected = "it has no verdict")] // A limit: docs/limits.md
+#[should_panic(expected = "it has no verdict")] // docs/known-issues.md
 fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() {
     let mut fleet = Fleet::of(4);
     let lasting = |start| Memory::Lasting.start(StartId(start)).0;

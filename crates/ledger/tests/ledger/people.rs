@@ -129,7 +129,7 @@ fn a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes() {
     fleet.submit(2, in_the_cut).unwrap();
 }
 
-/// docs/limits.md: the ledger can't remember every signature.
+/// docs/known-issues.md: the ledger can't remember every signature.
 #[test]
 fn but_at_its_own_node_it_can_grow_too_old_to_tell() {
     let (mut fleet, id, _) = Fleet::at_work();

@@ -508,7 +508,7 @@ fn so_do_they_behind_three_hundred_decoys_each() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // A limit: docs/limits.md
+#[should_panic(expected = "the forker still has weight 1")] // docs/known-issues.md
 fn so_do_they_behind_more_decoys_than_a_node_takes_from_a_neighbour() {
     hide_each_half_behind(2000).unwrap();
 }

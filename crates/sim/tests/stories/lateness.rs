@@ -141,7 +141,7 @@ fn a_clock_that_is_seen_to_have_gone_back_leaves_the_time_unknown_until_the_cut_
 
 /// The clock goes back by as long as the node was down, so it seems that no time has passed.
 #[test]
-#[should_panic(expected = "its alarms are late")] // A limit: docs/limits.md
+#[should_panic(expected = "its alarms are late")] // docs/known-issues.md
 fn nor_does_a_clock_that_goes_back_while_the_node_is_down() {
     let (mut fleet, _) = at_work(1).unwrap();
     fleet.cut(&BTreeSet::from([HERE]));
