@@ -29,3 +29,27 @@ The verdicts are from reading. The planted bugs were not run.
 | Tests of premises, lost bars, witnesses, tickets, dials, room and thirds | They follow new signatures, or share a helper. | As strict. |
 | Planted bugs | They follow the code. | Each plants the same fault. |
 | `on_request.txt` | It gains only new cases. | As strict. |
+
+## What the first two reviews left out
+
+A second reader, who wrote none of these, took the changes from a120c29a to 29d2cc09, and those from 938f1048 to af10e6cf, where [the review before](tests-that-were-replaced.md) had stopped. These verdicts are from reading too.
+The reverts put the trial's last phase and `a_patient_read_gets_its_proof_…` back as they were.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `retraction_after_eight_repeats_on_a_hung_disk` | Its set-up waits up to 30 s for the held fifth repeat. | As strict: the word that is judged still has 15 s. Why that repeat was once over 6 s late is untraced. |
+| `replicas_that_stay_starved_agree_within_two_minutes` | It is no longer expected to fail. | Stricter. It does not show K59. |
+| The MQTT fuzz target, 70473087 | It takes `Reborn`. | As strict: that is held to the same prefix. |
+| The stories of `reach`, b55968d6 | They look 75 times, not 120, with a slower tick and no watch on signatures. One chain has 8 members, not 10. | **Weaker**, to save time. reach-4 showed in a chain of ten. They have not been seen to fail without their fix in this form, and no planted bug names them. |
+| `so_it_is_in_as_many_other_stories`, `rounds_that_come_while_…` | Seed 948, and the whole second test, became expected failures. | Neither is eased, but each is a regression that was listed and not mended. |
+| `a_revocation_ends_no_key_…` | It is expected to fail, and plays its control first. | As strict. |
+| `an_export_has_each_authors_updates_…` | It exports until no row is missing, and each missing row must lie in a gap at its very time. | As strict on the promise, which allows a gap, and it now checks the gaps. The first export need no longer be whole. |
+| `small_fleets` | Two tests went with the cure that was undone. Among three, an old disk must now not vote. | Right for the second, which that covers. **The first should have stayed as an expected failure.** `fleet_of_three_goes_on_after_a_backup_is_put_back` now is one. |
+| `volume_is_mounted_again_in_a_fleet_of_three` | Among three, it waits only 30 s for the stand-in to vote. | As strict: one that votes is played as before. It runs only on request. |
+| `stolen_links` | A thief that begins at the order may be asked for successions, and only links that last count. Two variants begin at the certificate. | As strict: lasting links were all that it counted before, and the thief must still hear nothing. The two variants are stricter, since they count any word. |
+| The API's fuzz seeds | A made-up `next` of history is no longer among the requests that must succeed. | Right: it is now refused by design. It is still a seed, but no seed has a `next` that is taken. |
+| The control of clients-7 | A lock is put on, so that its clear can't end the dispatch. | As strict: that only keeps the trigger out. |
+| `history_outlasts_disks_that_fill_…` | It fetches the segment back by hand, and is no longer expected to fail. | As strict with `recalls.history_that_its_author_gave_up_…`, where real nodes fetch it, and `so_it_does_though_all_are_full_at_once`. |
+| `old_alarm_that_queued_while_the_bridge_was_away` | A cleared alarm may show, if its set is stale. | **Weaker** than it was as an expected failure. It now asks that the set is not called current, and is right once said whole. `docs/mqtt.md` says so. |
+| `sound_pending_through_upgrade_roll_back_and_backup` | It demands one gap, where it allowed none. | As exact: the gap must lie where the backup was taken. |
+| Two cases of `week_cases`, for week-15 and week-19 | They returned at once, since a sentence had left the manual. | **They asserted nothing.** The second reader made them hold the programs to the manual's present words. |
