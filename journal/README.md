@@ -174,6 +174,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Following the operator's guide, word for word](design/following-the-guide.md)
 - [CI, side by side](design/ci-side-by-side.md)
 - [The promises of 0.2.0](design/the-promises-of-0.2.0.md)
+- [The promises of 0.3.0](design/the-promises-of-0.3.0.md)
 - [Which limits are limits](design/which-limits-are-limits.md)
 
 ## Measuring
@@ -195,21 +196,21 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 ## Bugs
 
 `design/` has the entries above, and `bugs/` those below. There is one for each bug, or for each hunt: how it showed, its cause, its fix, its test and its cost.
-[Known issues](../docs/known-issues.md) lists those that are open. The bugs that were found in release 0.2.0 and in its cures are in [a folder of their own](bugs/in-0.2.0).
+An entry says *open*, or that a test is expected to fail, as of the day that it was written. Only [the known issues](../docs/known-issues.md) say what is open now. The bugs that were found in release 0.2.0 and in its cures are in [a folder of their own](bugs/in-0.2.0).
 
 - [a3: a passkey signs blind](bugs/a3-a-passkey-signs-blind.md)
-- [a5: a liar with a retired key can replace what that key had saved (open)](bugs/a5-a-thief-of-a-retired-key.md)
-- [a7: an honest witness's claim is given up after about 15 s (partly mended)](bugs/a7-a-claim-that-is-never-made-good.md)
+- [a5: a liar with a retired key can replace what that key had saved](bugs/a5-a-thief-of-a-retired-key.md)
+- [a7: an honest witness's claim is given up after about 15 s](bugs/a7-a-claim-that-is-never-made-good.md)
 - [a8: one token pushed out another's idempotency keys](bugs/a8-one-token-pushed-out-anothers-keys.md)
-- [a15: a proposal older than a thousand starts (open)](bugs/a15-a-proposal-older-than-a-thousand-starts.md)
+- [a15: a proposal older than a thousand starts](bugs/a15-a-proposal-older-than-a-thousand-starts.md)
 - [a20: a greedy token stopped an honest one](bugs/a20-a-greedy-token-stopped-an-honest-one.md)
-- [a22: a follower misses its minute at full size (open)](bugs/a22-a-follower-misses-its-minute-at-full-size.md)
-- [a23: liars outrun a follower (open)](bugs/a23-liars-outrun-a-follower.md)
+- [a22: a follower misses its minute at full size](bugs/a22-a-follower-misses-its-minute-at-full-size.md)
+- [a23: liars outrun a follower](bugs/a23-liars-outrun-a-follower.md)
 - [a32: a branch that an island takes late in a cut](bugs/a32-a-branch-that-an-island-takes-late.md)
 - [a33: two attestations failed to meet one time in fifty](bugs/a33-two-attestations-that-failed-to-meet.md)
 - [a34: a forked stream with no batches between its halves](bugs/a34-a-stream-fork-with-no-batches-between.md)
 - [a35: a retired key convicts a forker and a thief's victim, or neither](bugs/a35-a-retired-key-convicts-both-or-neither.md)
-- [a36: a rollback that nothing shows (open)](bugs/a36-a-rollback-that-nothing-shows.md)
+- [a36: a rollback that nothing shows](bugs/a36-a-rollback-that-nothing-shows.md)
 - [a39: the OPC UA bridge's RSA leaked timing](bugs/a39-rsa-that-leaks-timing.md)
 - [a43: two planted bugs that no test caught](bugs/a43-two-planted-bugs-that-no-test-caught.md)
 - [A new key signs for the old](bugs/a-new-key-signs-for-the-old.md)
@@ -240,7 +241,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [check-6: a repeated retraction went unanswered at a change of key](bugs/check-6-a-retraction-went-unanswered.md)
 - [check-7: a withdrawal was told that a pending decision was ordered first](bugs/check-7-too-late-for-what-was-pending.md)
 - [check-8: planted bugs that no test caught](bugs/check-8-planted-bugs-that-no-test-caught.md)
-- [check-9: a node with an empty disk and an unset clock turns a lockout away (open)](bugs/check-9-an-unset-clock-turns-a-lockout-away.md)
+- [check-9: a node with an empty disk and an unset clock turns a lockout away](bugs/check-9-an-unset-clock-turns-a-lockout-away.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](bugs/clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](bugs/clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](bugs/clients-3-a-backups-readings-written-back.md)
@@ -272,7 +273,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [core-2: after a new key and a restart, a reading got back its retired key's unit](bugs/core-2-a-former-keys-unit-came-back.md)
 - [core-3: entries that were agreed before they were made](bugs/core-3-agreed-before-it-was-made.md)
 - [core-4: a saved lockout vanished after 32 starts of its author](bugs/core-4-a-lockout-lost-to-thirty-two-starts.md)
-- [core-5: an old volume that came back replaced newer saved writes (in part)](bugs/core-5-an-old-volume-comes-back.md)
+- [core-5: an old volume that came back replaced newer saved writes](bugs/core-5-an-old-volume-comes-back.md)
 - [core-6 (operator-3): after a backup was copied over a node's folder, history gave updates twice](bugs/core-6-a-log-put-back-beside-later-segments.md)
 - [core-7: a unit or an age limit that had been taken away came back from a backup](bugs/core-7-a-unit-comes-back-from-a-backup.md)
 - [core-8: an admitted member on an empty disk took no lockout](bugs/core-8-an-admitted-member-took-no-lockout.md)
@@ -297,10 +298,10 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [disks-17: an author that came back on another disk had its keepers destroy what it had lost](bugs/disks-17-copies-that-their-author-destroyed.md)
 - [disks-18: a retired key reached the next key's proposals](bugs/disks-18-a-retired-key-reached-the-next-keys-proposals.md)
 - [disks-19: a removed member's proposal stayed pending for ever](bugs/disks-19-a-removed-members-proposal-stayed-pending.md)
-- [disks-20: a refounding misses what a survivor with a failed disk had called final (open)](bugs/disks-20-a-survivor-that-could-not-save.md)
+- [disks-20: a refounding misses what a survivor with a failed disk had called final](bugs/disks-20-a-survivor-that-could-not-save.md)
 - [disks-21: `doctor` passed a disk that refused telemetry](bugs/disks-21-doctor-passed-a-disk-that-refused-telemetry.md)
 - [doctor-1: a follower was told to wait](bugs/doctor-1-a-follower-was-told-to-wait.md)
-- [drawn-1 and drawn-2: an element came back after a repeated deletion and a restore (open)](bugs/drawn-1-an-element-came-back-after-a-repeated-deletion.md)
+- [drawn-1 and drawn-2: an element came back after a repeated deletion and a restore](bugs/drawn-1-an-element-came-back-after-a-repeated-deletion.md)
 - [edges-1: a broker brings back an old word](bugs/edges-1-a-broker-brings-back-an-old-word.md)
 - [edges-2: a restarted bridge overrules an operator](bugs/edges-2-a-restarted-bridge-overrules-an-operator.md)
 - [edges-3: subscribers frozen by a clock](bugs/edges-3-subscribers-frozen-by-a-clock.md)
@@ -335,8 +336,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [edges-32: the case of edges-22 could not fail](bugs/edges-32-a-case-that-could-not-fail.md)
 - [edges-33: a draft was signed after its `expires_at`](bugs/edges-33-a-draft-signed-after-its-expiry.md)
 - [edges-34: a trend's CSV did not say that units were mixed](bugs/edges-34-mixed-units-in-a-csv.md)
-- [eras-1 to eras-6: faults of taking a repeat out by its place, and of marking a hidden value (in part)](bugs/eras-1-faults-of-taking-a-repeat-out-by-its-place.md)
-- [eras-7 to eras-9: three more ways in which a repeat on a backup lost a write (in part)](bugs/eras-7-a-repeat-on-a-backup.md)
+- [eras-1 to eras-6: faults of taking a repeat out by its place, and of marking a hidden value](bugs/eras-1-faults-of-taking-a-repeat-out-by-its-place.md)
+- [eras-7 to eras-9: three more ways in which a repeat on a backup lost a write](bugs/eras-7-a-repeat-on-a-backup.md)
 - [feeds-1: a retired key's last writes did not spread while their node went on writing](bugs/feeds-1-a-retired-keys-last-writes-stayed-on-one-disk.md)
 - [feeds-2: a mark on an old disk undid a deletion, or buried a later value](bugs/feeds-2-a-mark-on-a-disk-from-before-new-keys.md)
 - [feeds-3: three more ways in which a reading got a wrong unit, or lost its age limit](bugs/feeds-3-three-more-lost-units.md)
@@ -351,15 +352,15 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [gateways-4: the OPC UA bridge lost a change while its node was away](bugs/gateways-4-a-change-lost-while-the-node-was-away.md)
 - [gateways-5: Sparkplug data that was dropped, and a null above a field, left the old value good](bugs/gateways-5-what-was-dropped-left-the-old-value-good.md)
 - [gateways-6: the console showed an old disk's telemetry as if it were current](bugs/gateways-6-the-console-showed-an-old-disks-telemetry.md)
-- [gateways-7: a bridge that outlived its node's disk left old values good (open)](bugs/gateways-7-a-bridge-outlived-its-nodes-disk.md)
+- [gateways-7: a bridge that outlived its node's disk left old values good](bugs/gateways-7-a-bridge-outlived-its-nodes-disk.md)
 - [gateways-8: a text that waited for room left the old value good](bugs/gateways-8-a-text-that-waited-for-room.md)
 - [gateways-9: a server that said that it had failed was believed](bugs/gateways-9-a-failed-server-was-believed.md)
 - [gateways-10: a `true` at the end of a long queue passed for new](bugs/gateways-10-a-true-at-the-end-of-a-long-queue.md)
-- [gauge-1 and gauge-2: a mark that was made again had the wrong time (in part)](bugs/gauge-1-an-early-mark-was-misdated.md)
-- [gauge-3: a repeated mark that had found no value stayed on a later reading (in part)](bugs/gauge-3-a-repeated-mark-stayed.md)
+- [gauge-1 and gauge-2: a mark that was made again had the wrong time](bugs/gauge-1-an-early-mark-was-misdated.md)
+- [gauge-3: a repeated mark that had found no value stayed on a later reading](bugs/gauge-3-a-repeated-mark-stayed.md)
 - [gauge-4: a repeated deletion took what a backup had saved under a former key](bugs/gauge-4-a-repeated-deletion-buried-a-former-keys-writes.md)
 - [gauge-5: a reading after a mark on a backup lost another member's unit](bugs/gauge-5-a-mark-hid-whose-unit-it-was.md)
-- [gauge-6: a unit that another member had deleted came back after a lost disk (open)](bugs/gauge-6-a-deleted-unit-came-back.md)
+- [gauge-6: a unit that another member had deleted came back after a lost disk](bugs/gauge-6-a-deleted-unit-came-back.md)
 - [gauge-7: a mark gave a backup's reading to an older deletion](bugs/gauge-7-a-mark-kept-a-value-from-being-carried.md)
 - [gauge-8: a later restore undid a mark that had waited](bugs/gauge-8-a-restore-undid-a-mark.md)
 - [gauge-9: a waiting null marked a dark member's later reading](bugs/gauge-9-a-waiting-null-was-misdated.md)
@@ -410,7 +411,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [locks-25: aged floods kept all backlog out of a pool](bugs/locks-25-aged-floods-kept-out-all-backlog.md)
 - [locks-26: one controller's withdrawals hold up two others](bugs/locks-26-one-controller-holds-up-two-others.md)
 - [narrow-1 to narrow-5: a retraction by the first digits of an id took nothing back](bugs/narrow-1-retractions-by-a-short-id.md)
-- [narrow-6: readers gave up on a join that was only slow (in part)](bugs/narrow-6-a-slow-join.md)
+- [narrow-6: readers gave up on a join that was only slow](bugs/narrow-6-a-slow-join.md)
 - [narrow-7: a long backlog overtook itself, and was refused](bugs/narrow-7-a-backlog-overtook-itself.md)
 - [observed-1: a liar's answer about its history aborted a node](bugs/observed-1-a-liars-history-aborted-a-trend.md)
 - [observed-2: reading a liar's key stopped every write](bugs/observed-2-a-liars-key-stopped-writes.md)
@@ -420,15 +421,15 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [observed-6: the ninth lost disk dropped saved updates](bugs/observed-6-the-ninth-lost-disk.md)
 - [observed-7: a liar's 10 kB run made a history query take a gigabyte](bugs/observed-7-a-liars-long-unit.md)
 - [observed-8: one lawful batch took over a gigabyte](bugs/observed-8-a-batch-of-shared-keys.md)
-- [observed-9: deleting another signer's keys freed no room (partly open)](bugs/observed-9-deleting-freed-no-room.md)
-- [observed-10 (known-2): after 4,096 starts every write was refused (partly open)](bugs/observed-10-after-4096-starts.md)
+- [observed-9: deleting another signer's keys freed no room](bugs/observed-9-deleting-freed-no-room.md)
+- [observed-10 (known-2): after 4,096 starts every write was refused](bugs/observed-10-after-4096-starts.md)
 - [observed-11: one relay held an honest author ever further behind](bugs/observed-11-a-padded-patch.md)
 - [observed-12: an empty disk answered before it had what a retired key wrote](bugs/observed-12-a-read-before-a-retired-keys-state.md)
 - [observed-13 (outside-12), observed-14 and a11: history gave updates twice, or passed over them in silence](bugs/observed-13-each-place-once.md)
 - [observed-14 and a11: history passed over updates in silence](bugs/observed-14-history-in-silence.md)
 - [observed-15: a trend showed no gap where late readings were missing](bugs/observed-15-a-gap-where-late-readings-are-missing.md)
 - [observed-16: a key lost its unit and its age limit](bugs/observed-16-a-key-lost-its-unit.md)
-- [observed-17 (a21): a liar made an alarm impossible to clear (partly open)](bugs/observed-17-an-alarm-that-could-not-be-cleared.md)
+- [observed-17 (a21): a liar made an alarm impossible to clear](bugs/observed-17-an-alarm-that-could-not-be-cleared.md)
 - [observed-18: adds that a saved deletion had seen came back](bugs/observed-18-a-second-deletion-of-a-counter.md)
 - [observed-19: a deletion on an empty disk, and then a new key, brought back an old value](bugs/observed-19-a-deletion-before-a-new-key.md)
 - [observed-20: what a former key wrote came back after it was deleted](bugs/observed-20-a-former-keys-value-comes-back.md)
@@ -439,7 +440,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [observed-25: after a start of the whole fleet, reads of observed state waited up to 50 s past `live`](bugs/observed-25-slow-reads-after-a-start-of-the-whole-fleet.md)
 - [observed-26: a node on a fast link gave up on an honest witness in seconds](bugs/observed-26-a-fast-link-cut-the-wait-short.md)
 - [observed-27: three liars made a node on an empty disk answer with nothing](bugs/observed-27-three-liars-vouched-for-an-empty-disk.md)
-- [observed-28: after a new key, history can be out of its author's order (in part)](bugs/observed-28-history-out-of-order.md)
+- [observed-28: after a new key, history can be out of its author's order](bugs/observed-28-history-out-of-order.md)
 - [observed-29: after a second new key, a part of the old key's last batches showed before the rest](bugs/observed-29-an-old-keys-last-values-came-early.md)
 - [observed-30: a node that had just started showed a removal beside what it removed](bugs/observed-30-reads-opened-before-a-join.md)
 - [observed-33: a faded node's saved updates stayed on its own disk for a minute](bugs/observed-33-a-minute-on-one-disk.md)
@@ -478,7 +479,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [outside-18: a node was live for a moment though it must upgrade](bugs/outside-18-live-though-it-must-upgrade.md)
 - [outside-19: others showed a removal on a lost disk before it had taken effect](bugs/outside-19-a-removal-shows-late.md)
 - [outside-20: an idempotency key refused or swallowed a retraction](bugs/outside-20-a-key-swallowed-a-retraction.md)
-- [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](bugs/outside-21-a-repeat-replaces-a-later-reading.md)
+- [outside-21: a repeat that a new disk takes early can replace a later reading](bugs/outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](bugs/outside-22-a-removal-across-a-new-key.md)
 - [outside-23: just after a lost disk, an old repeat was refused, or granted again](bugs/outside-23-an-old-repeat-on-a-new-disk.md)
 - [outside-24: faults of the outside check itself](bugs/outside-24-faults-of-the-check.md)
@@ -502,12 +503,12 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [readings-1: what a backup saved under a retired key was hidden by the new key's older writes](bugs/readings-1-a-backups-writes-under-a-later-key.md)
 - [readings-2: after damage and a restore, history passed over updates in silence](bugs/readings-2-damage-before-a-restore.md)
 - [readings-3: after a second new key, a retired key's unit still came back](bugs/readings-3-a-unit-came-back-after-a-second-new-key.md)
-- [readings-4: three ways in which a keyed add still counted twice (in part)](bugs/readings-4-a-keyed-add-counted-twice.md)
+- [readings-4: three ways in which a keyed add still counted twice](bugs/readings-4-a-keyed-add-counted-twice.md)
 - [readings-5: one restart after a volume came back ranked all its starts alike](bugs/readings-5-a-restart-after-a-volume-came-back.md)
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](bugs/readings-6-a-unit-of-a-key-that-a-join-dropped.md)
 - [record-1: a name that could mean two rows was taken for the one that was locked out](bugs/record-1-a-name-of-two-rows.md)
 - [record-3: a turbine's record left out a withdrawal that came too late](bugs/record-3-a-late-withdrawal-was-not-listed.md)
-- [record-4 and final-5: a mark on an empty disk never took effect, or kept a repeat's value (in part)](bugs/record-4-a-mark-on-an-empty-disk.md)
+- [record-4 and final-5: a mark on an empty disk never took effect, or kept a repeat's value](bugs/record-4-a-mark-on-an-empty-disk.md)
 - [refounding-1: a refounding keeps the old order, and a late survivor only adds protection](bugs/refounding-1-the-order-is-kept.md)
 - [refounding-2: a hold for `A01-02` left `A102` free](bugs/refounding-2-a-hold-left-a-turbine-free.md)
 - [refounding-3 to refounding-7: five wrong answers around a restore](bugs/refounding-3-five-wrong-answers-around-a-restore.md)
@@ -534,12 +535,12 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [returns-15: a return after 72 hours went just over its budget of traffic](bugs/returns-15-a-return-just-over-its-budget.md)
 - [returns-16: old rounds held up a jump](bugs/returns-16-old-rounds-held-up-a-jump.md)
 - [returns-17: a node shunned a neighbour for a seal that it could not check yet](bugs/returns-17-shunned-for-a-newcomers-seal.md)
-- [returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)](bugs/returns-18-backlogs-on-narrow-uplinks.md)
+- [returns-18: many backlogs in a fleet of narrow uplinks take over two minutes](bugs/returns-18-backlogs-on-narrow-uplinks.md)
 - [returns-19: a busy author's state came at 25 kB a second](bugs/returns-19-a-busy-authors-state-came-slowly.md)
 - [returns-20: answers to probes filled a thin uplink](bugs/returns-20-probes-filled-a-thin-uplink.md)
 - [returns-21: returns missed their two minutes in the worst weather](bugs/returns-21-latecomers-counted-as-votes-to-spare.md)
 - [returns-22: a vessel's proposal took 48 s to leave it](bugs/returns-22-a-proposal-that-never-left.md)
-- [returns-23: a thin link's observed state takes five minutes to agree (open)](bugs/returns-23-five-minutes-for-a-thin-link.md)
+- [returns-23: a thin link's observed state takes five minutes to agree](bugs/returns-23-five-minutes-for-a-thin-link.md)
 - [returns-24: a follower's return took 127 s](bugs/returns-24-a-followers-return-took-127-s.md)
 - [room-1: making room filled the disk](bugs/room-1-making-room-filled-the-disk.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](bugs/rosters-1-a-refounding-forged-with-retired-keys.md)
@@ -563,9 +564,9 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [second-1 to second-9: what overtook or undid a restore](bugs/second-1-what-overtook-a-restore.md)
 - [sentry-1: no `vessel_dark` after a second pause](bugs/sentry-1-no-alarm-after-a-second-pause.md)
 - [sentry-2: a follower remembered a fast clock for ever](bugs/sentry-2-a-follower-remembered-a-fast-clock.md)
-- [sentry-3: a saved lockout was refused as `signature_used` (partly mended)](bugs/sentry-3-a-lockout-dated-by-an-unset-clock.md)
+- [sentry-3: a saved lockout was refused as `signature_used`](bugs/sentry-3-a-lockout-dated-by-an-unset-clock.md)
 - [sentry-4: a fast clock's lockout and retraction starved in slow rounds](bugs/sentry-4-a-fast-clocks-lockout-starved.md)
-- [sentry-5: a follower with a fast clock is called dark (open)](bugs/sentry-5-a-fast-follower-is-called-dark.md)
+- [sentry-5: a follower with a fast clock is called dark](bugs/sentry-5-a-fast-follower-is-called-dark.md)
 - [steward-2: a survivor with no vote had not saved what it called final](bugs/steward-2-a-survivor-with-no-vote-saved-nothing.md)
 - [steward-3: a node destroyed its key for one that was given to another member](bugs/steward-3-a-node-took-up-anothers-key.md)
 - [steward-4a, steward-4b: a start on a broken disk ended the node, and a disk that hung and failed stayed unused](bugs/steward-4a-a-start-on-a-broken-disk.md)
@@ -588,8 +589,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Rules of boarding that no seed was held to](bugs/tests-1-rules-that-no-seed-was-held-to.md)
 - [third-1 to third-5: one change of the register voided every restore](bugs/third-1-one-change-voided-every-restore.md)
 - [third-3 and third-5: a stale dispatch took a crew off its turbine](bugs/third-3-a-stale-dispatch-took-a-crew-off.md)
-- [third-6: a mark took away the unit that its own author had given (partly open)](bugs/third-6-a-mark-took-its-authors-unit.md)
-- [third-7: the fleet had the repeat, and a backup alone had the first (in part)](bugs/third-7-a-backup-alone-had-the-first.md)
+- [third-6: a mark took away the unit that its own author had given](bugs/third-6-a-mark-took-its-authors-unit.md)
+- [third-7: the fleet had the repeat, and a backup alone had the first](bugs/third-7-a-backup-alone-had-the-first.md)
 - [third-8: an OPC UA folder of 2,500 long names was never followed](bugs/third-8-a-folder-of-long-names.md)
 - [third-9: a flood of marks filled the disk](bugs/third-9-a-flood-of-marks.md)
 - [third-10: a changed row voided a restored key, or a whole amendment](bugs/third-10-a-changed-row-voided-a-key.md)
@@ -606,11 +607,11 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [upkeep-3: disks that ran short in turn deleted every copy of history](bugs/upkeep-3-short-disks-deleted-every-copy.md)
 - [upkeep-4: a backup filled the node's disk](bugs/upkeep-4-a-backup-filled-the-disk.md)
 - [upkeep-5: after damage, a fast clock deleted a node's history](bugs/upkeep-5-damage-and-a-fast-clock.md)
-- [upkeep-6: an author whose new disk had filled showed what it had removed (in part)](bugs/upkeep-6-a-full-disk-could-not-join.md)
+- [upkeep-6: an author whose new disk had filled showed what it had removed](bugs/upkeep-6-a-full-disk-could-not-join.md)
 - [upkeep-7: a unit that a backup gave was lost if two new keys came before the lost branch](bugs/upkeep-7-a-unit-given-two-keys-ago.md)
 - [upkeep-8: what a backup saved was undone if it got one more key before it had caught up](bugs/upkeep-8-a-backup-and-a-third-key.md)
-- [upkeep-9: three more ways to a wrong unit (in part)](bugs/upkeep-9-more-wrong-units.md)
-- [upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (in part)](bugs/upkeep-10-a-new-machines-first-unit.md)
+- [upkeep-9: three more ways to a wrong unit](bugs/upkeep-9-more-wrong-units.md)
+- [upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit](bugs/upkeep-10-a-new-machines-first-unit.md)
 - [upkeep-11: a stop amid a change of key was swallowed](bugs/upkeep-11-a-stop-amid-a-change-of-key.md)
 - [upkeep-12: a full disk at a change of key ended the node](bugs/upkeep-12-a-full-disk-at-a-change-of-key.md)
 - [upkeep-13: a token could not be revoked on a full disk](bugs/upkeep-13-no-revocation-on-a-full-disk.md)
@@ -673,7 +674,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Viewers with open streams shut every token out](bugs/viewers-shut-everyone-out.md)
 - [The check from outside, on 0.2.0](bugs/the-check-from-outside-of-0.2.0.md)
 - [An open log filled a small disk](bugs/an-open-log-filled-a-small-disk.md)
-- [A restored node that was not live (open)](bugs/a-restored-node-that-was-not-live.md)
+- [A restored node that was not live](bugs/a-restored-node-that-was-not-live.md)
 - [A dead bridge's value was good again after a cut](bugs/a-dead-bridges-value-was-good-after-a-cut.md)
 - [An alarm that went back, and the first outside check of lists and interests](bugs/interests-1-an-alarm-that-went-back.md)
 - [review-1 to review-3: the tests that changed with the rounds](bugs/review-1-the-tests-that-changed-with-the-rounds.md)

@@ -38,4 +38,4 @@ left a node that was not live: 100031049526, 100031050668, 100031051512 and 1000
 **One character at a time finds more.** After seed 100000201944 had halted beside a `false-citation` liar, a few minutes of seeds with only that liar gave two more halts, which the mixed seeds above had missed.
 In both, the liar had restarted and so forked. Most members held its signature on a body that they had not taken, while two had gone on to the next round. In the seed where we saw their views, they had a quorum with another beat of the liar's.
 `Sums::choose` drops a known forker's further beats unless a list names them, so the rest can never complete that round. One fleet stayed halted with the liars stopped.
-a743d995 checks such a beat if it answers a stalled round. It has been neither built nor run, and is not in 0.2.0. A lying neighbour could then add 16 sums to that round with each answer.
+a743d995 checks such a beat if it answers a stalled round. It went into 0.2.0 untested, as e89d580b, and [has a test now](../bugs/in-0.2.0/K27-the-cure-of-a-halt-had-no-test.md). A lying neighbour could then add 16 sums to that round with each answer.

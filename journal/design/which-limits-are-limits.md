@@ -1,6 +1,6 @@
 # Which limits are limits
 
-**The problem.** `docs/limits.md` says that no design can do what it lists. Some of its rows were added after a test had failed, and had no argument. Someone who wrote none of them read each of the 34 against the journal. This is all reasoning: nothing was run.
+**The problem.** `docs/limits.md` says that no design can do what it lists. Some of its rows were added after a test had failed, and had no argument. A model that wrote none of them read each of the 34 against the journal. This is all reasoning: nothing was run.
 
 **The rule.** A row stays if two histories that a node can't tell apart need different answers, or if the arithmetic of a link or a disk forbids it. A cure that is only costly, or was never built, makes it a known issue.
 

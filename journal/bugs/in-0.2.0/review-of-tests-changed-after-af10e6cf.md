@@ -32,7 +32,7 @@ The verdicts are from reading. The planted bugs were not run.
 
 ## What the first two reviews left out
 
-A second reader, who wrote none of these, took the changes from a120c29a to 29d2cc09, and those from 938f1048 to af10e6cf, where [the review before](tests-that-were-replaced.md) had stopped. These verdicts are from reading too.
+A second reader, a model that wrote none of these, took the changes from a120c29a to 29d2cc09, and those from 938f1048 to af10e6cf, where [the review before](tests-that-were-replaced.md) had stopped. These verdicts are from reading too.
 The reverts put the trial's last phase and `a_patient_read_gets_its_proof_…` back as they were.
 
 | Test | Change | Verdict |
