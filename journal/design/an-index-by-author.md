@@ -29,3 +29,19 @@ A drawn author has little to fold, and went from 1.4 to 0.04 s. The filling of g
 for a read that few nodes make.
 
 **Export** is the same query with a prefix, author by author, so it inherits history's account of gaps and its bookmarks.
+
+## With and without it
+
+Of a real process that held a day of 420 authors, by [the manual's method](../../docs/performance.md#reads). Figures in brackets are of an earlier run, in which it held an hour.
+
+| Seconds | Goal | With no index | With it |
+|---|---|---|---|
+| A trend over an hour: a key of a drawn author; the busiest key | 0.2 | 1.8; 1.8 | 0.11; 0.12 (0.04; 0.08) |
+| over a day | 1 | 33; 35 | 0.61; **1.3** |
+| over an hour that three authors wrote, of two keys of the busiest | 0.2 | not run | **0.6; 0.9** |
+| over an hour, of a `fleet/` key that all write | 0.2 | 55 | **17 (14)** |
+| `observed history` of those first two keys, over an hour | | 1.8; 3.3 | 0.15; 0.38 |
+| over a day | | 32; 74 | 1.3; 8.0 |
+| `observed export` of an hour: 3.5 MB of one author; 147 MB of nine; 556 MB of one of three | | | 0.7; 28; 274 |
+| One value; a page of them; `observed list` of all | | | 0.004; 0.12; 4.8 (2.8) |
+| Status, members or metrics | | | under 0.01 |

@@ -4,7 +4,17 @@
 releases, and a perfect bridge of its own.
 
 **The design.** `sim/src/boarding` plays drawn stories on the real node and `crates/bridging`. Its judge sees only what was said, who could hear it, and each request's verdict.
-[The manual](../../docs/simulator.md#stories-of-boarding) has its rules. `isolations.rs` stays, since only that has liars, wrong clocks and large fleets.
+[The manual](../../docs/simulator.md#stories-of-boarding) says how to run it. `isolations.rs` stays, since only that has liars, wrong clocks and large fleets.
+
+| Rule | |
+|---|---|
+| `Denied` | A NOT isolated that was not plainly refused makes every node that it can reach say unsafe within a minute. That lasts until someone entitled has knowingly answered it. |
+| `Running` | No proving counts while its plant keeps saying `false`. |
+| `NoWord` | A row that asks for a word, or has moved, has had one that was granted. |
+| `Silent` | With no proving, platform, bridge, broker and plant were each heard within the minute. A later word by hand stands for the last three. |
+| `Gap` | With no proving, each lost connection or disk was followed by a fresh `true`, or by a granted word by hand. |
+| `Permit` | What is safe has a permit, which claims no more than was said. |
+| `NeverSafe` | Once all is mended, one word makes every node say safe. An MQTT plant's is enough, unless someone else said NOT isolated or a disk failed. |
 
 ## Choices
 
