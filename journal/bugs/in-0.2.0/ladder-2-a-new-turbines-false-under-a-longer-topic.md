@@ -1,0 +1,13 @@
+# ladder-2: a `false` under a longer topic is lost if the bridge does not yet know its turbine
+
+**Found by** an independent tester of the clients, the connectors and the console.
+
+**Promise.** `docs/mqtt.md`: a `false` is found under any topic that has the turbine's name for a level, and a retained one retracts.
+
+**How it showed.** A plant retained `false` at `isolated/T045/state`, and the register was then given T045, which needs no word. It was safe to board, with a permit and no alarm, while the broker still held that `false`. At `isolated/T045` it is retracted.
+
+**Cause**, from reading the code. Levels are matched only as a message comes, against the turbines that the bridge has then. This one is kept as a stranger named `T045/state`. When T045 is added, `plant_of` in `mqtt/turbines.rs` takes over only the words of strangers with the same name. A node that is cut off or has lost its disk should open the same gap, but that was not played.
+
+**Fix.** None yet.
+
+**Test.** `ladder_cases.retained_false_of_a_new_turbine_under_a_longer_topic`.

@@ -1,0 +1,148 @@
+"""Safe to board and NOT isolated: a slip in `plants`, a plant's own forms and topics, and a node that is behind.
+
+unshare -nm sh -c 'ip link set lo up; python3 ladder_cases.py BIN_DIR [CASE...]'
+"""
+
+import json
+import signal
+import sys
+import time
+
+import edges
+from boarding_cases import TURBINES, await_safe, change_register, end_work, send_crew, situation
+from connectors_cases import FALSE, prove_dead, retractions
+from edges import ADA, SAM, WORDS, until, within
+from leads_cases import never_safe
+from shift_cases import fourth_node_cut_off, replace_key
+
+CASES = {}
+
+
+def pair(story):
+    for name, trigger in (story.__name__, True), (story.__name__ + "_control", False):
+        CASES[name] = lambda site, trigger=trigger: story(site, trigger)
+
+
+def await_a_permit(site, turbine, *key):
+    """Its platform gives the word by hand."""
+
+    def is_given():
+        after = situation(site, turbine, "p001")["lockout"]["retraction"]
+        site.command("isolated", turbine, *(["--after", after] if after else []), *key, node="p001")
+        return within(10, lambda: site.isolation(turbine)[2])
+
+    until("a permit", is_given)
+
+
+def has_been_retracted(site, turbine, seconds):
+    return bool(within(seconds, lambda: retractions(site, turbine)))
+
+
+def says_not_isolated_in_the_cut(site, turbine, *key):
+    until("the cut", lambda: site.get("/v1/status", "p004")["state"] != "live")
+    return site.command("isolated", turbine, "--no-longer", *key, "--wait", 0, node="p004")[1]
+
+
+@pair
+def slip_in_plants_beside_a_bridge(site, trigger):
+    """ladder-1. `plants` has TO44 for T044, whose plant never speaks to the bridge. The operator gives the word for
+    one lockout, and the next has none. The control has no slip."""
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    config = site.dir / "fleet/p001/config.toml"
+    config.write_text(f"plants = {json.dumps(['TO44' if trigger else 'T044'])}\n{config.read_text()}")
+    site.start("p001")
+    site.await_live("p001")
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    send_crew(site, "T044")
+    time.sleep(5)
+    await_a_permit(site, "T044")
+    end_work(site, "T044")
+    time.sleep(40)
+    send_crew(site, "T044")
+    holds, detail = never_safe(site, "T044", "its plant has never been heard, and this lockout has had no word")
+    if holds:
+        await_a_permit(site, "T044")
+    return holds, detail
+
+
+@pair
+def retained_false_of_a_new_turbine_under_a_longer_topic(site, trigger):
+    """ladder-2. A plant retains its `false` before the register has its turbine. The control has the plain topic."""
+    topic = "isolated/T045/state" if trigger else "isolated/T045"
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.publish(topic, FALSE, "-q", "1", "-r")
+    time.sleep(3)
+    change_register(site, turbines=TURBINES + "T045,54.3,6.5,p001,false\n")
+    send_crew(site, "T045")
+    if not has_been_retracted(site, "T045", 60):
+        return False, f"the false at {topic} has retracted nothing, and p002 has {site.isolation('T045')}"
+    site.mosquitto("mosquitto_pub", topic, "-r", "-n")
+    await_a_permit(site, "T045")
+    return True, "it is retracted"
+
+
+@pair
+def each_false_by_itself(site, trigger):
+    """ladder-3. A turbine is proved dead. Each message must retract it, and a will between them makes none a repeat."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.crew_sent("T042", "C3")
+    prove_dead(site)
+    await_safe(site, "T042")
+    strange = [b"\0", b"turbine,name=T042 isolated=0i", b"%7B%22isolated%22%3Afalse%7D"]
+    plain = [b"\xf4", b"turbine,name=T042 isolated=0", FALSE]
+    messages = [("T042", it) for it in (strange if trigger else plain)]
+    missed = []
+    for topic, payload in [*messages, ("level/" * (8 if trigger else 7) + "T042", FALSE)]:
+        before = until("a read", lambda: [retractions(site)])[0]
+        site.publish(f"isolated/{topic}", payload, "-q", "1")
+        if not within(15 if trigger else 60, lambda before=before: retractions(site) != before):
+            missed.append((topic, payload))
+        site.publish("isolated/T042", b"offline", "-q", "1")
+    if missed:
+        return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
+    await_a_permit(site, "T042")
+    return True, "each is retracted"
+
+
+@pair
+def turbine_with_a_serial_number_at_a_node_that_is_behind(site, trigger):
+    """ladder-4. It was added while p004 was cut off. Its name has eight digits, and in the control seven."""
+    name = "15401234" if trigger else "1540123"
+    site.found(4, register=True)
+    with fourth_node_cut_off(site):
+        change_register(site, turbines=TURBINES + f"{name},54.3,6.5,p001,false\n")
+        send_crew(site, name)
+        printed = says_not_isolated_in_the_cut(site, name, *ADA)
+    site.await_live("p004")
+    if not has_been_retracted(site, name, 20 if "NOT sent" in printed else 90):
+        return False, f"p002 has {site.isolation(name)}, and Ada was told {printed!r}"
+    await_a_permit(site, name, *SAM)
+    return True, "it is retracted"
+
+
+@pair
+def new_keys_not_isolated_is_called_unheeded(site, trigger):
+    """ladder-5. Ada says it once at p004, with a key that was enrolled in its cut. The control adds `--person`."""
+    site.found(4, register=True)
+    send_crew(site, "T043")
+    with fourth_node_cut_off(site):
+        replace_key(site, "new.key")
+        says_not_isolated_in_the_cut(site, "T043", "--key", "new.key", *([] if trigger else ["--person", "ada"]))
+    until("the retraction", lambda: retractions(site, "T043"))
+    until("every verdict", lambda: site.get("/v1/status", "p004")["pending"] == 0)
+    unheeded = lambda: [it["detail"] for it in site.get("/v1/alarms", "p004")["alarms"] if it["kind"] == "unheeded"]
+    if alarms := within(20, unheeded):
+        return False, f"her word has barred T043, and yet it is called unheeded: {alarms[0]}"
+    await_a_permit(site, "T043", *SAM)
+    return True, "it is retracted, with no such alarm"
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
