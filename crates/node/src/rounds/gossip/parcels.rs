@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::{BIDS_MAX, Citation, View};
+use tidewatch_order::{BIDS_MAX, Citation, LISTERS, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::{Gossip, Surroundings};
@@ -23,7 +23,7 @@ const WHOLE_BYTES_MAX: usize = 600;
 /// So many copies of a longer parcel would hold up a link for seconds. Whoever needs it asks.
 pub(super) const PUSHED_BYTES_MAX: usize = 8 * DATAGRAM_BYTES_MAX;
 /// A list is taken unasked from so many of those who are heard: twice as many as are due.
-const LISTERS_WELCOME: usize = 6;
+const LISTERS_WELCOME: usize = 2 * LISTERS;
 
 /// The events that this node may yet pass on.
 #[derive(Default)]
@@ -61,11 +61,18 @@ impl Gossip {
         match place {
             Place::List(author) => {
                 let round = height.round;
-                let has_list = view.lists(round).any(|it| !view.forkers().contains(it.author));
+                let held = || view.lists(round).filter(|it| !view.forkers().contains(it.author));
+                let has_list = held().next().is_some();
                 let is_called_for = !has_list && round + 2 == view.frontier();
+                // Then more were called, and so may the next have been, by those whom this list reached late.
+                let has_only_seconds = has_list
+                    && !held().any(|it| self.is_among_listers((round, it.author), LISTERS, view));
                 let waited =
                     now.saturating_sub(self.reached.1).div_duration_f32(self.timing.answer());
-                let doublings = if is_called_for { (1 + waited as u32).min(12) } else { 0 };
+                let doublings = match is_called_for {
+                    true => (1 + waited as u32).min(12),
+                    false => has_only_seconds.into(),
+                };
                 self.is_among_listers((round, author), LISTERS_WELCOME << doublings, view)
             }
             Place::Bid(author) if height < self.bidding_opens || self.loners.contains(author) => {
