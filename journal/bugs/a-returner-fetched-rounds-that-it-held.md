@@ -8,3 +8,5 @@
 - A round counted as lacking if any cargo that the next cites was missing. The pushes had missed one bid. A round that lacks only one piece of its cargo is now kept, and that piece is asked for if it wins.
 
 **A wrong guess.** We first thought that a list named beats which were here but unchecked. Allowing for those changed nothing.
+
+**A third cause,** which the same test showed much later. The pushes had missed one latecomer's beat, and one of the round's three lists named it. A round that lacks one beat of a list is now kept too, and the beat is asked for by itself. We first tried to pass over a list that nothing cites, but three members had cited this one.

@@ -10,4 +10,4 @@ The whole CI on a120c29a failed eight simulated tests and two cases.
 
 **Untraced.** `field.opcua_clock_that_began_in_1601` once gave up waiting for its bridge's first word, at a load of about 400.
 
-`rounds_that_come_while_…` still fails with those cures undone, so another change after 388aa63a is its cause. It is expected to fail. The test that was written to show K59 passes, and so does not show it.
+`rounds_that_come_while_…` still failed with those cures undone, for [a cause of its own](../a-returner-fetched-rounds-that-it-held.md). The test that was written to show K59 passes, and so does not show it.

@@ -87,12 +87,7 @@ fn a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "109: [")]
-fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() {
-    fetch_a_ledger_while_rounds_come().unwrap();
-}
-
-fn fetch_a_ledger_while_rounds_come() -> Outcome {
+fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outcome {
     let (mut fleet, mut crews) = settled(16)?;
     fleet.hosts[0].crash();
     crews.work(&mut fleet, seconds(50))?;

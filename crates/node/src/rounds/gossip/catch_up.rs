@@ -199,7 +199,8 @@ fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox
     let has_cargo = solos.firsts.keys().any(|place| place.slot().is_some());
     let is_readable = |parcel: &Parcel| match &parcel.event {
         _ if parcel.abridged.is_some() => false,
-        Solo::List(list) => list.event.members.is_subset(sums.signatures.authors()),
+        // Pushes often miss a latecomer, whose beat is asked for by itself as soon as a list names it.
+        Solo::List(list) => list.event.members.difference(sums.signatures.authors()).len() <= 1,
         Solo::Cargo(_) => true,
     };
     solos
