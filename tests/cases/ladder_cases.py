@@ -143,6 +143,24 @@ def new_keys_not_isolated_is_called_unheeded(site, trigger):
     return True, "it is retracted, with no such alarm"
 
 
+@pair
+def slip_in_a_bridges_turbines(site, trigger):
+    """ladder-6. The bridge is given TO44 for T044, whose plant keeps saying NOT isolated. The control has no slip."""
+    site.found(4, register=True)
+    site.start_broker()
+    flags = ["--broker", "{}:{}".format(*site.broker_at), *WORDS, "--turbine", "T042", "--turbine"]
+    site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", *flags, "TO44" if trigger else "T044"], site.bridge_env())
+    until("the bridge", lambda: "subscribed" in site.log("bridge") or site.running["bridge"].poll())
+    site.crew_sent("T044", "C3")
+    site.publish("isolated/T044", FALSE, "-q", "1")
+    site.repeat("isolated/T044", FALSE.decode())
+    if not has_been_retracted(site, "T044", 65):
+        return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge", 90)
+    site.publish("isolated/T044", b"offline", "-q", "1")
+    await_a_permit(site, "T044")
+    return True, "it is retracted"
+
+
 if __name__ == "__main__":
     edges.CASES = CASES
     sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

@@ -1,0 +1,13 @@
+# ladder-6: with a slip in `--turbine`, a bridge acknowledges and drops its plant's `false`
+
+**Found by** an independent tester of the clients, the connectors and the console.
+
+**Promise.** No slip in a flag may make a turbine need less. To acknowledge a NOT isolated to a broker is to accept it.
+
+**How it showed.** A bridge ran with `--isolation` and `--turbine T042 --turbine TO44`. T044, which needs no word, is the same platform's. Its plant said `false` every 3 s for over a minute. It stayed safe to board, with a permit and no alarm. With `T044` in the flag it is retracted at once.
+
+**Cause**, from reading the code. With `--isolation`, a name that the register lacks does not stop the bridge, since that register may be old. `Isolations::hear` then drops every message for a turbine that was not named, a `false` too. The node is told of `TO44`, and holds only `plants` against its rows.
+
+**Fix.** None yet.
+
+**Test.** `ladder_cases.slip_in_a_bridges_turbines`.
