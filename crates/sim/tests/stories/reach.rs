@@ -11,16 +11,7 @@ const PLATFORM: usize = 0;
 
 /// A fleet with no register, and a crew on a turbine.
 fn at_work(members: usize, guests: &[usize]) -> Result<(Fleet, Hash), Violation> {
-    // Ticks and the audit's samples are most of what these cost.
-    let (tick, sample_every) = (Duration::from_millis(100), seconds(5));
-    let layout = Layout {
-        vessels: 0,
-        tick,
-        sample_every,
-        watches_signatures: false,
-        ..Layout::new(members, Profile::LEO)
-    };
-    let mut fleet = Fleet::found(layout, 1);
+    let mut fleet = Fleet::found(Layout { vessels: 0, ..Layout::new(members, Profile::LEO) }, 1);
     guests.iter().for_each(|&host| fleet.hosts[host].paths.is_metered = true);
     (0..members).for_each(|host| fleet.start(host));
     fleet.settle(PROMISED)?;
@@ -50,7 +41,7 @@ fn believers(fleet: &Fleet) -> Vec<usize> {
 }
 
 fn all_keep_believing(fleet: &mut Fleet) -> Outcome {
-    for _ in 0..75 {
+    for _ in 0..120 {
         assert_eq!(believers(fleet), Vec::from_iter(0..fleet.hosts.len()), "{:?}", fleet.now());
         fleet.run(seconds(1))?;
     }
@@ -133,11 +124,11 @@ fn a_word_is_believed_beyond_guests() -> Outcome {
 
 #[test]
 fn signs_that_say_nothing_new_find_another_way() -> Outcome {
-    let (mut fleet, lockout) = at_work(8, &[])?;
+    let (mut fleet, lockout) = at_work(10, &[])?;
     decide(&mut fleet, Decision::Isolation { lockout, after: None, source: None })?;
     for step in [1, 3] {
-        chain(&mut fleet, (0..8).map(|it| it * step % 8));
-        fleet.run(seconds(if step == 1 { 30 } else { 120 }))?;
+        chain(&mut fleet, (0..10).map(|it| it * step % 10));
+        fleet.run(seconds(120))?;
         all_keep_believing(&mut fleet)?;
     }
     Ok(())
