@@ -9,7 +9,7 @@ use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 use super::{Node, Stage};
 use crate::agreement::checkpoints::{Certified, Match};
 use crate::archive::Task;
-use crate::pool::FRESH;
+use crate::pool::is_fresh;
 use crate::rounds::News;
 use crate::sync::Fetched;
 use crate::{Effect, Record};
@@ -103,11 +103,10 @@ impl Node {
     /// Takes in a proposal that has come in an event.
     fn absorb(&mut self, now: Now, carrier: MemberId, unverified: &UnverifiedProposal) {
         if let Some(proposal) = self.verify_if_new(now, unverified) {
-            // One dated ahead would be fresh whenever it came, and never get backlog's turn.
             let now = self.steadied(now);
-            match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
-                true => self.take_backlog(now, proposal),
-                false => self.take_fresh(now, proposal),
+            match is_fresh(&proposal, now.wall) {
+                true => self.take_fresh(now, proposal),
+                false => self.take_backlog(now, proposal),
             }
         }
         self.pool.carried(unverified);

@@ -558,5 +558,10 @@ impl Pool {
     }
 }
 
+/// One dated ahead would be fresh whenever it came, and never get backlog's turn.
+pub(crate) fn is_fresh(proposal: &Proposal, wall: Timestamp) -> bool {
+    wall.since(proposal.made()).max(proposal.made().since(wall)) <= FRESH
+}
+
 #[cfg(test)]
 mod tests;

@@ -20,6 +20,13 @@ fn pool_with(proposal: &Proposal) -> Pool {
 }
 
 #[test]
+fn a_proposal_that_is_dated_far_ahead_is_no_fresher_than_an_old_one() {
+    let crypto = Crypto::new(trial::genesis(&[1; 4]).fleet());
+    let is_fresh_at = |made| is_fresh(&lockout(&crypto, HONEST, 1, made), Timestamp(100_000));
+    assert_eq!([79_000, 81_000, 119_000, 121_000].map(is_fresh_at), [false, true, true, false]);
+}
+
+#[test]
 fn a_backdated_forgery_that_is_ordered_does_not_drop_the_real_proposal() {
     let genesis = trial::genesis(&[1; 4]);
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));

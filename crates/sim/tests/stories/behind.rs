@@ -12,7 +12,7 @@ use tidewatch_sim::Weather;
 use super::*;
 
 /// Keeps from a host the messages that `is_lost` picks.
-fn lose(
+pub fn lose(
     fleet: &mut Fleet,
     host: usize,
     mut is_lost: impl FnMut(&Message) -> bool + Send + 'static,

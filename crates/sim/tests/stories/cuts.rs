@@ -1,5 +1,6 @@
 //! Members that are cut off, paused or killed, and come back.
 
+use super::behind::lose;
 use super::*;
 
 #[test]
@@ -48,6 +49,24 @@ fn a_proposal_made_as_a_cut_begins_is_soon_known_across_the_island() -> Outcome 
         crews.work(&mut fleet, seconds(10) + seconds(beat) / 4)?;
         fleet.cut(&(5..7).collect());
         lock_out(&mut fleet, 5, "Far").unwrap();
+        fleet.run(seconds(9))?;
+        assert!(matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))), "{beat}");
+    }
+    Ok(())
+}
+
+/// An author pushes its own when its bid fails. This one's author is on the mainland.
+#[test]
+fn so_is_one_that_only_an_event_brought_to_only_one_of_the_island() -> Outcome {
+    for beat in 0..4 {
+        let (mut fleet, mut crews) = settled(7)?;
+        crews.work(&mut fleet, seconds(10) + seconds(beat) / 4)?;
+        lose(&mut fleet, 6, |it| {
+            matches!(it, Message::Parcel(_) | Message::Events(_) | Message::Round(_))
+        });
+        lock_out(&mut fleet, 0, "Far").unwrap();
+        fleet.run(Duration::from_millis(800))?;
+        fleet.cut(&(5..7).collect());
         fleet.run(seconds(9))?;
         assert!(matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))), "{beat}");
     }
