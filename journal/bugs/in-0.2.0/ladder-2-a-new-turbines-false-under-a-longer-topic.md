@@ -4,9 +4,9 @@
 
 **Promise.** `docs/mqtt.md`: a `false` is found under any topic that has the turbine's name for a level, and a retained one retracts.
 
-**How it showed.** A plant retained `false` at `isolated/T045/state`, and the register was then given T045, which needs no word. It was safe to board, with a permit and no alarm, while the broker still held that `false`. At `isolated/T045` it is retracted.
+**How it showed.** A plant retained `false` at `isolated/T045/state`, and the register was then given T045, which needs no word. It was safe to board, with a permit and no alarm, while the broker still held that `false`. At `isolated/T045` it is retracted. In one further run, T045 was added while its platform was cut off, and the plant said `false` once, unretained. It ended safe too, with `unheeded`.
 
-**Cause**, from reading the code. Levels are matched only as a message comes, against the turbines that the bridge has then. This one is kept as a stranger named `T045/state`. When T045 is added, `plant_of` in `mqtt/turbines.rs` takes over only the words of strangers with the same name. A node that is cut off or has lost its disk should open the same gap, but that was not played.
+**Cause**, from reading the code. Levels are matched only as a message comes, against the turbines that the bridge has then. This one is kept as a stranger named `T045/state`. When T045 is added, `plant_of` in `mqtt/turbines.rs` takes over only the words of strangers with the same name.
 
 **Fix.** None yet.
 

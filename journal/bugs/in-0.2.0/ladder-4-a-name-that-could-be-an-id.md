@@ -4,7 +4,7 @@
 
 **Promise.** `docs/locks.md`: anyone may say it at any node, and a node that is behind need not know the turbine.
 
-**How it showed.** Turbine `15401234` was added while a node was cut off. There, `isolated 15401234 --no-longer --key ada.key` said "it was NOT sent" and "Give the turbine's name". After the cut it was safe to board, with no alarm. With seven digits it is barred.
+**How it showed.** Turbine `15401234` was added while a node was cut off. There, `isolated 15401234 --no-longer --key ada.key` said "it was NOT sent" and "Give the turbine's name". After the cut it was safe to board, with no alarm. With seven digits it is barred. In one further run with no key, it was taken for an unknown id: the command said "final" and exited 0, and the turbine stayed safe, with `unheeded`.
 
 **Cause**, from reading the code. `meaning` in `cli/decide/retracting.rs` takes eight or more hexadecimal digits for an id unless the node's register has that name, however old the register is.
 

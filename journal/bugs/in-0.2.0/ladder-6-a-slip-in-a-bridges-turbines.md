@@ -4,7 +4,7 @@
 
 **Promise.** No slip in a flag may make a turbine need less. To acknowledge a NOT isolated to a broker is to accept it.
 
-**How it showed.** A bridge ran with `--isolation` and `--turbine T042 --turbine TO44`. T044, which needs no word, is the same platform's. Its plant said `false` every 3 s for over a minute. It stayed safe to board, with a permit and no alarm. With `T044` in the flag it is retracted at once.
+**How it showed.** A bridge ran with `--isolation` and `--turbine T042 --turbine TO44`. T044, which needs no word, is the same platform's. Its plant said `false` every 3 s for over a minute. It stayed safe to board, with a permit and no alarm. With `T044` in the flag it is retracted at once. In one further run, an OPC UA source named `TO44` left it safe in the same way, and only the bridge's log said so.
 
 **Cause**, from reading the code. With `--isolation`, a name that the register lacks does not stop the bridge, since that register may be old. `Isolations::hear` then drops every message for a turbine that was not named, a `false` too. The node is told of `TO44`, and holds only `plants` against its rows.
 
