@@ -1,6 +1,7 @@
 """Stories in which a turbine could be called free or safe when it is not. They set the scene, and the checks judge it."""
 
 import contextlib
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,7 +48,8 @@ def try_permit(trial, code):
     def verify(text, *more):
         path.write_text(text)
         checked = fleet.command("permit", "verify", path, "--genesis", fleet.genesis, *more)
-        return checked.returncode, checked.stdout.splitlines()[:4]
+        # Its age grows from one check to the next. The time at which it was granted is on another line.
+        return checked.returncode, re.sub(r" \d+ \w+ ago", "", checked.stdout).splitlines()[:4]
 
     code_of_true, words = verify(code, *given)
     probe("permit", "a permit verifies", code_of_true, 0)
