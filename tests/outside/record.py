@@ -8,6 +8,7 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     site      name, is_loaded: the record is of a fleet of its own, with that story of sites/
     told      by, topic, message: the MQTT bridge of that node published it
     reported  by, element, is_taken: a plant sent that insert to the node's broker
+    bridged   node, token, turbines: beside the load, a bridge gives the words for those under that token
     blind     why, since: until now the bridge had had its stated time to say that it knows nothing
     died      who, error: a thread or a story of this program
     register  platforms: the fleet has one, so people sign, and each turbine has a platform (p001 unless listed).

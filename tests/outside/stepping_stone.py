@@ -1,9 +1,10 @@
 """Takes a loaded fleet of release 0.1.0 to this one by docs/upgrades.md, and holds the record against every check.
 
-    scripts/try-upgrade [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
+    scripts/try-upgrade 0.1.0 [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
 
 Each node has its own installation of the packages, and its commands are run from that. One vessel is dark throughout,
 and one platform is cut off while the rules change. One node is given the new package too soon, and one goes back.
+Rules 7 are brought in before the vessel returns.
 `--kills` says who is killed as the rules change: nobody, a few again and again, or all. Unless it is nobody, nodes are
 also killed as they first start on a package.
 """
@@ -26,6 +27,7 @@ import proofs
 import verdict
 from boarding import their_platform, try_permit
 from client import until
+from crews_at_work import Crews, give_word
 from faults import FINAL_WITHIN_S, stopped
 from fleet import Fleet
 from geo import FROM_A_SPARE_PORT, GeoFleet
@@ -39,13 +41,13 @@ from sites.common import verdict as outcome_of
 from trial import Trial
 
 PAUSE_S_MAX = 120
-LIVE, READY = r" is live\.", r"\b[pv]\d{3}\b.* 6\b"
+LIVE = r" is live\."
 # Together they are more than a segment of history holds.
 BULKY_BATCHES, BULKY_KEYS, BULKY_BYTES = 100, 50, 2000
 
 
 class OldFleet(Fleet):
-    """Release 0.1.0 founds it, and has no signing page."""
+    """An earlier release founds it, with no signing page."""
 
     pages = "--domain", "localhost"
 
@@ -85,6 +87,10 @@ def stop(node):
 def says(node, command, pattern):
     """How many lines of what its own command prints have that in them."""
     return len(re.findall(rf"^.*{pattern}.*$", node.fleet.command(*command.split(), at=node).stdout, re.M))
+
+
+def ready(rules):
+    return rf"\b[pv]\d{{3}}\b.* {rules}\b"
 
 
 def install(trial, node, package, kills):
@@ -174,6 +180,7 @@ class Watch:
     def __init__(self, trial, nodes):
         self.trial, self.position, self.grew, self.moved, self.is_over = trial, 0, [], {}, threading.Event()
         self.epoch = nodes[0].get("/v1/status")["epoch"]
+        self.follows_versions = "stone" in nodes[0].get("/v1/status")["version"]
         self.has_closed, self.called_at = threading.Event(), None
         for node in nodes:
             threading.Thread(target=self.follow, args=[node], daemon=True).start()
@@ -186,7 +193,7 @@ class Watch:
                 self.grew.append(now)
             if status.get("epoch", 0) > self.epoch:
                 self.has_closed.set()
-            if "stone" not in status.get("version", "stone") and node not in self.moved:
+            if self.follows_versions and "stone" not in status.get("version", "stone") and node not in self.moved:
                 self.moved[node] = now
                 self.trial.record.note("handover", node=node.name, since=self.called_at)
 
@@ -195,9 +202,9 @@ class Watch:
         return max(later - earlier for earlier, later in zip(times, times[1:]))
 
 
-def bring_in_rules(trial, office, watch, kills):
+def pass_rules(trial, office, watch, kills, rules):
     fleet, chance, present = trial.fleet, trial.side_chance, trial.fleet.others(trial.away)
-    motion = approve(trial, office, "rules", 6)
+    motion = approve(trial, office, "rules", rules)
     watch.called_at = trial.record.now()
     proposing = fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=office)
     trial.record.probe("new rules", f"the motion {proposing.stderr}", proposing.returncode, 0)
@@ -207,6 +214,34 @@ def bring_in_rules(trial, office, watch, kills):
         time.sleep(chance.uniform(0, 1 if kills == "some" else 3))
         with stopped(chance.sample(present, 2) if kills == "some" else present):
             pass
+    return closed
+
+
+def is_warned(node):
+    """Whether `status` and `doctor` say that the fleet lacks rules 7."""
+    return [says(node, command, "pass `rules 7`") > 0 for command in ("status", f"doctor --dir {node.folder}")]
+
+
+def bring_in_rules_7(trial, office, late, kills):
+    present = trial.fleet.others(trial.away)
+    trial.say("rules 7")
+    comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(7)), len(present))
+    trial.record.probe("new rules", "status and doctor ask for rules 7", is_warned(office), [True, True])
+    watch = Watch(trial, present)
+    with away(trial, "late", late):
+        pass_rules(trial, office, watch, kills, 7)
+        trial.recover()
+        granted(trial, office, kind="lockout", turbine=story_turbine(2))
+        watch.is_over.set()
+        trial.say(f"the longest wait for a decision was {watch.pause():.1f} s")
+    trial.recover()
+    for node in present:
+        comes_to(trial, "new rules", f"the rules at {node.name}", lambda: node.get("/v1/members").get("rules"), 7)
+    trial.record.probe("new rules", "status and doctor still ask for them", is_warned(office), [False, False])
+
+
+def bring_in_rules_6(trial, office, watch, kills):
+    present, closed = trial.fleet.others(trial.away), pass_rules(trial, office, watch, kills, 6)
     comes_to(trial, "new rules", "nodes on the new program", lambda: len(watch.moved), len(present), PAUSE_S_MAX)
     trial.recover()
     granted(trial, office, kind="lockout", turbine=story_turbine(1))
@@ -222,6 +257,7 @@ def upgrade(trial, chosen):
     old, stone, new, kills = chosen.old, chosen.stone, chosen.new, chosen.kills
     probe("moved up", "apt takes each step for an upgrade", old.is_older_than(stone) and stone.is_older_than(new), True)
     proof, permit, ending = begin_work(trial, office)
+    crews = Crews(trial, office, people_may_retract=False)
     with away(trial, "dark", vessel):
         waiting = vessel.lock_out_unused_turbine()
         # A satellite link would take minutes over these.
@@ -233,10 +269,11 @@ def upgrade(trial, chosen):
         trial.say("the stepping stone")
         for node in present:
             install(trial, node, stone, kills)
-        comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", READY), len(present))
+            crews.restart_bridge_of(node)
+        comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(6)), len(present))
         watch = Watch(trial, present)
         with away(trial, "late", late):
-            bring_in_rules(trial, office, watch, kills)
+            bring_in_rules_6(trial, office, watch, kills)
         trial.say(f"{late.name} comes back on the stepping stone")
         trial.recover()
         comes_to(trial, "new rules", f"{late.name} is on the new program", lambda: late in watch.moved, True)
@@ -247,7 +284,10 @@ def upgrade(trial, chosen):
             shown = says(node, "status --json", f'"version":"{new.version}"')
             probe("moved up", f"the old command shows {node.name}'s version", shown, 1)
             comes_to(trial, "moved up", f"and that {node.name} is live", lambda: says(node, "status", LIVE), 1)
-            install(trial, node, new, kills)
+            with crews.installing(node):
+                install(trial, node, new, kills)
+        crews.expect_safe(crews.sound, "once every node is upgraded")
+        bring_in_rules_7(trial, office, late, kills)
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
@@ -256,19 +296,23 @@ def upgrade(trial, chosen):
     probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
     proofs.try_proof(trial, "moved up", proof)
     try_permit(trial, permit["code"])
+    crews.give_first_word()
+    give_word(trial, story_turbine(0))
     for node, before in histories.items():
         try_history(trial, node, before)
         comes_to(trial, "moved up", f"safe to board at {node.name}", lambda: is_safe(node, story_turbine(0)), True)
     try_permit(trial, until(lambda: vessel.permit(story_turbine(0)), AGREED_WITHIN_S)["code"])
     for request in ending:
         granted(trial, office, **request)
+    crews.end()
 
 
-def play(chosen, folder):
+def play(chosen, folder, story):
     record = Record()
     record.begin()
-    record.note("site", name="stepping stone", is_loaded=True)
-    chosen.old, chosen.stone, chosen.new = (Package(path, folder) for path in chosen.packages)
+    chosen.old, *between, chosen.new = (Package(path, folder) for path in chosen.packages)
+    chosen.stone = next(iter(between), None)
+    record.note("site", name="stepping stone" if chosen.stone else "node by node", is_loaded=True)
     chosen.programs = chosen.old.programs
     if chosen.geo:
         chosen.programs = shutil.copytree(chosen.programs, folder / "with-the-lab", copy_function=os.link)
@@ -281,7 +325,7 @@ def play(chosen, folder):
             node.start()
             trial.load.add(node)
         trial.recover()
-        upgrade(trial, chosen)
+        story(trial, chosen)
         trial.settle()
         proofs.try_finality(trial, trial.fleet.members[-1])
     finally:
@@ -290,11 +334,11 @@ def play(chosen, folder):
     return record
 
 
-def in_todays_words(record):
+def in_todays_words(record, version):
     """This release adds fields to some records, and words some refusals anew. In nothing else may a record differ."""
     moved, old, new = set(), [], {}
     for call in (call for call in record.of("call") if call.status in (200, 202)):
-        if call.path == "/v1/status" and call.answer["version"] not in ("0.1.0", "0.1.0+stepping.stone"):
+        if call.path == "/v1/status" and call.answer["version"] == version:
             moved.add(call.node)
         is_record = call.path.startswith("/v1/decisions") and call.answer.get("position") and "kind" in call.answer
         entries = call.answer["entries"] if call.path.startswith("/v1/order") else [call.answer] if is_record else []
@@ -308,9 +352,9 @@ def in_todays_words(record):
     return record
 
 
-def main():
-    parser = argparse.ArgumentParser(prog="scripts/try-upgrade", description=__doc__.splitlines()[0])
-    parser.add_argument("packages", type=Path, nargs=3, help="of release 0.1.0, the stepping stone and this release")
+def main(story=upgrade, about=__doc__, packages=3):
+    parser = argparse.ArgumentParser(prog="scripts/try-upgrade", description=about.splitlines()[0])
+    parser.add_argument("packages", type=Path, nargs=packages, help="in the order in which they are installed")
     parser.add_argument("lab", type=Path, help="tidewatch-lab, for its links")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--nodes", type=int, default=13, help="at least 10, so that two may be away")
@@ -324,7 +368,8 @@ def main():
         os.execvp("unshare", [*unshare, sys.executable, "-uB", *sys.argv, "--seed", str(chosen.seed)])
     folder = Path(tempfile.mkdtemp(prefix=f"upgrade-{chosen.seed}-"))
     print(f"Seed {chosen.seed}, {chosen.nodes} nodes, in {folder}")
-    clean = verdict.report(in_todays_words(play(chosen, folder)))
+    record = play(chosen, folder, story)
+    clean = verdict.report(in_todays_words(record, chosen.new.version))
     print(f"Seed {chosen.seed}: " + ("clean" if clean else f"NOT CLEAN. The record and the logs are in {folder}"))
     if clean:
         shutil.rmtree(folder)

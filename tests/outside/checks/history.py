@@ -135,6 +135,13 @@ class History:
         is_own = entry["id"] not in self.saved_ids and self.happened("liar", entry["author"])
         return self.has_register and entry["status"] == "refused" and is_own
 
+    def is_a_bridges(self, entry):
+        """A word that a bridge was there to give. No client asks for those."""
+        return entry["kind"] == "isolation" and any(
+            (entry["author"], entry["operator"]) == (it.node, it.token) and entry["turbine"] in it.turbines
+            for it in self.of("bridged")
+        )
+
     def position_by(self, at):
         """How far any client had seen the order reach."""
         index = bisect.bisect(self.instants, at)

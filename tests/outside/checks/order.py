@@ -74,7 +74,7 @@ def only_what_was_asked(history):
     for call in history.proposals:
         requests[call.body["reason"]].append(call)
     for entry in history.each(history.order.values()):
-        if entry["kind"] not in KINDS or history.is_usurpation(entry):
+        if entry["kind"] not in KINDS or history.is_usurpation(entry) or history.is_a_bridges(entry):
             continue
         calls = [history.renewals[entry["id"]]] if entry["id"] in history.renewals else requests[entry["reason"]]
         if not calls:

@@ -330,7 +330,8 @@ def against_the_rules(history, kinds):
         if kind == "lock_off" and entry["status"] == "final" and entry.get("person") not in (None, *entry["signed_by"]):
             yield f"it names another than the lock's owner: {entry}"
         is_granted_word = kind == "isolation" and entry["status"] == "final" and history.has_register
-        if is_granted_word and entry["author"] != history.platform_of(entry["turbine"]):
+        is_a_persons_retraction = entry["signed_by"] and entry.get("isolated") is False
+        if is_granted_word and not is_a_persons_retraction and entry["author"] != history.platform_of(entry["turbine"]):
             objection = "it is not the turbine's platform"
         is_on_the_instant = entry["code"] == "expired" and entry["agreed_time"] == entry["expires_at"]
         is_checked_apart = entry["code"] == ("too_late" if kind == "withdraw" else "withdrawn") or kind == "override"

@@ -1,0 +1,159 @@
+"""Crews stay on the first platform's turbines through an upgrade, while their plant talks to its bridge."""
+
+import contextlib
+import json
+import signal
+import threading
+import time
+
+from boarding import send_crew, their_platform
+from checks.boarding import SILENCE_S
+from checks.plant import STATES
+from client import until
+from faults import FINAL_WITHIN_S
+from limits import SPREAD_WITHIN_S
+from packages import programs_of
+from people import TECHNICIANS, story_crew
+from sites.common import Program, comes_to, is_safe, value
+from sites.common import verdict as outcome_of
+from sites.mqtt import WORDS, Plant
+
+PLANT_GAP_S = 3
+READ_FOR_S = 10
+SET = "plant/numbers"
+# The first stories' turbines are for those who drive the upgrade.
+STORIES_TAKEN = 10
+
+
+def give_word(trial, turbine):
+    """By hand, at its platform."""
+    node = their_platform(trial)
+    lockout = node.get(f"/v1/lockouts/{turbine}")["lockout"]
+    said = node.say(turbine, lockout["id"], isolated=True, after=lockout["retraction"])
+    trial.record.probe("moved up", f"a word by hand for {turbine}", outcome_of(node, said), "final")
+
+
+class PackagedPlant(Plant):
+    """Its bridge is the one that is installed at its node."""
+
+    def start_bridge(self):
+        work = "--map", f"scada/={self.node.name}/", "--notes", "notes", "--state", STATES, "--isolation", WORDS
+        command = programs_of(self.node) / "tidewatch", "mqtt", *work, "--turbine", ",".join(self.turbines)
+        self.bridge = Program(self.trial, *command, env=self.node.using(self.token).environment())
+
+    def report(self):
+        element = str(next(self.numbers))
+        is_taken = self.publish(f"scada/{SET}", json.dumps({"insert": element}))
+        self.trial.record.note("reported", by=self.node.name, element=element, is_taken=is_taken)
+
+    def restart_bridge(self):
+        self.bridge.process.send_signal(signal.SIGTERM)
+        self.bridge.exit_code(FINAL_WITHIN_S)
+        self.start_bridge()
+
+
+class Crews:
+    """The plant trusts its own sensor, so it answers every NOT isolated with a `true` that names it."""
+
+    def __init__(self, trial, office, people_may_retract=True):
+        self.trial, self.office, self.barred_since, self.is_over = trial, office, {}, threading.Event()
+        for _ in range(STORIES_TAKEN):
+            next(trial.stories)
+        turbines = [send_crew(trial, office)[0] for _ in range(5)]
+        self.sound, self.running, self.silent, self.reported, self.reported_in_the_dark = turbines
+        self.says = dict.fromkeys(turbines, True)
+        self.plant = PackagedPlant(trial, turbines)
+        self.plant.bridge.has_said("subscribed")
+        trial.record.note("bridged", node=self.plant.node.name, token="bridge", turbines=turbines)
+        self.talking = threading.Thread(target=self.talk, daemon=True)
+        self.talking.start()
+        for turbine in turbines:
+            self.expect_safe(turbine, "before the upgrade")
+        self.says[self.running] = False
+        self.bar(self.running, SILENCE_S)
+        if office.people and people_may_retract:
+            self.await_bar(office, self.reported, self.report(office, self.reported))
+
+    def talk(self):
+        while not self.is_over.wait(PLANT_GAP_S):
+            self.plant.report()
+            for turbine, is_isolated in list(self.says.items()):
+                state = self.plant.states.get(turbine, {})
+                named = {"lockout": state.get("lockout"), "after": state.get("retraction")} if is_isolated else {}
+                if not is_isolated or named["lockout"]:
+                    self.plant.publish(WORDS + turbine, json.dumps({"isolated": is_isolated} | named))
+
+    def expect_safe(self, turbine, when):
+        what = f"{turbine} is safe to board {when}"
+        comes_to(self.trial, "moved up", what, lambda: is_safe(self.office, turbine), True)
+
+    def bar(self, turbine, within_s=0):
+        self.barred_since[turbine] = self.trial.record.now() + within_s
+
+    def report(self, node, turbine):
+        """A technician says NOT isolated."""
+        return node.propose(kind="isolation", isolated=False, turbine=turbine, signed=True, by=TECHNICIANS[:1])
+
+    def await_bar(self, node, turbine, call):
+        self.trial.record.probe("moved up", f"the NOT isolated of {turbine}", outcome_of(node, call), "final")
+        self.bar(turbine)
+
+    @contextlib.contextmanager
+    def installing(self, node):
+        """The package restarts the bridge too. One plant falls silent just then."""
+        if node is self.plant.node and self.says.pop(self.silent, None):
+            self.bar(self.silent, SILENCE_S)
+        yield
+        self.restart_bridge_of(node)
+
+    def restart_bridge_of(self, node):
+        if node is self.plant.node:
+            self.plant.restart_bridge()
+
+    def lock_out_again(self, turbine):
+        office, old = self.office, self.office.get(f"/v1/lockouts/{turbine}")["lockout"]
+
+        def grant(**request):
+            call = office.propose(**request)
+            self.trial.record.probe("new rules", f"a {request['kind']}", outcome_of(office, call), "final")
+            return call.answer["id"]
+
+        grant(kind="clear", dispatch=old["dispatch"]["id"])
+        grant(kind="release", lockout=old["id"])
+        lockout = grant(kind="lockout", turbine=turbine)
+        grant(kind="dispatch", lockout=lockout, crew=story_crew(next(self.trial.stories)))
+
+    def give_first_word(self):
+        """Under its first lockout of rules 7 a turbine waits for a word by hand, and then its plant serves again."""
+        node, turbine, probe = self.plant.node, self.sound, self.trial.record.probe
+        self.lock_out_again(turbine)
+        if node.people:
+            self.lock_out_again(self.reported)
+            is_safe_unasked = until(lambda: is_safe(self.office, turbine), 5 * PLANT_GAP_S)
+            probe("new rules", f"its plant alone makes {turbine} safe to board", is_safe_unasked, False)
+            give_word(self.trial, turbine)
+            self.expect_safe(turbine, "after a word by hand")
+            self.lock_out_again(turbine)
+        self.expect_safe(turbine, "on its plant's word under rules 7")
+
+    def end(self):
+        time.sleep(max(0, max(self.barred_since.values()) - self.trial.record.now()) + READ_FOR_S)
+        self.is_over.set()
+        self.talking.join()
+        record, key = self.trial.record, f"{self.plant.node.name}/{SET}"
+        sent = {note.element for note in record.of("reported") if note.is_taken}
+
+        def lost():
+            return sorted(sent - set(value(self.office, key).get("value", [])))
+
+        comes_to(self.trial, "moved up", "the plant's messages that were not saved", lost, [], SPREAD_WITHIN_S)
+        self.plant.bridge.kill()
+        # The node's own note that the bridge has gone must be written before the nodes are compared.
+        sessions = f"{self.plant.node.name}/$sessions"
+        until(lambda: not value(self.office, sessions).get("value"), SPREAD_WITHIN_S)
+        plain = [it for it in record.of("call") if (it.path, it.status, it.query) == ("/v1/lockouts", 200, {})]
+        for turbine, since in self.barred_since.items():
+            later = [it for it in plain if it.sent > since]
+            wrong = [f"{it.node} at {it.at:.0f} s" for it in later if turbine in it.answer["safe_to_board"]]
+            record.probe("moved up", f"there are reads of {turbine} since its bar", bool(later), True)
+            record.probe("moved up", f"those that call {turbine} safe to board", wrong[:5], [])

@@ -1,0 +1,79 @@
+"""Takes a loaded fleet of release 0.2.0 to this one by docs/upgrades.md, and holds the record against every check.
+
+    scripts/try-upgrade 0.2.0 [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
+
+It is played like `stepping_stone.py`. One vessel is dark throughout, and one platform is cut off while rules 7 come in.
+Half way, the two releases run side by side for longer than any silence takes to show.
+"""
+
+import sys
+import time
+
+import proofs
+from boarding import try_permit
+from checks.boarding import SILENCE_S
+from client import until
+from crews_at_work import Crews, give_word
+from faults import FINAL_WITHIN_S
+from membership import AGREED_WITHIN_S
+from people import story_turbine
+from sites.common import comes_to, is_safe
+from stepping_stone import (
+    away,
+    begin_work,
+    bring_in_rules_7,
+    close_a_segment,
+    granted,
+    install,
+    main,
+    own_history,
+    try_history,
+)
+
+
+def upgrade(trial, chosen):
+    fleet, probe = trial.fleet, trial.record.probe
+    *present, vessel = fleet.members
+    office, late = trial.chance.sample([node for node in present[1:] if not node.is_vessel], 2)
+    trial.chance.shuffle(present)
+    probe("upgraded", "apt takes it for an upgrade", chosen.old.is_older_than(chosen.new), True)
+    proof, permit, ending = begin_work(trial, office)
+    crews = Crews(trial, office)
+    with away(trial, "dark", vessel):
+        waiting = vessel.lock_out_unused_turbine()
+        report = vessel.people and crews.report(vessel, crews.reported_in_the_dark)
+        for node in [] if chosen.geo else [office, vessel]:
+            close_a_segment(node)
+        histories = {node: own_history(node) for node in present}
+        for node in present:
+            trial.say(node.name)
+            with crews.installing(node):
+                install(trial, node, chosen.new, chosen.kills)
+            crews.expect_safe(crews.sound, f"once {node.name} is upgraded")
+            time.sleep(SILENCE_S if node is present[len(present) // 2] else 0)
+        fleet.programs = chosen.new.programs
+        bring_in_rules_7(trial, office, late, chosen.kills)
+        crews.expect_safe(crews.sound, "on its word from before rules 7")
+    trial.say(f"{vessel.name} comes back on the old release")
+    reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
+    probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
+    histories[vessel] = own_history(vessel)
+    install(trial, vessel, chosen.new, chosen.kills)
+    probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
+    if report:
+        crews.await_bar(vessel, crews.reported_in_the_dark, report)
+    proofs.try_proof(trial, "moved up", proof)
+    try_permit(trial, permit["code"])
+    crews.give_first_word()
+    give_word(trial, story_turbine(0))
+    for node, before in histories.items():
+        try_history(trial, node, before)
+        comes_to(trial, "moved up", f"safe to board at {node.name}", lambda: is_safe(node, story_turbine(0)), True)
+    try_permit(trial, until(lambda: vessel.permit(story_turbine(0)), AGREED_WITHIN_S)["code"])
+    for request in ending:
+        granted(trial, office, **request)
+    crews.end()
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main(upgrade, __doc__, packages=2) else 1)
