@@ -13,7 +13,7 @@ from boarding_cases import TURBINES, await_safe, change_register, end_work, send
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
 from leads_cases import never_safe
-from shift_cases import fourth_node_cut_off, replace_key
+from shift_cases import begin_not_isolated, console, first_node_cut_off, fourth_node_cut_off, is_barred_by, replace_key
 
 CASES = {}
 
@@ -159,6 +159,27 @@ def slip_in_a_bridges_turbines(site, trigger):
     site.publish("isolated/T044", b"offline", "-q", "1")
     await_a_permit(site, "T044")
     return True, "it is retracted"
+
+
+@pair
+def console_calls_a_final_not_isolated_not_sent(_, trigger):
+    """ladder-7. T5 was given to p001 in its cut. Its operator has no passkey, and closes the dialog. The control's
+    turbine was in the first register."""
+    turbine = "T5" if trigger else "T1"
+    with console() as (fleet, phone):
+        (rows := fleet.folder / "rows").mkdir()
+        (rows / "turbines.csv").write_text("name,latitude,longitude,platform\nT5,54,6,p001\n")
+        with first_node_cut_off(fleet):
+            fleet.run("register change --register rows @cat @cy", f"lockout {turbine} @sam", at="p002")
+            until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
+            begin_not_isolated(phone, turbine)
+            phone.shows("#outcome", "To sign" if trigger else "Pending")
+            phone.tap("#dismiss")
+        until("the bar", lambda: is_barred_by(fleet, turbine, "p001")[0])
+        if not within(45, lambda: (it := phone.text("#requests")) and "Final" in it and "Not sent" not in it):
+            return False, f"it has barred {turbine}, and the console says {phone.text('#requests')!r}"
+        fleet.make_safe("T2")
+        return bool(within(60, lambda: fleet.get("lockouts/T2/permit")["code"])), "the console calls it final"
 
 
 if __name__ == "__main__":
