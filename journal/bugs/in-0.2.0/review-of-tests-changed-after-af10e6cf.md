@@ -40,7 +40,7 @@ The reverts put the trial's last phase and `a_patient_read_gets_its_proof_…` b
 | `retraction_after_eight_repeats_on_a_hung_disk` | Its set-up waits up to 30 s for the held fifth repeat. | As strict: the word that is judged still has 15 s. Why that repeat was once over 6 s late is untraced. |
 | `replicas_that_stay_starved_agree_within_two_minutes` | It is no longer expected to fail. | Stricter. It does not show K59. |
 | The MQTT fuzz target, 70473087 | It takes `Reborn`. | As strict: that is held to the same prefix. |
-| The stories of `reach`, b55968d6 | They look 75 times, not 120, with a slower tick and no watch on signatures. One chain has 8 members, not 10. | **Weaker**, to save time. reach-4 showed in a chain of ten. They have not been seen to fail without their fix in this form, and no planted bug names them. |
+| The stories of `reach`, b55968d6 | They look 75 times, not 120, with a slower tick and no watch on signatures. One chain has 8 members, not 10. | **Was weaker**, to save time: reach-4 showed in a chain of ten. 75bb3459 put them back. |
 | `so_it_is_in_as_many_other_stories`, `rounds_that_come_while_…` | Seed 948, and the whole second test, became expected failures. | Neither is eased, but each is a regression that was listed and not mended. |
 | `a_revocation_ends_no_key_…` | It is expected to fail, and plays its control first. | As strict. |
 | `an_export_has_each_authors_updates_…` | It exports until no row is missing, and each missing row must lie in a gap at its very time. | As strict on the promise, which allows a gap, and it now checks the gaps. The first export need no longer be whole. |
