@@ -45,6 +45,34 @@ fn a_long_chain_certifies_the_end_of_an_epoch() {
     play(layout(&[1; 16], 0, Profile::LEO), &[], acts);
 }
 
+/// Sums that come from both sides of a chain overlap, and so count some members twice. Here all do.
+#[test]
+fn attestations_that_count_a_member_twice_make_a_certificate() -> Outcome {
+    let mut fleet = Fleet::started(layout(&[1; 4], 0, Profile::LEO), 1);
+    for host in &mut fleet.hosts {
+        let (crypto, roster) = (fleet.crypto.clone(), fleet.genesis.roster());
+        host.meddler = Some(Box::new(move |node, now, input, out| {
+            let before = out.len();
+            node.step(now, input, out);
+            for effect in &mut out[before..] {
+                if let Effect::Send { bytes, .. } = effect
+                    && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
+                    && sum.parts.len() == 1
+                {
+                    let sum = crypto.check_sums(&roster, &[&sum]).expect("it is true");
+                    let twice = crypto.add_sums(&[&sum, &sum]).into_inner();
+                    *bytes = codec::encode(&Message::Attestations(twice));
+                }
+            }
+        }));
+    }
+    fleet.run(seconds(20))?;
+    lock_out(&mut fleet, 2, "A").unwrap();
+    fleet.run(seconds(60))?;
+    assert!(status(&fleet, 2).certified_position > 0, "it has no certificate");
+    Ok(())
+}
+
 #[test]
 fn relays_behind_nat_decide_through_metered_platforms() {
     let hide = (0..4).map(|host| Blow::Move(host, Some(Nat::Symmetric))).collect();

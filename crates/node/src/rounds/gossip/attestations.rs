@@ -14,7 +14,8 @@ const PER_PEER_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Attestations {
-    by_checkpoint: BTreeMap<(Height, Hash), Unchecked>,
+    /// Sums that count someone twice are kept apart. A liar's may fit no total, and must displace no other.
+    by_checkpoint: BTreeMap<(Height, Hash, bool), Unchecked>,
     counts: BTreeMap<MemberId, usize>,
 }
 
@@ -25,7 +26,7 @@ struct Unchecked {
 }
 
 impl Attestations {
-    /// Takes a sum of one part.
+    /// Takes a sum for one checkpoint.
     pub fn receive(&mut self, now: Duration, peer: MemberId, sum: Sum) {
         if self.counts.get(&peer) == Some(&PER_PEER_MAX) {
             self.drop_smaller(peer, sum.parts[0].1.len());
@@ -34,8 +35,8 @@ impl Attestations {
         if *count < PER_PEER_MAX {
             *count += 1;
             let new = || Unchecked { since: now, signers: MemberSet::new(), sums: Vec::new() };
-            let unchecked =
-                self.by_checkpoint.entry((sum.height, sum.parts[0].0)).or_insert_with(new);
+            let key = (sum.height, sum.parts[0].0, sum.parts.len() > 1);
+            let unchecked = self.by_checkpoint.entry(key).or_insert_with(new);
             unchecked.signers = unchecked.signers.union(&sum.parts[0].1);
             unchecked.sums.push((peer, sum));
         }
@@ -69,7 +70,8 @@ impl Attestations {
             view.is_quorum(&it.signers) || now >= it.since + timing.answer()
         };
         let mut forgers = MemberSet::new();
-        for ((height, _), Unchecked { mut sums, .. }) in self.by_checkpoint.extract_if(.., is_due) {
+        for ((height, ..), Unchecked { mut sums, .. }) in self.by_checkpoint.extract_if(.., is_due)
+        {
             sums.iter()
                 .for_each(|(peer, _)| _ = self.counts.entry(*peer).and_modify(|it| *it -= 1));
             if height.epoch > view.roster().epoch {

@@ -366,9 +366,14 @@ impl Gossip {
 
     /// A member's own is also added to those of its line.
     pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
-        let [(_, signers)] = &sum.parts[..] else { return };
-        let is_own = signers.iter().eq([peer]);
-        if sum.purpose != Purpose::Attestation || self.forgers.refuses(now, peer, is_own) {
+        // Further parts list those who count again, as they do once sums have met off the grid.
+        let [(checkpoint, signers), again @ ..] = &sum.parts[..] else { return };
+        let is_own = again.is_empty() && signers.iter().eq([peer]);
+        if sum.purpose != Purpose::Attestation
+            || again.len() >= Sum::MULTIPLICITY_MAX
+            || again.iter().any(|it| it.0 != *checkpoint)
+            || self.forgers.refuses(now, peer, is_own)
+        {
             return;
         }
         if is_own {
