@@ -212,6 +212,8 @@ impl Mesh {
             return;
         }
         self.shed_at = now + SHED_EVERY.mul_f64(self.rng.random_range(0.5..1.5));
+        // Bytes that are dear are no reason to cut anyone off. A link that can't carry them is.
+        let keeps_bridges = self.is_lean() && !self.measured.is_lean(self.links.len());
         let spare = |link: &Link| {
             let ours = self.surplus(link, count)?;
             let theirs = if is_swamped || self.carrying.defers {
@@ -222,7 +224,8 @@ impl Mesh {
             Some(
                 !link.is_leaving()
                     && (self.carrying.defers
-                        || ours >= theirs && ours + theirs >= SHED_SURPLUS_MIN),
+                        || ours >= theirs && ours + theirs >= SHED_SURPLUS_MIN)
+                    && !(keeps_bridges && self.is_only_way_on(link)),
             )
         };
         let spares = (0..self.links.len()).filter(|&at| spare(&self.links[at]) == Some(true));
@@ -235,6 +238,17 @@ impl Mesh {
             self.turned_away_at.insert(self.links[at].peer, now);
             self.are_routes_stale = true;
         }
+    }
+
+    /// Whether it leads to some member that no other link does.
+    fn is_only_way_on(&self, link: &Link) -> bool {
+        let mut beyond = link.reach.neighbours.difference(&self.neighbours);
+        beyond.remove(self.me);
+        let others = self.links.iter().filter(|it| it.peer != link.peer && !it.is_leaving());
+        let sound = others.filter(|it| it.is_responsive).map(|it| &it.reach);
+        !sound
+            .fold(beyond, |rest, it| rest.difference(&it.neighbours).difference(&it.within_two))
+            .is_empty()
     }
 
     pub(super) fn dial(&mut self, now: Duration) {

@@ -138,6 +138,15 @@ fn a_vessel_finds_the_one_platform_in_its_reach_though_that_has_no_weight() -> O
     Ok(())
 }
 
+/// It has more links than it wants, and the one that it needs is to a guest.
+#[test]
+fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
+    let weights = Vec::from_iter((0..26).map(|host| u32::from(host == 0)));
+    let links = (2..12).map(|leaf| (1, leaf)).chain([(0, 2)]).collect();
+    let cut = vec![Blow::Kill((12..26).collect()), Blow::KeepOnly(links)];
+    play(layout(&weights, 24, Profile::GEO), &[1, 2], vec![cut, vec![Blow::Restart(vec![2])]]);
+}
+
 /// The slowest of some lockouts, once `liars` have claimed for a while to be far ahead.
 fn slowest_beside_bluffers(
     weights: &[u32],
