@@ -60,6 +60,7 @@ pub(crate) struct Dialer {
     /// Brief links in a row, and when the last was lost.
     brief: BTreeMap<MemberId, (u32, Duration)>,
     probe_at: Duration,
+    probes: usize,
 }
 
 impl Dialer {
@@ -124,6 +125,12 @@ impl Dialer {
                 draw(outlook.roster, if is_theirs { &weightless } else { outlook.dialable }, rng);
             let is_unreached = |member| outlook.doubts_routes || !outlook.reached.contains(member);
             chosen.extend(drawn.filter(|&it| is_unreached(it) && free.remove(it)));
+            // It may also be the only way from others to us, and unable to call. No draw by weight finds it.
+            self.probes += 1;
+            let turn = self.probes.checked_rem(outlook.dialable.len());
+            let in_turn = turn.and_then(|it| weightless.iter().nth(it));
+            let is_missed = |member| outlook.has_quorum && !outlook.reached.contains(member);
+            chosen.extend(in_turn.filter(|&it| is_missed(it) && free.remove(it)));
         }
         let mut free = free.difference(outlook.spared);
         for turn in 0..filling.min(allowed) {

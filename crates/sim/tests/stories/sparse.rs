@@ -138,6 +138,24 @@ fn a_vessel_finds_the_one_platform_in_its_reach_though_that_has_no_weight() -> O
     Ok(())
 }
 
+/// The platform can't call the vessel, which has its quorum and lacks nothing.
+#[test]
+fn so_does_a_vessel_that_is_live_without_it() -> Outcome {
+    let (weights, vessel) = ([[0].as_slice(), &[1; 26]].concat(), 26);
+    let mut fleet = Fleet::found(layout(&weights, 1, Profile::GEO), 1);
+    fleet.hosts[vessel].paths.is_metered = true;
+    fleet.hosts[0].deaf_to.extend(1..vessel);
+    fleet.hosts[1..vessel].iter_mut().for_each(|host| _ = host.deaf_to.insert(0));
+    (1..=vessel).for_each(|host| fleet.start(host));
+    fleet.run(seconds(20))?;
+    fleet.start(0);
+    while status(&fleet, 0).state != State::Live {
+        assert!(fleet.now() < seconds(140), "{:?}", status(&fleet, 0));
+        fleet.run(seconds(1))?;
+    }
+    Ok(())
+}
+
 /// It has more links than it wants, and the one that it needs is to a guest.
 #[test]
 fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
