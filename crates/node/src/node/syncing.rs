@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Now, PublicKey, Roster};
+use tidewatch_fleet::{MemberSet, Now, PublicKey, Roster};
 use tidewatch_ledger::Chain;
 use tidewatch_mesh::{Owed, Path};
 
@@ -24,6 +24,7 @@ impl Node {
         let mut listeners =
             self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
         listeners.extend(self.rounds.host());
+        listeners = listeners.union(&self.guests_that_make_the_heads(&listeners));
         let context = &Context {
             me: self.me,
             reach: self.reach(),
@@ -44,6 +45,17 @@ impl Node {
         if self.proposals.is_time_to_look(now.uptime) {
             self.proposals.look_for_verdicts(&self.agreement.ledger, out);
         }
+    }
+
+    /// Guests are spared offers, unless they are most of the weight that signs around here.
+    fn guests_that_make_the_heads(&self, listeners: &MemberSet) -> MemberSet {
+        let (view, near) = (&self.agreement.view, self.neighbours.members());
+        let signers = view.authors(view.frontier().saturating_sub(1));
+        let guests = signers.intersection(near).difference(listeners);
+        let mut others = listeners.clone();
+        others.insert(self.me);
+        let are_most = view.weight_of(&guests) > view.weight_of(&others.intersection(signers));
+        if are_most { guests } else { MemberSet::new() }
     }
 
     /// Has the link's credit go where the requests went.

@@ -165,6 +165,20 @@ fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
     play(layout(&weights, 24, Profile::GEO), &[1, 2], vec![cut, vec![Blow::Restart(vec![2])]]);
 }
 
+/// All the voters are guests, and nothing is pushed to those.
+#[test]
+fn a_hub_with_no_vote_passes_proposals_on_as_fast_as_they_come() -> Outcome {
+    let mut fleet = Fleet::found(layout(&[0, 1, 1, 1, 0, 0, 0, 0], 7, Profile::GEO), 1);
+    fleet.hosts.iter_mut().for_each(|host| host.paths.is_metered = true);
+    (0..8).for_each(|host| fleet.start(host));
+    fleet.settle(seconds(60))?;
+    for number in 0..180 {
+        lock_out(&mut fleet, 4 + number % 4, &format!("T{number}")).unwrap();
+        fleet.run(Duration::from_millis(500))?;
+    }
+    fleet.settle(seconds(30)).map(drop)
+}
+
 /// The slowest of some lockouts, once `liars` have claimed for a while to be far ahead.
 fn slowest_beside_bluffers(
     weights: &[u32],
