@@ -114,6 +114,16 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
     );
 }
 
+#[test]
+fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
+    let mut fleet = Fleet::found(layout(&[0, 1], 1, Profile::GEO), 1);
+    fleet.hosts[1].paths.is_metered = true;
+    (0..2).for_each(|host| fleet.start(host));
+    Crews::new(200, 40, 1).work(&mut fleet, seconds(30))?;
+    assert!(status(&fleet, 1).round <= 5 * 30, "{}", status(&fleet, 1).round);
+    Ok(())
+}
+
 /// Nothing is pushed to guests, and the hub is the only one to offer them the words of the roll call.
 #[test]
 fn a_star_of_many_guests_starts_from_cold() -> Outcome {

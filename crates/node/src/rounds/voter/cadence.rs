@@ -19,6 +19,8 @@ const REMEMBERED_ROUNDS: usize = 3;
 const CALM_CROSSINGS: f32 = 1.3;
 const ROUGH_MARGIN_MAX: f32 = 0.45;
 const WHOLE_TIME: Duration = Duration::from_millis(500);
+/// So many that are quicker than a hop show a quorum that waits for no link. It would outrun all that do.
+const OUTRUNNING_ROUNDS: usize = 12;
 
 /// What sets the pace, as of one tick.
 #[derive(Debug, Clone, Copy, Default)]
@@ -45,6 +47,8 @@ pub(crate) struct Cadence {
     last_began_at: Option<Duration>,
     /// From a round's beginning to its quorum, newest first.
     took: VecDeque<Duration>,
+    /// How many in a row have had their quorum within the period.
+    quick_rounds: usize,
 }
 
 impl Cadence {
@@ -57,6 +61,8 @@ impl Cadence {
                 // None is quicker than a hop, though it may seem so to a node that is catching up.
                 self.took.push_front(now.saturating_sub(began_at).max(pace.round_trip / 2));
                 self.took.truncate(REMEMBERED_ROUNDS);
+                let is_quick = now < began_at + pace.busy_period;
+                self.quick_rounds = if is_quick { self.quick_rounds + 1 } else { 0 };
             }
             (self.frontier, self.reached_at) = (frontier, now);
         }
@@ -90,7 +96,10 @@ impl Cadence {
     fn rests_until(&self, period: Duration) -> Duration {
         let rested =
             self.reached_at + period.saturating_sub(self.transit() + TICK + self.pace.detour);
-        self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period + period / 5))
+        let is_outrunning = self.quick_rounds >= OUTRUNNING_ROUNDS && self.transit() > period;
+        let least = if is_outrunning { period } else { Duration::ZERO };
+        self.last_began_at
+            .map_or(Duration::ZERO, |last| rested.clamp(last + least, last + period + period / 5))
     }
 
     /// An idle fleet may be woken at any moment, so the candidates of the rounds below this stand now.
