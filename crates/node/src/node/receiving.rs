@@ -84,6 +84,8 @@ impl Node {
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
             }
             Message::OfferNotes(mut ids) => {
+                let own = ids.iter().filter(|id| id.author() == self.me);
+                own.for_each(|&id| self.pool.note_holder(id, peer));
                 ids.retain(|&id| self.is_lacking(now, id) && self.is_worth_fetching(now, id));
                 self.sync.offered(peer, ids.into_iter());
             }

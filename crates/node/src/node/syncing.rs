@@ -9,12 +9,14 @@ use tidewatch_mesh::{Owed, Path};
 use super::Node;
 use crate::Effect;
 use crate::archive::{Report, Task};
+use crate::rounds::DIRECT_MEMBERS_MAX;
 use crate::sync::{Context, Neighbour};
 use crate::wire::Post;
 
 impl Node {
     pub(super) fn tick_sync(&mut self, now: Now, out: &mut Vec<Effect>) {
         let now = self.steadied(now);
+        self.acknowledge_backlog();
         let neighbour = |(peer, summary)| Neighbour {
             peer,
             proven: self.mesh.proven(peer),
@@ -44,6 +46,22 @@ impl Node {
         self.sync.ask(context, &mut self.rng, post);
         if self.proposals.is_time_to_look(now.uptime) {
             self.proposals.look_for_verdicts(&self.agreement.ledger, out);
+        }
+    }
+
+    /// An author that knows all to hold its backlog need only mention it. Only in a small fleet can it know.
+    fn acknowledge_backlog(&mut self) {
+        let roster = self.agreement.roster();
+        if !self.pool.backlog().is_empty() {
+            self.pool.readers = self.agreement.recent_signers().unwrap_or_else(|| roster.voters());
+            self.pool.readers.remove(self.me);
+        }
+        if self.pool.has_long_backlog()
+            && roster.members.len() <= DIRECT_MEMBERS_MAX
+            && !self.mesh.is_lean()
+            && !self.is_behind()
+        {
+            self.sync.acknowledge(self.pool.take_unacknowledged(self.neighbours.members()));
         }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! A proposal that is still here long after that is *backlog*. There can be days of it, which half
 //! the fleet has never heard of and nobody is standing by for. So it is never pushed, never assumed
-//! to be in another's pool, and is offered and carried only a little at a time.
+//! to be in a pool that has not said so, and is offered and carried only a little at a time.
 //!
 //! An author's retractions have a few places whatever its share, and whatever it has been proven to do.
 
@@ -53,6 +53,8 @@ const OVERDUE_ONCE_CARRIED: Duration = Duration::from_secs(12);
 const JUST_COME: Duration = crate::TICK;
 /// Few take longer than this to be final.
 const RETRACTION_OVERDUE: Duration = Duration::from_secs(8);
+/// More than a few rounds could carry whole.
+const LONG_BACKLOG: usize = 256;
 
 /// A note's place in the queue of offers.
 pub(crate) type Turn = (Duration, NoteId);
@@ -62,6 +64,12 @@ pub(crate) struct Pool {
     pub shares: Shares,
     pub wall: Timestamp,
     patchy: Patchy,
+    /// The others who sign rounds, and so must be able to read a mention.
+    pub readers: MemberSet,
+    /// Those who have said that they hold each proposal of this node's backlog.
+    holders: BTreeMap<Origin, MemberSet>,
+    /// Backlog whose author has not been told that it is here.
+    unacknowledged: BTreeSet<Origin>,
     notes: BTreeMap<NoteId, Held>,
     /// What each is taken to mean. A fresh proposal takes the place of any other.
     mentions: BTreeMap<Mention, Origin>,
@@ -356,11 +364,20 @@ impl Pool {
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
+        self.unacknowledged.insert(origin);
         self.mentions.entry(Mention::of(origin)).or_insert(origin);
         self.notes.insert(
             note.id(),
             Held { note, since: now, overdue_at: now, is_surplus: false, was_pushed: true },
         );
+    }
+
+    pub fn has_long_backlog(&self) -> bool {
+        self.backlog.len() > LONG_BACKLOG
+    }
+
+    pub fn take_unacknowledged(&mut self, authors: &MemberSet) -> Vec<Origin> {
+        self.unacknowledged.extract_if(.., |it| authors.contains(it.author)).collect()
     }
 
     pub fn take_arrivals(&mut self) -> Vec<Arc<Proposal>> {
@@ -452,10 +469,23 @@ impl Pool {
 
     /// Whether other pools are likely to hold it, so that an event need only mention it.
     pub fn has_spread(&self, origin: Origin) -> bool {
-        !self.backlog.contains(&origin)
-            && !self.is_surplus(origin)
+        if self.backlog.contains(&origin) {
+            return self.holders.get(&origin).is_some_and(|it| self.readers.is_subset(it));
+        }
+        !self.is_surplus(origin)
             && self.is_welcome(origin.author)
             && !self.patchy.contains(origin.author)
+    }
+
+    /// Motions always travel whole, so that those which waited together are ordered together.
+    pub fn note_holder(&mut self, id: NoteId, peer: MemberId) {
+        if let NoteId::Proposal(origin) = id
+            && self.has_long_backlog()
+            && self.backlog.contains(&origin)
+            && self.proposal(origin).is_some_and(|it| !matches!(it.decision(), Decision::Motion(_)))
+        {
+            self.holders.entry(origin).or_default().insert(peer);
+        }
     }
 
     /// Another member than its author has carried it. If it has only just come, it was fetched for that.
@@ -505,6 +535,8 @@ impl Pool {
             self.counts.entry(id.author()).and_modify(|count| *count -= 1);
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
+                self.holders.remove(&origin);
+                self.unacknowledged.remove(&origin);
                 self.retractions.remove(&origin);
                 self.urgent.remove(&origin);
                 self.placed.remove(&origin);
@@ -535,6 +567,7 @@ impl Pool {
             if let (NoteId::Proposal(origin), Some(held)) = (id, self.notes.get(&id)) {
                 self.turns.remove(&(held.overdue_at, id));
                 self.backlog.insert(origin);
+                self.unacknowledged.insert(origin);
                 if origin.author != me && self.shares.is_forfeit(origin.author) {
                     self.remove(id);
                 }

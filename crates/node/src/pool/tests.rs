@@ -93,3 +93,19 @@ fn an_author_with_no_share_has_a_few_places_for_retractions_which_turn_over() {
     pool.remove_proposals(|it| it.origin() == origin(0));
     assert!(pool.has_place_for(origin(9)));
 }
+
+#[test]
+fn a_long_backlog_is_mentioned_once_all_who_sign_hold_it() {
+    let crypto = Crypto::simulated(Hash::ZERO);
+    let is_mentioned = |(length, holders): (usize, u16)| {
+        let mut pool = Pool { readers: (1..4).map(MemberId).collect(), ..Pool::default() };
+        for start in 0..length as u64 {
+            pool.insert_backlog(Duration::ZERO, lockout(&crypto, HONEST, start, 0).into());
+        }
+        let origin = *pool.backlog().first().unwrap();
+        (1..=holders).for_each(|peer| pool.note_holder(NoteId::Proposal(origin), MemberId(peer)));
+        pool.has_spread(origin)
+    };
+    let cases = [(LONG_BACKLOG + 1, 3), (LONG_BACKLOG + 1, 2), (LONG_BACKLOG, 3)];
+    assert_eq!(cases.map(is_mentioned), [true, false, false]);
+}

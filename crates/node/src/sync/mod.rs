@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, codec};
-use tidewatch_ledger::Certificate;
+use tidewatch_ledger::{Certificate, Origin};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{Fetcher, Peers, Sources, Verdict, Want as _};
 
@@ -164,6 +164,10 @@ impl Syncer {
 
     pub fn offered(&mut self, peer: MemberId, lacking: impl Iterator<Item = NoteId>) {
         self.offers.offered(peer, self.peers.misses(peer), lacking);
+    }
+
+    pub fn acknowledge(&mut self, backlog: Vec<Origin>) {
+        self.offers.unacknowledged.extend(backlog);
     }
 
     /// A note has come, whether or not it was asked for, and the pool has had its look.

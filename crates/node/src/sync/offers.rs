@@ -44,6 +44,8 @@ const REPEAT_PER_BYTE: Duration = Duration::from_millis(6);
 
 #[derive(Default)]
 pub(super) struct Offers {
+    /// Backlog that has come. It is offered back to its author, which so learns who holds it.
+    pub unacknowledged: Vec<Origin>,
     links: BTreeMap<MemberId, Link>,
     /// The notes that are lacking here, with who offered each first, and all who have.
     lacking: BTreeMap<NoteId, (MemberId, MemberSet)>,
@@ -119,11 +121,23 @@ impl Offers {
         self.due = now + OFFER_INTERVAL;
         self.rotate(now, &context.those(|it| context.listeners.contains(it.peer)), rng);
         self.repeat_own(context, rng, post);
+        self.acknowledge(context, post);
         let leaves = self.next_leaves(now, context);
         for &peer in self.audience.iter().chain(&leaves) {
             if post.has_room_for(peer, Class::DecisionCatchUp) {
                 self.links.entry(peer).or_default().offer(peer, context, post);
             }
+        }
+    }
+
+    fn acknowledge(&mut self, context: &Context, post: &mut Post) {
+        let (mut came, linked) =
+            (std::mem::take(&mut self.unacknowledged), context.those(|_| true));
+        came.retain(|it| linked.contains(it.author) && context.pool.backlog().contains(it));
+        came.sort_unstable();
+        for its in came.chunk_by(|a, b| a.author == b.author).flat_map(|it| it.chunks(IDS_MAX)) {
+            let ids = its.iter().copied().map(NoteId::Proposal).collect();
+            post.send(its[0].author, Lane::Control, &Message::OfferNotes(ids));
         }
     }
 
