@@ -11,3 +11,6 @@ Found by `swarm --unhealed`, seeds 510000001371 and 510000001579. It was not sho
 **Test.** `a_metered_hub_keeps_its_only_link_to_the_quorum`.
 
 **Cost.** A liar keeps a link to a metered node by claiming a dark member as its neighbour, as it already could by claiming none.
+
+**Still open.** A link that is truly too thin must shed something, and turns the same callers away for ever. `vessels_take_turns_at_a_last_platform_whose_link_is_too_thin_for_them_all` is expected to fail.
+In 43978bdc they took turns of 40 s. That passed this test, but changed what every thin node sheds, and was undone with the rest of that commit.

@@ -83,6 +83,26 @@ fn the_last_platform_takes_every_vessel_even_if_its_bytes_are_dear() {
 }
 
 #[test]
+#[should_panic(expected = "some have had no turn")] // Open: halts-2
+fn vessels_take_turns_at_a_last_platform_whose_link_is_too_thin_for_them_all() {
+    let mut sea = Sea::new(2, 26, one);
+    let thin = tidewatch_mesh::Capacity { up_bits_s: 64_000, down_bits_s: 128_000 };
+    sea.hosts[1].mesh.set_capacity(thin);
+    sea.run(60);
+    [0].into_iter().chain(12..28).for_each(|host| sea.stop(host));
+    let (mut linked_s, mut longest_s) = ([0; 10], [0; 10]);
+    for _ in 0..300 {
+        sea.run(1);
+        for (at, (linked_s, longest_s)) in linked_s.iter_mut().zip(&mut longest_s).enumerate() {
+            let is_linked = sea.hosts[1].mesh.neighbours().iter().any(|it| it.index() == at + 2);
+            *linked_s = if is_linked { *linked_s + 1 } else { 0 };
+            *longest_s = (*linked_s).max(*longest_s);
+        }
+    }
+    assert!(longest_s.iter().all(|&it| it >= 30), "some have had no turn: {longest_s:?}");
+}
+
+#[test]
 fn one_address_on_loopback_does_not_make_a_trial_fleet() {
     let mut roster = tidewatch_fleet::trial::genesis(&[1; 3]).roster();
     let verdicts = [0, 1, 2].map(|index| {

@@ -24,6 +24,7 @@ mod refounding;
 mod replaced_machines;
 mod rosters;
 mod signs;
+mod slow_rounds;
 mod small_fleets;
 mod sparse;
 mod stranded;

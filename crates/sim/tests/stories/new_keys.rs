@@ -62,6 +62,22 @@ fn the_hub_of_a_star_gets_a_new_key_though_all_restart_as_the_epoch_ends() -> Ou
     })
 }
 
+/// The two are cut off between the head that replaces the key and its certificate.
+#[test]
+#[should_panic(expected = "the stolen key is still linked")] // Open: halts-7
+fn a_stolen_key_loses_its_links_though_its_replacement_is_never_certified() {
+    let (fleet, stewards) = (&mut afloat(7, 0, 1).unwrap(), &mut Stewards::default());
+    let act = stewards.rotation_after_theft(6, SecretKey::from_seed([7; 32]));
+    assert!(stewards.propose(fleet, 0, act));
+    while status(fleet, 0).epoch == 0 {
+        assert!(fleet.now() < PROMISED, "the motion is not final");
+        fleet.step().unwrap();
+    }
+    fleet.cut(&BTreeSet::from([0, 6]));
+    fleet.run(seconds(60)).unwrap();
+    assert!(status(fleet, 0).peers == 0, "the stolen key is still linked");
+}
+
 /// Its own key, the vessels' keys, or both. Only vessels are left to tell it, and it can't dial those.
 #[test]
 fn a_platform_learns_from_its_callers_of_the_keys_that_changed_while_it_was_dark() -> Outcome {

@@ -114,6 +114,36 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
     );
 }
 
+/// Five arms of seven. A round takes over 3 s, and nearly every marker has to be pleaded.
+#[test]
+#[should_panic(expected = "does not stay live")] // Open: halts-4
+fn far_members_of_a_large_tree_stay_live() {
+    let links = (1..36).map(|host: usize| (host.saturating_sub(5), host)).collect();
+    let layout = Layout { watches_signatures: false, ..layout(&[1; 36], 0, Profile::GEO) };
+    play(layout, &[6, 7, 8], vec![vec![Blow::KeepOnly(links)]]);
+}
+
+/// Every member of this chain is unfed, and has more to pass on than its link could carry.
+#[test]
+fn all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most() -> Outcome {
+    const UP_BITS_S: u64 = 64_000;
+    let mut fleet = Fleet::found(layout(&[1; 7], 0, Profile::LEO), 1);
+    for host in &mut fleet.hosts {
+        host.set_capacity(Capacity { up_bits_s: UP_BITS_S, down_bits_s: 2_000_000 });
+        host.deaf_to.extend((0..7).filter(|&it| host.index.abs_diff(it) > 1));
+        host.start(Duration::ZERO);
+    }
+    let kind = codec::encode(&Message::Unrouted(tidewatch_node::wire::Unrouted::Unfed))[0];
+    let bits = |fleet: &Fleet| 8 * fleet.hosts[3].bytes_by_kind().get(&kind).unwrap_or(&0);
+    let mut crews = Crews::new(60, 40, 1);
+    crews.work(&mut fleet, seconds(120))?;
+    let before = bits(&fleet);
+    crews.work(&mut fleet, seconds(120))?;
+    let percent = (bits(&fleet) - before) * 100 / (120 * UP_BITS_S);
+    assert!((10..=26).contains(&percent), "{percent}%");
+    Ok(())
+}
+
 #[test]
 fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
     let mut fleet = Fleet::found(layout(&[0, 1], 1, Profile::GEO), 1);
