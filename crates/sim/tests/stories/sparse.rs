@@ -144,6 +144,25 @@ fn all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most() -> Ou
     Ok(())
 }
 
+/// All are guests, so each word of the roll call waits at every hop for a push that can't come.
+#[test]
+#[should_panic(expected = "is not live")] // Open: halts-11
+fn a_large_tree_of_guests_is_live_within_two_minutes_of_a_cold_start() {
+    let mut fleet = Fleet::found(layout(&[1; 36], 0, Profile::GEO), 1);
+    for host in &mut fleet.hosts {
+        let (me, parent) = (host.index, |it: usize| it.saturating_sub(5));
+        host.paths.is_metered = true;
+        host.deaf_to.extend((0..36).filter(|&it| parent(it) != me && parent(me) != it));
+        host.start(Duration::ZERO);
+    }
+    fleet.run(seconds(120)).unwrap();
+    for _ in 0..60 {
+        let away = (0..36).find(|&host| status(&fleet, host).state != State::Live);
+        assert!(away.is_none(), "{away:?} is not live");
+        fleet.run(seconds(1)).unwrap();
+    }
+}
+
 #[test]
 fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
     let mut fleet = Fleet::found(layout(&[0, 1], 1, Profile::GEO), 1);
