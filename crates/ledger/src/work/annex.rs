@@ -125,9 +125,13 @@ impl Moves {
         left.insert(turbine.into(), now);
     }
 
+    pub fn left(&self, platform: &str, now: Timestamp) -> impl Iterator<Item = &String> {
+        let all = self.0.get(platform).into_iter().flatten();
+        all.filter(move |(_, at)| now.since(**at) <= RETRACTS_FOR).map(|(turbine, _)| turbine)
+    }
+
     pub fn has_left(&self, platform: &str, turbine: &str, now: Timestamp) -> bool {
-        let mut left = self.0.get(platform).into_iter().flatten();
-        left.any(|(it, at)| now.since(*at) <= RETRACTS_FOR && is_same_name(it, turbine))
+        self.left(platform, now).any(|it| is_same_name(it, turbine))
     }
 }
 

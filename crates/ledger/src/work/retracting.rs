@@ -17,7 +17,10 @@ use tidewatch_fleet::Hash;
 use super::{Case, Work};
 use crate::edition::Edition;
 use crate::lockouts::{Change, RetractedId};
-use crate::{Isolation, PersonalKey, Refusal, Retracted, Role, Signer, is_same_name};
+use crate::{
+    Isolation, PersonalKey, Refusal, Register, Retracted, Role, Signer, has_same_readings,
+    is_same_name,
+};
 
 /// Someone whose signature on a retraction holds.
 pub(super) struct Reporter<'a> {
@@ -158,15 +161,11 @@ impl Work {
         retracted: &'a Retracted,
         case: &Case,
     ) -> Result<Vec<&'a String>, Refusal> {
-        let &Case { roster, author, edition, .. } = case;
+        let edition = case.edition;
         let mut all = match (self.retracted(retracted, edition), &self.register) {
             (Err(Refusal::NoSuchLockout), _) if let Some(row) = self.signed_for(case) => vec![row],
             // Its node knew only the id. Which turbine that was is forgotten, so it is all of its own.
-            (Err(Refusal::NoSuchLockout), Some(register)) => {
-                let name = roster.get(author).map(|member| &member.name);
-                let own = register.turbines().filter(|it| it.platform.as_ref() == name);
-                own.map(|turbine| &turbine.name).collect()
-            }
+            (Err(Refusal::NoSuchLockout), Some(register)) => self.spoken_for(register, case),
             // With no register it speaks for every turbine.
             (Err(Refusal::NoSuchLockout), None) => {
                 self.lockouts.iter().map(|lockout| &lockout.turbine).collect()
@@ -220,6 +219,24 @@ impl Work {
     pub(super) fn id_to_remember(&self, retracted: &Retracted, case: &Case) -> Option<Hash> {
         let Retracted::Lockout(id) = retracted else { return None };
         (self.register.is_none() || self.reporter(retracted, case).is_some()).then_some(*id)
+    }
+
+    /// Every turbine that [`Work::speaks_for`] allows. Rules 6 took only its author's present rows.
+    fn spoken_for<'a>(&'a self, register: &'a Register, case: &Case) -> Vec<&'a String> {
+        let name = case.roster.get(case.author).map(|member| &member.name);
+        let own = register.turbines().filter(|it| it.platform.as_ref() == name);
+        let mut all = Vec::from_iter(own.map(|row| &row.name));
+        if case.edition >= Edition::Rules7 {
+            let left = name.into_iter().flat_map(|it| self.annex.moves.left(it, case.time));
+            let left = left.filter_map(|it| Some(&register.turbine(it).ok()?.name));
+            let live = self.lockouts.iter().map(|lockout| &lockout.turbine);
+            for turbine in left.chain(live.filter(|it| self.speaks_for(case, it))) {
+                if !all.iter().any(|it| has_same_readings(it, turbine)) {
+                    all.push(turbine);
+                }
+            }
+        }
+        all
     }
 
     /// Its platform may, and so may one that it has lately left, or whoever gave the word before there

@@ -290,6 +290,23 @@ fn the_platform_that_a_turbine_has_left_can_retract_it_for_a_month_and_give_no_w
 }
 
 #[test]
+fn so_it_can_by_an_id_that_nobody_knows() {
+    for (waits, counts) in [(DAY * 29, true), (DAY * 31, false)] {
+        let mut fleet = Fleet::with(&founding());
+        let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
+        fleet.change(rows(vec![moved], &[])).unwrap();
+        fleet.wait(waits);
+        fleet.send_crew("T002");
+        fleet.decide(1, fleet.word(None)).unwrap();
+        let by_a_slip = by_id(Hash([0xab; 32]));
+        assert!(fleet.decide(VESSEL, by_a_slip.clone()).is_err());
+        assert!(fleet.live().is_safe_to_board());
+        _ = fleet.decide(PLATFORM, by_a_slip);
+        assert_eq!(fleet.live().is_safe_to_board(), !counts);
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is still safe to board")] // Open: moves-1
 fn nor_is_its_retraction_lost_to_a_longer_cut() {
     let mut fleet = Fleet::with(&founding());

@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
-use tidewatch_ledger::{Act, Amendment, Enclosed, Refusal, Request, Turbine};
+use tidewatch_ledger::{Act, Amendment, Decision, Enclosed, Refusal, Request, Retracted, Turbine};
 
 use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{PLATFORM, founding, turbine};
@@ -79,13 +79,16 @@ fn a_retraction_from_before_a_lockout_holds_until_a_word_under_it() {
 
 #[test]
 fn a_word_from_before_the_register_can_still_be_taken_back() {
+    let by_a_slip = Decision::Retraction(Retracted::Lockout(Hash([0xab; 32])));
     for turbine in ["T002", "Unlisted"] {
-        let mut fleet = Fleet::of(4);
-        let id = fleet.decide(1, lockout(turbine)).unwrap();
-        fleet.decide(2, Isolation { lockout: id, after: None, source: None }).unwrap();
-        fleet.enact(Act::Register(Box::new(founding()))).unwrap();
-        fleet.decide(2, retraction(turbine)).unwrap();
-        assert_eq!(fleet.live().isolation.as_ref().map(|word| word.isolated), Some(false));
+        for taken_back in [retraction(turbine), by_a_slip.clone()] {
+            let mut fleet = Fleet::of(4);
+            let id = fleet.decide(1, lockout(turbine)).unwrap();
+            fleet.decide(2, Isolation { lockout: id, after: None, source: None }).unwrap();
+            fleet.enact(Act::Register(Box::new(founding()))).unwrap();
+            fleet.decide(2, taken_back).unwrap();
+            assert_eq!(fleet.live().isolation.as_ref().map(|word| word.isolated), Some(false));
+        }
     }
 }
 
