@@ -147,15 +147,16 @@ def backup_has_no_key_and_no_data(site, trigger):
     return not lacks, f"the command says {printed.splitlines()[0]!r}, and the backup lacks {lacks}"
 
 
-@pair
-def pending_revocation_ends_the_next_key(site, trigger):
-    """shift-6. Ada's lost key is revoked at a cut-off node, and again at a live one, and she enrols another. The
-    control makes no first try."""
+def enrol_behind_a_revocation(site, is_pending, restarts=False):
     site.found(4, register=True)
     site.must("new", "person", "new.key")
     send_crew(site, "T043")
     with fourth_node_cut_off(site):
-        if trigger:
+        if restarts:
+            site.end("p004")
+            site.start("p004")
+            until("p004 to answer", lambda: site.get("/v1/status", "p004"))
+        if is_pending:
             site.command("register", "revoke", "ada", *keys("cat"), "--wait", 0, node="p004")
         site.must("register", "revoke", "ada", *keys("cat"), node="p001")
         site.must("register", "offer", "ada", "new.key.pub", node="p001")
@@ -165,6 +166,19 @@ def pending_revocation_ends_the_next_key(site, trigger):
     until("p002 to have it", lambda: site.call("GET", "/v1/lockouts", node="p002")[0] == 200)
     code, printed = site.command("lock-off", "T043", "--key", "new.key", node="p002")
     return code == 0, f"her lock-off with the new key gave {code}: {last(printed)}"
+
+
+@pair
+def pending_revocation_ends_the_next_key(site, trigger):
+    """shift-6. Ada's lost key is revoked at a cut-off node, and again at a live one, and she enrols another. The
+    control makes no first try."""
+    return enrol_behind_a_revocation(site, trigger)
+
+
+@pair
+def revocation_from_a_restart_in_a_cut_ends_the_next_key(site, trigger):
+    """shift-6. The same, but the cut-off node has restarted in its cut."""
+    return enrol_behind_a_revocation(site, trigger, restarts=True)
 
 
 @pair

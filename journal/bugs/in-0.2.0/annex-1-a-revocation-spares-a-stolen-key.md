@@ -10,6 +10,6 @@ When the link returned, that was refused as `not_as_signed`. The key then took h
 **Cause.** The fix of [shift-6](shift-6-a-revocation-ends-the-next-key.md) refuses a revocation that names another key and is dated before the enrolment.
 Such a node knows only the old key, and dates by a time that the fleet has surely reached, which leaves out its own downtime. The first guess was that it took an unset clock, but that control broke too.
 
-**Fix.** None yet. A node that can't be sure of the time could name no key.
+**Fix.** A node that can't be sure of its date names no key, and such a revocation ends any.
 
 **Test.** `annex_cases.revocation_after_a_restart_in_a_cut_spares_a_stolen_key`.

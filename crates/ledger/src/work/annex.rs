@@ -14,7 +14,7 @@ use crate::edition::Edition;
 use crate::lockouts::{Change, Lockouts};
 use crate::once::spent::Reports;
 use crate::vouches::Shares;
-use crate::{Doubt, Register, Revisions, is_same_name, skeleton};
+use crate::{Consent, Doubt, PersonalKey, Register, Revisions, is_same_name, skeleton};
 
 /// Ten times the longest cut that we plan for. So long may a retraction be on its way.
 pub(super) const RETRACTS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -25,7 +25,7 @@ pub(crate) struct Annex {
     pub opened_after: Option<u64>,
     pub unchecked: Unchecked,
     pub revisions: Revisions,
-    /// When each person got their present key. No verdict reads it.
+    /// When each person got their present key.
     pub keyed: BTreeMap<String, Timestamp>,
     pub moves: Moves,
     pub locks_off: LocksOff,
@@ -79,6 +79,16 @@ impl Work {
     /// What a revocation names, to show which key its node knew.
     pub fn key_premise(&self, person: &str) -> Option<Hash> {
         Some(self.register().ok()?.person(person).ok()?.key.as_ref()?.hash())
+    }
+
+    /// Whether a revocation names a key that has ended, and is from before the present one was enrolled.
+    /// The key alone would not show that, since its node may be behind. One that names no key ends any.
+    pub(super) fn is_for_an_earlier_key(&self, person: &str, consent: &Consent) -> bool {
+        let Ok(row) = self.register().and_then(|it| it.person(person)) else { return false };
+        let names = |key: &PersonalKey| consent.after.contains(&key.hash());
+        self.annex.keyed.get(&row.name).is_some_and(|enrolled| consent.at < *enrolled)
+            && !row.key.as_ref().is_some_and(names)
+            && self.ended_keys.by_owner().any(|(owner, (key, _))| owner == row.name && names(key))
     }
 }
 

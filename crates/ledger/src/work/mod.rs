@@ -383,6 +383,11 @@ impl Work {
                 return Ok(Change::Offer(Offer { person, key: key.clone(), via: author, until }));
             }
             Decision::Enrol { person, key } => return self.enrol(person, key, case),
+            Decision::Revoke { person }
+                if request.consent.iter().any(|it| self.is_for_an_earlier_key(person, it)) =>
+            {
+                Err(Refusal::Overtaken)
+            }
             Decision::Revoke { person } => {
                 return self.register()?.rekeyed(person, None).map(Change::Register);
             }

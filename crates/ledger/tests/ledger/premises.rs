@@ -110,7 +110,6 @@ fn nor_does_a_change_undo_a_row_that_was_changed_and_changed_back() {
 }
 
 #[test]
-#[should_panic(expected = "signed first: true")] // Open: shift-6
 fn a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed() {
     for is_signed_first in [false, true] {
         let mut fleet = Fleet::with(&founding());
@@ -129,4 +128,18 @@ fn a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed() {
             "signed first: {is_signed_first}"
         );
     }
+}
+
+#[test]
+fn one_whose_date_is_unsure_ends_any_key() {
+    let mut fleet = Fleet::with(&founding());
+    let (mut revocation, _) = fleet.draft(3, Decision::Revoke { person: "ada".into() });
+    let consent = fleet.ledger.consent_with_an_unsure_date(&revocation, fleet.time);
+    revocation.consent = Some(consent.into());
+    let (person, key) = ("ada".to_string(), public("new"));
+    fleet.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
+    fleet.ask(0, &["ada:new", "cat", "cy"], Decision::Enrol { person, key }).unwrap();
+    fleet.sign_as_person(3, "cat", &mut revocation);
+    fleet.submit(3, revocation).unwrap();
+    assert_eq!(fleet.ledger.register().unwrap().person("ada").unwrap().key, None);
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::Decision;
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Consent, Decision, Request};
 
 use super::Node;
 use crate::Skew;
@@ -42,6 +42,15 @@ impl Node {
     pub fn date_for(&self, now: Now, decision: &Decision) -> Timestamp {
         let now = if self.clock.steady.is_held() { self.steadied(now) } else { now };
         if decision.goes_stale() { self.time_reached(now) } else { self.fleet_time(now) }
+    }
+
+    /// What people are to sign along with a request. Its date leaves out a time down or a suspend in a cut.
+    pub fn consent(&self, now: Now, request: &Request) -> Consent {
+        let at = self.date_for(now, &request.decision);
+        match self.has_been_live() && now.wall <= at.after(CLOCK_ERROR_MAX) {
+            true => self.ledger().consent(request, at),
+            false => self.ledger().consent_with_an_unsure_date(request, at),
+        }
     }
 
     /// A time that the fleet's has surely reached.

@@ -311,10 +311,10 @@ async fn begin(
     request.validate().map_err(Problem::invalid)?;
     let noted = api.signing_origin.clone();
     let resolved = api.node.with(move |node, now, _| {
-        let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
+        let ledger = node.ledger();
         let origin = noted.latest(node);
         Ok::<_, Problem>((
-            ledger.consent(&request, time),
+            node.consent(now, &request),
             (origin, ledger.needs_signing_page(&request.decision), ledger.words()),
             request,
             (now.uptime, ledger.position()),
