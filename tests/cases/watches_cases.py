@@ -291,6 +291,73 @@ def restarted_bridge_forgets_that_there_is_a_plant(site, trigger):
     return unsafe_until_a_word(site, "T044", "its plant has been silent for over a minute, and this job has no word")
 
 
+def declare_in_a_trial(site, *plants):
+    site.found(4)
+    site.end("p001", signal.SIGTERM)
+    config = site.dir / "fleet/p001/config.toml"
+    config.write_text(f"plants = {json.dumps(plants)}\n{config.read_text()}")
+    site.start("p001")
+    site.await_live("p001")
+
+
+def is_missed_until_a_bridge_comes(site, plant):
+    """T050 has no plant. A word answers for it meanwhile, and it needs none once the bridge has come."""
+    declare_in_a_trial(site, plant)
+    for turbine, crew in ("T044", "C3"), ("T050", "C4"), ("T051", "C5"):
+        site.must("lockout", turbine, node="p002")
+        site.must("dispatch", turbine, crew, node="p002")
+    if within(8, lambda: site.is_safe("T044", "p003")):
+        return False, f"p001 declares {plant}, no bridge has reached it, and T044 is safe"
+    site.must("isolated", "T050", node="p002")
+    until("T050 to be safe", lambda: site.is_safe("T050", "p003"))
+    site.start_broker()
+    site.start_bridge(*WORDS, "--turbine", "T044")
+    return bool(within(30, lambda: site.is_safe("T051", "p003"))), "T051 must be safe once the bridge has come"
+
+
+@pair
+def trial_fleet_declares_a_plant_by_a_slip(site, trigger):
+    """trial-2. With no register, `plants` has TO44 for T044, and no bridge reaches the node."""
+    return is_missed_until_a_bridge_comes(site, "TO44" if trigger else "T044")
+
+
+def trial_fleet_declares_all_its_plants(site):
+    """trial-2. The same, with `*`."""
+    return is_missed_until_a_bridge_comes(site, "*")
+
+
+CASES["trial_fleet_declares_all_its_plants"] = trial_fleet_declares_all_its_plants
+
+
+@pair
+def slip_in_plants_beside_a_bridge_for_another_turbine(site, trigger):
+    """trial-2. With no register, `plants` has TO44 for T044. Only the bridge of T042 reaches the node."""
+    declare_in_a_trial(site, "T042", "TO44" if trigger else "T044")
+    site.start_broker()
+    site.start_bridge(*WORDS, "--turbine", "T042")
+    time.sleep(6)
+    send_trial_crew(site, "T044")
+    return not within(8, lambda: site.is_safe("T044", "p003")), "nobody hears T044's plant, and it is safe"
+
+
+@pair
+def claim_that_no_other_node_has_heard(site, trigger):
+    """trial-1. With no register, p001 gets its first bridge in a cut, or in the control before it."""
+    site.found(4)
+    site.start_broker()
+    if trigger:
+        bridges.cut(site)
+    site.start_bridge(*WORDS, "--turbine", "T044")
+    time.sleep(6)
+    if not trigger:
+        bridges.cut(site)
+    site.must("lockout", "T044", node="p002")
+    site.must("dispatch", "T044", "C3", node="p002")
+    until("a verdict", lambda: site.isolation("T044", "p003"))
+    is_missed = within(OVER_A_MINUTE_S, lambda: (it := site.isolation("T044", "p003")) and it[0] == "unknown")
+    return bool(is_missed), "T044's platform has been dark for over a minute, and it is safe"
+
+
 if __name__ == "__main__":
     boarding_cases.CASES = CASES
     sys.exit(boarding_cases.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

@@ -380,6 +380,11 @@ impl Watches {
         claimed.map(|(key, _)| key.turbine.clone()).collect()
     }
 
+    /// Plants are declared, and no bridge has named any turbine yet.
+    pub fn awaits_a_bridge(&self) -> bool {
+        !self.plants.is_empty() && self.kept.all.values().all(|it| it.naming().next().is_none())
+    }
+
     /// The turbines that this disk has a record of.
     pub fn recorded(&self) -> impl Iterator<Item = &String> {
         let has_record = |it: &Watch| !it.is_lost() && it.ended != Some(Ended::Unrecorded);

@@ -6,7 +6,8 @@
 //! void them all.
 //!
 //! With no register, nothing in the order says whose a turbine is. So a member *claims* in its signs
-//! those whose plants it listens to, and from then on must stand by them too.
+//! those whose plants it listens to, and from then on must stand by them too. Nothing checks the names that it
+//! declares, so until its first bridge has come it doubts every turbine that has had no word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +28,8 @@ pub(super) const WORDS_AHEAD_MAX: usize = 16;
 const IDLE_CLAIMS_MAX: usize = 12;
 
 const RETRACTING: Said = Said::Doubt(Doubt::Retracting);
+/// What a member says of its further claims while it awaits its first bridge.
+const NO_BRIDGE: Doubt = Doubt::BridgeSilent;
 
 /// Why a reader does not know that a turbine is still as the order has it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,7 +48,10 @@ impl Presence {
         let claimed = if ledger.register().is_none() { watches.claimed() } else { Vec::new() };
         let (busy, idle): (Vec<_>, Vec<_>) =
             claimed.iter().partition(|it| ledger.lockout_on(it).is_some());
-        let has_further = idle.len() > IDLE_CLAIMS_MAX;
+        let further = match ledger.register().is_none() && watches.awaits_a_bridge() {
+            true => Some(Err(NO_BRIDGE)),
+            false => (idle.len() > IDLE_CLAIMS_MAX).then_some(Ok(0)),
+        };
         let busy = busy.into_iter().filter_map(|it| ledger.lockout_on(it));
         let claims = (busy.map(|it| (Some(it.id), &it.turbine)))
             .chain(idle.into_iter().take(IDLE_CLAIMS_MAX).map(|it| (None, it)))
@@ -61,7 +67,7 @@ impl Presence {
         // A member that is out can take nothing back, so it stands by nothing.
         let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
         let mut words =
-            BTreeMap::from_iter((has_further && most > 0).then_some((Tag::FURTHER_CLAIMS, Ok(0))));
+            BTreeMap::from_iter(further.filter(|_| most > 0).map(|it| (Tag::FURTHER_CLAIMS, it)));
         for (tag, lockout, turbine, needs_a_word) in duties.chain(listed).chain(claims) {
             let is_pending = lockout.is_some_and(|id| retracted.contains(&id));
             let quiet = match needs_a_word {
@@ -136,6 +142,15 @@ impl Presence {
             // One that is heard claims a lockout by that one's own spelling, if it is of its turbine.
             let claims = claims.map(|(claim, by)| (claim == tag, said(by, tag)));
             all.extend(claims.filter(|&(is_it, it)| is_it || it.1 == Said::Nothing).map(|it| it.1));
+            let unnamed =
+                self.signs.claims.like(Tag::FURTHER_CLAIMS).map(|it| it.1).chain([world.me]);
+            let unnamed = unnamed
+                .filter(|&by| lockout.isolation.is_none() && world.roster.active(by).is_some());
+            all.extend(
+                unnamed
+                    .map(|by| said(by, Tag::FURTHER_CLAIMS))
+                    .filter(|it| it.1 == Said::Doubt(NO_BRIDGE)),
+            );
         }
         all
     }
