@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. The cure of shift-2 counts the strays only in the node. `api/for_bridges.rs` gives the bridge the names as they were typed, so it expects no plant for T044, and reports that as heard. A word by hand then leaves a lasting link that holds.
 
-**Fix.** None yet.
+**Fix.** While there are strays, the node tells its bridges `*` as well, so they expect a plant for every turbine.
 
 **Test.** `ladder_cases.slip_in_plants_beside_a_bridge`.
