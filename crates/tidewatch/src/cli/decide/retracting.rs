@@ -9,6 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
+use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
 use super::{Failure, Terms, fresh_key, send, worst};
@@ -68,6 +69,12 @@ impl Terms {
         let sent = match meaning(client, given) {
             Meaning::Name => attempt("turbine", key),
             Meaning::Id => attempt("lockout", key),
+            Meaning::LikelyId => {
+                match (attempt("lockout", key), attempt("turbine", &fresh_key())) {
+                    (Err(_), by_name @ Ok(_)) => by_name,
+                    (by_id, _) => by_id,
+                }
+            }
             Meaning::Either => {
                 let other_key = fresh_key();
                 match (attempt("turbine", &other_key), attempt("lockout", key)) {
@@ -97,7 +104,7 @@ impl Terms {
 }
 
 enum Sent {
-    As(tidewatch_fleet::Hash),
+    As(Hash),
     Record(Box<Record>),
 }
 
@@ -167,16 +174,22 @@ fn or_unsigned<T>(outcome: Result<T>) -> Option<T> {
 enum Meaning {
     Name,
     Id,
+    /// Unless it names a turbine that this node has yet to hear of.
+    LikelyId,
     Either,
 }
 
-/// It waits for no current view. Digits that could be an id's are, unless they name a known turbine.
+/// It waits for no current view. Digits that are no known id and no known turbine's name could be either.
 fn meaning(client: &Client, given: &str) -> Meaning {
     if !format!("{given:0<64}").parse().is_ok_and(|id| print::is_start_of(given, id)) {
         return Meaning::Name;
     }
     if let Ok(Lockouts { lockouts, .. }) = client.get("/v1/lockouts?stale=true") {
-        if lockouts.iter().any(|it| print::is_start_of(given, it.id)) {
+        let mut grants = lockouts.iter().flat_map(|it| {
+            let aboard = it.dispatch.iter().map(|it| it.id).chain(it.locks.iter().map(|it| it.id));
+            aboard.chain([it.id])
+        });
+        if grants.any(|id| print::is_start_of(given, id)) {
             return Meaning::Id;
         }
         if lockouts.iter().any(|it| is_same_name(&it.turbine, given)) {
@@ -185,7 +198,8 @@ fn meaning(client: &Client, given: &str) -> Meaning {
     }
     match client.get::<Register>("/v1/register?stale=true") {
         Ok(it) if it.turbines.iter().any(|it| is_same_name(&it.name, given)) => Meaning::Name,
-        Ok(_) => Meaning::Id,
+        Ok(_) if given.parse::<Hash>().is_ok() => Meaning::Id,
+        Ok(_) => Meaning::LikelyId,
         // With no register anything is a name, and this node may have missed its lockout.
         Err(_) => Meaning::Either,
     }
