@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. The command tries again after `sent_unsaved`, so the order has the signature twice. Under a name, the second is `signature_used`, which raises nothing. `has_spent_signature` looks only among enrolled names, and not for the fingerprint that the cure of shift-3 gives.
 
-**Fix.** None yet.
+**Fix.** Rules 7 ask the same search that finds a retraction's signer whether the signature has served. That covers ended keys too.
 
-**Test.** `ladder_cases.new_keys_not_isolated_is_called_unheeded`.
+**Test.** `ladder_cases.new_keys_not_isolated_is_called_unheeded` and `upgraded::a_key_that_its_node_does_not_know_retracts_once`.

@@ -39,7 +39,8 @@ impl Work {
         all.find(|(_, key)| key.fingerprint() == fingerprint).map(|(owner, _)| owner)
     }
 
-    fn signer<'a>(&'a self, case: &Case<'a>) -> Option<Reporter<'a>> {
+    /// Whoever signed it, and whether that signature has served before.
+    fn signer<'a>(&'a self, case: &Case<'a>) -> Option<(Reporter<'a>, bool)> {
         let (register, (name, signature)) =
             (self.register.as_deref()?, case.request.signatures().first()?);
         let may_be_a_key = case.edition >= Edition::Rules7 && PersonalKey::is_a_fingerprint(name);
@@ -59,7 +60,7 @@ impl Work {
         let signed = self.challenge(case).1;
         let has_served =
             self.spent.remembers(key, signed) || self.annex.reports.contains(key, signed);
-        (!has_served).then_some(Reporter { name, key, is_late })
+        Some((Reporter { name, key, is_late }, has_served))
     }
 
     /// The person whose signature counts, for some turbine that it could mean.
@@ -67,7 +68,8 @@ impl Work {
         let is_at_work = |name| {
             self.meanings(it, case).is_ok_and(|all| all.iter().any(|it| self.works_on(name, it)))
         };
-        self.signer(case).filter(|it| !it.is_late || is_at_work(it.name))
+        let (signer, has_served) = self.signer(case)?;
+        (!has_served && (!signer.is_late || is_at_work(signer.name))).then_some(signer)
     }
 
     /// They have a grant on it, or their crew has.
@@ -121,7 +123,9 @@ impl Work {
             (verdict, _) if case.request.is_by_hand() && case.edition >= Edition::Rules7 => verdict,
             (Err(Refusal::NotPlatform), Some([])) => Ok(vec![Signer::Role(Role::Technician)]),
             (Err(Refusal::NotPlatform), Some([(person, _), ..])) => {
-                Err(match self.has_spent_signature(case) {
+                let has_served =
+                    case.edition >= Edition::Rules7 && self.signer(case).is_some_and(|it| it.1);
+                Err(match has_served || self.has_spent_signature(case) {
                     true => Refusal::SignatureUsed,
                     false => Refusal::BadSignature { person: person.clone() },
                 })

@@ -69,8 +69,8 @@ fn a_signature_serves_once_and_a_revoked_key_signs_no_new_one() {
     fleet.submit(VESSEL, report.clone()).unwrap();
     assert_eq!(fleet.submit(VESSEL, report.clone()), Err(Refusal::SignatureUsed));
     fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+    assert_eq!(fleet.submit(VESSEL, report), Err(Refusal::SignatureUsed));
     let refusal = Err(Refusal::BadSignature { person: "ada".into() });
-    assert_eq!(fleet.submit(VESSEL, report), refusal);
     assert_eq!(fleet.ask(VESSEL, &["ada"], retraction("T002")), refusal);
 }
 
