@@ -3,7 +3,7 @@
 //! A proposal is judged again at each start and in a refounding, and must come out the same, down
 //! to the ledger's hash. So a verdict changes only for heads that begin under newer rules.
 
-use tidewatch_fleet::Roster;
+use tidewatch_fleet::{Roster, Rules};
 
 /// The ledger has one layout under them all, but for its annex.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,6 +14,10 @@ pub(crate) enum Edition {
 
 impl Edition {
     pub fn of(roster: &Roster) -> Edition {
-        if roster.rules < 7 { Edition::Rules6 } else { Edition::Rules7 }
+        Edition::of_rules(roster.rules)
+    }
+
+    pub fn of_rules(rules: Rules) -> Edition {
+        if rules < 7 { Edition::Rules6 } else { Edition::Rules7 }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, MemberSet, Roster, Rules, Timestamp, Weight};
+use tidewatch_fleet::{MemberId, MemberSet, RULES, Roster, Rules, Timestamp, Weight};
 
 use crate::Refusal;
 
@@ -37,6 +37,15 @@ impl Readiness {
     /// The newest rules that `member` has said it can run, or else those in force.
     pub fn of(&self, member: MemberId, roster: &Roster) -> Rules {
         self.announced.get(&member).map_or(roster.rules, |&it| it.max(roster.rules))
+    }
+
+    /// The same, but older for a member that those in force came in without, until it has announced them.
+    /// What it proposes till then may have been signed by its old program.
+    pub fn said(&self, member: MemberId, roster: &Roster) -> Rules {
+        match self.announced.values().any(|&it| it == roster.rules && it > RULES) {
+            true => self.announced.get(&member).map_or(RULES, |&it| it.max(RULES)),
+            false => self.of(member, roster),
+        }
     }
 
     /// The one that is open at this agreed time.

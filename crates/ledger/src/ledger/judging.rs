@@ -422,6 +422,10 @@ impl Ledger {
         let refusal = verdict.as_ref().err().cloned();
         if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
             let all = self.work.readings(it, case).unwrap_or_default();
+            let said = self.membership.readiness.said(case.author, case.roster);
+            if Edition::of_rules(said) < case.edition && !case.request.is_by_a_person() {
+                self.work.uncheck(&all);
+            }
             // Its first reading may be a turbine that its author does not speak for.
             if case.edition >= Edition::Rules7 && scope.turbine.iter().any(|it| !all.contains(it)) {
                 (scope.turbine, scope.crew) = (all.first().cloned(), None);

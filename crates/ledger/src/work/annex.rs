@@ -58,6 +58,11 @@ impl Work {
         }
     }
 
+    /// For a retraction that a program of rules 6 may have signed. That marked no operator's.
+    pub fn uncheck(&mut self, turbines: &[String]) {
+        turbines.iter().for_each(|it| self.annex.unchecked.insert(it));
+    }
+
     /// Also before the annex is opened, so that no node takes a word which its first verdict would refuse.
     pub fn is_unchecked(&self, turbine: &str, edition: Edition) -> bool {
         if !self.annex.is_closed() || edition == Edition::Rules6 {

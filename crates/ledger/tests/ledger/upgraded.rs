@@ -1,12 +1,12 @@
 //! What rules 6 have dropped makes nothing safe under rules 7.
 
-use tidewatch_fleet::{Genesis, trial};
-use tidewatch_ledger::{Act, Amendment, Basis, Decision, Ledger, Register, Role};
+use tidewatch_fleet::{Genesis, MemberId, trial};
+use tidewatch_ledger::{Act, Amendment, Basis, Decision, Ledger, Refusal, Register, Role};
 
 use crate::fleet::{Boardable, DAY, Fleet, lockout, retraction};
 use crate::proving_dead::proving;
 use crate::rules::announce;
-use crate::site::{PLATFORM, founding, person, turbine};
+use crate::site::{PLATFORM, founding, person, public, turbine};
 
 impl Fleet {
     pub fn on_rules_6(founding: &Amendment) -> Fleet {
@@ -50,6 +50,27 @@ fn no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it() {
 }
 
 #[test]
+fn nor_one_that_comes_from_a_member_that_has_yet_to_announce_rules_7() {
+    for has_announced in [false, true] {
+        let mut fleet = Fleet::found(Genesis { rules: 6, ..trial::genesis(&[1; 5]) });
+        fleet.decide(0, lockout("T1")).unwrap();
+        fleet.bring_in_rules_7();
+        fleet.decide(0, lockout("T2")).unwrap();
+        if has_announced {
+            announce(&mut fleet, 4, 7);
+        }
+        let said = fleet.ledger.readiness().said(MemberId(4), fleet.ledger.roster());
+        assert_eq!(said, if has_announced { 7 } else { 6 });
+        fleet.decide(4, retraction("T1")).unwrap();
+        let live = fleet.ledger.lockout_on("T1").unwrap();
+        let (lockout, after) = (live.id, live.retraction);
+        let word = |source| Decision::Isolation { lockout, after, source };
+        assert_eq!(fleet.screen(0, word(Some("mqtt".into())), &[]).is_ok(), has_announced);
+        fleet.decide(0, word(None)).unwrap();
+    }
+}
+
+#[test]
 fn nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register() {
     for is_retracted in [true, false] {
         let mut fleet = Fleet::found(Genesis { rules: 6, ..trial::genesis(&[1; 4]) });
@@ -70,6 +91,27 @@ fn nor_does_a_plant_lift_one_while_the_fleet_is_on_rules_6() {
     fleet.send_crew("T002");
     fleet.say_by_hand(PLATFORM, retraction("T002")).unwrap();
     assert!(fleet.plant_answers().is_err(), "the plant has overruled an operator");
+}
+
+/// As a node sends it that does not know whose the key is.
+fn assert_a_fingerprint_retracts(mut fleet: Fleet) {
+    fleet.send_crew("T002");
+    let mut report = fleet.signed(3, &["ada"], retraction("T002"));
+    report.consent.as_mut().unwrap().signatures[0].0 = public("ada").fingerprint();
+    assert!(fleet.submit(3, report.clone()).is_ok(), "her NOT isolated is refused");
+    assert_eq!(fleet.live().reported_by.as_deref(), Some("ada"));
+    assert_eq!(fleet.submit(3, report), Err(Refusal::SignatureUsed));
+}
+
+#[test]
+fn a_key_that_its_node_does_not_know_retracts_once() {
+    assert_a_fingerprint_retracts(Fleet::with(&founding()));
+}
+
+#[test]
+#[should_panic(expected = "her NOT isolated is refused")] // Open: shift-3
+fn so_does_an_unknown_key_while_the_fleet_is_on_rules_6() {
+    assert_a_fingerprint_retracts(Fleet::on_rules_6(&founding()));
 }
 
 #[test]

@@ -40,12 +40,18 @@ impl Node {
         let ledger = self.ledger();
         let is_awaited =
             |call: &Call| call.rules <= self.rules && !call.confirmed.contains(self.me);
-        let is_wrong = ledger.readiness().of(self.me, ledger.roster()) != self.rules;
+        let said = ledger.readiness().said(self.me, ledger.roster());
+        let is_wrong = said != self.rules;
+        // The ledger would take an old program's retraction that came after this for a plant's.
+        let goes_first = |it: &Decision| match it {
+            Decision::Retraction(_) => said < ledger.roster().rules,
+            _ => matches!(it, Decision::Announce(_)),
+        };
         if (is_wrong || self.call().is_some_and(is_awaited))
             && ledger.roster().active(self.me).is_some()
             && self.state(now) == State::Live
             && self.log.failure.is_none()
-            && !self.proposals.open().any(|it| matches!(it.decision(), Decision::Announce(_)))
+            && !self.proposals.open().any(|it| goes_first(it.decision()))
         {
             self.propose_unasked(now, Decision::Announce(self.rules), out);
         }

@@ -111,7 +111,7 @@ pub async fn members(
             weight: member.weight,
             status: member.standing,
             key: member.key,
-            rules: node.ledger().readiness().of(id, roster),
+            rules: node.ledger().readiness().said(id, roster),
             vessel: member.address.is_none(),
             reachable: reachable.contains(id),
         });
