@@ -413,9 +413,7 @@ def console_in_a_cut_offers_to_sign_for_its_own_turbine(_):
         return bool(within(60, lambda: signers() == [[], ["ada"]])), f"the retractions are signed by {signers()}"
 
 
-@case
-def passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
-    """shift-9. The first register names another signing page, as it may name none."""
+def sign_on_a_lost_disk(*also_lost):
     with console() as (fleet, phone):
         fleet.motion(f"register --signing-origin {fleet.serve_signing_page()}")
         fleet.run("lockout T4 @sam")
@@ -423,12 +421,26 @@ def passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
         with first_node_cut_off(fleet):
             fleet.kill("p001")
             shutil.rmtree(fleet.folder / "p001/data")
+            for name in also_lost:
+                (fleet.folder / "p001" / name).unlink()
             fleet.start("p001")
             until("p001 to answer", lambda: fleet.get("status")["state"])
             begin_not_isolated(phone, "T4")
             phone.sign("ada")
             phone.shows("#outcome", "Pending")
         return is_barred_by(fleet, "T4", "ada")
+
+
+@case
+def passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
+    """shift-9. The first register names another signing page, as it may name none."""
+    return sign_on_a_lost_disk()
+
+
+@case
+def passkey_retracts_at_a_node_that_was_installed_afresh_in_a_cut(_):
+    """shift-9. The same, but the node has lost its note of the page too."""
+    return sign_on_a_lost_disk("signing.json")
 
 
 @case

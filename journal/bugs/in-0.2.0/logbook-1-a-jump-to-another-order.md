@@ -12,6 +12,8 @@ This takes over a third of the weight to sign twice, which is when the alarm is 
 
 **Fix.** A node stops before it jumps if the later order is shorter, or differs in a peak that both have. Otherwise the archive finds out as it closes the gap: after an answer that does not fit, it asks for whole climbs, and one that reaches a certified peak against a hash of its own stops the node. Nothing more is sent in an honest fleet, and a liar can't make such a climb.
 
-**Still open.** In the second way the node is live until that answer has come, since nothing waits for the archive. To wait would make every return depend on a neighbour's archive, and was not tried.
+**Still open.** In the second way the node is live until that answer has come, since nothing waits for the archive. To wait was not tried, for this reason. A certified ledger has only its order's peaks. One that continues the node's order and one that does not
+look alike until someone gives the hashes in between, which only archives have. So a node must either be live without them in both histories, or wait in both. In the first, which is every long return of a sound fleet,
+neighbours that lie or have a gap there could then keep it from ever being live. That would break a promise within its bound on liars, to shorten by a moment a fault that is beyond that bound.
 
 **Tests.** `a_jump_from_another_order_is_noticed_and_no_other_is` and `logbook_cases.node_that_jumped_from_another_order_stops`. `node_jumps_to_a_ledger_that_lacks_its_own_order` shows what is left.

@@ -12,6 +12,9 @@ Once two of her keys had been revoked in turn, the first was refused as `bad_sig
 
 **Fix.** A person's NOT isolated goes with their signature, whatever this node's register knows. The node looks for the key among the ended ones too. If it knows it nowhere, it names the signature by the key's fingerprint, and rules 7 find its owner as they judge it. Rules 7 also keep the owner of each ended key, so a person's newest eight count for their 30 days, and not only the last. An empty `--key` or `TIDEWATCH_KEY` was an error of usage. It is now a key that can't be opened, which holds up no NOT isolated.
 
-**Cost.** A retraction can take nine checks of a signature, where it took two. Under rules 6 a node that does not know the key still needs `--person`.
+**Cost.** A retraction can take nine checks of a signature, where it took two.
+
+**What is left.** Under rules 6 a node that does not know the key still needs `--person`. Those rules look a signer up by name, and 0.2.0 judges beside this release, so they can't change. Nothing at that node has the name,
+and to try each would have the fleet refuse hundreds. `so_does_an_unknown_key_while_the_fleet_is_on_rules_6` is expected to fail.
 
 **Test.** `shift_cases.revoked_key_says_not_isolated`. Also `older_of_two_revoked_keys_says_not_isolated`, `key_that_was_enrolled_in_the_cut_says_not_isolated` and `empty_key_holds_up_no_not_isolated`, in the same file.
