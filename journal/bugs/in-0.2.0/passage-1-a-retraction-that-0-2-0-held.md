@@ -10,6 +10,9 @@ That node came back and was upgraded, and its NOT isolated became final. A plant
 **Cause.** Release 0.2.0 signs an operator's NOT isolated as it does a plant's. Rules 7 allow for that by the list of [unchecked turbines](mooring-5-a-proving-hides-an-operators-old-bar.md),
 but `open_annex` fills that only once. With no register, it takes only the turbines that are barred then. With a register, the same story held.
 
-**Fix.** None yet.
+**Fix.** An unmarked retraction from a member that has yet to announce rules 7 makes its turbines unchecked. Such a member announces them once it runs them and has no retraction pending, so none is ordered behind that.
+To go by a proposal's date would miss what 0.2.0 signs in its cut after the rules came in. To mark plants' retractions would change what every healthy node signs.
 
-**Test.** `passage_cases.operators_retraction_that_0_2_0_holds_through_rules_7`.
+**Cost.** One announcement from each member that the rules came in without, or that joins later. If its plant says NOT isolated before that is final, the turbine needs one word by hand.
+
+**Test.** `passage_cases.operators_retraction_that_0_2_0_holds_through_rules_7`, and `upgraded::nor_one_that_comes_from_a_member_that_has_yet_to_announce_rules_7`.

@@ -9,6 +9,6 @@ So only that node's own status says that it must be upgraded.
 
 **Cause.** `Readiness::of` gives no less than the rules in force, and the list of members shows that.
 
-**Fix.** None yet.
+**Fix.** The list shows `Readiness::said`. Where rules came in by announcements, a member has only those that it has announced, which it now does though they are in force already.
 
 **Test.** `passage_cases.member_on_0_2_0_is_listed_with_rules_7`.
