@@ -31,6 +31,8 @@ const BACKLOG_PACE: Duration = Duration::from_millis(50);
 const BACKLOG_MAX: Duration = Duration::from_secs(60);
 /// A plant repeats its word at least so often.
 const PERIOD_MAX: Duration = Duration::from_secs(10);
+/// A stall is shorter than a silence. To make up for it at a third above its pace takes a plant half of this.
+const PACE_MEMORY: Duration = Duration::from_secs(120);
 /// By how much the last probe is older than a word that comes at once.
 const PROBE_LAG: Duration = Duration::from_millis(500);
 
@@ -67,8 +69,7 @@ pub struct Topic {
     beat: Option<Beat>,
     /// When the plant last kept its beat, or else when it was first listened for.
     lived_at: Duration,
-    /// The last spans of that beat, of which the longest is its period.
-    spans: [Option<Duration>; TOGETHER_MAX as usize],
+    pace: Pace,
     /// The last `true` that counted, and when it came.
     counted: Option<(Said, Duration)>,
 }
@@ -85,12 +86,41 @@ struct Beat {
     is_live: bool,
 }
 
+/// How fast a plant spoke while it kept its beat.
+#[derive(Debug, Clone, Default)]
+struct Pace {
+    /// The last spans between its words.
+    spans: [Duration; TOGETHER_MAX as usize],
+    /// So many spans took so long, in the last minutes.
+    count: u32,
+    total: Duration,
+}
+
+impl Pace {
+    fn add(&mut self, span: Duration) {
+        if self.total >= PACE_MEMORY {
+            let forgotten = self.count / 2;
+            self.total -= self.total / self.count * forgotten;
+            self.count -= forgotten;
+        }
+        self.spans.rotate_right(1);
+        self.spans[0] = span;
+        (self.count, self.total) = (self.count.saturating_add(1), self.total + span);
+    }
+
+    /// Words that a stall has held up come together, and fill the last spans. They leave the mean as it was.
+    fn period(&self) -> Duration {
+        let mean = self.total.checked_div(self.count).unwrap_or(PERIOD_MAX);
+        self.spans.into_iter().fold(mean, Duration::max).min(PERIOD_MAX)
+    }
+}
+
 impl Topic {
     /// A turbine that the bridge was told to speak for by name has a plant. Any other has one once that is heard.
     pub fn new(now: Duration, is_named: bool) -> Topic {
         let plant_since = is_named.then_some(now);
-        let (lived_at, spans) = (now, Default::default());
-        Topic { plant_since, is_subscribed: false, beat: None, lived_at, spans, counted: None }
+        let (lived_at, pace) = (now, Pace::default());
+        Topic { plant_since, is_subscribed: false, beat: None, lived_at, pace, counted: None }
     }
 
     pub fn expect_plant(&mut self, now: Duration) {
@@ -160,14 +190,13 @@ impl Topic {
         let beat = going.filter(|it| !was_a_part(it)).unwrap_or(first);
         let backlog = (PAUSE + BACKLOG_PACE * beat.words).min(BACKLOG_MAX);
         let goes_on = probed >= (beat.last + PAUSE).min(beat.first + backlog);
-        let period = self.spans.iter().flatten().max().map_or(PERIOD_MAX, |&it| it.min(PERIOD_MAX));
-        let keeps_pace = probed + PROBE_LAG >= beat.last + period * 3 / 4;
+        let keeps_pace = probed + PROBE_LAG >= beat.last + self.pace.period() * 3 / 4;
         // By then, a link that carries twice what its plant says is no more than a silence behind.
         let has_drained = now + SILENCE >= resumed + resumed.saturating_sub(oldest);
         let is_live = beat.is_live || goes_on && (keeps_pace || has_drained);
         if is_live {
-            self.spans.rotate_right(1);
-            (self.spans[0], self.lived_at) = (Some(now.saturating_sub(beat.last)), now);
+            self.pace.add(now.saturating_sub(beat.last));
+            self.lived_at = now;
         }
         self.beat = Some(Beat { last: now, words: beat.words.saturating_add(1), is_live, ..beat });
         is_live.then_some(probed)

@@ -320,6 +320,22 @@ fn a_backlog_that_trickles_in_is_no_word() {
 }
 
 #[test]
+fn nor_is_it_if_a_stall_had_brought_the_plants_last_words_together() {
+    for (words, apart_s) in [(5, 0), (7, 1)] {
+        let mut rig = Rig::new();
+        (0..50).for_each(|_| _ = rig.say(TRUE).wait(3));
+        rig.wait(14);
+        (0..words).for_each(|_| _ = rig.say(TRUE).wait(apart_s));
+        rig.wait(300);
+        for _ in 0..30 {
+            assert!(!rig.say(TRUE).wait(1).is_vouched_for(), "a dead plant is believed");
+        }
+        rig.wait(30).say(TRUE).wait(3);
+        assert!(rig.say(TRUE).is_vouched_for(), "a living plant is not believed");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a dead plant is believed")]
 fn nor_is_a_backlog_that_comes_at_the_plants_own_pace() {
     trickle(10);
