@@ -3,6 +3,7 @@
 unshare -nm sh -c 'ip link set lo up; python3 brokers.py BIN_DIR [CASE...]'
 """
 
+import json
 import signal
 import sys
 import time
@@ -167,6 +168,40 @@ cases(
     trues_of_a_second_broker_in_parts={"together": 20},
     trues_of_a_second_broker_one_by_one={"together": 1},
 )
+
+
+def own_pace_story(site):
+    """Nothing says that the plant is direct. Its undated words come at a living plant's pace, as a second broker may
+    deliver a dead one's. A word by hand and a NOT isolated count all the same, and so do dated words."""
+    site.bridge_settings = {}
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    is_safe = lambda: site.is_safe("T042", "p002")
+    site.repeat("isolated/T042", true_for(lockout))
+    until("the first word", lambda: is_safe() or "--direct-plant" in site.log("bridge"))
+    if within(15, is_safe):
+        return False, "words that may be a dead plant's make T042 safe to board"
+
+    def say_dated():
+        word = {"lockout": lockout, "isolated": True, "timestamp": int(time.time())}
+        site.publish("isolated/T042", json.dumps(word).encode(), "-q", "1")
+        return within(3, is_safe)
+
+    if not within(90, say_dated):
+        return False, "a living plant's dated words do not count"
+    site.repeat("isolated/T042", true_for(lockout))
+    if not within(60, lambda: site.isolation("T042")[0] == "unknown"):
+        return False, "undated words keep T042 safe to board after the last dated one"
+    site.must("isolated", "T042", node="p001")
+    if not within(60, is_safe):
+        return False, "a word by hand does not count beside undated ones"
+    site.publish("isolated/T042", FALSE, "-q", "1")
+    return bool(within(60, lambda: retractions(site) and not is_safe())), "an undated NOT isolated must retract"
+
+
+cases(own_pace_story, trues_of_a_second_broker_at_their_plants_own_pace={})
 
 
 if __name__ == "__main__":

@@ -142,6 +142,7 @@ def start(name):
                 f"127.5.0.{site[-1]}:1883",
                 "--isolation",
                 "isolated/",
+                "--direct-plant",
                 "--state",
                 "state/",
                 "--map",

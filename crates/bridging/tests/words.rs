@@ -335,6 +335,7 @@ fn nor_is_it_if_a_stall_had_brought_the_plants_last_words_together() {
     }
 }
 
+/// So a bridge gives its topics no undated `true`, unless it is told that there is no second broker.
 #[test]
 #[should_panic(expected = "a dead plant is believed")]
 fn nor_is_a_backlog_that_comes_at_the_plants_own_pace() {

@@ -53,7 +53,7 @@ class Plant:
             "--bookmark",
             "bookmark",
         )
-        work += "--state", STATES, "--isolation", WORDS, "--turbine", ",".join(self.turbines)
+        work += "--state", STATES, "--isolation", WORDS, "--direct-plant", "--turbine", ",".join(self.turbines)
         self.bridge = Program(
             self.trial,
             self.trial.fleet.programs / "tidewatch",

@@ -135,9 +135,10 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
         Silence::Doubt(Doubt::BridgeSilent) => {
             (WhyUnknown::BridgeSilent, "The bridge to its plant at {} is not heard.")
         }
-        Silence::Doubt(Doubt::PlantSilent) => {
-            (WhyUnknown::PlantSilent, "Its plant is silent at {}, or has not said so since a gap.")
-        }
+        Silence::Doubt(Doubt::PlantSilent) => (
+            WhyUnknown::PlantSilent,
+            "Its plant is silent at {}, or has said nothing that counts since a gap. See its bridge's log.",
+        ),
         Silence::Doubt(Doubt::Retracting) => {
             (WhyUnknown::Retracting, "{} holds a word that it is NOT isolated.")
         }

@@ -92,6 +92,13 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_ISOLATION")]
     isolation: Option<String>,
+    /// The plant publishes straight to this broker, with no other broker or gateway between them. Only
+    /// then does its `true` count without a `timestamp`.
+    // Off, since a queue on the way can deliver a dead plant's words just as a living one would. Set it
+    // for a plant with no clock that is known to have none. See
+    // journal/bugs/in-0.2.0/field-7-a-true-from-a-second-broker.md.
+    #[arg(long, env = "TIDEWATCH_MQTT_DIRECT_PLANT")]
+    direct_plant: bool,
     /// A turbine for --state and --isolation, in place of this platform's own. May be repeated.
     #[arg(long, env = "TIDEWATCH_MQTT_TURBINES", value_name = "NAME", value_delimiter = ',')]
     turbine: Vec<String>,
@@ -258,8 +265,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let (node, watch, reporter) = (node.clone(), watch.clone(), reporter.clone());
             let heard = note_file(&folder, served.first_fleet, &bridge, "plants");
             let heard = Notebook::open(heard, "a bridge's plants", turbines);
-            let mut isolations =
-                Isolations::of(ours, broker, Outlets { node, watch, reporter, owed }, heard);
+            let to = Outlets { node, watch, reporter, owed };
+            let mut isolations = Isolations::of(ours, broker, to, heard, args.direct_plant);
             let run = move || isolations.follow(counter, broker, prefix);
             threads.spawn(|| counter.count_for_ever());
             threads.spawn(|| for_ever("bringing word of isolation", run));

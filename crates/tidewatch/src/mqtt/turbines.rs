@@ -30,6 +30,8 @@ const LEVELS_MAX: usize = 8;
 const NOTE_WAIT: Duration = Duration::from_secs(1);
 
 const STOPPING: &str = "the bridge is stopping";
+const UNDATED: &str =
+    "a `true` needs a `timestamp`, or --direct-plant if no other broker or gateway is on its way";
 
 /// The turbines that the bridge speaks for.
 pub struct Ours {
@@ -129,14 +131,23 @@ pub struct Isolations<'a> {
     heard: Notebook,
     /// The turbines whose word has changed in this round.
     changed: BTreeSet<String>,
+    /// Nothing between plant and broker keeps a queue. One that does may deliver a dead plant's words at that
+    /// plant's own pace, and only a time in them shows it.
+    is_direct: bool,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Notebook) -> Isolations<'a> {
+    pub fn of(
+        ours: &'a Ours,
+        broker: &Broker,
+        to: Outlets,
+        heard: Notebook,
+        is_direct: bool,
+    ) -> Isolations<'a> {
         let (probes, owed) =
             (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
         let (plants, broker, changed) = Default::default();
-        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed };
+        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed, is_direct };
         // The node knows them by these spellings, whatever the plant's are.
         ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
         owed.iter().for_each(|(turbine, name)| all.plant_of(turbine).1.owe(name));
@@ -277,6 +288,7 @@ impl<'a> Isolations<'a> {
         let read = read.and_then(|said| {
             let is_plain = is_false || meant.len() < 2 || self.ours.has(named);
             ensure!(is_plain, "it could mean {}", meant.join(" or "));
+            ensure!(self.is_direct || !matches!(said, Said::True { is_timed: false, .. }), UNDATED);
             Ok(said)
         });
         let said = read.as_ref().copied().unwrap_or(Said::Unreadable);

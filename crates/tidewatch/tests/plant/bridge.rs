@@ -449,7 +449,8 @@ fn a_turbine_that_the_register_lacks_is_never_called_free() {
 fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
+    let work =
+        ["--isolation", "isolated/", "--direct-plant", "--state", "state/", "--turbine", "T1"];
     let say = |id: &Value, isolated: bool| {
         let word = json!({"lockout": id, "isolated": isolated}).to_string();
         output_of(plant.mosquitto("mosquitto_pub", "isolated/T1").args(["-r", "-m", &word]));
@@ -503,7 +504,8 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
 fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
+    let work =
+        ["--isolation", "isolated/", "--direct-plant", "--state", "state/", "--turbine", "T1"];
     let say = |word: &str| {
         output_of(plant.mosquitto("mosquitto_pub", "isolated/T1").args(["-r", "-m", word]));
     };
@@ -554,7 +556,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
 fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work = ["--isolation", "isolated/", "--turbine", "T1"];
+    let work = ["--isolation", "isolated/", "--direct-plant", "--turbine", "T1"];
     let word = json!({"lockout": decide(&node, lockout("T1"))["id"], "isolated": true}).to_string();
     let seen = || node.get::<Value>("/v1/lockouts/T1").unwrap_or_default();
     let say_until_isolated = || {
