@@ -156,7 +156,8 @@ def clock_story(site, seconds):
     turbine.start_bridge("isolated = 'nsu=urn:example:wind;s=Isolated'")
     trust_the_refused(site)
     words = lambda: [it["isolated"] for it in site.get("/v1/order")["entries"] if it["kind"] == "isolation"]
-    until("its word and a reading", lambda: words() and site.value(ROTOR_KEY))
+    if not within(90, lambda: words() and site.value(ROTOR_KEY)):
+        return False, f"the order has {words()}, and the node {site.value(ROTOR_KEY)}. Bridge: {last_complaint(site)}"
     site.must("lockout", "T042", node="p001")
     time.sleep(1.5)
     turbine.call(turbine.isolated.write_value(True))

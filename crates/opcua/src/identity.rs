@@ -6,9 +6,10 @@
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Error, Result};
-use opcua::crypto::{CertificateStore, X509Data};
+use opcua::crypto::{CertificateStore, SecurityPolicy, X509, X509Data};
 
 pub const APPLICATION: &str = "Tidewatch";
 
@@ -50,17 +51,54 @@ impl Identity {
         tracing::info!(thumbprint, file = %store.own_certificate_path().display(), "its certificate");
         Ok(Identity { uri, pki: pki.into() })
     }
+
+    /// One check at a time. Otherwise a second could put a certificate back in `rejected/` just after a person
+    /// has moved it, and it would be refused for good.
+    pub fn check_trust(&self, certificate: &X509, policy: SecurityPolicy) -> Result<()> {
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let store = CertificateStore::new(&self.pki);
+        store.validate_application_instance_cert(certificate, policy, None, None).with_context(|| {
+            let (file, pki) = (CertificateStore::cert_file_name(certificate), self.pki.display());
+            format!(
+                "its certificate is refused. If {file} is right, move it from {pki}/rejected to trusted"
+            )
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::process::Command;
-
-    use opcua::crypto::SecurityPolicy;
+    use std::sync::Barrier;
+    use std::{fs, thread};
 
     use super::*;
     use crate::session::POLICIES;
+
+    #[test]
+    fn a_certificate_that_is_moved_while_other_sessions_check_it_is_trusted() {
+        const SESSIONS: usize = 4;
+        let dir = tempfile::tempdir().unwrap();
+        let identity = Identity::open(dir.path(), "p001", None).unwrap();
+        let certificate = CertificateStore::new(&identity.pki).read_own_cert().unwrap();
+        let name = CertificateStore::cert_file_name(&certificate);
+        let [rejected, trusted] = ["rejected", "trusted"].map(|it| dir.path().join(it).join(&name));
+        let check = || identity.check_trust(&certificate, POLICIES[0]);
+        for _ in 0..200 {
+            let start = Barrier::new(SESSIONS);
+            thread::scope(|threads| {
+                for _ in 0..SESSIONS {
+                    threads.spawn(|| (start.wait(), check()));
+                }
+                while fs::rename(&rejected, &trusted).is_err() {
+                    thread::yield_now();
+                }
+            });
+            check().unwrap();
+            fs::remove_file(&trusted).unwrap();
+        }
+    }
 
     #[test]
     fn every_policy_signs_and_seals_as_openssl_does() {

@@ -11,7 +11,7 @@ use opcua::client::{
     ClientBuilder, IdentityToken, Session, SessionPollResult, SubscriptionActivity,
 };
 use opcua::core::comms::url::hostname_from_url;
-use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
+use opcua::crypto::{SecurityPolicy, X509};
 use opcua::types::{EndpointDescription, MessageSecurityMode, StatusCode, UAString};
 use tokio::time::timeout;
 use x509_parser::extensions::GeneralName;
@@ -160,13 +160,7 @@ fn check_certificate(endpoint: &EndpointDescription, identity: &Identity) -> Res
     let (_, parsed) = parse_x509_certificate(bytes).context("it has no certificate")?;
     let certificate = X509::from_byte_string(&endpoint.server_certificate)?;
     let policy = SecurityPolicy::from_uri(endpoint.security_policy_uri.as_ref());
-    let store = CertificateStore::new(&identity.pki);
-    store.validate_application_instance_cert(&certificate, policy, None, None).with_context(|| {
-        let (file, pki) = (CertificateStore::cert_file_name(&certificate), identity.pki.display());
-        format!(
-            "its certificate is refused. If {file} is right, move it from {pki}/rejected to trusted"
-        )
-    })?;
+    identity.check_trust(&certificate, policy)?;
     let names = parsed.subject_alternative_name()?.map_or(&[][..], |it| &it.value.general_names);
     let host = hostname_from_url(endpoint.endpoint_url.as_ref()).ok().context("no host")?;
     let address = host.trim_matches(['[', ']']).parse().ok();
