@@ -34,6 +34,10 @@ const REBIRTH_EVERY: Duration = Duration::from_secs(5);
 
 /// A birth that was asked for may be dropped too. It is asked for again after this, and then after twice as long.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// A birth that comes later after a command may have another cause.
+const ANSWER_SOON: Duration = Duration::from_secs(5);
+/// An edge node that saves no `bdSeq` begins at 0 after each power cut, or at this.
+const FIRST_BIRTH_NUMBER_MAX: u64 = 1;
 /// An edge node with more gaps in a row has a fault of its own, such as a device that may not be read.
 const GAPS_MAX: u8 = 3;
 /// They are in a row until it has had none for this long. The group is then doubted once more.
@@ -72,6 +76,8 @@ struct Edge {
     wants_birth: bool,
     /// This life began as an answer.
     was_asked_for: bool,
+    /// When any host last asked this life for a birth.
+    commanded: Option<Instant>,
     /// How long the birth that was asked for is given.
     answer_wait: Option<Duration>,
     /// When its aliases were first found to be relied on.
@@ -119,6 +125,12 @@ impl Edge {
         self.wants_birth |= self.aliased_since.take_if(|at| now >= *at + ALIASES_LIFE).is_some();
         let wait = if self.wants_birth { Some(REBIRTH_EVERY) } else { self.answer_wait };
         wait.is_some_and(|wait| self.lasting.last_asked.is_none_or(|at| now >= at + wait))
+    }
+
+    /// Whether a birth under this number shows that the edge node has kept its connection. No will need have come.
+    fn goes_on_as(&self, number: Option<u64>) -> bool {
+        let is_an_answer = self.commanded.is_some_and(|at| at.elapsed() < ANSWER_SOON);
+        self.birth_number == number && (is_an_answer || number > Some(FIRST_BIRTH_NUMBER_MAX))
     }
 
     fn own(&self) -> Option<&Metrics> {
@@ -193,7 +205,7 @@ impl Group {
                 let longer = edge.answer_wait.filter(|_| !edge.wants_birth).map(|it| it * 2);
                 edge.answer_wait = Some(longer.unwrap_or(ANSWER_WAIT).min(ALIASES_LIFE));
                 (edge.wants_birth, edge.lasting.last_asked) = (false, Some(now));
-                edge.lasting.owes_a_birth = true;
+                (edge.lasting.owes_a_birth, edge.commanded) = (true, Some(now));
                 commands.push((format!("{}NCMD/{name}", self.topics), rebirth()));
             }
         }
@@ -204,6 +216,10 @@ impl Group {
         ensure!(topic.len() <= TOPIC_BYTES_MAX, "the topic is over {TOPIC_BYTES_MAX} bytes");
         let levels = topic.strip_prefix(&self.topics).context("it is not of this group")?;
         let (kind, name, device) = match levels.split('/').collect::<Vec<_>>()[..] {
+            ["NCMD", edge] if payload.as_ref().is_ok_and(|it| asks_for_a_birth(it)) => {
+                self.edges.entry(edge.into()).and_modify(|it| it.commanded = Some(Instant::now()));
+                return Ok(Vec::new());
+            }
             ["NCMD" | "DCMD", ..] => return Ok(Vec::new()),
             [kind @ ("NBIRTH" | "NDATA" | "NDEATH"), edge] => (kind, edge, None),
             [kind @ ("DBIRTH" | "DDATA" | "DDEATH"), edge, device] => (kind, edge, Some(device)),
@@ -240,8 +256,7 @@ impl Group {
             }
             "NBIRTH" => {
                 let (birth_number, mut lasting) = (birth_number(&payload), edge.lasting);
-                // Under another number it has lost its connection, though no will said so.
-                is_unbroken = edge.birth_number == birth_number;
+                is_unbroken = edge.goes_on_as(birth_number);
                 let was_asked_for = std::mem::take(&mut lasting.owes_a_birth);
                 lasting.has_answered |= was_asked_for;
                 *edge = Edge { birth_number, was_asked_for, lasting, ..Edge::default() };
@@ -313,6 +328,11 @@ fn birth_number(payload: &Payload) -> Option<u64> {
         Some(metric::Value::IntValue(number)) => Some(number.into()),
         _ => None,
     }
+}
+
+fn asks_for_a_birth(command: &[u8]) -> bool {
+    let is_rebirth = |it: &Metric| it.name.as_deref() == Some(NODE_CONTROL_REBIRTH);
+    compressed::decode(command).is_ok_and(|it| it.metrics.iter().any(is_rebirth))
 }
 
 fn rebirth() -> Vec<u8> {

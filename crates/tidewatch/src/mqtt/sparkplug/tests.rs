@@ -59,6 +59,23 @@ fn data_takes_its_name_and_type_from_the_latest_birth() {
 }
 
 #[test]
+fn a_birth_under_a_first_number_goes_on_with_the_last_only_if_it_was_asked_for() {
+    for birth in [vec![], vec![life(0)], vec![life(1)]] {
+        let mut group = Group::new("p", "wind");
+        let is_unbroken =
+            |group: &mut Group| hear(group, "NBIRTH/e", 0, &birth) == ["p/wind/e/ reborn"];
+        assert!(!is_unbroken(&mut group) && !is_unbroken(&mut group));
+        group.want_all_births();
+        assert_eq!(group.rebirths(Instant::now()).len(), 1);
+        assert!(is_unbroken(&mut group) && !is_unbroken(&mut group));
+        group.hear("spBv1.0/wind/NCMD/e", Ok(&rebirth())).unwrap();
+        assert!(is_unbroken(&mut group));
+        group.edges.get_mut("e").unwrap().commanded = Some(Instant::now() - ANSWER_SOON);
+        assert!(!is_unbroken(&mut group));
+    }
+}
+
+#[test]
 fn new_aliases_are_confirmed_by_one_birth_and_known_ones_by_none() {
     let (mut group, now, data) = (group(), Instant::now(), [by_alias(1, IntValue(1))]);
     let lives = [
