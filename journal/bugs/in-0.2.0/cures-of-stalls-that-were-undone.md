@@ -9,7 +9,7 @@ halts-4, halts-8, the turns at a thin platform and the polls have not, and each 
 
 **A second slow host.** 4d83b9d5 failed its own test, and is undone.
 
-**A needless doubt.** Drawn story 948 shows a right value in doubt. It passed on 388aa63a, and the likely cause is dcb9cada, the cure of K4. That stays, since a write that is lost in silence is worse. `no_value_is_doubted_for_no_reason` is expected to fail. It is untraced.
+**A needless doubt.** Drawn story 948 shows a right value in doubt. It passed on 388aa63a, and the likely cause is dcb9cada, the cure of K4. That stays, since a write that is lost in silence is worse. It was [traced and mended later](stories-1-a-new-key-waited-for-nothing.md).
 
 **Untraced.** `field.opcua_clock_that_began_in_1601` once gave up waiting for its bridge's first word, at a load of about 400.
 

@@ -810,3 +810,24 @@ fn what_a_member_saved_before_it_was_starved_and_removed_reaches_the_fleet() {
     network.run(60.0);
     assert_eq!(network.read(2, "p001/n"), counter(1), "it has reached nobody");
 }
+
+#[test]
+fn a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with_no_doubt() {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.write(0, &[set("p001/r", 1)]);
+    rest(&mut network);
+    let (old, links) = (network.nodes[0].disk.clone(), network.links());
+    network.write(0, &[set("p001/r", 7)]);
+    rest(&mut network);
+    network.cut_off(|it| it == 0);
+    network.restore(0, old);
+    network.run(1.0);
+    switch_key(&mut network);
+    network.nodes[0].is_isolated = true;
+    network.run(1.0);
+    network.link(links);
+    network.run(30.0);
+    assert!(!network.nodes[0].replica.progress().has_caught_up);
+    assert_eq!(network.shown(0, "p001/r"), sure(register(7)));
+}

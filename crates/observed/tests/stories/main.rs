@@ -18,16 +18,7 @@ fn every_read_is_what_clients_were_told_or_is_shown_to_be_in_doubt() {
 
 #[test]
 fn so_it_is_in_as_many_other_stories() {
-    assert_all_are_right((500..1000).filter(|&seed| seed != NEEDLESS_DOUBT));
-}
-
-const NEEDLESS_DOUBT: u64 = 948;
-
-/// An open bug: the value is right, but is shown in doubt.
-#[test]
-#[should_panic(expected = "doubts fleet/r for no reason")]
-fn no_value_is_doubted_for_no_reason() {
-    assert_all_are_right([NEEDLESS_DOUBT].into_iter());
+    assert_all_are_right(500..1000);
 }
 
 /// In each, a `fleet/` register would show a unit that its value does not keep.

@@ -264,11 +264,11 @@ impl Writer {
     }
 
     /// One that this start found on its disk may have come late in an earlier one, and so may one that it fetches as
-    /// it catches up. That waits for the branches that would tell. But what this very folder
+    /// it catches up. That waits for the branches that would tell, if any can be missing. But what this very folder
     /// wrote when it had been put back to a former key is no thief's.
     fn contests_late(&self, branch: &Snapshot, store: &Store) -> bool {
         let is_from_disk = store.old_notes.met.contains(&branch.seal.content);
-        if !is_from_disk && !self.has_fetched {
+        if !is_from_disk && !self.has_fetched && !self.folders.has_whole_key {
             return true;
         }
         let others = self.others(store);

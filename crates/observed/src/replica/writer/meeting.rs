@@ -10,7 +10,7 @@ use crate::state::entry::Body;
 use crate::state::facts::{self, Fact};
 use crate::state::meetings::{self, MET, Meetings};
 use crate::state::snapshot::Snapshot;
-use crate::state::vector::Place;
+use crate::state::vector::{KeyId, Place};
 use crate::update::Composer;
 
 /// With so many of one start's, its next takes them over. That only adds doubt.
@@ -22,12 +22,18 @@ pub struct Folders {
     own: BTreeSet<StartId>,
     /// Of other starts, how much has come since the last batch.
     unsigned: BTreeMap<StartId, u64>,
+    /// The signing key was brought in here, and no disk has been lost since. So the log has all that it signed.
+    pub has_whole_key: bool,
 }
 
 impl Folders {
     /// The first so many of those `listed` were `copied` from another folder.
     pub fn new(start: StartId, listed: &[StartId], copied: usize) -> Folders {
+        let goes_on = |&start: &StartId| !Place { start, sequence: 1 }.opens_disk();
+        let former = listed.iter().rposition(|&it| KeyId::of_stream(it) != KeyId::of_stream(start));
+        let is_unbroken = |at: usize| listed[at + 1..].iter().chain([&start]).all(goes_on);
         Folders {
+            has_whole_key: copied == 0 && former.is_some_and(is_unbroken),
             own: listed.iter().copied().skip(copied).chain([start]).collect(),
             unsigned: listed.iter().take(copied).map(|&it| (it, 0)).collect(),
         }
@@ -54,7 +60,7 @@ impl Writer {
         if !self.is_foreign(branch) {
             return;
         }
-        let (is_twin, Folders { own, unsigned }) = (self.is_twin(branch), &mut self.folders);
+        let (is_twin, Folders { own, unsigned, .. }) = (self.is_twin(branch), &mut self.folders);
         for start in
             facts::named(&[&branch.contribution]).into_keys().filter(|it| !own.contains(it))
         {
