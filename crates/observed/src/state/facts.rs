@@ -7,7 +7,7 @@
 //! - A *receipt* for each batch that had an idempotency key. Two for one request show a *repeat*.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{StartId, Timestamp};
 
@@ -29,6 +29,8 @@ pub const HORIZONS: &str = "#horizons";
 pub const REPEATS: &str = "#repeats";
 /// The batches that count in the place of a repeat, though they were sent after it, or that may have one which is forgotten.
 pub const RETRIES: &str = "#retries";
+/// Beside the note of a repeat, if the batch that counts instead is on another branch: the places of the two.
+pub const PAIRS: &str = "#pairs";
 
 /// An honest member has a few, and one more for each lost disk that came back too late.
 const HORIZONS_MAX: usize = 64;
@@ -208,7 +210,7 @@ impl Contribution {
     pub(crate) fn has_the_facts_of(&self, other: &Contribution) -> bool {
         let is_same = |key| self.packed_cell(key) == other.packed_cell(key);
         self.vector.has_the_streams_of(&other.vector)
-            && [STARTS, HORIZONS, REPEATS, RETRIES, MET].into_iter().all(is_same)
+            && [STARTS, HORIZONS, REPEATS, RETRIES, PAIRS, MET].into_iter().all(is_same)
     }
 }
 
@@ -220,6 +222,8 @@ pub struct Facts {
     horizons: Vec<(Place, Horizon)>,
     /// Each with whether it is known what that added.
     repeats: BTreeMap<Place, bool>,
+    /// Those of them whose adds are left out, since the batch that counts instead is held.
+    replaced: BTreeSet<Place>,
     /// By the key's digest and the repeat.
     added_again: BTreeMap<(u64, Place), i64>,
     /// The same for retries.
@@ -243,7 +247,7 @@ impl Facts {
         let noted = |key| {
             under(branches, key).into_iter().filter_map(|it| match it {
                 (by, _, Fact::Repeat(it, adds)) if seniority(it) <= seniority(by) => {
-                    Some((it, adds))
+                    Some((by, it, adds))
                 }
                 _ => None,
             })
@@ -252,15 +256,21 @@ impl Facts {
         let met =
             if branches.len() > 1 { repeats(receipts(branches), &lineage) } else { Vec::new() };
         let (mut repeats, mut added_again) = (BTreeMap::new(), BTreeMap::new());
-        for (place, adds) in noted(REPEATS).chain(met.into_iter().map(|it| (it.place, it.adds))) {
+        let (alone, mut replaced) = (half_pairs(branches), BTreeSet::new());
+        let signed = noted(REPEATS).map(|(by, it, adds)| (it, adds, !alone.contains(&(by, it))));
+        let met = met.into_iter().map(|it| (it.place, it.adds, true));
+        for (place, adds, is_replaced) in signed.chain(met) {
             *repeats.entry(place).or_default() |= adds.is_some();
-            added_again.extend(adds.into_iter().flatten().map(|it| ((it.0, place), it.1)));
+            if is_replaced {
+                replaced.insert(place);
+                added_again.extend(adds.into_iter().flatten().map(|it| ((it.0, place), it.1)));
+            }
         }
-        let retried = noted(RETRIES).flat_map(|(place, adds)| {
+        let retried = noted(RETRIES).flat_map(|(_, place, adds)| {
             adds.into_iter().flatten().map(move |it| ((it.0, place), it.1))
         });
         let (retried, meetings) = (retried.collect(), Meetings::of(branches));
-        Facts { lineage, meetings, horizons, repeats, added_again, retried }
+        Facts { lineage, meetings, horizons, repeats, replaced, added_again, retried }
     }
 
     /// Whether the batch at `a` is known to have been written before that at `b`.
@@ -268,8 +278,13 @@ impl Facts {
         self.lineage.is_before(a, b) && !self.meetings.leave_open(a, b, &self.lineage)
     }
 
+    /// Those whose adds do not count.
     pub fn repeats(&self) -> impl Iterator<Item = Place> {
-        self.repeats.keys().copied()
+        self.replaced.iter().copied()
+    }
+
+    pub fn is_replaced(&self, place: Place) -> bool {
+        self.replaced.contains(&place)
     }
 
     pub fn is_repeat(&self, place: Place) -> bool {
@@ -320,6 +335,24 @@ impl Facts {
             && !(horizon.is_of_format_8()
                 && held.iter().all(|&it| self.lineage.is_before(it, place)))
     }
+}
+
+/// It has the form of a repeat's note, which every release can read, with the first's place for its one add.
+pub fn pair(repeat: Place, first: Place) -> Fact {
+    Fact::Repeat(repeat, Some(vec![(first.start.0, first.sequence.cast_signed())]))
+}
+
+/// The repeats whose firsts are not held, each after where its pair was signed.
+fn half_pairs(branches: &[&Contribution]) -> BTreeSet<(Place, Place)> {
+    let is_held = |&(start, sequence): &(u64, i64)| {
+        let first = Place { start: StartId(start), sequence: sequence.cast_unsigned() };
+        branches.iter().any(|it| it.vector.covers(first))
+    };
+    let halves = under(branches, PAIRS).into_iter().filter_map(|(by, _, fact)| match fact {
+        Fact::Repeat(repeat, Some(first)) if !first.iter().all(is_held) => Some((by, repeat)),
+        _ => None,
+    });
+    halves.collect()
 }
 
 /// Those of a branch's receipts.

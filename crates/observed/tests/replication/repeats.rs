@@ -1197,3 +1197,24 @@ fn a_ticket_outlasts_starts_that_could_not_be_listed_but_not_another_disk() {
     network.restart_on(0, first);
     assert_eq!(send(&mut network, "d"), Some(WriteError::OutcomeUnknown));
 }
+
+#[test]
+fn a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try() {
+    let mut network = Network::ring(3, &[1]);
+    network.run(5.0);
+    network.link(vec![(0, 1)]);
+    send(&mut network, "first", &adds());
+    network.run(5.0);
+    network.link(Vec::new());
+    network.restart_with(0, Disk::default(), Vec::new());
+    send(&mut network, "first", &adds());
+    network.link(vec![(0, 1)]);
+    network.run(20.0);
+    assert_eq!(network.shown(1, "p001/n"), sure(counter(5)));
+    let (view, start) = (network.nodes[0].replica.view(), network.nodes[0].replica.start_id());
+    let tip = view.snapshots().iter().find(|it| it.seal.place.start == start).unwrap();
+    let mut disk = network.nodes[2].disk.clone();
+    disk.log.push(record::snapshot(tip, &BTreeMap::new()));
+    network.restart_on(2, disk);
+    assert_eq!(network.read(2, "p001/n"), counter(5));
+}

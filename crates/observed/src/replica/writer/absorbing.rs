@@ -75,7 +75,7 @@ impl Writer {
         }
         let mut notes = Composer::new(&self.tip, time);
         for branch in running.iter().filter(|it| self.may_absorb(it)) {
-            self.note_repeats(&branch.contribution, &mut notes, store);
+            self.note_repeats((&branch.contribution, true), &mut notes, store);
         }
         let settles =
             !notes.is_empty() || !running.is_empty() && !self.unsigned_bounds().is_empty();
@@ -255,7 +255,7 @@ impl Writer {
         };
         let mut notes = Composer::new(&joined, time);
         notes.note(ENDS, lost_disks::ends(&[end].into()));
-        self.note_repeats(&branch.contribution, &mut notes, store);
+        self.note_repeats((&branch.contribution, false), &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);
             (self.turns, self.held_receipts) = Default::default();

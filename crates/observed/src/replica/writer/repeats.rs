@@ -10,7 +10,9 @@ use crate::replica::store::Store;
 use crate::state::cell;
 use crate::state::contribution::Contribution;
 use crate::state::entry::{self, Body, Entry};
-use crate::state::facts::{self, Fact, Facts, REPEATS, RETRIES, Receipt, Repeat, Request, STARTS};
+use crate::state::facts::{
+    self, Fact, Facts, PAIRS, REPEATS, RETRIES, Receipt, Repeat, Request, STARTS,
+};
 use crate::state::vector::Place;
 use crate::update::Composer;
 
@@ -44,8 +46,14 @@ impl Writer {
         }
     }
 
-    /// Notes those that come to light as the tip meets a `branch`, so that they outlast their receipts.
-    pub(super) fn note_repeats(&self, branch: &Contribution, notes: &mut Composer, store: &Store) {
+    /// Notes those that come to light as the tip meets a `branch`, so that they outlast their receipts. If that
+    /// `stays_apart`, a reader may have the tip alone, and must then count the repeat.
+    pub(super) fn note_repeats(
+        &self,
+        (branch, stays_apart): (&Contribution, bool),
+        notes: &mut Composer,
+        store: &Store,
+    ) {
         let both = [&self.tip, branch];
         let mut receipts = facts::receipts(&both);
         let theirs = receipts.iter().filter(|it| !self.tip.vector.covers(it.0));
@@ -77,11 +85,14 @@ impl Writer {
         let noted = both.map(|it| Facts::of(&[it], &self.keys));
         let lineage = Facts::of(&both, &self.keys).lineage;
         for Repeat { place, adds, of } in facts::repeats(receipts, &lineage) {
-            if !noted.iter().any(|it| it.is_repeat(place)) {
+            if !noted.iter().any(|it| it.is_replaced(place) || stays_apart && it.is_repeat(place)) {
                 if !lineage.is_before(of, place)
                     && (lineage.is_before(place, of) || !branch.vector.covers(of))
                 {
                     notes.note(RETRIES, Fact::Repeat(of, adds.clone()));
+                }
+                if stays_apart && !self.tip.vector.covers(of) {
+                    notes.note(PAIRS, facts::pair(place, of));
                 }
                 notes.note(REPEATS, Fact::Repeat(place, adds));
             }
