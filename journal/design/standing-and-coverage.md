@@ -19,4 +19,4 @@ whatever is not proved covered, for history, trends and exports. A node of 0.2.0
 **What it gives a liar.** A tally of a place that is yet to come keeps another's entries of a `fleet/` key in doubt, and a dead session keeps a `fleet/` set stale. Each errs
 towards doubt, in keys that a liar can delete anyway. A tally counts only while its author is a member.
 
-**Left.** A node on a new disk that has signed nothing shows no loss. Making it sign as it starts would have a backup that is merely started claim that its original had ended.
+**Later.** A node on a new disk that had signed nothing showed no loss. It now [signs once it has caught up](../bugs/in-0.2.0/vouch-7-a-lost-disk-whose-successor-is-silent.md).

@@ -6,6 +6,9 @@
 
 **Cause.** The gap is found by the first batch of a start that opens a disk. A node with a bridge soon writes its list of sessions, so only one with no writer shows this.
 
-**Open.** No cure was built. The one to try is that such a start signs a note of itself once it has caught up. That changes what every restored node signs, and a backup that is merely started would claim to follow its original. No harm in that is known, but it has not been tested.
+**Fix.** A start that follows a lost disk signs an empty batch once it has caught up, if it has signed nothing by then. The writer and the reader ask one function whether it does.
+We had feared that a backup which is merely started would claim to follow its original. It does, but it signs how much of that had come, and writes nothing that could be in doubt.
 
-**Test.** `vouching.lost_disk_whose_successor_has_written_nothing`, expected to fail.
+**Tests.** `vouching.lost_disk_whose_successor_has_written_nothing`, and `so_does_one_whose_successor_writes_nothing_and_one_that_nobody_heard`.
+
+**Cost.** One batch for each lost disk. The gap is listed only once that has been flushed and has spread, some seconds after the node is live.

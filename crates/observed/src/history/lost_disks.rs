@@ -31,6 +31,12 @@ pub(crate) fn label(begins: Timestamp, ends: Timestamp) -> (Timestamp, Timestamp
     if begins <= ends { (begins, ends) } else { (ends, begins.after(begins.since(ends))) }
 }
 
+/// For starts of which none but the last has signed anything. The first disk of all follows none.
+pub(crate) fn follow_a_loss(starts: impl Iterator<Item = StartId>, are_first: bool) -> bool {
+    starts.filter(|&start| Place { start, sequence: 1 }.opens_disk()).count()
+        > usize::from(are_first)
+}
+
 pub(crate) fn gaps(view: &View, query: &Query) -> Vec<Query> {
     let mut gaps = Vec::new();
     let authors = view.snapshots().chunk_by(|a, b| a.author == b.author);
@@ -45,10 +51,9 @@ pub(crate) fn gaps(view: &View, query: &Query) -> Vec<Query> {
         for (at, &(Place { start, .. }, began, _)) in firsts.iter().enumerate() {
             // A start that wrote nothing is known only by name.
             let silent = named.get(&start).into_iter().flatten().filter(|&&it| !is_held(it));
-            let opens = |start: &&StartId| Place { start: **start, sequence: 1 }.opens_disk();
-            // The first disk of all follows none, and format 8 did not say which starts opened one.
+            // Format 8 did not say which starts opened a disk.
             let mut held = branches.iter().flat_map(|it| it.vector.starts());
-            if silent.chain([&start]).filter(opens).count() <= usize::from(at == 0)
+            if !follow_a_loss(silent.copied().chain([start]), at == 0)
                 || at == 0 && held.any(|it| !named.contains_key(&it))
             {
                 continue;

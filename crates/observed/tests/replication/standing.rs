@@ -205,6 +205,8 @@ fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none(
         let last = network.now().wall;
         spread(&mut network, (0, None), &[set("p001/r", 1)]);
         is_lost.then(|| network.restart_on(0, Disk::default()));
+        // Or the gap would end sooner, as it caught up.
+        network.nodes[0].is_isolated = true;
         network.run(20.0);
         restarts.then(|| network.restart(0));
         let first = network.now().wall;
@@ -212,6 +214,26 @@ fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none(
         let coverage = coverage(&network, None);
         assert_eq!(spans(&coverage), Vec::from_iter(is_lost.then_some((last, first))));
         assert!(coverage.absent.is_empty());
+    }
+}
+
+#[test]
+fn so_does_one_whose_successor_writes_nothing_and_one_that_nobody_heard() {
+    for was_heard in [true, false] {
+        let mut network = Network::ring(3, &[1]);
+        let links = network.links();
+        was_heard.then(|| spread(&mut network, (0, None), &[set("p001/r", 1)]));
+        network.cut_off(|node| node == 0);
+        let lost = network.now().wall;
+        spread(&mut network, (0, None), &[set("p001/r", 90)]);
+        network.restart_on(0, Disk::default());
+        network.link(links);
+        network.run(30.0);
+        let (spans, now) = (spans(&coverage(&network, None)), network.now().wall);
+        assert!(
+            matches!(spans[..], [(from, to)] if from <= lost && lost <= to && to < now),
+            "{spans:?}"
+        );
     }
 }
 

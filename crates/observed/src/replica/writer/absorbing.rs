@@ -105,6 +105,7 @@ impl Writer {
     }
 
     /// Meets the branches of former keys that waited for this. Any that come from now on are late.
+    /// After a lost disk it signs though it has nothing to write, since only that gives history its gap.
     pub fn catch_up(&mut self, time: Timestamp, store: &mut Store) {
         if !std::mem::replace(&mut self.has_fetched, true) {
             for branch in
@@ -119,7 +120,17 @@ impl Writer {
                 notes.note(INHERITED, Fact::After(Vec::new()));
                 self.tidy(notes, store);
             }
+            if !self.has_begun() && self.follows_a_loss(store) {
+                self.tidy(Composer::new(&self.tip, time), store);
+            }
         }
+    }
+
+    fn follows_a_loss(&self, store: &Store) -> bool {
+        let held =
+            BTreeSet::from_iter(store.snapshots(Some(self.me)).flat_map(|it| it.vector().starts()));
+        let silent = self.unnamed().into_iter().filter(|it| !held.contains(it));
+        lost_disks::follow_a_loss(silent.chain([self.start]), held.is_empty())
     }
 
     fn has_inherited(&self, heirs: &[&Contribution]) -> bool {
