@@ -21,6 +21,7 @@ pub(crate) mod lost_disks;
 mod outages;
 mod pager;
 mod scan;
+pub(crate) mod setbacks;
 mod shelf;
 mod sieve;
 mod skim;

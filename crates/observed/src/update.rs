@@ -344,6 +344,10 @@ impl<'a> Composer<'a> {
         self.displaced.extend((context.displaced > 0).then_some((key, context.displaced)));
     }
 
+    pub(crate) fn time(&self) -> Timestamp {
+        self.time
+    }
+
     pub fn tie(&mut self, session: u32) {
         self.batch.steps.push(Step::Tie(session));
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{StartId, Timestamp};
 
-use super::Query;
+use super::{Query, setbacks};
 use crate::View;
 use crate::state::contribution::Contribution;
 use crate::state::facts::{self, Buckets, Fact, Horizon, STARTS};
@@ -61,7 +61,10 @@ pub(crate) fn gaps(view: &View, query: &Query) -> Vec<Query> {
             let last = firsts[..at].last().map_or(Timestamp(0), |(before, first, _)| {
                 *lasts.get(&before.start).unwrap_or(first)
             });
-            gaps.extend(query.gap(author, label(last, began)));
+            // The new disk's clock may have been unset, and put right since.
+            let leaps = setbacks::of(&branches).into_iter().filter_map(|it| it.leap());
+            let set = leaps.filter(|it| began < last && it.0 >= last).map(|it| it.1).min();
+            gaps.extend(query.gap(author, label(last, set.unwrap_or(began))));
         }
     }
     gaps

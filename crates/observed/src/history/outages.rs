@@ -48,6 +48,11 @@ impl Query {
         outages.collect()
     }
 
+    /// Whether a bridge wrote last any key that it names.
+    pub(super) fn names_a_tie_in(&self, held: &Contribution) -> bool {
+        self.keys_in(held).into_iter().any(|key| Tie::before(held, key).is_some())
+    }
+
     fn keys_in<'a>(&self, held: &'a Contribution) -> Vec<&'a str> {
         let keys = held.keys.keys_from(&self.key).take_while(|it| it.starts_with(&self.key));
         keys.filter(|it| self.names(it)).collect()

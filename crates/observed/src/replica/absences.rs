@@ -14,7 +14,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
 use super::Replica;
 use super::feeds::ALL_TRIED_WITHIN;
 use crate::View;
-use crate::history::{Query, lost_disks};
+use crate::history::{Query, lost_disks, setbacks};
 use crate::port::Routes;
 use crate::standing::{AHEAD_MAX, FastClocks};
 use crate::state::vector::{KeyId, VersionVector};
@@ -22,9 +22,9 @@ use crate::state::vector::{KeyId, VersionVector};
 /// What is held of an author may be this old, and still be taken to say how things stand.
 const LAG_MAX: Duration = Duration::from_secs(30);
 
-/// By author.
+/// By author, and as of a time.
 #[derive(Debug, Default)]
-pub struct Absences(Vec<Contact>, BTreeMap<MemberId, FastClock>);
+pub struct Absences(Vec<Contact>, BTreeMap<MemberId, FastClock>, Timestamp);
 
 /// The last snapshot of an author's that was dated too far ahead, and when that was first held.
 #[derive(Debug)]
@@ -44,6 +44,7 @@ pub struct Coverage {
     tails: Vec<Query>,
     query: Query,
     view: View,
+    now: Timestamp,
 }
 
 impl Coverage {
@@ -54,8 +55,14 @@ impl Coverage {
 
     /// It reads each wanted author's facts, which may be a liar's.
     pub fn gaps(&self) -> Vec<Query> {
-        let Coverage { view, query, tails, .. } = self;
-        [lost_disks::gaps(view, query), tails.clone(), query.outages(view)].concat()
+        let Coverage { view, query, tails, now, .. } = self;
+        [
+            lost_disks::gaps(view, query),
+            setbacks::gaps(view, query, *now),
+            tails.clone(),
+            query.outages(view),
+        ]
+        .concat()
     }
 }
 
@@ -87,6 +94,7 @@ impl Replica {
             is_level: false,
             level_at: now,
         };
+        self.absences.2 = now.wall;
         self.absences.0.resize(self.roster.members.len(), new);
         for (author, it) in (0..).map(MemberId).zip(&mut self.absences.0) {
             // This node has been paused, and its routes are from before that. Or the route has just been lost.
@@ -166,7 +174,14 @@ impl Replica {
             is_returning |= gap.is_some() && self.has_route_to(author);
             tails.extend(gap);
         }
-        Coverage { absent, is_returning, tails, query: query.clone(), view: self.view() }
+        Coverage {
+            absent,
+            is_returning,
+            tails,
+            query: query.clone(),
+            view: self.view(),
+            now: self.absences.2,
+        }
     }
 
     fn is_level_with(&self, author: MemberId, in_reach: &MemberSet) -> bool {

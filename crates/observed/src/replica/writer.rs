@@ -78,6 +78,8 @@ pub struct Writer {
     heard: Vec<StartId>,
     /// When other disks' starts last wrote, for its first batch to note.
     ends: BTreeMap<StartId, Timestamp>,
+    /// What the clock said when it was last read.
+    clock: Option<Timestamp>,
     folders: Folders,
     /// The buckets for which this start has signed a horizon.
     forgotten: Buckets,
@@ -134,6 +136,7 @@ impl Writer {
             folders: Folders::new(start, &earlier, copied),
             heard: earlier,
             ends: BTreeMap::new(),
+            clock: None,
             forgotten: Buckets::default(),
             turns: BTreeMap::new(),
             held_receipts: None,

@@ -95,6 +95,8 @@ pub struct Node {
     pub starved_until: Duration,
     pub clock_ahead: Duration,
     pub clock_behind: Duration,
+    /// Those two are for its writes. At its turns its clock is so far behind.
+    pub unset_by: Duration,
     /// Real time spent in the replica, in all and in its longest tick. Only benchmarks look.
     pub busy: Duration,
     pub longest_tick: Duration,
@@ -399,7 +401,8 @@ impl Network {
                     ((self.roster.clone(), self.vouched.clone()), self.routes(index));
                 let (node, began) = (&mut self.nodes[index], Instant::now());
                 let briefing = node.port.brief(now.uptime, fleet, routes);
-                node.report = Some(node.replica.turn(now, briefing, &mut out));
+                let wall = Timestamp(now.wall.0 - node.unset_by.as_millis() as u64);
+                node.report = Some(node.replica.turn(Now { wall, ..now }, briefing, &mut out));
                 node.longest_tick = node.longest_tick.max(began.elapsed());
                 node.busy += began.elapsed();
             }
@@ -546,6 +549,7 @@ impl Network {
             starved_until: Duration::ZERO,
             clock_ahead: Duration::ZERO,
             clock_behind: Duration::ZERO,
+            unset_by: Duration::ZERO,
             busy: Duration::ZERO,
             longest_tick: Duration::ZERO,
             paths: Routes::default(),

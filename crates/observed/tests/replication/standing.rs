@@ -238,6 +238,53 @@ fn so_does_one_whose_successor_writes_nothing_and_one_that_nobody_heard() {
 }
 
 #[test]
+fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set_after_a_lost_disk_or_in_a_bridges_keys()
+{
+    for (is_lost, session) in [(true, None), (false, Some(7)), (false, None)] {
+        let mut network = Network::ring(3, &[1]);
+        let last = network.now().wall;
+        spread(&mut network, (0, session), &[set("p001/r", 1)]);
+        let disk = if is_lost { Disk::default() } else { network.nodes[0].disk.clone() };
+        network.restart_on(0, disk);
+        network.nodes[0].unset_by = Duration::from_secs(20 * 365 * 86_400);
+        network.nodes[0].clock_behind = network.nodes[0].unset_by;
+        network.write(0, &[set("p001/other", 2)]);
+        network.run(20.0);
+        let set_at = network.now().wall;
+        network.nodes[0].unset_by = Duration::ZERO;
+        network.run(20.0);
+        let spans = Vec::from_iter(
+            spans(&coverage(&network, None)).iter().map(|it| (it.0, it.1.since(set_at).as_secs())),
+        );
+        assert_eq!(spans, Vec::from_iter((is_lost || session.is_some()).then_some((last, 0))));
+    }
+}
+
+#[test]
+fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_happens() {
+    let mut network = Network::ring(2, &[1]);
+    let gaps = |network: &Network, from| {
+        let query = Query { from, ..Query::of("p001/r", Some(id(0))) };
+        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default()).gaps()
+    };
+    let mut lost = Vec::new();
+    for _ in 0..70 {
+        spread(&mut network, (0, None), &[set("p001/r", 1)]);
+        let from = network.now().wall;
+        let node = &mut network.nodes[0];
+        (node.unset_by, node.clock_behind) = (Duration::from_secs(3600), Duration::from_secs(3600));
+        network.write(0, &[set("p001/r", 2)]);
+        network.run(3.0);
+        assert!(gaps(&network, from).iter().any(|it| (it.from, it.to.0) == (from, u64::MAX)));
+        network.nodes[0].unset_by = Duration::ZERO;
+        network.run(3.0);
+        lost.push(from);
+    }
+    assert!(lost.into_iter().all(|from| gaps(&network, from).iter().any(|it| it.from == from)));
+    assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&network, it).len()), [0, 0]);
+}
+
+#[test]
 fn a_member_that_has_left_has_a_gap_whatever_its_clock_said() {
     for ahead_s in [0, 20, 40, 600] {
         let mut network = Network::ring(3, &[1]);

@@ -17,6 +17,7 @@ use tidewatch_fleet::{Hash, StartId, Timestamp};
 
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
+use crate::history::setbacks;
 use crate::replica::store::Store;
 use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
@@ -124,6 +125,14 @@ impl Writer {
                 self.tidy(Composer::new(&self.tip, time), store);
             }
         }
+    }
+
+    /// Signs at once that its clock has been put right.
+    pub fn watch_clock(&mut self, time: Timestamp, store: &mut Store) {
+        if setbacks::is_one_over(&self.tip, time) {
+            self.tidy(Composer::new(&self.tip, time), store);
+        }
+        self.clock = Some(time);
     }
 
     fn follows_a_loss(&self, store: &Store) -> bool {
@@ -266,6 +275,7 @@ impl Writer {
         };
         let mut notes = Composer::new(&joined, time);
         notes.note(ENDS, lost_disks::ends(&[end].into()));
+        setbacks::sign(&joined, (end.1, time), &mut notes);
         self.note_repeats((&branch.contribution, false), &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);

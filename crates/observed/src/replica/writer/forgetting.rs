@@ -9,6 +9,7 @@ use tidewatch_fleet::Timestamp;
 
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
+use crate::history::setbacks;
 use crate::replica::store::Store;
 use crate::state::batch::Op;
 use crate::state::cell;
@@ -102,6 +103,7 @@ impl Writer {
                 has_facts = true;
             }
         }
+        setbacks::sign(&self.tip, (self.tip.time, self.clock.unwrap_or(self.tip.time)), composer);
         if !self.ends.is_empty() {
             composer.note(ENDS, lost_disks::ends(&self.ends));
         }

@@ -1,0 +1,120 @@
+//! The gaps that an author's clock leaves by going back.
+//!
+//! What it writes from then on is dated before what it wrote last, until the clock is put right or has caught up. A query
+//! of the true time does not find that. So the author signs each such *setback*, and it is a gap in any span that begins
+//! after those dates. A bridge's outage may have ended among them, so in its keys it is one in any span.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewatch_fleet::{StartId, Timestamp};
+
+use super::Query;
+use crate::View;
+use crate::standing::AHEAD_MAX;
+use crate::state::batch::Op;
+use crate::state::contribution::Contribution;
+use crate::state::facts::{self, Buckets, Fact, Horizon};
+use crate::state::vector::Place;
+use crate::update::Composer;
+
+/// It holds one fact, in the form of a horizon: each setback is a stream, with its times for sequences.
+const SETBACKS: &str = "#setbacks";
+/// With more, the two oldest become one. That only widens a gap.
+const SETBACKS_MAX: usize = 64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Setback {
+    /// The date of the batch before it, and of its own first.
+    pub from: Timestamp,
+    pub back_to: Timestamp,
+    /// What the clock said when it had leapt past `from` again, or just that if it crept there.
+    pub until: Option<Timestamp>,
+}
+
+impl Setback {
+    /// The true span, if the clock was put right.
+    pub fn leap(&self) -> Option<(Timestamp, Timestamp)> {
+        Some((self.from, self.until.filter(|&it| it > self.from)?))
+    }
+}
+
+fn is_behind(clock: Timestamp, earlier: Timestamp) -> bool {
+    clock.after(AHEAD_MAX) < earlier
+}
+
+pub(crate) fn of(branches: &[&Contribution]) -> BTreeSet<Setback> {
+    let mut all = BTreeMap::new();
+    for (.., fact) in facts::under(branches, SETBACKS) {
+        let Fact::Horizon(Horizon { held, .. }) = fact else { continue };
+        for times in held.chunk_by(|a, b| a.start == b.start).take(SETBACKS_MAX) {
+            let time = |at: usize| times.get(at).map(|it| Timestamp(it.sequence));
+            if let Some(key) = time(1).zip(time(0)) {
+                let until = all.entry(key).or_insert(None);
+                *until = time(2).max(*until);
+            }
+        }
+    }
+    all.into_iter().map(|((from, back_to), until)| Setback { from, back_to, until }).collect()
+}
+
+/// Whether a batch of that `time` would end one.
+pub(crate) fn is_one_over(tip: &Contribution, time: Timestamp) -> bool {
+    of(&[tip]).iter().any(|it| it.until.is_none() && it.from <= time)
+}
+
+/// Adds what a batch that follows `tip`, and one of the date `last`, must say of them. The clock said `before` when it
+/// was last read.
+pub(crate) fn sign(
+    tip: &Contribution,
+    (last, before): (Timestamp, Timestamp),
+    composer: &mut Composer,
+) {
+    let time = composer.time();
+    let new = Setback { from: last, back_to: time, until: None };
+    let new = is_behind(time, last).then_some(new);
+    if new.is_none() && !is_one_over(tip, time) {
+        return;
+    }
+    let mut all = Vec::from_iter(of(&[tip]).into_iter().chain(new));
+    // A node may start several times before its clock is set, and only the first says when that was.
+    let over = all.extract_if(.., |it| it.until.is_none() && it.from <= time);
+    let over = over.reduce(|a, b| Setback { back_to: a.back_to.min(b.back_to), ..b });
+    let until = |it: Setback| Some(if is_behind(before, time) { time } else { it.from });
+    all.extend(over.map(|it| Setback { until: until(it), ..it }));
+    all.sort_unstable();
+    while all.len() > SETBACKS_MAX {
+        let (oldest, next) = (all.remove(0), &mut all[0]);
+        let until = oldest.until.zip(next.until).map(|(a, b)| a.max(b));
+        *next = Setback { from: oldest.from, back_to: oldest.back_to.min(next.back_to), until };
+    }
+    let held = all.into_iter().zip(0..).flat_map(|(it, at)| {
+        let times = [it.back_to, it.from].into_iter().chain(it.until);
+        times.map(move |it| Place { start: StartId(at), sequence: it.0 })
+    });
+    let (mut held, earlier) = (Vec::from_iter(held), tip.entries_of(SETBACKS).len());
+    held.sort_unstable();
+    if earlier > 0 {
+        composer.push(SETBACKS, Op::Prune((0..).take(earlier).collect()));
+    }
+    composer.note(SETBACKS, Fact::Horizon(Horizon { buckets: Buckets::default(), held }));
+}
+
+/// One that has yet to end is no gap before the reader's clock, which says `now`, has come to it. Until then it may
+/// as well be the cure of a clock that was fast.
+pub(crate) fn gaps(view: &View, query: &Query, now: Timestamp) -> Vec<Query> {
+    let mut gaps = Vec::new();
+    let authors = view.snapshots().chunk_by(|a, b| a.author == b.author);
+    for own in authors.filter(|it| query.wants(it[0].author)) {
+        let branches = Vec::from_iter(own.iter().map(|it| &it.contribution));
+        let is_bridged = LazyCell::new(|| branches.iter().any(|it| query.names_a_tie_in(it)));
+        for it in of(&branches) {
+            let goes_on = it.from <= now && branches.iter().all(|branch| branch.time <= it.from);
+            let Some(until) = it.until.or(goes_on.then_some(Timestamp(u64::MAX))) else { continue };
+            if query.from > it.back_to || until > it.from && *is_bridged {
+                gaps.extend(query.gap(own[0].author, (it.from, until)));
+            }
+        }
+    }
+    gaps
+}
