@@ -17,6 +17,9 @@ use super::vector::Place;
 /// Places that are earlier than what is written from there on.
 pub const MET: &str = "#met";
 
+/// For a sequence, of a start that the signer's own folder has listed. All of that is before all of the signer's.
+pub const WHOLE: u64 = u64::MAX;
+
 /// Of one start. With more, all that the first so many don't cover is in no order.
 const BOUNDS_MAX: usize = 64;
 
@@ -57,7 +60,10 @@ impl Meetings {
         let bounds = self.bounds(a.start);
         let was_signed = |it: &Bound| it.signed_at == b || lineage.is_before(it.signed_at, b);
         let limits = |it: &Bound| it.signed_at.start == b.start || was_signed(it);
-        let covers = |it: &Bound| a.sequence <= it.sequence && was_signed(it);
+        let covers = |it: &Bound| {
+            a.sequence <= it.sequence && was_signed(it)
+                || it.sequence == WHOLE && it.signed_at.start == b.start
+        };
         a.start != b.start
             && a.key() == b.key()
             && (bounds.len() == BOUNDS_MAX || bounds.iter().any(limits))
@@ -66,6 +72,10 @@ impl Meetings {
 
     pub fn reach(&self, place: Place) -> bool {
         self.bounds(place.start).iter().any(|it| it.sequence >= place.sequence)
+    }
+
+    pub fn starts(&self) -> impl Iterator<Item = StartId> {
+        self.0.keys().copied()
     }
 
     fn bounds(&self, start: StartId) -> &[Bound] {

@@ -264,3 +264,29 @@ fn a_backup_has_writes_wait_for_its_originals_updates_but_only_for_seconds() {
     bring_home(&mut network);
     assert!(!waits(&network, TWIN));
 }
+
+#[test]
+fn an_original_that_runs_again_after_its_backup_ends_doubt_by_writing() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/gas", 1)]);
+    network.run(10.0);
+    let (backup, listed) = (network.nodes[0].disk.clone(), network.nodes[0].starts.clone());
+    let links = network.links();
+    network.cut_off(|it| it == 0);
+    network.write(0, &[delete("p001/gas")]);
+    let original = network.nodes[0].disk.clone();
+    network.copied_starts.insert(0, listed.len());
+    network.restart_with(0, super::network::Disk { is_copy: true, ..backup }, listed.clone());
+    network.link(links);
+    network.write(0, &[set("p001/wind", 9)]);
+    network.run(20.0);
+    network.copied_starts.remove(&0);
+    network.restart_with(0, original, listed);
+    for value in 2..5 {
+        network.run(20.0);
+        network.write(0, &[set("p001/gas", value)]);
+        network.run(20.0);
+        assert_eq!(network.shown(1, "p001/gas"), sure(register(value)));
+        network.restart(0);
+    }
+}

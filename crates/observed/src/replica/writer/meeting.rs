@@ -8,7 +8,7 @@ use super::Writer;
 use crate::state::batch::Op;
 use crate::state::entry::Body;
 use crate::state::facts::{self, Fact};
-use crate::state::meetings::{self, MET, Meetings};
+use crate::state::meetings::{self, MET, Meetings, WHOLE};
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::{KeyId, Place};
 use crate::update::Composer;
@@ -57,6 +57,11 @@ impl Writer {
     }
 
     pub(super) fn note_meeting(&mut self, branch: &Snapshot) {
+        // A backup that stood in for this folder has signed only what it had of our starts.
+        let Folders { own, unsigned, .. } = &mut self.folders;
+        let met = Meetings::of(&[&branch.contribution]);
+        let ended = met.starts().filter(|it| own.contains(it) && *it != self.start);
+        unsigned.extend(ended.map(|it| (it, WHOLE)));
         if !self.is_foreign(branch) {
             return;
         }
