@@ -10,6 +10,10 @@ Found by an independent tester of observed state and history.
 
 **Cases.** `state_cases.an_export_gives_a_shared_reading_the_unit_that_its_key_had`, `state_cases.history_that_is_fetched_after_a_cut_has_the_unit_that_its_key_had`.
 
-**Cost.** About 11 bytes for each such word in a batch. What 0.2.0 wrote has no remarks, and is listed as before.
+**Cost.** About 11 bytes for each such word in a batch.
 
-**What 0.2.0 wrote.** A bare reading with no remark is also what a writer signs whose own unit stands, and an author's log has nothing else. Scanning every author would not settle it, since that writer may have been cut off. To leave out the unit wherever it may have changed would take true units from far more old readings than it mends. This was argued, and not built. `vouching.unit_of_a_shared_reading_of_0_2_0` is expected to fail, and needs the program of 0.2.0.
+**What 0.2.0 wrote.** A bare reading with no remark is also what a writer signs whose own unit stands, and an author's log has nothing else. Scanning every author would not settle it, since that writer may have been cut off.
+
+At first we left that, to keep the true units of old readings. But a wrong unit is worse than none. A writer now also remarks that its own words stand, and one author's history of a `fleet/` key gives a bare reading no unit or age limit without that.
+So 0.2.0's bare readings of shared keys have none in exports, in an author's history, or where a gap was filled. Those that gave their own keep them. It costs about 9 bytes for each bare reading of a shared key whose writer has given it a unit or a limit.
+The test is `vouching.unit_of_a_shared_reading_of_0_2_0`, which needs the program of 0.2.0.

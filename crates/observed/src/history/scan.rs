@@ -273,7 +273,8 @@ impl<'a> Scan<'a> {
                     .filter(|_| !(is_alone && held.is_empty() && run.base().is_some()))?;
                 updates::shown_before(run, key, roster, holdings())
             };
-            let mut found = updates::of(run, ends, |it| wanted.has(it), shown);
+            let mut found =
+                updates::of(run, ends, (|it| wanted.has(it), query.author.is_some()), shown);
             found.retain(|it| {
                 !(matches!(it.action, Action::Add(_)) && self.turns.is_repeat(run.author, it.place))
             });

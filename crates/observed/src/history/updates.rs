@@ -1,7 +1,8 @@
 //! What clients had asked of some keys, read back from the ops of a run.
 //!
 //! A reading that gave no unit or age limit is listed with those that the key had then: as its writer
-//! [remarked](Remark), or else as far as this node knew.
+//! [remarked](Remark), or else as far as this node knew. One author's records alone can't show that another has not
+//! changed them. So there a shared key keeps them only if its writer remarked that.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -11,7 +12,7 @@ use tidewatch_fleet::{Roster, Timestamp};
 
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::contribution::Contribution;
-use crate::state::dictionary::Slot;
+use crate::state::dictionary::{SHARED, Slot};
 use crate::state::entry::Body;
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
@@ -94,7 +95,7 @@ fn words_before(run: &Run, base: &Contribution, key: &str) -> (Source, Source) {
 pub fn of(
     run: &Run,
     [base, end]: [&Contribution; 2],
-    is_wanted: impl Fn(Slot) -> bool,
+    (is_wanted, is_one_author): (impl Fn(Slot) -> bool, bool),
     kept: impl Fn(&str, &Source) -> Option<Source>,
 ) -> Vec<Past> {
     let before = |key| {
@@ -108,6 +109,8 @@ pub fn of(
     while let Ok((batch, _)) = Batch::unpack(&mut rest) {
         (time, place.sequence) = (batch.time(time), place.sequence + 1);
         let (mut session, mut remarked) = (None, BTreeMap::<Slot, Source>::new());
+        // By slot, what the batch has given, or None if it says that all which is kept stands.
+        let mut proven = BTreeMap::<Slot, Option<Source>>::new();
         for step in batch.steps {
             if let Step::Tie(id) = step {
                 session = Some(id);
@@ -127,6 +130,7 @@ pub fn of(
                         (None, it);
                 }
                 Some(Remark::ByHand) => session = None,
+                Some(Remark::AsKept) => _ = proven.insert(slot, None),
                 None => {}
             }
             let unheard_since = Tie::step(tie, &op, (place, time, session));
@@ -136,10 +140,15 @@ pub fn of(
                     let unit = source.unit.clone().or(given.unit.clone().filter(|_| same.unit));
                     let limit =
                         source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
-                    for words in [&mut *given, &mut *kept] {
+                    let mut proven = (is_one_author && end.keys.key(slot).starts_with(SHARED))
+                        .then(|| proven.entry(slot).or_insert(Some(Source::default())).as_mut())
+                        .flatten();
+                    for words in [&mut *given, &mut *kept].into_iter().chain(proven.as_deref_mut())
+                    {
                         words.unit = unit.clone().or(mem::take(&mut words.unit));
                         words.stale_after_s = limit.or(words.stale_after_s);
                     }
+                    let kept = proven.unwrap_or(kept);
                     let seen = remarked.get(&slot).cloned().unwrap_or_default();
                     let unit = kept.unit.clone().or(seen.unit).filter(|it| !it.is_empty());
                     is_inherited = unit.is_some() && unit != given.unit;
@@ -152,6 +161,7 @@ pub fn of(
                 Op::Delete(_) => {
                     (*given, *kept) = Default::default();
                     remarked.remove(&slot);
+                    proven.remove(&slot);
                     Action::Delete
                 }
                 Op::Add(amount) => Action::Add(amount),

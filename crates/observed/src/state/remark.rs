@@ -10,6 +10,7 @@ const NOWHERE: u32 = u32::MAX;
 const UNIT: u32 = 0;
 const AGE_LIMIT: u32 = 1;
 const BY_HAND: u32 = 2;
+const AS_KEPT: u32 = 3;
 
 /// It holds for its key, in the rest of its batch.
 #[derive(Debug, Clone, PartialEq)]
@@ -19,6 +20,8 @@ pub enum Remark {
     AgeLimit(Option<u32>),
     /// A client with no session changes a bridge's set. The tie is only kept, and says nothing of the source.
     ByHand,
+    /// But for what else is remarked, the writer's own unit and age limit stand. Version 0.2.0 said nothing either way.
+    AsKept,
 }
 
 impl Remark {
@@ -27,6 +30,7 @@ impl Remark {
             Remark::Unit(unit) => (UNIT, unit.bytes().map(u32::from).collect()),
             Remark::AgeLimit(seconds) => (AGE_LIMIT, Vec::from_iter(seconds)),
             Remark::ByHand => (BY_HAND, Vec::new()),
+            Remark::AsKept => (AS_KEPT, Vec::new()),
         };
         Op::Prune([vec![NOWHERE, code], rest].concat())
     }
@@ -39,6 +43,7 @@ impl Remark {
             }
             [NOWHERE, AGE_LIMIT, rest @ ..] => Some(Remark::AgeLimit(rest.first().copied())),
             [NOWHERE, BY_HAND] => Some(Remark::ByHand),
+            [NOWHERE, AS_KEPT] => Some(Remark::AsKept),
             _ => None,
         }
     }

@@ -210,8 +210,13 @@ impl<'a> Context<'a> {
                 _ => Some(Remark::AgeLimit(None)),
             }
         };
-        let subjects = [Subject::Unit, Subject::AgeLimit].into_iter().zip(gives);
-        subjects.filter(|it| !it.1).filter_map(remark).collect()
+        let subjects = [Subject::Unit, Subject::AgeLimit].into_iter().zip(gives).filter(|it| !it.1);
+        let keeps = subjects.clone().any(|(subject, _)| {
+            [&self.members[0].1[..], &self.apart]
+                .into_iter()
+                .any(|it| !cell::on(it, subject).is_empty())
+        });
+        subjects.filter_map(remark).chain(keeps.then_some(Remark::AsKept)).collect()
     }
 
     /// What a client with no session must tie our part of a set to, since it can't speak for the bridge that wrote
