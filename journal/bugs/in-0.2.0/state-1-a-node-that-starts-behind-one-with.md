@@ -10,4 +10,4 @@ Found by an independent tester of observed state and history.
 
 **Tests.** `a_node_that_starts_behind_a_host_with_interests_calls_nothing_good_that_is_a_period_old`, `state_cases.a_node_that_starts_behind_one_with_interests_calls_no_old_value_good`.
 
-**Cost.** Reads at a node that starts behind such a host wait for its fetch, or about 30 s. A second host with interests further up, on a slow link, is not waited for.
+**Cost.** Reads at a node that starts behind such a host wait for its fetch, or about 30 s. A second host with interests further up, on a slow link, was not waited for, until [vouch-8](vouch-8-a-second-slow-host.md).

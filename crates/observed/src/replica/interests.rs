@@ -18,6 +18,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
 use super::Replica;
 use super::message::Pace;
 use super::strain::Strain;
+use super::upstream::Upstream;
 use crate::history::Query;
 use crate::port::Routes;
 use crate::state::dictionary::SHARED;
@@ -58,6 +59,7 @@ pub struct Tiers {
     interests: Interests,
     is_over_budget: bool,
     pub strain: Strain,
+    pub upstream: Upstream,
     /// Those that the interests name, and in a roster of how many.
     named: (MemberSet, usize),
     attended_until: BTreeMap<MemberId, Duration>,
@@ -189,6 +191,10 @@ impl Replica {
         for author in tiers.periodic.difference(&before).iter().chain(newly_dark) {
             self.feeds.count_afresh(author);
         }
+        // What a feed has fetched has yet to come here.
+        for author in tiers.upstream.expire(now).iter() {
+            tiers.waking.entry(author).or_insert(None);
+        }
         tiers.waking.retain(|&author, since| {
             if routes.feed(author).is_none() && self.roster.active(author).is_some() {
                 *since = Some(now);
@@ -199,17 +205,18 @@ impl Replica {
                 || self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
         });
         let mut delayed = tiers.periodic.union(&stranded).union(&self.store.set_back);
-        delayed.extend(tiers.waking.keys().copied());
+        delayed.extend(tiers.waking.keys().copied().chain(tiers.upstream.fetching().iter()));
         self.store.set_delayed(now, delayed, tiers.period);
         self.ask_for_refreshes(now);
     }
 
-    /// The authors that were taken on a period, and whose updates since then are on their way.
+    /// The authors that were taken on a period, here or further up, and whose updates since then are on their way.
     pub(super) fn yet_to_wake(&self, routes: &Routes) -> MemberSet {
         let is_owed = |&(&author, since): &(&MemberId, &Option<Duration>)| {
             routes.feed(author).is_some() && (since.is_some() || self.claims.get(author).is_some())
         };
-        self.tiers.waking.iter().filter(is_owed).map(|it| *it.0).collect()
+        let owed = self.tiers.waking.iter().filter(is_owed).map(|it| *it.0);
+        self.tiers.upstream.fetching().union(&owed.collect())
     }
 
     /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.

@@ -50,6 +50,8 @@ pub enum Message {
     Recall(Missed, u64),
     /// No bytes if the speaker does not have it.
     Lent(Part),
+    /// "What I hold of these may be a period old, and the rest is on its way."
+    Fetching(MemberSet),
 }
 
 /// What a subscriber wants of an author.

@@ -469,3 +469,33 @@ fn a_node_that_starts_behind_a_host_with_interests_calls_nothing_good_that_is_a_
         assert!(is_sure);
     }
 }
+
+#[test]
+fn nor_does_one_behind_two_such_hosts_of_which_the_further_is_slow() {
+    let (mut network, far, near, vessel) = (Network::ring(5, &[]), 2, 3, 4);
+    let chain = vec![(0, 1), (1, far), (far, near), (near, vessel)];
+    network.link(chain.clone());
+    network.write(0, &[set("p001/gas", 0)]);
+    network.run(20.0);
+    network.cut_off(|node| node == vessel);
+    network.cut_off(|node| node == near);
+    [far, near].into_iter().for_each(|host| take_only(&mut network, host, &["p002/"], 36_000.0));
+    network.run(20.0);
+    network.write(0, &noise(0, 10_000, 60, 0));
+    network.write(0, &[set("p001/gas", 90)]);
+    network.run(10.0);
+    assert_eq!(network.read(far, "p001/gas"), register(0));
+    network.capacities.insert(far, Capacity { down_bits_s: 32_000, ..super::network::VESSEL });
+    network.link(chain);
+    network.restart(vessel);
+    let mut is_sure = false;
+    for tick in 0..300 * 25 {
+        network.tick();
+        let replica = &network.nodes[vessel].replica;
+        is_sure = replica.progress().has_caught_up
+            && replica.unheard().union(&replica.incomplete()).is_empty()
+            && replica.view().get("p001/gas").unwrap().delay.is_none();
+        assert!(!is_sure || network.read(vessel, "p001/gas") == register(90), "at {tick}");
+    }
+    assert!(is_sure);
+}
