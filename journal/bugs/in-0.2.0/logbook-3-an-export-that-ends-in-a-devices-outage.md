@@ -8,6 +8,8 @@
 
 **Cause.** The fix of recall-3, `Query::sequels` in `history/outages.rs`, reads only each session's oldest key. It takes an outage to be of all a session's keys, but a device's death is of some.
 
-**Open.**
+**Fix.** There is a sequel for each folder of each session, since no two devices share a folder. One reading of all that follows the span settles those that are written within some 9,000 updates, and sixteen more are read one by one.
+
+**Cost.** An export with an end reads up to six more pages of each author that has a bridge.
 
 **Test.** `logbook_cases.export_that_ends_in_a_devices_outage_has_no_gap`.

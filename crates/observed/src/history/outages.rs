@@ -13,9 +13,6 @@ use crate::sessions::listed;
 use crate::state::contribution::Contribution;
 use crate::state::entry::Body;
 
-/// Each takes a reading of a segment.
-const SEQUELS_MAX: usize = 16;
-
 impl Query {
     /// The gaps of the outages that have yet to end: for each author, from the last reading of the key that has
     /// been unheard for longest.
@@ -59,7 +56,8 @@ impl Query {
     }
 
     /// The queries whose first updates end any outage that this one's span ends in. An outage takes all of a session's
-    /// keys, so there is one for the oldest key of each session that has written since.
+    /// keys, or all of a device's, which has folders of its own. So there is one for the oldest key in each folder that a
+    /// session has written since. The first of each session's come first.
     pub fn sequels(&self, view: &View) -> Vec<Query> {
         let mut oldest = BTreeMap::new();
         let later = view.snapshots().iter().filter(|it| it.contribution.time > self.to);
@@ -74,15 +72,19 @@ impl Query {
                     };
                     let Some(session) = session else { continue };
                     let this = (held.keys.slot(key), key);
-                    let first = oldest.entry((snapshot.author, session)).or_insert(this);
+                    let folder = key.rsplit_once('/').map(|it| it.0);
+                    let first = oldest.entry(((snapshot.author, session), folder)).or_insert(this);
                     *first = this.min(*first);
                 }
             }
         }
-        let sequel = |((author, _), (_, key))| Query {
-            from: self.to.after(Duration::from_millis(1)),
-            ..Query::of(key, Some(author))
-        };
-        oldest.into_iter().take(SEQUELS_MAX).map(sequel).collect()
+        let mut oldest = Vec::from_iter(oldest.into_iter().map(|((session, _), it)| (session, it)));
+        oldest.sort_unstable();
+        let mut ranked =
+            Vec::from_iter(oldest.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.iter().enumerate()));
+        ranked.sort_by_key(|it| it.0);
+        let from = self.to.after(Duration::from_millis(1));
+        let sequel = |(_, &((author, _), (_, key)))| Query { from, ..Query::of(key, Some(author)) };
+        ranked.into_iter().map(sequel).collect()
     }
 }

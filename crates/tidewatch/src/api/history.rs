@@ -1,7 +1,7 @@
 //! A key's past updates: from this node's disk, from their author where that has a gap, from the
 //! copies that the author left here where it has one too, and from whoever has carried an absent author's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -40,6 +40,8 @@ const INDEX_NEEDS_BYTES: u64 = 64 << 20;
 const STEPS_MAX: usize = 6;
 /// A few updates.
 const SEQUEL_BYTES: usize = 256;
+/// Of those that are read one by one. Each takes a reading of a segment.
+const SEQUELS_MAX: usize = 16;
 /// An answer ends once it has taken this long.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
@@ -409,38 +411,66 @@ pub(super) async fn await_disk(
             let unflushed = await_flush(api, staleness, wanted).await?;
             let read = move || (coverage.gaps(), coverage.sequels(), coverage.absent);
             let (mut gaps, sequels, absent) = observed::aside(read).await?;
-            let until = Instant::now() + ANSWER_WITHIN;
-            for sequel in sequels {
-                let since = outage_before(api, &sequel, until).await?.filter(|&it| it < wanted.to);
-                let (author, from) = (sequel.author, since.map(|it| it.max(wanted.from)));
-                gaps.extend(from.map(|from| history::Query { author, from, ..wanted.clone() }));
-            }
+            gaps.extend(outages_at_the_end(api, wanted, sequels).await?);
             return Ok((absent, gaps.into_iter().chain(unflushed).map(Item::Gap).collect()));
         }
         sleep(LOOK_EVERY).await;
     }
 }
 
-/// When the outage began, if there is one that the first reading of a `sequel` ends. Its author is asked `until` then.
-async fn outage_before(
+/// The gaps of the outages that a span ends in, as the first updates of its `sequels` tell.
+async fn outages_at_the_end(
     api: &Api,
-    sequel: &history::Query,
-    until: Instant,
-) -> Result<Option<Timestamp>, Problem> {
-    let mut position = Position::default();
+    wanted: &history::Query,
+    mut sequels: Vec<history::Query>,
+) -> Result<Vec<history::Query>, Problem> {
+    let (until, mut outages) = (Instant::now() + ANSWER_WITHIN, BTreeMap::new());
+    // One reading of all that follows does for every device that spoke soon.
+    if let [first, _, ..] = &sequels[..]
+        && wanted.is_prefix
+        && wanted.author.is_some()
+    {
+        let all = history::Query { key: wanted.key.clone(), is_prefix: true, ..first.clone() };
+        read_sequels(api, (&all, PAGE_BYTES_MAX, until), &mut sequels, &mut outages).await?;
+    }
+    for sequel in sequels.into_iter().take(SEQUELS_MAX) {
+        let only = &mut vec![sequel.clone()];
+        read_sequels(api, (&sequel, SEQUEL_BYTES, until), only, &mut outages).await?;
+    }
+    let gap = |(author, since): (_, Timestamp)| history::Query {
+        author,
+        from: since.max(wanted.from),
+        ..wanted.clone()
+    };
+    Ok(outages.into_iter().filter(|it| it.1 < wanted.to).map(gap).collect())
+}
+
+/// Reads on until none of the `sequels` is left without an update. Notes when its author's earliest outage began that
+/// one of those updates ends. That author is asked `until` then.
+async fn read_sequels(
+    api: &Api,
+    (query, bytes_max, until): (&history::Query, usize, Instant),
+    sequels: &mut Vec<history::Query>,
+    outages: &mut BTreeMap<Option<MemberId>, Timestamp>,
+) -> Result<(), Problem> {
+    let (mut position, mut written) = (Position::default(), BTreeSet::new());
     for _ in 0..STEPS_MAX {
-        for item in position.step(api, (sequel, None), (SEQUEL_BYTES, Some(until))).await? {
+        for item in position.step(api, (query, None), (bytes_max, Some(until))).await? {
             match item {
-                Item::Gap(gap) if gap.from < sequel.from => return Ok(Some(gap.from)),
+                Item::Gap(gap) if gap.from < query.from => {
+                    let since = outages.entry(query.author).or_insert(gap.from);
+                    *since = gap.from.min(*since);
+                }
                 Item::Gap(_) | Item::Update { action: Action::Mark(_), .. } => {}
-                Item::Update { .. } => return Ok(None),
+                Item::Update { rest, .. } => _ = written.insert(format!("{}{rest}", query.key)),
             }
         }
-        if position.is_done() {
+        sequels.retain(|it| !written.contains(&it.key));
+        if sequels.is_empty() || position.is_done() {
             break;
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 /// History is read from the disk, which is up to a second behind what has come.
