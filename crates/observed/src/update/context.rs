@@ -53,6 +53,8 @@ pub struct Context<'a> {
     snapshots: &'a [&'a Snapshot],
     /// Those of our branches that the tip has not absorbed.
     apart: Vec<Entry<'a>>,
+    /// Other members' entries that only a branch under another of their keys takes away. Readers may show them in doubt.
+    contested: Vec<(Tag, Entry<'a>)>,
     graves: Graves<'a>,
     may_forget: bool,
     /// The type of the batch's first update of the key that has one, unless a deletion comes before that.
@@ -111,6 +113,7 @@ impl<'a> Context<'a> {
             members,
             snapshots,
             apart: cell::join(&author.apart, key),
+            contested: contested(snapshots, key),
             graves,
             may_forget: author.may_forget || is_large && author.start.is_some(),
             kind: None,
@@ -163,7 +166,7 @@ impl<'a> Context<'a> {
                 Op::Mark(*quality, values.map(|it| it.0).collect())
             }
         };
-        if self.members.len() > 1 && !self.is_deleted {
+        if (self.members.len() > 1 || !self.contested.is_empty()) && !self.is_deleted {
             self.bury(action, &mut tombstones);
         }
         if *action == Action::Delete {
@@ -272,7 +275,12 @@ impl<'a> Context<'a> {
             self.displaced =
                 BTreeSet::from_iter(self.others(Subject::Value).map(|it| it.0.author)).len();
         }
-        for (tag, entry) in subjects.into_iter().flat_map(|it| self.others(it)) {
+        let contested = self.contested.iter().filter(|it| {
+            (*action == Action::Delete || subjects.contains(&it.1.subject()))
+                && !self.graves.has(it.0.author, &it.1)
+        });
+        let standing = subjects.iter().flat_map(|&it| self.others(it));
+        for (tag, entry) in standing.chain(contested.map(|it| (it.0, &it.1))) {
             let takes = tombstones.entry(tag).or_default();
             *takes = *takes | Takes::only(&entry.body);
         }
@@ -459,6 +467,7 @@ impl<'a> Context<'a> {
         };
         self.author.may_drop_tombstones
             && !self.graves.wholes.contains(tag)
+            && !self.contested.iter().any(|it| it.0 == *tag)
             // That we don't see a write is not enough: we may be yet to fetch it.
             && branches.any(|it| it.vector().covers(tag.dot.place))
             && !writes.entry(tag.author).or_insert_with(held).get(&tag.dot).is_some_and(|&it| takes.meets(it))
@@ -467,4 +476,19 @@ impl<'a> Context<'a> {
     fn is_shared(&self) -> bool {
         self.key.starts_with(SHARED)
     }
+}
+
+fn contested<'a>(snapshots: &[&'a Snapshot], key: &str) -> Vec<(Tag, Entry<'a>)> {
+    let mut found = Vec::new();
+    let members = snapshots.chunk_by(|a, b| a.author == b.author);
+    for own in members.filter(|own| own.iter().any(|it| it.key() != own[0].key())) {
+        let branches = Vec::from_iter(own.iter().map(|it| &it.contribution));
+        let left = cell::join(&branches, key);
+        let all = branches.into_iter().flat_map(|it| it.entries_of(key));
+        let taken = all.filter(|it| {
+            it.body.is_content() && left.binary_search_by_key(&it.name(), Entry::name).is_err()
+        });
+        found.extend(taken.map(|it| (Tag { author: own[0].author, dot: it.dot }, it)));
+    }
+    found
 }
