@@ -80,6 +80,8 @@ pub struct Writer {
     ends: BTreeMap<StartId, Timestamp>,
     /// What the clock said when it was last read.
     clock: Option<Timestamp>,
+    /// The last date of a branch that is left apart, if the next batch may have to say that it is behind that.
+    last_apart: Timestamp,
     folders: Folders,
     /// The buckets for which this start has signed a horizon.
     forgotten: Buckets,
@@ -137,6 +139,7 @@ impl Writer {
             heard: earlier,
             ends: BTreeMap::new(),
             clock: None,
+            last_apart: Timestamp(0),
             forgotten: Buckets::default(),
             turns: BTreeMap::new(),
             held_receipts: None,
@@ -298,6 +301,7 @@ impl Writer {
         open.batches.extend(packed);
         self.heard.clear();
         self.ends.clear();
+        self.last_apart = Timestamp(0);
         self.folders.signed();
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);

@@ -243,7 +243,8 @@ fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set_after_a_lost_disk_or
     for (is_lost, session) in [(true, None), (false, Some(7)), (false, None)] {
         let mut network = Network::ring(3, &[1]);
         let last = network.now().wall;
-        spread(&mut network, (0, session), &[set("p001/r", 1)]);
+        let list = listing("p001", &[7].into(), &Default::default(), last);
+        spread(&mut network, (0, session), &[set("p001/r", 1), list]);
         let disk = if is_lost { Disk::default() } else { network.nodes[0].disk.clone() };
         network.restart_on(0, disk);
         network.nodes[0].unset_by = Duration::from_secs(20 * 365 * 86_400);

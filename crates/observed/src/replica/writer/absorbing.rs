@@ -74,6 +74,9 @@ impl Writer {
                 self.absorb(&branch, false, time, store);
             }
         }
+        let dates = running.iter().filter(|it| !self.is_twin(it)).map(|it| it.contribution.time);
+        let is_new = |&date: &Timestamp| setbacks::of(&[&self.tip]).iter().all(|it| it.from < date);
+        self.last_apart = dates.filter(is_new).fold(self.last_apart, Ord::max);
         let mut notes = Composer::new(&self.tip, time);
         for branch in running.iter().filter(|it| self.may_absorb(it)) {
             self.note_repeats((&branch.contribution, true), &mut notes, store);

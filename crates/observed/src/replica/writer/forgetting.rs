@@ -103,7 +103,11 @@ impl Writer {
                 has_facts = true;
             }
         }
-        setbacks::sign(&self.tip, (self.tip.time, self.clock.unwrap_or(self.tip.time)), composer);
+        setbacks::sign(
+            &self.tip,
+            (self.tip.time.max(self.last_apart), self.clock.unwrap_or(self.tip.time)),
+            composer,
+        );
         if !self.ends.is_empty() {
             composer.note(ENDS, lost_disks::ends(&self.ends));
         }
