@@ -8,6 +8,6 @@
 
 **Cause.** `give_updates` in `history/scan.rs` gives the gap only with the update that ends it, and only if that is dated within the span. `Query::sequels` looks after the span, but never before it. The gap's label would also end where the outage begins.
 
-**Fix.** That of [tally-2](tally-2-a-slow-clock-writes-into-a-span-that-is-over.md). In a bridge's keys a setback is a gap whatever the span.
+**Fix.** That of [tally-2](tally-2-exports-miss-a-slow-clock.md). In a bridge's keys a setback is a gap whatever the span.
 
 **Test.** `logbook_cases.outage_that_ends_on_an_unset_clock_has_no_gap`.

@@ -8,7 +8,7 @@
 
 **Cause.** `label` in `history/lost_disks.rs` lengthens a gap by as much as its two times cross. The disk's later writes, on a right clock, never shorten it.
 
-**Fix.** The author signs when its clock is put right, as for [tally-2](tally-2-a-slow-clock-writes-into-a-span-that-is-over.md), and the gap ends there. No reader could work that out: the next write may be long after.
+**Fix.** The author signs when its clock is put right, as for [tally-2](tally-2-exports-miss-a-slow-clock.md), and the gap ends there. No reader could work that out: the next write may be long after.
 A clock that never leaps keeps the wide label, since it may have been the old disk's that was fast.
 
 **Test.** `logbook_cases.new_disk_on_an_unset_clock_leaves_a_gap_of_decades`.

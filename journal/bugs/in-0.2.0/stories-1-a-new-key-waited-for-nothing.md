@@ -12,3 +12,4 @@ in case a lost disk of the present key has signed `#inherited`. But this key had
 **Tests.** `a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with_no_doubt`. Story 948 is back in `so_it_is_in_as_many_other_stories`.
 
 **Cost.** None. A key that has lost a disk still shows such a value in doubt until its node has caught up, since it can't know what that disk signed.
+`so_does_one_that_has_lost_a_disk` is expected to fail. Five of the first 8,000 stories had a needless doubt, or one that tidying ended. We take them for this, but did not trace them.

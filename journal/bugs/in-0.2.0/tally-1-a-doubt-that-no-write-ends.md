@@ -9,6 +9,8 @@
 **Cause**, from reading the code. The backup signs in `#met` how much had come of the original's start, which is less than the deletion. The original's next start names the backup's, so that bound limits all its later writes too (`Meetings::leave_open`).
 But `note_meeting` signs no bound for a start of the folder's own, so nothing ever covers the deletion. Its trace stays a rival of each new value, and `garbage` keeps it for just that reason.
 
-**Open.** A folder knows for a fact that its own starts have ended, and could sign that when it meets a lower bound.
+**Fix.** A start that finds a bound on one of its own folder's signs that all of that is before it.
 
-**Test.** `tally_cases.key_stays_in_doubt_at_a_machine_that_its_backup_stood_in_for`.
+**Tests.** `tally_cases.key_stays_in_doubt_at_a_machine_that_its_backup_stood_in_for`, and `an_original_that_runs_again_after_its_backup_ends_doubt_by_writing`.
+
+**Cost.** One fact, once.

@@ -811,8 +811,7 @@ fn what_a_member_saved_before_it_was_starved_and_removed_reaches_the_fleet() {
     assert_eq!(network.read(2, "p001/n"), counter(1), "it has reached nobody");
 }
 
-#[test]
-fn a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with_no_doubt() {
+fn what_a_former_key_lost(loses_another_disk: bool) -> super::network::Shown {
     let mut network = Network::ring(3, &[1]);
     network.vouches_at_once = true;
     network.write(0, &[set("p001/r", 1)]);
@@ -824,10 +823,25 @@ fn a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with
     network.restore(0, old);
     network.run(1.0);
     switch_key(&mut network);
+    if loses_another_disk {
+        network.run(1.0);
+        network.restore(0, network.nodes[0].disk.clone());
+    }
     network.nodes[0].is_isolated = true;
     network.run(1.0);
     network.link(links);
     network.run(30.0);
     assert!(!network.nodes[0].replica.progress().has_caught_up);
-    assert_eq!(network.shown(0, "p001/r"), sure(register(7)));
+    network.shown(0, "p001/r")
+}
+
+#[test]
+fn a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with_no_doubt() {
+    assert_eq!(what_a_former_key_lost(false), sure(register(7)));
+}
+
+#[test]
+#[should_panic(expected = "left: Either")] // Open: stories-1
+fn so_does_one_that_has_lost_a_disk() {
+    assert_eq!(what_a_former_key_lost(true), sure(register(7)));
 }

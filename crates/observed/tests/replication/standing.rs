@@ -286,6 +286,21 @@ fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_
 }
 
 #[test]
+#[should_panic(expected = "neither the update nor a gap")] // Open: tally-2
+fn so_it_has_if_that_clock_never_fell_behind_its_last_write() {
+    let mut network = Network::ring(2, &[1]);
+    network.nodes[0].clock_behind = Duration::from_secs(3600);
+    network.nodes[0].unset_by = network.nodes[0].clock_behind;
+    let query = Query { from: network.now().wall, ..Query::of("p001/r", Some(id(0))) };
+    network.write(0, &[set("p001/r", 2)]);
+    network.run(20.0);
+    let coverage =
+        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default());
+    let found = local(&network, 1, &query).len() + coverage.gaps().len();
+    assert!(found > 0, "the true span has neither the update nor a gap");
+}
+
+#[test]
 fn a_member_that_has_left_has_a_gap_whatever_its_clock_said() {
     for ahead_s in [0, 20, 40, 600] {
         let mut network = Network::ring(3, &[1]);
