@@ -156,6 +156,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Time to fill a packet](design/time-to-fill-a-packet.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md).
 - [A page that signs what it shows](design/a-page-that-signs-what-it-shows.md)
 - [A stepping stone](design/a-stepping-stone.md)
+- [Both upgrades to 0.3.0](design/both-upgrades-to-0.3.0.md)
 - [A bridge says what it hears, and takes nothing back](design/what-a-bridge-vouches-for.md)
 - [What wears the flash](design/what-wears-the-flash.md)
 - [A short manual](design/a-short-manual.md)
