@@ -15,7 +15,7 @@ The wait is from the first read anywhere that shows the word as final, to the la
 | Loopback | 50 | 144 | 3.0 s | 4.0 s | 24,110 | 0 | 23, 51, 124 |
 | Geostationary | 43 | 113 | 6.2 s | 8.6 s | 8,647 | 0 | 21, 53, 126 |
 
-Both are within the 15 s that was asked for. Neither is the whole hour. A node's reads of one turbine were 3 to 8 s apart, so a shorter `unknown` could have passed.
+Both are within the 15 s that was asked for. Neither is the whole hour. A node's reads of one turbine were on average up to 5 s apart on loopback, and up to 13 s otherwise. So a brief `unknown` could have passed, and each wait is only that exact.
 
 ## Drawn faults
 
