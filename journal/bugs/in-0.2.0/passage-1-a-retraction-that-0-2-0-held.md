@@ -14,5 +14,6 @@ but `open_annex` fills that only once. With no register, it takes only the turbi
 To go by a proposal's date would miss what 0.2.0 signs in its cut after the rules came in. To mark plants' retractions would change what every healthy node signs.
 
 **Cost.** One announcement from each member that the rules came in without, or that joins later. If its plant says NOT isolated before that is final, the turbine needs one word by hand.
+In a fleet that was founded on rules 7, a member that announces them all the same has each of the others do so once, at that same cost.
 
 **Test.** `passage_cases.operators_retraction_that_0_2_0_holds_through_rules_7`, and `upgraded::nor_one_that_comes_from_a_member_that_has_yet_to_announce_rules_7`.
