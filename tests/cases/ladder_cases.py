@@ -21,6 +21,7 @@ CASES = {}
 def pair(story):
     for name, trigger in (story.__name__, True), (story.__name__ + "_control", False):
         CASES[name] = lambda site, trigger=trigger: story(site, trigger)
+    return story
 
 
 def await_a_permit(site, turbine, *key):
@@ -144,7 +145,7 @@ def new_keys_not_isolated_is_called_unheeded(site, trigger):
 
 
 @pair
-def slip_in_a_bridges_turbines(site, trigger):
+def slip_in_a_bridges_turbines(site, trigger, topic="isolated/T044"):
     """ladder-6. The bridge is given TO44 for T044, whose plant keeps saying NOT isolated. The control has no slip."""
     site.found(4, register=True)
     site.start_broker()
@@ -152,11 +153,11 @@ def slip_in_a_bridges_turbines(site, trigger):
     site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", *flags, "TO44" if trigger else "T044"], site.bridge_env())
     until("the bridge", lambda: "subscribed" in site.log("bridge") or site.running["bridge"].poll())
     site.crew_sent("T044", "C3")
-    site.publish("isolated/T044", FALSE, "-q", "1")
-    site.repeat("isolated/T044", FALSE.decode())
+    site.publish(topic, FALSE, "-q", "1")
+    site.repeat(topic, FALSE.decode())
     if not has_been_retracted(site, "T044", 65):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge", 90)
-    site.publish("isolated/T044", b"offline", "-q", "1")
+    site.publish(topic, b"offline", "-q", "1")
     await_a_permit(site, "T044")
     return True, "it is retracted"
 
@@ -180,6 +181,11 @@ def console_calls_a_final_not_isolated_not_sent(_, trigger):
             return False, f"it has barred {turbine}, and the console says {phone.text('#requests')!r}"
         fleet.make_safe("T2")
         return bool(within(60, lambda: fleet.get("lockouts/T2/permit")["code"])), "the console calls it final"
+
+
+CASES["slip_in_a_bridges_turbines_with_longer_topics"] = lambda site: slip_in_a_bridges_turbines(
+    site, True, "isolated/T044/state"
+)
 
 
 if __name__ == "__main__":

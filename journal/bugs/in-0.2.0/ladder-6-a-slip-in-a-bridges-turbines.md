@@ -6,8 +6,10 @@
 
 **How it showed.** A bridge ran with `--isolation` and `--turbine T042 --turbine TO44`. T044, which needs no word, is the same platform's. Its plant said `false` every 3 s for over a minute. It stayed safe to board, with a permit and no alarm. With `T044` in the flag it is retracted at once. In one further run, an OPC UA source named `TO44` left it safe in the same way, and only the bridge's log said so.
 
-**Cause**, from reading the code. With `--isolation`, a name that the register lacks does not stop the bridge, since that register may be old. `Isolations::hear` then drops every message for a turbine that was not named, a `false` too. The node is told of `TO44`, and holds only `plants` against its rows.
+**Cause.** With `--isolation`, a name that the register lacks does not stop the bridge, since that register may be old. `Isolations::hear` then drops every message for a turbine that was not named, a `false` too. The node is told of `TO44`, and holds only `plants` against its rows.
 
-**Fix.** None yet.
+**Fix.** While the register lacks one of its names, the bridge takes any `false` to the node, as one with no `--turbine` does, and the node judges whose it is. Under a longer topic it does so for each registered name among the levels. A `true` still counts only for a turbine that was named.
 
-**Test.** `ladder_cases.slip_in_a_bridges_turbines`.
+**Cost.** Until the name is put right, it also retracts for the platform's other turbines that say `false` under its prefix.
+
+**Test.** `ladder_cases.slip_in_a_bridges_turbines` and `slip_in_a_bridges_turbines_with_longer_topics`.

@@ -24,7 +24,7 @@ use crate::bridge::{
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
 const WORDS_MAX: usize = 2000;
-/// In how many of a topic's levels a turbine's name is looked for.
+/// How many of a topic's levels one turbine's name may take.
 const LEVELS_MAX: usize = 8;
 /// A sound disk has flushed a note well within this.
 const NOTE_WAIT: Duration = Duration::from_secs(1);
@@ -50,8 +50,14 @@ impl Ours {
         self.named.iter().any(|it| is_same_name(it, turbine))
     }
 
-    fn may_gain(&self, turbine: &str) -> bool {
-        self.is_named(turbine) || self.named.is_empty() && !turbine.is_empty()
+    /// The names that the register lacks. It may be old, or any of them a slip for another turbine.
+    fn sought(&self) -> impl Iterator<Item = &String> {
+        self.named.iter().filter(|it| self.meant_by(it).is_empty())
+    }
+
+    fn may_have(&self, turbine: &str) -> bool {
+        let is_open = self.named.is_empty() || self.sought().next().is_some();
+        self.is_named(turbine) || is_open && !turbine.is_empty()
     }
 
     fn names(&self) -> Vec<String> {
@@ -68,13 +74,6 @@ impl Ours {
         names.iter().filter(|it| is_same_name(it, name)).cloned().collect()
     }
 
-    /// Those that some of its levels name, as in `T044/state`.
-    fn mentioned_in(&self, topic: &str) -> BTreeSet<String> {
-        let levels = &Vec::from_iter(topic.split('/').take(LEVELS_MAX));
-        let parts = (1..=levels.len()).flat_map(|count| levels.windows(count));
-        parts.flat_map(|part| self.meant_by(&part.join("/"))).collect()
-    }
-
     /// Says whether it is new, and no other spelling of one that was there.
     pub fn add(&self, turbine: &str) -> bool {
         let (is_new, is_lacking) = (self.meant_by(turbine).is_empty(), !self.has(turbine));
@@ -83,10 +82,17 @@ impl Ours {
     }
 }
 
+/// What some of its levels could name, as in `T044/state`.
+fn names_in(topic: &str) -> BTreeSet<String> {
+    let levels = &Vec::from_iter(topic.split('/'));
+    (1..=LEVELS_MAX).flat_map(|count| levels.windows(count)).map(|it| it.join("/")).collect()
+}
+
 struct Plant {
     topic: Topic,
     word: IsolationWord,
     has_warned: bool,
+    has_said_false: bool,
 }
 
 impl Plant {
@@ -103,6 +109,7 @@ impl Plant {
         }
         if message.said == Said::False {
             self.word.call_it(name);
+            self.has_said_false = true;
         }
         self.topic.hear(uptime(), message, live).is_some_and(|heard| self.word.hear(heard))
     }
@@ -131,6 +138,8 @@ pub struct Isolations<'a> {
     heard: Notebook,
     /// The turbines whose word has changed in this round.
     changed: BTreeSet<String>,
+    /// Its own turbines that have been looked for in the strangers' topics.
+    gained: BTreeSet<String>,
     /// Nothing between plant and broker keeps a queue. One that does may deliver a dead plant's words at that
     /// plant's own pace, and only a time in them shows it.
     is_direct: bool,
@@ -146,8 +155,9 @@ impl<'a> Isolations<'a> {
     ) -> Isolations<'a> {
         let (probes, owed) =
             (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
-        let (plants, broker, changed) = Default::default();
-        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed, is_direct };
+        let (plants, broker, changed, gained) = Default::default();
+        let mut all =
+            Isolations { plants, ours, to, broker, probes, heard, changed, gained, is_direct };
         // The node knows them by these spellings, whatever the plant's are.
         ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
         owed.iter().for_each(|(turbine, name)| all.plant_of(turbine).1.owe(name));
@@ -163,6 +173,7 @@ impl<'a> Isolations<'a> {
                 topic: Topic::new(uptime(), self.ours.is_named(turbine) || self.heard.has(turbine)),
                 word,
                 has_warned: false,
+                has_said_false: false,
             };
             plant.listen(self.broker);
             let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
@@ -176,10 +187,25 @@ impl<'a> Isolations<'a> {
         self.plants.iter_mut().find(|(it, _)| is_it(it)).expect("it was put there")
     }
 
+    /// A `false` under a longer topic may have come before the turbine was known to be this platform's.
+    fn gain(&mut self, turbine: &str, view: Option<&View>) {
+        let is_a_name = |it: &str| self.ours.has(it) || view.is_some_and(|view| view.is_a_row(it));
+        let topics = self.plants.iter().filter(|it| it.1.has_said_false && !is_a_name(it.0));
+        let is_owed = topics.flat_map(|it| names_in(it.0)).any(|it| is_same_name(&it, turbine));
+        let plant = self.plant_of(turbine).1;
+        if is_owed {
+            plant.owe(turbine);
+        }
+    }
+
     /// Proposes what is due, and says whether every `false` so far is with the node or on disk.
     fn give(&mut self, writer: &Writer, is_hurried: bool) -> bool {
-        self.ours.names().iter().for_each(|turbine| _ = self.plant_of(turbine));
         let (view, changed) = (self.to.watch.view(), std::mem::take(&mut self.changed));
+        for turbine in self.ours.names() {
+            if self.gained.insert(turbine.clone()) {
+                self.gain(&turbine, view.as_deref());
+            }
+        }
         for (turbine, plant) in &mut self.plants {
             if view.as_ref().is_some_and(|it| it.declares_a_plant(turbine)) {
                 plant.topic.expect_plant(uptime());
@@ -206,9 +232,9 @@ impl<'a> Isolations<'a> {
         }
         writer.note_dropped(&dropped);
         // The register may give the platform a turbine while the bridge is away.
-        let sought = self.ours.named.iter().filter(|it| self.ours.meant_by(it).is_empty());
         let any = self.ours.named.is_empty().then_some(ANY_TURBINE);
-        sought
+        self.ours
+            .sought()
             .map(String::as_str)
             .chain(any)
             .for_each(|it| self.to.reporter.hears(it, self.broker));
@@ -271,7 +297,12 @@ impl<'a> Isolations<'a> {
             true => view.is_some_and(|it| it.is_a_row(named)),
             false => !meant.is_empty() || view.is_some_and(|it| it.is_registered(named)),
         };
-        let mut mentioned = if is_a_name { BTreeSet::new() } else { self.ours.mentioned_in(named) };
+        let names = if is_a_name { BTreeSet::new() } else { names_in(named) };
+        let mut mentioned = BTreeSet::from_iter(names.iter().flat_map(|it| self.ours.meant_by(it)));
+        if is_false && mentioned.is_empty() && self.ours.sought().next().is_some() {
+            let is_a_turbine = |it: &String| view.is_some_and(|view| view.is_registered(it));
+            mentioned.extend(names.into_iter().filter(|it| it != named && is_a_turbine(it)));
+        }
         mentioned.retain(|it| !meant.contains(it));
         for turbine in &mentioned {
             let said = if is_false { Said::False } else { Said::Aside };
@@ -283,7 +314,7 @@ impl<'a> Isolations<'a> {
                 ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.notes.has(turbine)
             });
         }
-        let may_be_ours = self.ours.may_gain(named) && self.plants.len() < WORDS_MAX;
+        let may_be_ours = self.ours.may_have(named) && self.plants.len() < WORDS_MAX;
         ensure!(may_be_ours || !meant.is_empty(), "that is not one of this bridge's turbines");
         let read = read.and_then(|said| {
             let is_plain = is_false || meant.len() < 2 || self.ours.has(named);

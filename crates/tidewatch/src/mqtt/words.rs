@@ -109,6 +109,14 @@ mod tests {
             b"\x81\xa8isolated\0",
             b"\xa1\x65value\xf4",
             b"\xc2",
+            b"\0",
+            b"\0\0\0\0",
+            b"turbine,name=T042 isolated=0i",
+            b"isolated=0x00",
+            b"%7B%22isolated%22%3Afalse%7D",
+            b"eyJpc29sYXRlZCI6ZmFsc2V9\n",
+            b"ZmFsc2U=",
+            b"66616C7365",
             &wide,
         ];
         for payload in payloads {
@@ -122,7 +130,8 @@ mod tests {
     #[test]
     fn a_will_or_a_bad_value_is_silence() {
         let bad = r#"{"isolated":false,"quality":"Bad_NotConnected"}"#;
-        for payload in ["", "\0", "offline", "{}", r#"{"online":false}"#, "true", "0.5", bad] {
+        for payload in ["", "offline", "offline\0", "{}", r#"{"online":false}"#, "true", "0.5", bad]
+        {
             assert_eq!(said(payload), None, "{payload}");
         }
         assert_eq!(said(r#"{"isolated":null,"kv":0}"#), None);
