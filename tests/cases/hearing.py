@@ -97,6 +97,7 @@ def retained_false_that_the_plant_does_not_answer(site):
 def controller_dies_behind_a_living_broker(site):
     lockout = edges.isolated_over_mqtt(site)
     board(site)
+    edges.keep_pace(site)
     site.hush()
     is_unsafe = bool(within(60, lambda: not site.is_safe("T042", "p002")))
     told = lambda: tuple(map(site.state("T042").get, ("state", "isolation", "isolation_why", "safe_to_board")))
