@@ -9,6 +9,7 @@
 **Cause.** Levels are matched only as a message comes, against the turbines that the bridge has then. This one is kept as a stranger named `T045/state`. When T045 is added, `plant_of` in `mqtt/turbines.rs` takes over only the words of strangers with the same name.
 
 **Fix.** When the bridge first has a turbine, it owes for it if any stranger's topic that has its name for a level has said `false`. That goes for the strangers in its notes at a start too.
+The case then showed that such a `false` stayed the plant's last word after its topic was cleared, and retracted every word by hand. An empty message there is now a gap, as at the plain topic.
 
 **Cost.** A `false` under such a topic retracts once however old it is, as a stranger's under the plain name does.
 

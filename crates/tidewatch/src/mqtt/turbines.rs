@@ -305,7 +305,12 @@ impl<'a> Isolations<'a> {
         }
         mentioned.retain(|it| !meant.contains(it));
         for turbine in &mentioned {
-            let said = if is_false { Said::False } else { Said::Aside };
+            let said = match message.payload() {
+                _ if is_false => Said::False,
+                // It clears a retained `false`, which must not stay the plant's last word.
+                Ok([]) => Said::Unreadable,
+                _ => Said::Aside,
+            };
             self.tell((turbine, turbine), (message, said), view);
         }
         if self.plants.len() >= WORDS_MAX {
