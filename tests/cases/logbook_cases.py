@@ -171,6 +171,43 @@ def export_that_ends_in_a_devices_outage_has_no_gap(site, trigger):
 
 
 @with_control
+def export_ends_in_the_outage_of_one_of_many_quiet_devices(site, trigger):
+    """logbook-3. The same behind twenty devices that speak only after much else. In the control there are three."""
+    numbers = itertools.count(1)
+
+    def send(kind, device, *metrics):
+        seq = 0 if kind == "NBIRTH" else next(numbers)
+        payload = field(1, int(time.time() * 1000)) + b"".join(metrics) + field(3, seq)
+        command = site.mosquitto("mosquitto_pub", f"spBv1.0/wind/{kind}/gw{device}")
+        subprocess.run([*command, "-s"], input=payload, check=True)
+
+    def is_born():
+        send("NBIRTH", "", metric(b"Uptime", value=1))
+        return within(2, lambda: passes_for_good(shown(site, "p001/wind/gw/Uptime")))
+
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    key, began = "p001/wind/gw/sensor/Gas", stamp()
+    quiet = [f"/quiet{it}" for it in range(20 if trigger else 3)]
+    until("the edge node", is_born)
+    for device in *quiet, "/sensor":
+        send("DBIRTH", device, metric(b"Gas", value=1))
+    until("the device", lambda: site.value(key) == 1)
+    send("DDEATH", "/sensor")
+    until("its death", lambda: not passes_for_good(shown(site, key)))
+    in_it, ends = quiet_moment(), stamp()
+    for _ in range(10):
+        site.write(*({"key": "p001/wind/log", "set": f"{it:0200}"} for it in range(100)))
+    for device in quiet:
+        send("DDATA", device, metric(b"Gas", value=2))
+    send("DBIRTH", "/sensor", metric(b"Gas", value=3))
+    until("its birth", lambda: site.value(key) == 3)
+    _, of_all = listed_gaps(site, "p001/wind/", began, ends)
+    return all_cover([of_all], in_it), f"its group's export lists {of_all}"
+
+
+@with_control
 def new_disk_on_an_unset_clock_leaves_a_gap_of_decades(site, trigger):
     """logbook-4. A node on a new disk saves a reading before its clock is set. In the control that is right."""
     site.found(4)
