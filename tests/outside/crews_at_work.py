@@ -39,7 +39,9 @@ class PackagedPlant(Plant):
     def start_bridge(self):
         work = "--map", f"scada/={self.node.name}/", "--notes", "notes", "--state", STATES, "--isolation", WORDS
         command = programs_of(self.node) / "tidewatch", "mqtt", *work, "--turbine", ",".join(self.turbines)
-        self.bridge = Program(self.trial, *command, env=self.node.using(self.token).environment())
+        # As the guide to upgrades asks for a plant that gives no `timestamp`. Earlier releases ignore it.
+        settings = self.node.using(self.token).environment() | {"TIDEWATCH_MQTT_DIRECT_PLANT": "true"}
+        self.bridge = Program(self.trial, *command, env=settings)
 
     def report(self):
         element = str(next(self.numbers))
