@@ -53,3 +53,20 @@ The reverts put the trial's last phase and `a_patient_read_gets_its_proof_…` b
 | `old_alarm_that_queued_while_the_bridge_was_away` | A cleared alarm may show, if its set is stale. | **Weaker** than it was as an expected failure. It now asks that the set is not called current, and is right once said whole. `docs/mqtt.md` says so. |
 | `sound_pending_through_upgrade_roll_back_and_backup` | It demands one gap, where it allowed none. | As exact: the gap must lie where the backup was taken. |
 | Two cases of `week_cases`, for week-15 and week-19 | They returned at once, since a sentence had left the manual. | **They asserted nothing.** The second reader made them hold the programs to the manual's present words. |
+
+## From 29d2cc09 on
+
+The same reader took every change that removes a line from a test or a check. Those that only end an expected failure, share a set-up or add a variant are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `controller_dies_behind_a_living_broker`, `broker_falls_silent`, `bridge_hangs` | The plant speaks 12 s more before its silence. | **Weaker**: a workload was changed after a failure. A plant that dies before its second word takes [25 to 40 s](pace-1-a-case-whose-plant-dies-too-soon.md) to count again, where these allowed 30. That errs towards safety, and the guide says so, but no case plays it now. |
+| Every case and site whose MQTT plant gives no time | They run with `--direct-plant`. | As strict for that setting. But the default, a dated `true`, is now played by few cases, and not by the check from outside. |
+| `a_will_or_a_bad_value_is_silence` | A lone NUL is a `false`. | Reversed, to the safe side, and as exact. |
+| `a_signature_serves_once_and_a_revoked_key_signs_no_new_one` | A replay after a revocation is `signature_used`. | As strict: it is still an exact refusal. |
+| `a_lost_disk_leaves_a_gap_from_its_last_known_write_…` | Its node is kept from catching up. | As strict, with the new test of one that has caught up. |
+| `opcua_clock_that_began_in_1601` | It is broken, and not unplayed, after the same 90 s. | Stricter. |
+| The check from outside: `try_permit` | It leaves out the permit's age. | As strict: the time of the grant is still compared. |
+| The same: the rules, and `only_what_was_asked` | A person's signed NOT isolated may come from any node. A noted bridge's words need no request. | Right. Each excuse is held to the signature, or to that bridge's node, token and turbines. |
+| `stepping_stone.py` | It gives a fresh word before it expects "safe", and goes on to rules 7. | Right: the changelog demands that word. |
+| Two planted bugs of the pool | They name new tests. | Stricter: both had escaped. |
