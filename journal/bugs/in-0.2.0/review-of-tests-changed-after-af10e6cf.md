@@ -60,7 +60,7 @@ The same reader took every change that removes a line from a test or a check. Th
 
 | Test | Change | Verdict |
 |---|---|---|
-| `controller_dies_behind_a_living_broker`, `broker_falls_silent`, `bridge_hangs` | The plant speaks 12 s more before its silence. | **Weaker**: a workload was changed after a failure. A plant that dies before its second word takes [25 to 40 s](pace-1-a-case-whose-plant-dies-too-soon.md) to count again, where these allowed 30. That errs towards safety, and the guide says so, but no case plays it now. |
+| `controller_dies_behind_a_living_broker`, `broker_falls_silent`, `bridge_hangs` | The plant speaks 12 s more before its silence. | **Was weaker**: a workload was changed after a failure. A plant that dies before its second word takes [25 to 40 s](pace-1-a-case-whose-plant-dies-too-soon.md) to count again, where these allowed 30. That errs towards safety, and the guide says so, and `controller_dies_before_its_pace_is_heard` now plays it, on request. |
 | Every case and site whose MQTT plant gives no time | They run with `--direct-plant`. | As strict for that setting. But the default, a dated `true`, is now played by few cases, and not by the check from outside. |
 | `a_will_or_a_bad_value_is_silence` | A lone NUL is a `false`. | Reversed, to the safe side, and as exact. |
 | `a_signature_serves_once_and_a_revoked_key_signs_no_new_one` | A replay after a revocation is `signature_used`. | As strict: it is still an exact refusal. |
@@ -70,3 +70,7 @@ The same reader took every change that removes a line from a test or a check. Th
 | The same: the rules, and `only_what_was_asked` | A person's signed NOT isolated may come from any node. A noted bridge's words need no request. | Right. Each excuse is held to the signature, or to that bridge's node, token and turbines. |
 | `stepping_stone.py` | It gives a fresh word before it expects "safe", and goes on to rules 7. | Right: the changelog demands that word. |
 | Two planted bugs of the pool | They name new tests. | Stricter: both had escaped. |
+| The check from outside: `writes_are_taken`, `merges_are_right` | A thief's node may refuse writes. A removed element may show in doubt, if its removal was stranded under a retired key. | Right by the manual, with a near miss for each condition. Both came after failing runs. At first a set's doubt was read from the wrong field. |
+| `a_register_that_all_keep_replacing_…` | Its sixteen writers send side by side. | As strict: a harder load, and the same assertions. One serial client had only just reached the rate. |
+| `many_fields_fall_due_beside_a_living_sensor` | It is played after the crowd of others. | **Easier**, after a failure. What it showed errs towards stale, and is in the known issues. |
+| `a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try` | Its first disk's branch is left apart. | Stricter: it had passed without its fix. |
