@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import edges
-from bridges import follow_wind, metric, send_metrics
+from bridges import Meddler, follow_wind, metric, send_metrics
 from connectors_cases import FALSE, MAP, lines, passes_for_good, shown
 from edges import WORDS, field, until, within
 from field_cases import Tower
@@ -155,6 +155,26 @@ def many_fields_fall_due_beside_a_living_sensor(site):
     has_lapsed = lambda: not passes_for_good(shown(site, "p001/level"))
     ended = until("the marks", lambda: has_lapsed() and "lapsed" or shown(site, "p001/many/399/f99").get("quality"))
     return ended != "lapsed" and not within(3, has_lapsed), f"as they fell due, the wait ended on {ended!r}"
+
+
+@case
+def many_fields_that_fall_due_are_not_read_one_by_one(site):
+    """It counts the requests for which the case above must have time, so it holds on a starved machine too."""
+    site.found(1)
+    site.start_broker()
+    asked, fields = [], {f"f{it:04}": 1 for it in range(4000)}
+    settings = site.bridge_env() | {"TIDEWATCH_URL": Meddler(site, asked.append).url}
+    mapping = "many/=p001/many/;field=/kept" + "".join(f";field=/{it}" for it in fields)
+    broker = "{}:{}".format(*site.broker_at)
+    site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", "--broker", broker, *MAP, "--map", mapping], settings)
+    level(site)
+    say(site, "many/all", fields)
+    await_value(site, "p001/many/all/f3999", 1)
+    say(site, "many/all", {"kept": 1})
+    is_marked = lambda: passes_for_good(shown(site, "p001/level")) and shown(site, "p001/many/all/f3999").get("quality")
+    until("the marks", lambda: is_marked() and is_marked(), 180)
+    reads = sum("key=p001%2Fmany" in path for path in asked)
+    return reads <= len(fields) / 2, f"{reads} of {len(fields)} keys were read by themselves, in {len(asked)} requests"
 
 
 @case
