@@ -1206,7 +1206,9 @@ fn a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try() {
     send(&mut network, "first", &adds());
     network.run(5.0);
     network.link(Vec::new());
-    network.restart_with(0, Disk::default(), Vec::new());
+    // In a copy of its folder, so the first disk may still be running, and its branch is left apart.
+    network.copied_starts.insert(0, 1);
+    network.restart_on(0, Disk::default());
     send(&mut network, "first", &adds());
     network.link(vec![(0, 1)]);
     network.run(20.0);
