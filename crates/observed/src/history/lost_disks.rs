@@ -62,9 +62,9 @@ pub(crate) fn gaps(view: &View, query: &Query) -> Vec<Query> {
                 *lasts.get(&before.start).unwrap_or(first)
             });
             // The new disk's clock may have been unset, and put right since.
-            let leaps = setbacks::of(&branches).into_iter().filter_map(|it| it.leap());
-            let set = leaps.filter(|it| began < last && it.0 >= last).map(|it| it.1).min();
-            gaps.extend(query.gap(author, label(last, set.unwrap_or(began))));
+            let next = setbacks::of(&branches).into_iter().find(|it| it.from >= last);
+            let set = next.filter(|_| setbacks::is_behind(began, last)).and_then(|it| it.leap());
+            gaps.extend(query.gap(author, label(last, set.map_or(began, |it| it.1))));
         }
     }
     gaps

@@ -39,7 +39,7 @@ impl Setback {
     }
 }
 
-fn is_behind(clock: Timestamp, earlier: Timestamp) -> bool {
+pub(crate) fn is_behind(clock: Timestamp, earlier: Timestamp) -> bool {
     clock.after(AHEAD_MAX) < earlier
 }
 
@@ -100,10 +100,11 @@ pub(crate) fn sign(
     composer.note(SETBACKS, Fact::Horizon(Horizon { buckets: Buckets::default(), held }));
 }
 
-/// One that has yet to end is no gap before the reader's clock, which says `now`, has come to it. Until then it may
-/// as well be the cure of a clock that was fast.
+/// One that has yet to end may as well be the cure of a clock that was fast. So it is no gap until its date has come,
+/// by the reader's clock, which says `now`, or by either end that the client has given its span.
 pub(crate) fn gaps(view: &View, query: &Query, now: Timestamp) -> Vec<Query> {
     let mut gaps = Vec::new();
+    let now = now.max(if query.to.0 == u64::MAX { query.from } else { query.to });
     let authors = view.snapshots().chunk_by(|a, b| a.author == b.author);
     for own in authors.filter(|it| query.wants(it[0].author)) {
         let branches = Vec::from_iter(own.iter().map(|it| &it.contribution));
@@ -112,6 +113,9 @@ pub(crate) fn gaps(view: &View, query: &Query, now: Timestamp) -> Vec<Query> {
             let goes_on = it.from <= now && branches.iter().all(|branch| branch.time <= it.from);
             let Some(until) = it.until.or(goes_on.then_some(Timestamp(u64::MAX))) else { continue };
             if query.from > it.back_to || until > it.from && *is_bridged {
+                // A clock that has crept there took as long as it had gone back.
+                let crept = it.from.after(it.from.since(it.back_to));
+                let until = if until > it.from { until } else { crept };
                 gaps.extend(query.gap(own[0].author, (it.from, until)));
             }
         }
