@@ -1220,3 +1220,19 @@ fn a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try() {
     network.restart_on(2, disk);
     assert_eq!(network.read(2, "p001/n"), counter(5));
 }
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: K21
+fn a_repeat_with_no_ticket_counts_once_though_it_is_older_than_all_receipts() {
+    let mut network = Network::ring(4, &[1, 2]);
+    for number in 0..64 + 1 + 256 {
+        let updates = if number == 64 { adds().to_vec() } else { vec![add("p001/other", 1)] };
+        send(&mut network, &number.to_string(), &updates);
+    }
+    all_count(&mut network, 5);
+    network.restart_on(0, Disk::default());
+    all_count(&mut network, 5);
+    send(&mut network, "64", &adds());
+    network.run(10.0);
+    assert_eq!(network.read(1, "p001/n"), counter(5), "the repeat has counted twice");
+}
