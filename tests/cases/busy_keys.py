@@ -3,6 +3,7 @@
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import streams
 from streams import until
@@ -33,7 +34,9 @@ def a_register_that_all_keep_replacing_is_refused_whole_and_for_a_while(site):
         return status, answer
 
     def refusal():
-        answers = ((node, *send(node)) for node in WRITERS)
+        # All at once, as members do. One client that waited for each flush in turn might never come to the rate.
+        with ThreadPoolExecutor(MEMBERS) as clients:
+            answers = list(clients.map(lambda node: (node, *send(node)), WRITERS))
         return next((it for it in answers if it[2].get("code") == "busy_key"), None)
 
     node, status, answer = until("a refusal", refusal, 180)
