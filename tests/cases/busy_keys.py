@@ -9,8 +9,8 @@ import streams
 from streams import until
 
 CASES = {}
-# Enough to use up a register's whole rate between them.
-MEMBERS = 16
+# Enough to use up a register's whole rate between them, though each hears the others only once a second.
+MEMBERS = 28
 WRITERS = [f"p{n:03}" for n in range(1, MEMBERS + 1)]
 
 
