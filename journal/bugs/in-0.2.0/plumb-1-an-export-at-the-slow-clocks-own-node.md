@@ -8,4 +8,6 @@
 
 **Cause**, from reading the code. A setback that has yet to end is a gap only once the reader's own clock has come to it (`goes_on` in `history/setbacks.rs`). At the author's node that is the very clock which went back. So it would be at any node that shares its source of time. Agreed time could stand in for it.
 
-**Open.** `plumb_cases.export_at_a_node_whose_own_clock_has_gone_back` is expected to fail, and its control passes.
+**Fix.** The ends that a client gives its span count beside the reader's clock. With no `to`, and a `from` before the setback, a reader whose clock is back still lists nothing. Only readers change.
+
+**Test.** `plumb_cases.export_at_a_node_whose_own_clock_has_gone_back`.

@@ -8,4 +8,6 @@
 
 **Cause**, from reading the code. Once a slow clock creeps past the date of its last write, `setbacks::sign` ends the setback at that date, so its gap has no length. A span that begins any later does not touch it. The clock was slow for at least as long as it had gone back, so the gap could be that long. That would also put one behind each fast clock that is put right.
 
-**Open.** `plumb_cases.export_after_a_slow_clock_has_crept_past_its_last_write` is expected to fail, and its control passes.
+**Fix.** The gap of a clock that crept back lasts as long as it had gone back. So a fast clock that is put right leaves one of that length after its last date, though nothing is missing. Only readers change.
+
+**Test.** `plumb_cases.export_after_a_slow_clock_has_crept_past_its_last_write`.

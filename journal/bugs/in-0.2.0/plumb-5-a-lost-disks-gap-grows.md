@@ -8,4 +8,6 @@
 
 **Cause**, from reading the code. If the new disk began before the old one's last date, `lost_disks::gaps` ends the gap at the first leap since, however long after. A step of under 30 s has no leap of its own, nor has a clock that crept, so it takes a later one's. No update is hidden, but every bucket of a trend in between would be marked.
 
-**Open.** `plumb_cases.lost_disks_gap_grows_at_a_later_setback` is expected to fail, and its control passes.
+**Fix.** Only the setback that the new disk itself began with ends its gap. Only readers change.
+
+**Test.** `plumb_cases.lost_disks_gap_grows_at_a_later_setback`.

@@ -18,7 +18,7 @@
 
 **Tests.** `tally_cases.exports_of_adjoining_spans_miss_what_a_slow_clock_wrote`, and `a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_happens`.
 
-**Cost.** A batch of up to 2 kB as a clock goes back, and another as it returns. The gap is listed for all of the author's keys. A fast clock that is put right leaves a gap of no length at its last date.
+**Cost.** A batch of up to 2 kB as a clock goes back, and another as it returns. The gap is listed for all of the author's keys. A fast clock that is put right leaves a needless gap after its last date.
 
 **What is left.** A clock that is slow and never falls behind its own last date, or by under 30 s, signs nothing. The span is then not over by that clock, which `last_writes` shows.
 It signs the very bytes of a right clock whose batch was held up, so only the time of arrival could tell. `so_it_has_if_that_clock_never_fell_behind_its_last_write` is expected to fail.
