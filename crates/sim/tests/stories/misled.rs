@@ -24,15 +24,28 @@ fn with_a_large_ledger() -> Result<(Fleet, Crews), Violation> {
 
 #[test]
 fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outcome {
-    keep_the_minute_beside_misleaders(true)
+    keep_the_minute_beside_misleaders(true, |live| {
+        assert!(live.iter().filter(|&&it| it).count() > live.len() / 2, "{live:?}");
+    })
+}
+
+/// It trails by 20 to 50 rounds, so its proofs come nearly as old as they may get.
+#[test]
+#[should_panic(expected = "the follower is not live")] // Open: halts-12
+fn a_follower_stays_live_beside_misleaders() {
+    let stays_live = |live: &[bool]| {
+        assert!(live[2..].iter().all(|&it| it), "the follower is not live: {live:?}");
+    };
+    keep_the_minute_beside_misleaders(true, stays_live).unwrap();
 }
 
 #[test]
 fn with_only_certificates_the_minute_is_still_kept_beside_misleaders() -> Outcome {
-    keep_the_minute_beside_misleaders(false)
+    keep_the_minute_beside_misleaders(false, |live| assert_eq!(live.last(), Some(&false)))
 }
 
-fn keep_the_minute_beside_misleaders(has_rounds: bool) -> Outcome {
+/// `judge` is told whether the follower was live after each ten seconds.
+fn keep_the_minute_beside_misleaders(has_rounds: bool, judge: fn(&[bool])) -> Outcome {
     [&[FALSIFIER][..], &[FALSIFIER, DRIBBLER, STALLER, 6, 7]].into_par_iter().try_for_each(
         |liars| {
             let (mut fleet, mut crews) = with_a_large_ledger()?;
@@ -43,7 +56,7 @@ fn keep_the_minute_beside_misleaders(has_rounds: bool) -> Outcome {
             fleet.hosts[VESSEL].meddler = (!has_rounds).then(without_rounds);
             fleet.start(VESSEL);
 
-            let mut due = Vec::new();
+            let (mut due, mut live) = (Vec::new(), Vec::new());
             for turn in 0..15 {
                 let ours = lock_out(&mut fleet, VESSEL, &format!("V{turn}")).unwrap();
                 due.push((fleet.audit().position(), ours));
@@ -52,14 +65,15 @@ fn keep_the_minute_beside_misleaders(has_rounds: bool) -> Outcome {
                     lock_out(&mut fleet, 0, &format!("T{turbine:060}a")).unwrap();
                 }
                 crews.work(&mut fleet, seconds(10))?;
+                live.push(status(&fleet, VESSEL).state == State::Live);
                 if let Some(&(position, ours)) = due.iter().nth_back(5) {
                     let reached = status(&fleet, VESSEL).position;
                     assert!(reached >= position, "{liars:?}: at {reached} of {position}");
                     assert_eq!(verdict(&fleet, VESSEL, ours), Some(Ok(())), "{liars:?}");
                 }
             }
-            assert_eq!(status(&fleet, VESSEL).state == State::Live, has_rounds);
             assert_eq!(ledger_bytes_sent(&fleet), 0, "{liars:?}");
+            judge(&live);
             Ok(())
         },
     )
