@@ -1,0 +1,13 @@
+# hatch-3: undated `true`s hide the death of plant and broker from a word by hand
+
+**Found by** an independent tester of the fixes to safe to board and NOT isolated.
+
+**Promise.** No turbine is safe a minute after its plant, bridge or platform falls silent.
+
+**How it showed.** A real bridge ran with the command line of 0.2.0, beside a plant that gives no `timestamp`. Its turbine was unknown, as the manual says, so the operator gave the word. The plant then stopped and the broker was killed, so no `false` could come. Over a minute later the turbine was safe to board, with a permit and no alarm. With `--direct-plant` it turns unknown.
+
+**Cause.** An undated `true` is now `Said::Unreadable`, which is a gap. The bridge then reports no connection, although it is subscribed and would hear a `false`. A word by hand gives it `Link::Deaf`, which holds for as long as the bridge reports at all. Any other unreadable last word does the same, but this makes it the usual state of such a site.
+
+**Fix.** None yet. After an unreadable message the bridge could report a new connection whose plant is quiet. The word would then rest on `Link::Quiet`, which a lost broker ends.
+
+**Test.** `hatch_cases.broker_dies_after_a_word_by_hand_beside_undated_trues`.

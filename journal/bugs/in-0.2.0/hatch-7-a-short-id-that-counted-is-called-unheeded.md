@@ -1,0 +1,13 @@
+# hatch-7: a NOT isolated by a short id bars its turbine, and is called unheeded
+
+**Found by** an independent tester of the fixes to safe to board and NOT isolated.
+
+**Promise.** `unheeded` means that a NOT isolated did not count.
+
+**How it showed.** At a real platform that was cut off, its operator gave the first twelve digits of the id of a lockout that was made in the cut. That barred the turbine. Yet `unheeded` was raised, for a turbine with those digits as its name. No word can end it, so it would stand for 12 hours. The whole id raises none.
+
+**Cause.** The cure of ladder-4 also sends the digits as a name, even if the id was taken. The order refuses that one.
+
+**Fix.** None yet. The alarm could pass over a refused name that begins an id which its author has just retracted.
+
+**Test.** `hatch_cases.short_id_that_bars_its_turbine_is_called_unheeded`.

@@ -1,0 +1,302 @@
+"""Safe to board and NOT isolated: a bridge's settings, a plant's forms and topics, and a node that is behind.
+
+unshare -nm sh -c 'ip link set lo up; python3 hatch_cases.py BIN_DIR [CASE...]'
+"""
+
+import base64
+import json
+import signal
+import sys
+import time
+
+import edges
+from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew
+from bridges import PLANT, start_turbine, tell
+from connectors_cases import FALSE, prove_dead, retractions
+from edges import ADA, SAM, WORDS, start_opcua, trust_the_refused, until, within
+from ladder_cases import await_a_permit, has_been_retracted, says_not_isolated_in_the_cut
+from leads_cases import never_safe
+from people import keys
+from shift_cases import fourth_node_cut_off
+
+CASES = {}
+ISOLATED = "isolated = 'nsu=urn:example:wind;s=Isolated'"
+DIES_AT_A_SUBSCRIPTION = """
+import os, runpy, sys
+from asyncua.server.internal_session import InternalSession
+InternalSession.create_subscription = lambda *_, **__: os._exit(1)
+sys.path.insert(0, sys.argv.pop(1))
+runpy.run_path(sys.path[0] + "/turbine.py")
+"""
+
+
+def pair(story):
+    for name, trigger in (story.__name__, True), (story.__name__ + "_control", False):
+        CASES[name] = lambda site, trigger=trigger: story(site, trigger)
+    return story
+
+
+def with_a_broker(site):
+    site.found(4, register=True)
+    site.start_broker()
+
+
+def must_turn_unsafe(site, turbine, story):
+    if not within(OVER_A_MINUTE_S, lambda: not site.is_safe(turbine, "p003")):
+        return never_safe(site, turbine, story)
+    await_a_permit(site, turbine)
+    return True, "it turns unknown"
+
+
+def await_every_verdict(site):
+    site.await_live("p004")
+    until("every verdict", lambda: site.get("/v1/status", "p004")["pending"] == 0)
+
+
+@pair
+def slip_in_a_bridges_turbines_names_another_platforms(site, trigger):
+    """hatch-1. The bridge is given T054, which is p002's, for T044. The control has no slip."""
+    with_a_broker(site)
+    change_register(site, turbines=TURBINES + "T054,54.4,6.4,p002,false\n")
+    until("the new row", lambda: "T054" in json.dumps(site.get("/v1/register", "p001")))
+    site.start_bridge(*WORDS, "--turbine", "T042", "--turbine", "T054" if trigger else "T044")
+    site.crew_sent("T044", "C3")
+    site.repeat("isolated/T044", FALSE.decode())
+    if not has_been_retracted(site, "T044", OVER_A_MINUTE_S):
+        return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
+    site.publish("isolated/T044", b"offline", "-q", "1")
+    await_a_permit(site, "T044")
+    return True, "it is retracted"
+
+
+@pair
+def slip_in_an_opcua_sources_name(site, trigger):
+    """hatch-1. Its name is TO44, and its server says false. The control's is T044."""
+    site.found(4, register=True)
+    site.crew_sent("T044", "C3")
+    start_opcua(site, start_turbine(site).replace("T042", "TO44" if trigger else "T044") + ISOLATED)
+    trust_the_refused(site)
+    if not has_been_retracted(site, "T044", OVER_A_MINUTE_S):
+        return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
+    tell(site, "turbine", "Isolated true")
+    until("a permit", lambda: site.isolation("T044")[2])
+    return True, "it is retracted"
+
+
+@pair
+def bridge_with_a_slip_in_its_turbines_dies(site, trigger):
+    """hatch-2. It was given TO44 for T044, and has retracted T044 before. The control has no slip."""
+    with_a_broker(site)
+    site.start_bridge(*WORDS, "--turbine", "T042", "--turbine", "TO44" if trigger else "T044")
+    site.crew_sent("T044", "C3")
+    site.publish("isolated/T044", FALSE, "-q", "1")
+    until("the retraction", lambda: retractions(site, "T044"))
+    site.publish("isolated/T044", b"offline", "-q", "1")
+    await_a_permit(site, "T044")
+    site.end("bridge")
+    site.publish("isolated/T044", FALSE, "-q", "1")
+    return must_turn_unsafe(site, "T044", "its bridge has been dead for a minute, and a NOT isolated waits for it")
+
+
+@pair
+def broker_dies_after_a_word_by_hand_beside_undated_trues(site, trigger):
+    """hatch-3. The plant and the bridge's command are as for 0.2.0, so the operator has to give the word. The
+    control's plant is said to be direct."""
+    if trigger:
+        site.bridge_settings = {}
+    with_a_broker(site)
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}))
+    until("its first word", lambda: "--direct-plant" in site.log("bridge") or site.is_safe("T042"))
+    time.sleep(5)
+    await_a_permit(site, "T042")
+    site.hush()
+    site.end("broker")
+    return must_turn_unsafe(site, "T042", "its plant and its broker have been dead for a minute")
+
+
+@pair
+def one_of_two_retained_falses_is_cleared(site, trigger):
+    """hatch-4. That of its rotor stands, and the operator says "isolated". In the control neither is cleared."""
+    with_a_broker(site)
+    site.start_bridge(*WORDS)
+    site.crew_sent("T042", "C3")
+    for part in "breaker", "rotor":
+        site.publish(f"isolated/T042/{part}", FALSE, "-q", "1", "-r")
+    until("the retraction", lambda: retractions(site))
+    # The last repeat is ordered after 20 s.
+    time.sleep(25)
+    if trigger:
+        site.mosquitto("mosquitto_pub", "isolated/T042/breaker", "-q", "1", "-r", "-n")
+    time.sleep(3)
+    before = retractions(site)
+    site.must("isolated", "T042", "--after", before[-1], node="p001")
+    if not within(40, lambda: retractions(site) != before):
+        return never_safe(site, "T042", "the broker still retains the false of its rotor")
+    for part in "breaker", "rotor":
+        site.mosquitto("mosquitto_pub", f"isolated/T042/{part}", "-q", "1", "-r", "-n")
+    await_a_permit(site, "T042")
+    return True, "it is retracted again"
+
+
+@pair
+def falses_in_base64_and_hex(site, trigger):
+    """hatch-5. A turbine is proved dead. Each message must retract it, and a will between them makes none a repeat."""
+    with_a_broker(site)
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    prove_dead(site)
+    await_safe(site, "T042")
+    long, accented = (
+        json.dumps({"isolated": False, **more}, ensure_ascii=False).encode()
+        for more in ({"lockout": lockout}, {"reason": "geöffnet"})
+    )
+    strange = {
+        "Base64 in lines": base64.encodebytes(long),
+        "Base64 of an accent": base64.b64encode(accented),
+        "Base64 of UTF-16": base64.b64encode(FALSE.decode().encode("utf-16-le")),
+        "Base64 of 0": base64.b64encode(b"0"),
+        "Base64 in quotes": b'"%s"' % base64.b64encode(FALSE),
+        "Base64 with a NUL": base64.b64encode(FALSE) + b"\0",
+        "hex with spaces": FALSE.hex(" ").encode(),
+        "escaped quotes": rb'"{\u0022isolated\u0022:\u0022false\u0022}"',
+    }
+    plain = {"Base64": base64.b64encode(long), "hex": FALSE.hex().encode(), "an accent": accented}
+    missed = []
+    for name, payload in (strange if trigger else plain).items():
+        before = until("a read", lambda: [retractions(site)])[0]
+        site.publish("isolated/T042", payload, "-q", "1")
+        if not within(6 if trigger else 60, lambda before=before: retractions(site) != before):
+            missed.append(name)
+        site.publish("isolated/T042", b"offline", "-q", "1")
+    if missed:
+        return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
+    await_a_permit(site, "T042")
+    return True, "each is retracted"
+
+
+@pair
+def serial_number_that_bars_its_turbine_is_called_not_sent(site, trigger):
+    """hatch-6. It was added while p004 was cut off. Its name has eight digits, and in the control seven."""
+    name = "15401234" if trigger else "1540123"
+    site.found(4, register=True)
+    with fourth_node_cut_off(site):
+        change_register(site, turbines=TURBINES + f"{name},54.3,6.5,p001,false\n")
+        send_crew(site, name)
+        printed = says_not_isolated_in_the_cut(site, name, *ADA)
+    until("the retraction", lambda: retractions(site, name))
+    if "NOT sent" in printed:
+        return False, f"it has barred {name}, and Ada was told {printed.splitlines()[-1]!r}"
+    await_a_permit(site, name, *SAM)
+    return True, "it is retracted, and she was told that it may be"
+
+
+@pair
+def short_id_that_bars_its_turbine_is_called_unheeded(site, trigger):
+    """hatch-7. p004's operator gives the start of the id of a lockout from the cut. The control gives it all."""
+    site.found(4, register=True)
+    change_register(site, turbines=TURBINES + "T054,54.4,6.4,p004,false\n")
+    until("the new row", lambda: "T054" in json.dumps(site.get("/v1/register", "p004")))
+    with fourth_node_cut_off(site):
+        lockout = send_crew(site, "T054")["id"]
+        says_not_isolated_in_the_cut(site, lockout[:12] if trigger else lockout)
+    await_every_verdict(site)
+    until("the retraction", lambda: retractions(site, "T054"))
+    time.sleep(10)
+    if alarms := [it["detail"] for it in site.get("/v1/alarms", "p002")["alarms"] if it["kind"] == "unheeded"]:
+        return False, f"it has barred T054, and yet it is called unheeded: {alarms[0]}"
+    send_crew(site, "T043", "C4")
+    until("a permit", lambda: site.isolation("T043")[2])
+    return True, "it is retracted, with no such alarm"
+
+
+@pair
+def second_revocation_in_a_cut_ends_the_next_key(site, trigger):
+    """hatch-8. Two controllers hear of Ada's lost phone. p004 has the first's revocation before its cut, and in the
+    control does not."""
+    site.found(4, register=True)
+    revoke = lambda node: site.must("register", "revoke", "ada", *keys("cat"), node=node)
+    if trigger:
+        revoke("p004")
+    with fourth_node_cut_off(site):
+        until("the cut", lambda: site.get("/v1/status", "p004")["state"] != "live")
+        site.command("register", "revoke", "ada", *keys("cy"), "--wait", 0, node="p004")
+        if not trigger:
+            revoke("p001")
+        site.must("new", "person", "new.key")
+        site.must("register", "offer", "ada", "new.key.pub", node="p001")
+        site.must("register", "enrol", "ada", "new.key.pub", "--key", "new.key", *keys("cat", "cy"), node="p002")
+    await_every_verdict(site)
+    send_crew(site, "T043")
+    code, printed = site.command("lock-on", "T043", "--key", "new.key", node="p002")
+    return code == 0, f"a lock-on with her new key gave {code}: {printed!r}"
+
+
+@pair
+def false_that_is_queued_as_the_prefix_changes(site, trigger):
+    """hatch-9. The turbine is proved dead. Its plant says false while the bridge is stopped to be given another
+    prefix. The control's keeps its own."""
+    with_a_broker(site)
+    site.start_bridge(*WORDS)
+    site.crew_sent("T042", "C3")
+    prove_dead(site)
+    await_safe(site, "T042")
+    site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", FALSE, "-q", "1")
+    site.start_bridge("--isolation", "plant/isolated/" if trigger else "isolated/")
+    if not has_been_retracted(site, "T042", 45):
+        dropped = [it for it in site.log("bridge").splitlines() if "dropped" in it]
+        return never_safe(site, "T042", f"the queued false has retracted nothing: {dropped}")
+    site.publish("isolated/T042", b"offline", "-q", "1")
+    await_a_permit(site, "T042")
+    return True, "it is retracted"
+
+
+@pair
+def brief_false_after_a_server_died_as_it_was_subscribed_to(site, trigger):
+    """hatch-10. The server is back at once. The control's dies some seconds later."""
+    site.found(4, register=True)
+    site.crew_sent("T042", "C3")
+    host = f"{site.block}.202"
+    program = ["-c", DIES_AT_A_SUBSCRIPTION, PLANT] if trigger else [PLANT + "/turbine.py"]
+    first = site.spawn("first", [sys.executable, *program, ".", host, 4841])
+    until("the turbine", lambda: "listening" in site.log("first"))
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n{ISOLATED}")
+    trust_the_refused(site)
+    until("its first false", lambda: retractions(site))
+    within(5, first.poll)
+    site.end("first")
+    before = retractions(site)
+    start_turbine(site)
+    until("its false in the next session", lambda: retractions(site) != before)
+    time.sleep(2)
+    tell(site, "turbine", "Isolated true")
+    until("a permit", lambda: site.isolation("T042")[2])
+    before = retractions(site)
+    tell(site, "turbine", "Isolated false\nIsolated true")
+    if not within(15 if trigger else 60, lambda: retractions(site) != before):
+        return False, f"a brief false has retracted nothing, and p002 has {site.isolation('T042')}"
+    until("a permit", lambda: site.isolation("T042")[2])
+    return True, "it is retracted"
+
+
+@pair
+def retained_false_at_the_start_of_a_bridge_with_a_slip(site, trigger):
+    """hatch-11. It is under a longer topic, and the node takes 2 s to list its lockouts. The control has no slip."""
+    with_a_broker(site)
+    site.crew_sent("T044", "C3")
+    site.publish("isolated/T044/state", FALSE, "-q", "1", "-r")
+    slow = edges.Between(site, lambda path, answer: time.sleep(2 * path.startswith("/v1/lockouts?")) or answer)
+    site.bridge_settings = {"TIDEWATCH_URL": slow.url}
+    site.start_bridge(*WORDS, "--turbine", "T042", "--turbine", "TO44" if trigger else "T044")
+    if not has_been_retracted(site, "T044", 45):
+        return never_safe(site, "T044", "the retained false has retracted nothing")
+    site.mosquitto("mosquitto_pub", "isolated/T044/state", "-q", "1", "-r", "-n")
+    await_a_permit(site, "T044")
+    return True, "it is retracted"
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
