@@ -159,6 +159,11 @@ pub struct Draft {
     /// For a repeat of `isolated: false`: the decision that says it again. That is the one to follow.
     #[schema(value_type = Option<String>)]
     pub renewal: Option<Hash>,
+    /// For `isolated: false` of a turbine that this node does not know: the decision that has said it with
+    /// no signature. That counts only if the turbine is this platform's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub sent_ahead: Option<Hash>,
     /// In the answer to its withdrawal, if someone had signed it. Their tries at other nodes stand until
     /// they have withdrawn this id too, here, as they would a pending decision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -342,6 +347,7 @@ async fn begin(
         signed_by: Vec::new(),
         decision: None,
         renewal: None,
+        sent_ahead: None,
         to_withdraw: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
         signing_origin,
@@ -423,7 +429,10 @@ async fn advance(
             let needs =
                 api.node.with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons));
             match needs.await? {
-                Err(Refusal::UnknownTurbine { .. }) => send_ahead(api, held, &request).await?,
+                Err(Refusal::UnknownTurbine { .. }) => {
+                    draft.sent_ahead = send_ahead(api, held, &request).await?;
+                    vec![Signer::Role(Role::Technician)]
+                }
                 needs => needs.unwrap_or_default(),
             }
         }
@@ -517,11 +526,20 @@ fn reporters(
 
 /// For a turbine that may have been added since this node last heard. It could be this platform's, so the
 /// retraction goes at once with no signature. It could be another's, so it needs one all the same.
-async fn send_ahead(api: &Api, held: &Held, request: &Request) -> Result<Vec<Signer>, Problem> {
+async fn send_ahead(api: &Api, held: &Held, request: &Request) -> Result<Option<Hash>, Problem> {
     let unsigned = Request { consent: None, ..request.clone() };
     match save(api, if held.is_by_hand { unsigned.by_hand() } else { unsigned }, None).await {
         Err(refusal @ WriteError::Refused(ProposeError::Refused(_))) => Err(refusal.into()),
-        _ => Ok(vec![Signer::Role(Role::Technician)]),
+        Ok((decision, _)) => Ok(Some(decision)),
+        // It is sent all the same, though no id is promised for it.
+        Err(_) => {
+            let said = request.decision.clone();
+            let sent = api.node.with(move |node, _, _| {
+                let own = node.pending().filter(|it| it.author() == node.me());
+                own.filter(|it| *it.decision() == said).map(Proposal::id).last()
+            });
+            Ok(sent.await?)
+        }
     }
 }
 
