@@ -20,6 +20,17 @@ One plant says `false`, and one falls silent as its platform is upgraded. From 0
 The waits include the kills. Seeds 1 to 3 failed on faults of the trial itself, such as a check that nobody had asked for the bridge's words.
 The packages were made from programs that had been built already, so the script's own steps of building were not run.
 
+## Again after the last fixes
+
+Another independent tester played both on 2ad29efc, with packages made in the same way. The plant's bridge had `TIDEWATCH_MQTT_DIRECT_PLANT`, as the guide now asks.
+
+| From | Seed | Nodes | Options | Calls | Longest wait for a decision | Outcome |
+|---|---|---|---|---|---|---|
+| 0.1.0 | 21 | 10 | `--register --kills all` | 42,616 | 16 s at rules 6, 15 s at rules 7 | Clean |
+| 0.2.0 | 22 | 10 | `--register --geo --kills all` | 51,804 | 20 s | Clean |
+
+Nodes of 0.2.0 also took the new hidden facts. Two of them kept the fleet's digest and values through three stories of `tests/record/lives.py`, and through 67 setbacks of one clock.
+
 ## The cases that need an earlier release
 
 All 12 that need 0.1.0 held. So did 11 of the 12 that need 0.2.0, and the other showed state-4, which was open. `doctor_passes_a_disk_that_has_turned_slow` and its control held.
