@@ -32,6 +32,28 @@ fn a_story_replays_exactly() {
     }
 }
 
+#[test]
+fn a_false_that_is_owed_on_a_full_disk_outlives_a_change_of_key() {
+    for seed in [4_000_115, 4_000_291, 4_000_979, 4_000_995] {
+        let breach = Story::drawn(seed).play().breach;
+        assert!(breach.is_none(), "seed {seed}: {breach:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "for the plant's word to make it safe")]
+fn a_plant_makes_its_turbine_safe_after_a_bridge_for_all_has_moved_away() {
+    let site = |source| Site { source, needs_word: false, is_declared: false };
+    let (sites, acts) = (
+        [Source::MqttForAny, Source::Mqtt].map(site).into(),
+        vec![(20, NextJob(0, Change::Moved, 0))],
+    );
+    let story = Story { seed: 4_000_632, shape: Shape::Pair, has_register: true, sites, acts };
+    if let Some(breach) = story.play().breach {
+        panic!("{breach}");
+    }
+}
+
 fn with_no_register(acts: &[(u64, Act)]) {
     for source in [Source::Mqtt, Source::OpcUa] {
         let sites = vec![Site { source, needs_word: false, is_declared: false }];

@@ -231,11 +231,12 @@ impl Play<'_> {
     fn change_key(&mut self) {
         let Some((host, stewards)) = &mut self.rotation else { return };
         let (host, fleet) = (*host, &mut self.nodes.fleet);
-        let key = fleet.hosts[host].config.key.public();
+        let (key, starts) = (fleet.hosts[host].config.key.public(), fleet.hosts[host].starts.len());
         if fleet.hosts[host].node().is_some() && !fleet.hosts[host].disk_is_full {
             stewards.welcome(fleet, &fleet.hosts[host].deaf_to.clone());
         }
-        if fleet.hosts[host].config.key.public() != key {
+        // It is started again even if an earlier start has taken up the new key by itself.
+        if fleet.hosts[host].starts.len() != starts {
             self.nodes.note_restart(host);
             self.truth.node_stops(self.nodes.now(), host);
         } else if fleet.audit().roster().by_key(&key).is_none() {
