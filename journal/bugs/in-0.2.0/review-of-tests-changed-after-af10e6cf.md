@@ -75,3 +75,4 @@ The same reader took every change that removes a line from a test or a check. Th
 | `many_fields_fall_due_beside_a_living_sensor` | It is played only on request. A new case counts the reads. | **Weaker**, after two failures: the new case guards the cause, but CI no longer asks that a live sensor stays good. What it showed errs towards stale, and is in the known issues. |
 | `a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try` | Its first disk's branch is left apart. | Stricter: it had passed without its fix. |
 | `a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders` | Its follower must be live at over half of the looks, and no longer at the last. | **Weaker**, after a failure that came with the cures of stalls. Its other checks are unchanged. `a_follower_stays_live_beside_misleaders` asks for more than the old line did, and is expected to fail. |
+| The stories of boarding: a change of key | Bridges and the judge are told of each restart, and no longer only of one that changes the key. | Right: it goes by the starts that the host has really made. Four seeds that showed it are pinned, and one that is untraced is expected to fail. |
