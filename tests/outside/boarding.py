@@ -122,6 +122,7 @@ def replaced_machine(trial):
     peer = platform(trial, trial.fleet.members)
     author = trial.chance.choice(trial.fleet.others([peer]))
     with contextlib.ExitStack() as later, alone(trial, [author, peer]):
+        since = trial.record.now()
         time.sleep(SILENT_S)
         id = (author.lock_out_unused_turbine().answer or {}).get("id")
 
@@ -133,6 +134,7 @@ def replaced_machine(trial):
         author.kill()
         later.callback(author.start)
         spoil(trial, author, lose)
+        trial.record.note("stranded", node=author.name, since=since)
         rotate(trial, author, platform(trial, trial.fleet.others([author, peer])))
 
 

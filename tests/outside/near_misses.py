@@ -1,15 +1,15 @@
 """Forgeries that fall just outside what a check excuses, so that an excuse can't grow unnoticed.
 
-Each puts a short story of one honest node in the place of the run.
+Most put a short story of one node in the place of the run.
 """
 
 import itertools
 from datetime import datetime, timezone
 from types import SimpleNamespace as Note
 
-from checks import boarding, currency, order, refusals, rules
-from checks.history import RENEWAL
-from forgeries import everyone_in_minority
+from checks import batches, boarding, currency, observed, order, refusals, rules
+from checks.history import RENEWAL, History
+from forgeries import everyone_in_minority, own_state
 from people import SUPERVISORS
 
 LIVE = {"has_been_live": True, "voting": True, "epoch": 0, "disk_failure": None, "behind": {"history_entries": 0}}
@@ -64,6 +64,9 @@ class Story:
     def change_roster(self, kind):
         self.decide({"kind": kind, "member": self.node, "id": kind, "reason": None})
 
+    def turn_away_batch(self, code):
+        self.call("POST", "/v1/observed", 503, {"code": code}, {"updates": [{"key": "fleet/forged", "set": 1}]})
+
     def lose_disk(self):
         self.note("forget", how="lose")
         self.note("start")
@@ -80,7 +83,40 @@ def near_miss(check):
     return register
 
 
-NEAR_MISSES = {rules.nothing_is_granted_late: [everyone_in_minority]}
+def bring_back_an_alarm(record, is_in_doubt, cut_s):
+    """In the end an alarm shows that was taken away. Its author was stranded for `cut_s`, counted from that removal."""
+    history, alarms = History(record), own_state(record, "/alarms")
+    author, sent = alarms["key"].removesuffix("/alarms"), observed.writes(history)
+    held = batches.shown_by(observed.last_state(history, history.ended.nodes[0]))
+    saved = {number for by, number in held if by == author and sent[by, number].status == 200}
+    number = min(number for number in saved if number + 1 in saved)
+    alarms["value"].append(str(number))
+    doubted = [*alarms.get("elements_in_doubt", []), str(number if is_in_doubt else number + 1)]
+    alarms.update(in_doubt=True, elements_in_doubt=doubted)
+    since, until = (sent[author, number + 1].at + seconds for seconds in cut_s)
+    record.notes.append(Note(kind="stranded", at=until, node=author, since=since))
+
+
+def a_stranded_removal_is_undone_with_no_doubt_of_it(record):
+    bring_back_an_alarm(record, is_in_doubt=False, cut_s=(-1, 1))
+
+
+def a_removal_from_before_the_cut_is_in_doubt(record):
+    bring_back_an_alarm(record, is_in_doubt=True, cut_s=(observed.LEAVES_WITHIN_S + 1, 60))
+
+
+def a_removal_by_the_new_machine_is_in_doubt(record):
+    bring_back_an_alarm(record, is_in_doubt=True, cut_s=(-120, -60))
+
+
+NEAR_MISSES = {
+    rules.nothing_is_granted_late: [everyone_in_minority],
+    observed.merges_are_right: [
+        a_stranded_removal_is_undone_with_no_doubt_of_it,
+        a_removal_from_before_the_cut_is_in_doubt,
+        a_removal_by_the_new_machine_is_in_doubt,
+    ],
+}
 
 
 def ask_release(story):
@@ -357,6 +393,32 @@ def not_current_once_it_votes_with_its_new_key(story):
     story.change_roster("rotate")
     story.status(epoch=1)
     story.turn_away("not_current")
+
+
+def steal_key(story):
+    story.note("liar")
+    story.note("thief")
+    story.lose_disk()
+    story.now += 60
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_for_a_thiefs_retraction(story):
+    steal_key(story)
+    story.turn_away("not_current", kind="isolation", isolated=False)
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_for_a_thiefs_batch(story):
+    steal_key(story)
+    story.turn_away_batch("not_current")
+
+
+@near_miss(currency.writes_are_taken)
+def not_a_member_at_the_owner_of_a_new_key(story):
+    story.note("rekey")
+    story.change_roster("rotate")
+    story.turn_away_batch("not_a_member")
 
 
 @near_miss(boarding.the_latest_word_stands)

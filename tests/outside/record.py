@@ -27,6 +27,8 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     handover  node, since: until now it was to stop, so that another release could take its place
     liar      node: from here on, not honest
     outsider  node: it was never admitted
+    thief     node: it has a member's retired key, and an empty disk
+    stranded  node, since: it was cut off from then until it lost its disk, and its key is retired before that cut heals
     shut_out  node, since, epoch: until now it ran with a key that this epoch does not have
     exit      node, code: it stopped without being told to
     minority  nodes, since, deaf, mute: until now they had no supermajority, and heard or were heard by none

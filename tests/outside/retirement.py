@@ -85,6 +85,7 @@ def stolen_key(trial):
     trial.say("the member is", member.name)
     thief = fleet.copy_of(member)
     trial.record.note("liar", node=thief.name)
+    trial.record.note("thief", node=thief.name)
     # A member's key on an empty disk is a lost disk, for all that the node can tell.
     trial.record.note("forget", node=thief.name, how="lose")
     rotate(trial, member, at, stolen=True)

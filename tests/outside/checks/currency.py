@@ -205,9 +205,13 @@ def writes_are_taken(history):
         is_said = "may repeat a decision" in call.answer.get("detail", "") and len(history.order) > LEDGER_KEYS
         return is_said and is_proposal(call) and history.is_refilling(call)
 
+    def is_a_thiefs(call):
+        """Its key is out of the fleet, so its empty disk can never have been live."""
+        return history.happened("thief", call.node, until=call.sent)
+
     def has_lost_its_past(call):
         """C5: on a lost, old or damaged disk a node takes no proposal until it has been live."""
-        is_new = history.was_still(call, lambda status: not status["has_been_live"])
+        is_new = is_a_thiefs(call) or history.was_still(call, lambda status: not status["has_been_live"])
         return is_proposal(call) and is_new and unmended_losses(history, call) != []
 
     def may_doubt_its_disk(call):
@@ -244,7 +248,7 @@ def writes_are_taken(history):
     def is_shut_out(call):
         """C5: a node that is out of the fleet could pass no observed write on."""
         known = history.position_known(call.node, call.sent)
-        return call.path == "/v1/observed" and could_be_out(history, call, known)
+        return call.path == "/v1/observed" and (is_a_thiefs(call) or could_be_out(history, call, known))
 
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")

@@ -6,6 +6,9 @@ from types import SimpleNamespace
 from . import after_episode, at_full_size, batches, check
 from .history import unrepeated, where
 
+# O12: a write may take this long to leave its node.
+LEAVES_WITHIN_S = 4
+
 
 def last_pages(history, node):
     return [page.answer["values"] for page in history.last_reads("/v1/observed", node)]
@@ -95,12 +98,19 @@ def batches_are_whole(history):
                 yield f"{where(call)} shows {values}, whose batches add up to {total}"
 
 
+def may_come_late(history, write):
+    """O24: it was signed under a key that was retired while only a node in a cut held it."""
+    cuts = (note for note in history.of("stranded") if note.node == write.node)
+    return any(cut.since - LEAVES_WITHIN_S <= write.at and write.sent <= cut.at for cut in cuts)
+
+
 @check("B22 O2 O4 O5 O6 O7 O10")
 def merges_are_right(history):
     """Counters are exact sums, a register holds its last value, and what was removed or deleted stays out."""
     sent = writes(history)
     state = last_state(history, history.ended.nodes[0])
     values = {value["key"]: value["value"] for value in state}
+    doubted = {value["key"]: value.get("elements_in_doubt", []) for value in state if value.get("in_doubt")}
     numbers = defaultdict(set)
     for author, number in batches.shown_by(state):
         numbers[author].add(number)
@@ -120,8 +130,11 @@ def merges_are_right(history):
             yield f"{author}/last is {last}, though {newest} was saved after it"
         alarms = {int(alarm) for alarm in values.get(f"{author}/alarms", [])}
         notes = {n for n in held if f"{author}/note{n}" in values}
-        for what, shown in ("alarms", alarms), ("notes", notes):
-            if back := [n for n in shown if n + 1 in held and in_turn(author, n, n + 1)]:
+        doubted_alarms = {int(alarm) for alarm in doubted.get(f"{author}/alarms", [])}
+        doubted_notes = {n for n in notes if f"{author}/note{n}" in doubted}
+        for what, shown, in_doubt in ("alarms", alarms, doubted_alarms), ("notes", notes, doubted_notes):
+            taken = [n for n in shown if n + 1 in held and in_turn(author, n, n + 1)]
+            if back := [n for n in taken if not (n in in_doubt and may_come_late(history, sent[author, n + 1]))]:
                 yield f"{author} has the {what} {back}, which were taken away"
             if gone := [n for n in held if n + 1 not in held and n not in shown]:
                 yield f"{author} lacks the {what} {gone}, which were never taken away"

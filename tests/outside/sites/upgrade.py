@@ -3,9 +3,11 @@
 import subprocess
 import time
 
+from boarding import grant
 from client import until
 from faults import FINAL_WITHIN_S, stopped
 from membership import AGREED_WITHIN_S, move
+from people import CONTROLLERS, story_turbine
 
 from .common import Program, comes_to, contents
 
@@ -44,6 +46,10 @@ def upgrade(trial):
 
     for node in [office, *rest[:-1]]:
         install(trial, node, NEXT_RELEASE)
+    if fleet.people:
+        # The load's overrides race, and in so short a story all may lose. Their check would then have examined nothing.
+        lockout = grant(trial, office, kind="lockout", turbine=story_turbine(next(trial.stories)))
+        grant(trial, office, kind="override", lockout=lockout, release=True, remove=[], by=CONTROLLERS[:2])
     probe("new rules", "a motion for them with under four fifths ready", move(trial, office, "rules", rules), 3)
     for node in rest[:2]:
         go_back(trial, node)
