@@ -32,6 +32,9 @@ def sh(*words, stdin=None):
 
 
 class Node(rosters.Node):
+    # Each way, on the lab's links.
+    kbit = 2000
+
     def __init__(self, fleet, number, weight=1, is_vessel=False):
         self.fleet, self.name, self.process = fleet, f"{'v' if is_vessel else 'p'}{number}", None
         self.api, self.dir = f"127.2.0.{number}:7401", fleet.dir / self.name
@@ -136,7 +139,8 @@ class Fleet(rosters.Fleet):
         """The lab's geostationary links."""
         sh("ip", "address", "add", f"{GEO}/32", "dev", "lo")
         listed = [
-            dict(peer=f"{it.ip}:{it.port}", vessel=it.is_vessel, up_kbit=2000, down_kbit=2000) for it in self.nodes
+            dict(peer=f"{it.ip}:{it.port}", vessel=it.is_vessel, up_kbit=it.kbit, down_kbit=it.kbit)
+            for it in self.nodes
         ]
         (self.dir / "links.json").write_text(json.dumps(listed))
         words = [self.bin / "tidewatch-lab", "links", self.dir / "links.json", "--machine", GEO]
