@@ -10,6 +10,7 @@
 |---|---|
 | 64 kbit/s | 4.6, 6.5, 2.5, 5.3, **11.1**, 6.2, 7.7 |
 | The same again | 4.9, 8.0, 9.1, **13.3** |
+| And again | 4.4, 4.6, **11.5** |
 | 2 Mbit/s, metered | 3.8, 5.1, 5.6, 6.9, 7.7, 4.3, 4.4 |
 
 **Cause**, from reading `review_host` in `rounds/gossip/hosting/mod.rs`. The mesh knows in about two seconds that a neighbour is silent. But that ends a hosting only while the guest `is_stalled`, which it is not once it is behind,
