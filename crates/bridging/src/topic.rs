@@ -47,6 +47,9 @@ pub enum Said {
         /// It gives a time of its own, which is now.
         is_timed: bool,
     },
+    /// A `true` that can't count, since it has no time and may have come by another broker. A word by hand rests
+    /// on such words going on, and they renew nothing that a silence or a gap has ended.
+    Present,
     Unreadable,
     /// Anything but a `false`, at a topic that only has the turbine's name in it.
     Aside,
@@ -72,6 +75,8 @@ pub struct Topic {
     pace: Pace,
     /// The last `true` that counted, and when it came.
     counted: Option<(Said, Duration)>,
+    /// When its last word came, if that was only [`Said::Present`].
+    present_at: Option<Duration>,
 }
 
 /// Words with no silence between them.
@@ -120,7 +125,15 @@ impl Topic {
     pub fn new(now: Duration, is_named: bool) -> Topic {
         let plant_since = is_named.then_some(now);
         let (lived_at, pace) = (now, Pace::default());
-        Topic { plant_since, is_subscribed: false, beat: None, lived_at, pace, counted: None }
+        Topic {
+            plant_since,
+            is_subscribed: false,
+            beat: None,
+            lived_at,
+            pace,
+            counted: None,
+            present_at: None,
+        }
     }
 
     pub fn expect_plant(&mut self, now: Duration) {
@@ -135,7 +148,7 @@ impl Topic {
     }
 
     pub fn lose_broker(&mut self) -> Heard {
-        (self.is_subscribed, self.beat) = (false, None);
+        (self.is_subscribed, self.beat, self.present_at) = (false, None, None);
         Heard::Gap
     }
 
@@ -145,8 +158,14 @@ impl Topic {
         if is_retained && probed.is_none() {
             return (said == Said::False).then_some(Heard::False);
         }
+        let present_at = self.present_at.take_if(|_| said != Said::Aside);
         match said {
             Said::Aside => None,
+            Said::Present => {
+                (self.beat, self.present_at) = (None, Some(now));
+                let until = probed.filter(|_| present_at.is_some_and(|at| now <= at + SILENCE));
+                Some(until.map_or(Heard::Gap, |until| Heard::Nothing { until }))
+            }
             Said::Unreadable => {
                 self.beat = None;
                 Some(Heard::Gap)

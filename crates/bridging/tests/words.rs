@@ -354,6 +354,18 @@ fn a_plant_that_is_back_is_believed_at_its_pace_or_by_its_time_or_once_a_backlog
 }
 
 #[test]
+fn words_that_can_not_count_keep_a_connection_and_renew_none() {
+    let mut rig = Rig::new();
+    let dated = rig.repeat(TRUE, 3).speaker.hearing();
+    let present = rig.repeat(Said::Present, 2).speaker.hearing();
+    assert!(present.connection.is_some() && present.connection != dated.connection);
+    let later = rig.repeat(Said::Present, 9).speaker.hearing();
+    assert_eq!((later.connection, later.isolated), (present.connection, None));
+    assert_eq!(rig.wait(60).speaker.hearing().said_after, rig.now - SECOND * 70);
+    assert_ne!(rig.repeat(Said::Present, 2).speaker.hearing().connection, present.connection);
+}
+
+#[test]
 fn a_plant_that_never_pauses_is_believed_within_seconds() {
     let mut rig = Rig::new();
     (0..4).for_each(|_| _ = rig.say(TRUE).wait(1));

@@ -8,6 +8,8 @@
 
 **Cause.** An undated `true` is now `Said::Unreadable`, which is a gap. The bridge then reports no connection, although it is subscribed and would hear a `false`. A word by hand gives it `Link::Deaf`, which holds for as long as the bridge reports at all. Any other unreadable last word does the same, but this makes it the usual state of such a site.
 
-**Fix.** None yet. After an unreadable message the bridge could report a new connection whose plant is quiet. The word would then rest on `Link::Quiet`, which a lost broker ends.
+**Fix.** An undated `true` that can't count is `Said::Present`. The first after any other word, a gap or a silence is a gap. Those that follow keep the new connection and show that the plant is there, so a word by hand rests on them, and no backlog renews it. `Link::Quiet` was argued, and not built: it would miss the plant's death behind a living broker.
+
+**What is left.** A word by hand that follows a will or another unreadable message, or only the first undated `true`, still rests on the bridge alone, as it did before.
 
 **Test.** `hatch_cases.broker_dies_after_a_word_by_hand_beside_undated_trues`.

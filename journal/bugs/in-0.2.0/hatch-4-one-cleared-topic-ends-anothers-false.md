@@ -8,6 +8,6 @@
 
 **Cause.** An empty message under any topic that mentions a turbine is now a gap for that turbine, which forgets its last `false`, whichever topic brought it.
 
-**Fix.** None yet. The bridge could keep the topics whose last word is `false`, and end the turbine's only when none is left.
+**Fix.** The bridge keeps each turbine's topics whose last message is a `false`. An empty one under a longer topic is a gap only if it clears the last of them.
 
 **Test.** `hatch_cases.one_of_two_retained_falses_is_cleared`.

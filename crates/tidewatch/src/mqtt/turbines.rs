@@ -93,6 +93,8 @@ struct Plant {
     word: IsolationWord,
     has_warned: bool,
     has_said_false: bool,
+    /// The topics whose last message on it was a `false`.
+    false_topics: BTreeSet<String>,
 }
 
 impl Plant {
@@ -112,6 +114,14 @@ impl Plant {
             self.has_said_false = true;
         }
         self.topic.hear(uptime(), message, live).is_some_and(|heard| self.word.hear(heard))
+    }
+
+    /// Says whether this has ended the last `false` that stood at any topic.
+    fn note_topic(&mut self, topic: &str, is_false: bool) -> bool {
+        if is_false && self.false_topics.len() < WORDS_MAX {
+            self.false_topics.insert(topic.into());
+        }
+        !is_false && self.false_topics.remove(topic) && self.false_topics.is_empty()
     }
 
     fn owe(&mut self, name: &str) {
@@ -174,6 +184,7 @@ impl<'a> Isolations<'a> {
                 word,
                 has_warned: false,
                 has_said_false: false,
+                false_topics: BTreeSet::new(),
             };
             plant.listen(self.broker);
             let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
@@ -191,9 +202,11 @@ impl<'a> Isolations<'a> {
     fn gain(&mut self, turbine: &str, view: Option<&View>) {
         let is_a_name = |it: &str| self.ours.has(it) || view.is_some_and(|view| view.is_a_row(it));
         let topics = self.plants.iter().filter(|it| it.1.has_said_false && !is_a_name(it.0));
-        let is_owed = topics.flat_map(|it| names_in(it.0)).any(|it| is_same_name(&it, turbine));
+        let names_it = |topic: &&String| names_in(topic).iter().any(|it| is_same_name(it, turbine));
+        let topics = Vec::from_iter(topics.map(|it| it.0).filter(names_it).cloned());
         let plant = self.plant_of(turbine).1;
-        if is_owed {
+        for topic in topics {
+            plant.note_topic(&topic, true);
             plant.owe(turbine);
         }
     }
@@ -305,10 +318,11 @@ impl<'a> Isolations<'a> {
         }
         mentioned.retain(|it| !meant.contains(it));
         for turbine in &mentioned {
+            let was_the_last = self.plant_of(turbine).1.note_topic(named, is_false);
             let said = match message.payload() {
                 _ if is_false => Said::False,
                 // It clears a retained `false`, which must not stay the plant's last word.
-                Ok([]) => Said::Unreadable,
+                Ok([]) if was_the_last => Said::Unreadable,
                 _ => Said::Aside,
             };
             self.tell((turbine, turbine), (message, said), view);
@@ -324,20 +338,25 @@ impl<'a> Isolations<'a> {
         let read = read.and_then(|said| {
             let is_plain = is_false || meant.len() < 2 || self.ours.has(named);
             ensure!(is_plain, "it could mean {}", meant.join(" or "));
-            ensure!(self.is_direct || !matches!(said, Said::True { is_timed: false, .. }), UNDATED);
-            Ok(said)
+            Ok(match said {
+                Said::True { is_timed: false, .. } if !self.is_direct => Said::Present,
+                said => said,
+            })
         });
         let said = read.as_ref().copied().unwrap_or(Said::Unreadable);
         let is_heeded = is_false && meant.is_empty() && !mentioned.is_empty();
-        if meant.is_empty() || matches!(said, Said::True { .. }) && meant.len() > 1 {
+        if meant.is_empty() || matches!(said, Said::True { .. } | Said::Present) && meant.len() > 1
+        {
             meant = vec![named.into()];
         }
         for turbine in &meant {
             let plant = self.tell((turbine, named), (message, said), view);
+            plant.note_topic(named, is_false);
             if is_heeded {
                 plant.word.speaker().set_aside();
             }
         }
+        ensure!(said != Said::Present, UNDATED);
         read.map(drop).context("its isolation is unknown until it speaks again")
     }
 
