@@ -116,6 +116,22 @@ def broker_dies_after_a_word_by_hand_beside_undated_trues(site, trigger):
     return must_turn_unsafe(site, "T042", "its plant and its broker have been dead for a minute")
 
 
+def broker_dies_after_a_word_by_hand_that_follows_a_will(site):
+    """What is left of hatch-3."""
+    with_a_broker(site)
+    site.start_bridge(*WORDS)
+    site.crew_sent("T042", "C3")
+    site.publish("isolated/T042", b"offline", "-q", "1")
+    until("the will", lambda: site.value("p001/mqtt/malformed"))
+    time.sleep(5)
+    await_a_permit(site, "T042")
+    site.end("broker")
+    return must_turn_unsafe(site, "T042", "its broker has been dead for a minute")
+
+
+CASES["broker_dies_after_a_word_by_hand_that_follows_a_will"] = broker_dies_after_a_word_by_hand_that_follows_a_will
+
+
 @pair
 def one_of_two_retained_falses_is_cleared(site, trigger):
     """hatch-4. That of its rotor stands, and the operator says "isolated". In the control neither is cleared."""
