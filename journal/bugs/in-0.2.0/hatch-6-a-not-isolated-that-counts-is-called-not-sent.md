@@ -8,6 +8,6 @@
 
 **Cause.** The cure of ladder-4 tries the digits as an id and as a name. The node turns the first away, and answers the second with `sent_unsaved`. `Terms::say` prefers the second only if that is `Ok`.
 
-**Fix.** None yet. It could also prefer an outcome that is unknown.
+**Fix.** If the id failed, it also prefers a name whose outcome is unknown.
 
 **Test.** `hatch_cases.serial_number_that_bars_its_turbine_is_called_not_sent`.

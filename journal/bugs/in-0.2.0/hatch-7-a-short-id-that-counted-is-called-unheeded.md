@@ -8,6 +8,6 @@
 
 **Cause.** The cure of ladder-4 also sends the digits as a name, even if the id was taken. The order refuses that one.
 
-**Fix.** None yet. The alarm could pass over a refused name that begins an id which its author has just retracted.
+**Fix.** The alarm passes over an unknown name if its author has barred a turbine by those digits as an id. To send no name once the id was taken would bring ladder-4 back, since a platform that is behind takes any id.
 
 **Test.** `hatch_cases.short_id_that_bars_its_turbine_is_called_unheeded`.

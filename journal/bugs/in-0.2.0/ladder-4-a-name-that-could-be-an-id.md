@@ -10,6 +10,6 @@
 
 **Fix.** Digits that are no known grant's id and no known turbine's name are sent both ways, as they were with no register. Only a whole id is not. To do so only at a node that is not live would miss a cut that it has yet to notice.
 
-**Cost.** If they were an id after all, and the node is behind, the fleet refuses the name later and raises `unheeded`.
+**Cost.** If they were an id after all, and the node is behind, the fleet refuses the name later. That raises `unheeded` unless the id has found its turbine.
 
 **Test.** `ladder_cases.turbine_with_a_serial_number_at_a_node_that_is_behind`.

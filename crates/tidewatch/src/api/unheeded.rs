@@ -61,6 +61,8 @@ enum Repeat {
     Turbine(String),
     /// No plant speaks for a person.
     PersonOnTurbine(String),
+    /// Or the id by which this member has barred one. The command sends unknown digits as a name too.
+    Id(MemberId, Hash),
 }
 
 #[derive(Default)]
@@ -171,8 +173,9 @@ impl Reader {
         if refusal.is_none() && turbine.is_some() {
             let barred = || scope.turbine.iter().chain(&scope.retracted).map(|it| canonical(it));
             let persons = barred().filter(|_| request.is_by_a_person());
-            for repeat in barred().map(Repeat::Turbine).chain(persons.map(Repeat::PersonOnTurbine))
-            {
+            let by_name = barred().map(Repeat::Turbine).chain(persons.map(Repeat::PersonOnTurbine));
+            let by_id = request.decision.cites().map(|id| Repeat::Id(author, id));
+            for repeat in by_name.chain(by_id) {
                 let last = self.repeats.entry(repeat).or_insert((entry.position, ends));
                 *last = (entry.position, ends).max(*last);
             }
@@ -190,8 +193,9 @@ impl Reader {
         for own in self.misses.values_mut() {
             own.retain(|position, miss| {
                 let repeat = miss.ended_by().and_then(|it| self.repeats.get(&it));
-                let is_heeded =
-                    repeat.is_some_and(|(at, _)| at >= position) || miss.has_barred_its_turbine();
+                let is_heeded = repeat.is_some_and(|(at, _)| at >= position)
+                    || miss.has_barred_its_turbine()
+                    || miss.as_an_id().is_some_and(|it| self.repeats.contains_key(&it));
                 now < miss.ends && (miss.has_followers || !is_heeded)
             });
             *own = condense(std::mem::take(own));
@@ -229,6 +233,12 @@ impl Miss {
     /// An id that nobody knows bars all that its node speaks for, and that may have been enough.
     fn has_barred_its_turbine(&self) -> bool {
         self.turbine.as_ref().is_some_and(|it| self.entry.scope.retracted.contains(it))
+    }
+
+    /// If it names no turbine, but could be the start of an id.
+    fn as_an_id(&self) -> Option<Repeat> {
+        let Some(Refusal::UnknownTurbine { name }) = &self.entry.refusal else { return None };
+        Some(Repeat::Id(self.entry.proposal.author(), format!("{name:0<64}").parse().ok()?))
     }
 
     fn ended_by(&self) -> Option<Repeat> {

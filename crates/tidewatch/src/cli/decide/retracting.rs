@@ -71,7 +71,7 @@ impl Terms {
             Meaning::Id => attempt("lockout", key),
             Meaning::LikelyId => {
                 match (attempt("lockout", key), attempt("turbine", &fresh_key())) {
-                    (Err(_), by_name @ Ok(_)) => by_name,
+                    (Err(_), by_name @ (Ok(_) | Err(Failure::Unknown(_)))) => by_name,
                     (by_id, _) => by_id,
                 }
             }
