@@ -54,6 +54,17 @@ fn a_plant_makes_its_turbine_safe_after_a_bridge_for_all_has_moved_away() {
     }
 }
 
+#[test]
+#[should_panic(expected = "for a supervisor's word to make it safe")]
+fn a_supervisor_makes_a_turbine_safe_after_a_false_beside_a_restore() {
+    let sites = vec![Site { source: Source::Mqtt, needs_word: false, is_declared: false }];
+    let acts = vec![(20, Restore(0)), (5, PlantRuns(0, 3))];
+    let story = Story { seed: 4_002_039, shape: Shape::Chain, has_register: true, sites, acts };
+    if let Some(breach) = story.play().breach {
+        panic!("{breach}");
+    }
+}
+
 fn with_no_register(acts: &[(u64, Act)]) {
     for source in [Source::Mqtt, Source::OpcUa] {
         let sites = vec![Site { source, needs_word: false, is_declared: false }];
