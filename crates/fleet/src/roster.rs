@@ -16,7 +16,7 @@ pub type Weight = u64;
 pub type Rules = u16;
 
 /// The newest that this code judges by, and those that a new fleet is founded on.
-pub const RULES_NEWEST: Rules = 7;
+pub const RULES_NEWEST: Rules = 8;
 /// The oldest that it judges by. A refounded fleet has at least these, so they enter its id.
 pub const RULES: Rules = 6;
 /// The oldest whose genesis files, entries, proofs and last ledger it still reads.

@@ -10,6 +10,7 @@ use tidewatch_fleet::{Roster, Rules};
 pub(crate) enum Edition {
     Rules6,
     Rules7,
+    Rules8,
 }
 
 impl Edition {
@@ -18,6 +19,10 @@ impl Edition {
     }
 
     pub fn of_rules(rules: Rules) -> Edition {
-        if rules < 7 { Edition::Rules6 } else { Edition::Rules7 }
+        match rules {
+            ..=6 => Edition::Rules6,
+            7 => Edition::Rules7,
+            8.. => Edition::Rules8,
+        }
     }
 }

@@ -99,7 +99,7 @@ impl Lockout {
     pub(crate) fn boarding_by(&self, edition: Edition, now: Timestamp) -> Option<Basis> {
         let basis = match edition {
             Edition::Rules6 => self.basis_by_rules_6(now),
-            Edition::Rules7 => self.basis(now),
+            Edition::Rules7 | Edition::Rules8 => self.basis(now),
         };
         basis.filter(|_| self.dispatch.is_some() && self.holds.is_empty())
     }

@@ -52,9 +52,10 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    // Formats 10 only append kinds of message and record, so the bytes of formats 9 read as they are.
-    wire: &[Format { version: 10, translation: None }, WIRE_9],
+    // Formats 10 and 11 only append kinds of message and record, so older bytes read as they are.
+    wire: &[Format { version: 11, translation: None }, WIRE_10, WIRE_9],
     disk: &[
+        Format { version: 11, translation: None },
         Format { version: 10, translation: None },
         Format { version: 9, translation: None },
         FORMAT_8,
@@ -62,6 +63,8 @@ pub const THIS: Release = Release {
     rules: RULES_NEWEST,
     previous: None,
 };
+
+const WIRE_10: Format = Format { version: 10, translation: None };
 
 const WIRE_9: Format = Format {
     version: 9,
