@@ -93,7 +93,7 @@ def forgotten_story(site):
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
-    site.publish("isolated/T044", b"offline", "-q", "1")
+    site.will("isolated/T044")
     until("the bridge to hear it", lambda: site.value("p001/mqtt/malformed"))
     within(10, lambda: list(site.dir.rglob("*.plants")))
     site.end("bridge", signal.SIGTERM)
@@ -179,7 +179,7 @@ def own_pace_story(site):
     site.start_bridge(*WORDS)
     lockout = site.crew_sent("T042", "C3")
     is_safe = lambda: site.is_safe("T042", "p002")
-    site.repeat("isolated/T042", true_for(lockout))
+    site.repeat("isolated/T042", true_for(lockout), stamps=False)
     until("the first word", lambda: is_safe() or "--direct-plant" in site.log("bridge"))
     if within(15, is_safe):
         return False, "words that may be a dead plant's make T042 safe to board"
@@ -191,7 +191,7 @@ def own_pace_story(site):
 
     if not within(90, say_dated):
         return False, "a living plant's dated words do not count"
-    site.repeat("isolated/T042", true_for(lockout))
+    site.repeat("isolated/T042", true_for(lockout), stamps=False)
     if not within(60, lambda: site.isolation("T042")[0] == "unknown"):
         return False, "undated words keep T042 safe to board after the last dated one"
     site.must("isolated", "T042", node="p001")

@@ -64,7 +64,7 @@ def slip_in_a_bridges_turbines_names_another_platforms(site, trigger):
     site.repeat("isolated/T044", FALSE.decode())
     if not has_been_retracted(site, "T044", OVER_A_MINUTE_S):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
-    site.publish("isolated/T044", b"offline", "-q", "1")
+    site.will("isolated/T044")
     await_a_permit(site, "T044")
     return True, "it is retracted"
 
@@ -91,7 +91,7 @@ def bridge_with_a_slip_in_its_turbines_dies(site, trigger):
     site.crew_sent("T044", "C3")
     site.publish("isolated/T044", FALSE, "-q", "1")
     until("the retraction", lambda: retractions(site, "T044"))
-    site.publish("isolated/T044", b"offline", "-q", "1")
+    site.will("isolated/T044")
     await_a_permit(site, "T044")
     site.end("bridge")
     site.publish("isolated/T044", FALSE, "-q", "1")
@@ -107,7 +107,7 @@ def broker_dies_after_a_word_by_hand_beside_undated_trues(site, trigger):
     with_a_broker(site)
     site.start_bridge(*WORDS)
     lockout = site.crew_sent("T042", "C3")
-    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}))
+    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}), stamps=False)
     until("its first word", lambda: "--direct-plant" in site.log("bridge") or site.is_safe("T042"))
     time.sleep(5)
     await_a_permit(site, "T042")
@@ -121,7 +121,7 @@ def broker_dies_after_a_word_by_hand_that_follows_a_will(site):
     with_a_broker(site)
     site.start_bridge(*WORDS)
     site.crew_sent("T042", "C3")
-    site.publish("isolated/T042", b"offline", "-q", "1")
+    site.will("isolated/T042")
     until("the will", lambda: site.value("p001/mqtt/malformed"))
     time.sleep(5)
     await_a_permit(site, "T042")
@@ -185,7 +185,7 @@ def falses_in_base64_and_hex(site, trigger):
         site.publish("isolated/T042", payload, "-q", "1")
         if not within(6 if trigger else 60, lambda before=before: retractions(site) != before):
             missed.append(name)
-        site.publish("isolated/T042", b"offline", "-q", "1")
+        site.will("isolated/T042")
     if missed:
         return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
     await_a_permit(site, "T042")
@@ -264,7 +264,7 @@ def false_that_is_queued_as_the_prefix_changes(site, trigger):
     if not has_been_retracted(site, "T042", 45):
         dropped = [it for it in site.log("bridge").splitlines() if "dropped" in it]
         return never_safe(site, "T042", f"the queued false has retracted nothing: {dropped}")
-    site.publish("isolated/T042", b"offline", "-q", "1")
+    site.will("isolated/T042")
     await_a_permit(site, "T042")
     return True, "it is retracted"
 

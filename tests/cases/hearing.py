@@ -131,7 +131,7 @@ def controller_dies_before_its_pace_is_heard(site):
 def word_that_can_not_be_read(site):
     lockout = edges.isolated_over_mqtt(site)
     board(site)
-    site.publish("isolated/T042", b"offline", "-q", "1", "-r")
+    site.will("isolated/T042", "-r")
     is_unsafe = bool(within(10, lambda: not site.is_safe("T042", "p002")))
     return all_hold(
         lambda: (is_unsafe, "10 s after the plant's will, T042 is safe to board"),

@@ -104,7 +104,7 @@ def each_false_by_itself(site, trigger):
         site.publish(f"isolated/{topic}", payload, "-q", "1")
         if not within(15 if trigger else 60, lambda before=before: retractions(site) != before):
             missed.append((topic, payload))
-        site.publish("isolated/T042", b"offline", "-q", "1")
+        site.will("isolated/T042")
     if missed:
         return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
     await_a_permit(site, "T042")
@@ -157,7 +157,7 @@ def slip_in_a_bridges_turbines(site, trigger, topic="isolated/T044"):
     site.repeat(topic, FALSE.decode())
     if not has_been_retracted(site, "T044", 65):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge", 90)
-    site.publish(topic, b"offline", "-q", "1")
+    site.will(topic)
     await_a_permit(site, "T044")
     return True, "it is retracted"
 
