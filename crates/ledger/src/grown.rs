@@ -10,6 +10,7 @@ use tidewatch_fleet::Hash;
 use crate::ledger::time::Settings;
 use crate::work::Work;
 use crate::work::annex::Annex;
+use crate::work::supplement::Supplement;
 use crate::{Amendment, Basis, Crew, Person, ProvedDead, Replaced, Scope, Turbine};
 
 /// An `Option<T>` that was a type's last field, and what may now follow it.
@@ -114,10 +115,28 @@ impl<'a> Deserialize<'a> for Amendment {
     }
 }
 
+/// As [`Tail`], for the receipt of the settings, which has been followed by more twice.
+#[derive(Serialize, Deserialize)]
+enum ReceiptTail<A, S> {
+    None,
+    Some(Hash),
+    Annexed(Option<Hash>, A),
+    Supplemented(Option<Hash>, A, S),
+}
+
 /// The end of a [`Work`]'s binary form. An annex that is not empty is always written, so a hash covers it.
-pub(crate) fn settings_with(settings: &Settings, annex: &Annex) -> impl Serialize {
+pub(crate) fn settings_with(
+    settings: &Settings,
+    annex: &Annex,
+    supplement: Option<&Supplement>,
+) -> impl Serialize {
     let Settings { count, receipt, motions_lapsed } = *settings;
-    (count, Tail::join(receipt, Some(annex).filter(|it| **it != Annex::default())), motions_lapsed)
+    let tail = match supplement {
+        Some(supplement) => ReceiptTail::Supplemented(receipt, annex, supplement),
+        None if *annex != Annex::default() => ReceiptTail::Annexed(receipt, annex),
+        None => receipt.map_or(ReceiptTail::None, ReceiptTail::Some),
+    };
+    (count, tail, motions_lapsed)
 }
 
 impl Serialize for Work {
@@ -140,7 +159,12 @@ impl<'a> Deserialize<'a> for Work {
             (former_fleets, lost, restored, ended_keys, older_grants),
             (count, tail, motions_lapsed),
         ) = Deserialize::deserialize(from)?;
-        let (receipt, annex) = Tail::<_, Annex>::split(tail);
+        let (receipt, annex, supplement) = match tail {
+            ReceiptTail::None => (None, Annex::default(), None),
+            ReceiptTail::Some(receipt) => (Some(receipt), Annex::default(), None),
+            ReceiptTail::Annexed(receipt, annex) => (receipt, annex, None),
+            ReceiptTail::Supplemented(receipt, annex, more) => (receipt, annex, Some(more)),
+        };
         Ok(Work {
             register,
             lockouts,
@@ -156,7 +180,8 @@ impl<'a> Deserialize<'a> for Work {
             ended_keys,
             older_grants,
             settings: Settings { count, receipt, motions_lapsed },
-            annex: annex.unwrap_or_default(),
+            annex,
+            supplement,
         })
     }
 }

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use crate::Lockout;
-use crate::edition::Edition;
 
 /// An offshore shift. The next one proves it dead for itself.
 pub const PROVED_DEAD_MAX: Duration = Duration::from_secs(12 * 3600);
@@ -48,7 +47,7 @@ pub struct ProvedDead {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Basis {
-    /// The register asks for no word, and none speaks against it.
+    /// Only in entries of rules 6 and 7, which let some turbines be boarded with no word. It is no permit.
     Unasked,
     /// The order does not show whether that platform is still heard.
     Platform,
@@ -74,7 +73,11 @@ impl Lockout {
     /// People's word comes first, since it holds while the platform is silent. So every permit names
     /// a proving for as long as that lasts, and none outlasts it. Only a later word gives another.
     pub fn basis(&self, now: Timestamp) -> Option<Basis> {
-        self.basis_by_rules_6(now).filter(|it| it.until().is_some() || !self.rests_on_a_proving())
+        match (&self.proved_dead, &self.isolation) {
+            (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
+            (_, Some(word)) if word.isolated && !self.rests_on_a_proving() => Some(Basis::Platform),
+            _ => None,
+        }
     }
 
     /// It has been proved dead, and has had no word since that lapsed.
@@ -83,24 +86,13 @@ impl Lockout {
         self.proved_dead.as_ref().is_some_and(|it| said <= Some(it.until))
     }
 
-    fn basis_by_rules_6(&self, now: Timestamp) -> Option<Basis> {
-        match (&self.proved_dead, &self.isolation) {
-            (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
-            (_, Some(word)) => word.isolated.then_some(Basis::Platform),
-            (_, None) => (!self.needs_isolation).then_some(Basis::Unasked),
-        }
-    }
-
-    /// The same, if a crew is sent and nothing holds it.
+    /// As [`Lockout::basis`], if a crew is sent and nothing holds the turbine. Ask
+    /// [`Ledger::gives_permits`](crate::Ledger::gives_permits) too.
     pub fn boarding(&self, now: Timestamp) -> Option<Basis> {
-        self.boarding_by(Edition::Rules7, now)
+        self.basis(now).filter(|_| self.has_a_crew_and_no_hold())
     }
 
-    pub(crate) fn boarding_by(&self, edition: Edition, now: Timestamp) -> Option<Basis> {
-        let basis = match edition {
-            Edition::Rules6 => self.basis_by_rules_6(now),
-            Edition::Rules7 | Edition::Rules8 => self.basis(now),
-        };
-        basis.filter(|_| self.dispatch.is_some() && self.holds.is_empty())
+    pub(crate) fn has_a_crew_and_no_hold(&self) -> bool {
+        self.dispatch.is_some() && self.holds.is_empty()
     }
 }

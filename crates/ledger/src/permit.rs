@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Epoch, Roster, Timestamp};
 
 use crate::merkle::Inclusion;
-use crate::{Boarding, Certificate, FinalityProof, Leaf, ProofError, Succession};
+use crate::{Basis, Boarding, Certificate, FinalityProof, Leaf, ProofError, Succession};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -56,6 +56,7 @@ impl Permit {
         if root != Some(checkpoint.order_hash) {
             return Err(ProofError::NotInOrder);
         }
-        leaf.turbine.as_deref().zip(leaf.boarding.as_ref()).ok_or(ProofError::NotSafeToBoard)
+        let boarding = leaf.boarding.as_ref().filter(|it| it.isolated != Basis::Unasked);
+        leaf.turbine.as_deref().zip(boarding).ok_or(ProofError::NotSafeToBoard)
     }
 }

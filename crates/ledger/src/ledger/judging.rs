@@ -115,6 +115,10 @@ impl Ledger {
     fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
         self.under_rules_5 = None;
         self.agreed_time = self.agreed_time.max(time);
+        if Edition::of(self.roster()) >= Edition::Rules8 {
+            self.work.open_annex(self.fleet, self.position());
+            self.work.open_supplement(self.position());
+        }
         self.roster().clone()
     }
 

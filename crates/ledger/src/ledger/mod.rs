@@ -65,6 +65,9 @@ impl Ledger {
         if Edition::of(&genesis.roster()) >= Edition::Rules7 && order.size() == 0 {
             work.annex.opened_after = Some(0);
         }
+        if Edition::of(&genesis.roster()) >= Edition::Rules8 && order.size() == 0 {
+            work.open_supplement(0);
+        }
         Ok(Ledger {
             work,
             fleet: genesis.fleet(),
@@ -160,7 +163,12 @@ impl Ledger {
         self.work.lockouts.on(turbine)
     }
 
-    /// Its next lockout will need a word, whatever the register says.
+    /// Whether any turbine can be safe to board. That takes a register, and a head that was judged by rules 8.
+    pub fn gives_permits(&self) -> bool {
+        self.work.gives_permits()
+    }
+
+    /// Whether a bar stands on the turbine, which no word has answered.
     pub fn is_retracted(&self, turbine: &str) -> bool {
         self.work.lockouts.is_retracted(turbine)
     }

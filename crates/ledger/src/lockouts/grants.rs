@@ -50,7 +50,7 @@ pub struct Lockout {
     pub holds: Vec<Hold>,
     /// How many dispatches and locks it has had.
     pub arrivals: u64,
-    /// The register asks for its platform's word, or a retraction may stand that it does not show.
+    /// Always true under rules 8. Older rules let a lockout without this mark be boarded with no word.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// It may have lapsed. No retraction has followed it.

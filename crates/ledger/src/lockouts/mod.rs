@@ -9,6 +9,7 @@ mod grants;
 mod retractions;
 mod rules;
 mod rules6;
+mod rules7;
 
 use std::collections::{BTreeMap, BTreeSet};
 

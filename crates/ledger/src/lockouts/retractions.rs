@@ -76,6 +76,15 @@ impl Lockouts {
         }
     }
 
+    /// Ends the word and the proving of each lockout that `is_in_doubt` picks, by its turbine. No word or
+    /// proving that was asked for before `position` counts for those lockouts afterwards.
+    pub fn doubt_each(&mut self, is_in_doubt: impl Fn(&str) -> bool, position: u64) {
+        for lockout in self.by_turbine.values_mut().filter(|it| is_in_doubt(&it.turbine)) {
+            lockout.doubt();
+            lockout.retract_at(position);
+        }
+    }
+
     /// A member that is out can take nothing back. So its leaving, at `position`, does that for it.
     /// That goes for a word that is yet to be granted too, which it could bring after a readmission.
     pub fn doubt_former_members(

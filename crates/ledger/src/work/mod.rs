@@ -8,6 +8,7 @@ pub(crate) mod annex;
 mod authority;
 mod ended_keys;
 mod retracting;
+pub(crate) mod supplement;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 use self::annex::Annex;
 use self::ended_keys::EndedKeys;
+use self::supplement::Supplement;
 use crate::edition::Edition;
 use crate::ledger::time::{Fall, Settings};
 use crate::lockouts::{self, Lockouts};
@@ -70,6 +72,8 @@ pub(crate) struct Work {
     pub settings: Settings,
     #[serde(default, skip_serializing_if = "Annex::is_closed")]
     pub annex: Annex,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supplement: Option<Supplement>,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -152,6 +156,7 @@ impl Work {
             older_grants,
             settings,
             annex,
+            supplement,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats);
         (
@@ -163,7 +168,7 @@ impl Work {
             restored,
             ended_keys,
             older_grants,
-            crate::grown::settings_with(settings, annex),
+            crate::grown::settings_with(settings, annex, supplement.as_ref()),
         )
     }
 
@@ -228,6 +233,9 @@ impl Work {
                     self.bar_moved_turbines(&register, time);
                     self.note_new_keys(&register, time);
                     self.annex.revisions.note(self.register.as_deref(), &register, position);
+                }
+                if edition >= Edition::Rules8 {
+                    self.doubt_words_from_before_their_rows(&register, position);
                 }
                 self.register = Some(Arc::new(register));
             }
@@ -504,7 +512,8 @@ impl Work {
             locks: Vec::new(),
             holds: Vec::new(),
             arrivals: 0,
-            needs_isolation: self.lockouts.is_retracted(turbine)
+            needs_isolation: case.edition >= Edition::Rules8
+                || self.lockouts.is_retracted(turbine)
                 || self.is_unchecked(listed.map_or(turbine, |it| &it.name), case.edition)
                 || is_in_doubt
                 || listed.is_some_and(|it| it.needs_isolation),
@@ -603,7 +612,8 @@ impl Work {
             };
         for lockout @ Lockout { turbine, .. } in self.lockouts.iter() {
             let holds = match (before.turbine(turbine), after.turbine(turbine)) {
-                // It would be boarded with no word, or on one that anyone could have given.
+                // Its word ends as the row comes in.
+                (Err(_), _) if case.edition >= Edition::Rules8 => true,
                 (Err(_), listed) => !listed.is_ok_and(|it| it.needs_isolation),
                 (was, listed) => was == listed,
             };
@@ -738,8 +748,11 @@ impl Work {
     pub fn boarding(&self, turbine: &str, position: u64, case: &Case) -> Option<Boarding> {
         let &Case { time, edition, .. } = case;
         let lockout = self.lockouts.on(turbine).filter(|it| it.changed_at == position)?;
-        let (isolated, crew) = (lockout.boarding_by(edition, time)?, lockout.aboard().crew?);
-        Some(Boarding { crew, people: self.permitted(lockout), isolated })
+        let isolated = match edition {
+            Edition::Rules8 => lockout.boarding(time).filter(|_| self.gives_permits())?,
+            older => lockout.boarding_before_rules_8(older, time)?,
+        };
+        Some(Boarding { crew: lockout.aboard().crew?, people: self.permitted(lockout), isolated })
     }
 
     pub fn permitted(&self, lockout: &Lockout) -> Vec<String> {

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId};
-use tidewatch_ledger::{
-    Amendment, Basis, Decision, Person, Refusal, Request, Retracted, Role, Turbine,
-};
+use tidewatch_ledger::{Amendment, Decision, Person, Refusal, Request, Retracted, Role, Turbine};
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
 use crate::proving_dead::proving;
@@ -59,7 +57,8 @@ impl Fleet {
         assert!(self.live().is_safe_to_board());
         self.end_work();
         self.send_crew(turbine);
-        assert_eq!(self.live().boarding(self.time), Some(Basis::Unasked));
+        assert!(!self.live().is_barred() && !self.ledger.is_retracted(turbine));
+        self.plant_answers().unwrap();
         self.end_work();
     }
 }
@@ -82,7 +81,7 @@ fn it_is_a_persons_with_no_signature_or_a_bad_one() {
 
 #[test]
 fn the_mark_of_a_person_gives_a_node_no_say_over_anothers_turbine() {
-    let (mut fleet, id, crew) = Fleet::at_work();
+    let (mut fleet, id, crew) = Fleet::safe_at_work();
     for decision in [retraction("T002"), by_id(id), by_id(crew), by_id(Hash([7; 32]))] {
         let request = Request::by("desk", decision.clone()).by_hand();
         let screened = fleet.ledger.screen_draft(MemberId(VESSEL), &request, fleet.time, [].iter());
@@ -163,7 +162,7 @@ fn one_that_rules_6_left_under_an_old_spelling_stands_and_can_be_lifted() {
 }
 
 #[test]
-fn a_turbine_that_has_left_its_platform_needs_a_word() {
+fn a_turbine_that_has_left_its_platform_is_barred_until_a_word() {
     let at = |platform: Option<&str>| {
         let platform = platform.map(String::from);
         rows(vec![Turbine { platform, position: (1, 1), ..turbine("T002", false) }], &[])
@@ -177,8 +176,9 @@ fn a_turbine_that_has_left_its_platform_needs_a_word() {
     ] {
         let mut fleet = Fleet::with(&founding());
         changes.iter().for_each(|it| _ = fleet.change(it.clone()).unwrap());
+        assert_eq!(fleet.ledger.is_retracted("T002"), needs_word, "{changes:?}");
         fleet.send_crew("T002");
-        assert_eq!(fleet.live().is_safe_to_board(), !needs_word, "{changes:?}");
+        assert!(!fleet.live().is_safe_to_board());
     }
 }
 

@@ -47,14 +47,16 @@ fn a_retraction_under_a_name_with_two_readings_stands_for_both() {
     for (turbine, crew) in [("A12", "C1"), ("A0102", "C2")] {
         let id = fleet.decide(0, lockout(turbine)).unwrap();
         fleet.decide(0, dispatch(id, crew)).unwrap();
+        fleet.decide(0, Decision::Isolation { lockout: id, after: None, source: None }).unwrap();
     }
+    assert!(fleet.ledger.lockouts().all(|it| it.is_safe_to_board()));
     fleet.decide(0, retraction("A01-02")).unwrap();
     assert!(!fleet.ledger.lockouts().any(|it| it.is_safe_to_board()));
 
     fleet.decide(0, lockout("B12")).unwrap();
     fleet.decide(0, retraction("B01-02")).unwrap();
     fleet.decide(0, lockout("B0102")).unwrap();
-    assert!(fleet.ledger.lockout_on("B0102").unwrap().needs_isolation);
+    assert!(fleet.ledger.is_retracted("B0102"));
 }
 
 /// One form of each is `A101`, though they are not one name.
@@ -66,7 +68,7 @@ fn a_word_on_one_turbine_does_not_lift_the_retraction_of_another() {
     fleet.decide(0, Decision::Isolation { lockout: other, after: None, source: None }).unwrap();
     fleet.decide(0, Release { lockout: other }).unwrap();
     fleet.decide(0, lockout("A10-1")).unwrap();
-    assert!(fleet.ledger.lockout_on("A10-1").unwrap().needs_isolation);
+    assert!(fleet.ledger.is_retracted("A10-1"));
 }
 
 /// docs/api.md: a change of the register touches "nothing that a live lockout relies on".

@@ -27,10 +27,6 @@ fn basis(fleet: &Fleet) -> Option<Basis> {
     fleet.live().boarding(fleet.time)
 }
 
-fn permit(fleet: &Fleet) -> Option<Basis> {
-    Some(fleet.entries.last()?.scope.boarding.clone()?.isolated)
-}
-
 #[test]
 fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
     let (mut fleet, _) = awaiting_a_word();
@@ -46,7 +42,9 @@ fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
         assert_eq!(basis(&fleet), None);
     }
     fleet.ask(VESSEL, &["cat", "sam"], proving(&fleet, "sam")).unwrap();
-    let Some(Basis::ProvedDead(word)) = permit(&fleet) else { panic!("no permit on their word") };
+    let Some(Basis::ProvedDead(word)) = fleet.last_permit() else {
+        panic!("no permit on their word")
+    };
     assert_eq!((&*word.by, &*word.countersigned_by), ("sam", "cat"));
 }
 
@@ -58,10 +56,10 @@ fn it_lasts_from_its_signing_and_no_permit_outlasts_it() {
     fleet.wait(MINUTE * 4);
     fleet.submit(VESSEL, request).unwrap();
     fleet.lock_on(id, "ada");
-    assert_eq!(permit(&fleet).unwrap().until(), Some(until));
+    assert_eq!(fleet.last_permit().unwrap().until(), Some(until));
     fleet.wait(HOUR - MINUTE * 4);
     fleet.lock_on(id, "bo");
-    assert_eq!((basis(&fleet), permit(&fleet)), (None, None));
+    assert_eq!((basis(&fleet), fleet.last_permit()), (None, None));
 
     let lasting =
         |lasts| Decision::ProveDead { lockout: id, after: None, person: "sam".into(), lasts };
@@ -105,7 +103,7 @@ fn a_signing_that_began_before_a_retraction_does_not_override_it() {
 }
 
 #[test]
-fn once_it_has_lapsed_a_retracted_turbine_that_needed_no_word_still_needs_one() {
+fn a_retracted_turbine_needs_a_word_once_its_proving_has_lapsed() {
     let (mut fleet, ..) = Fleet::at_work();
     fleet.decide(PLATFORM, retraction("T002")).unwrap();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
@@ -124,5 +122,8 @@ fn the_platforms_word_stands_beside_it_and_is_given_again_once_it_has_lapsed() {
     fleet.wait(HOUR * 2);
     assert_eq!(basis(&fleet), None, "it is safe, and its last permit has lapsed");
     fleet.decide(PLATFORM, Decision::Isolation { lockout, after: None, source: None }).unwrap();
-    assert_eq!([basis(&fleet), permit(&fleet)], [Some(Basis::Platform), Some(Basis::Platform)]);
+    assert_eq!(
+        [basis(&fleet), fleet.last_permit()],
+        [Some(Basis::Platform), Some(Basis::Platform)]
+    );
 }

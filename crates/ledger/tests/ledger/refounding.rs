@@ -90,10 +90,10 @@ fn a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_a
     assert!(is_safe(&new));
 }
 
-/// A platform may say "not isolated" of a turbine that needs no word, and that may be left out too.
+/// Its platform may have said "not isolated" since, and that may be left out.
 #[test]
-fn a_turbine_whose_platform_had_said_nothing_waits_for_its_word_after_a_refounding() {
-    let (old, lockout, _) = Fleet::at_work();
+fn a_registered_turbine_waits_for_a_new_word_after_a_refounding() {
+    let (old, lockout, _) = Fleet::safe_at_work();
     assert!(old.live().is_safe_to_board());
     let refounding = draft(&old, &["p002", "p004"]);
     let mut new = old.followed_by(refounding);
@@ -182,12 +182,12 @@ fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_
         let after = new.ledger.receipt(MemberId(0), &lockout("T002"));
         let request = Request { after, ..new.signed(0, &["sam"], lockout("T002")) };
         let lockout = new.submit(0, request).unwrap();
-        assert_eq!((new.live().needs_isolation, new.live().retraction), (needs_word, None));
+        assert_eq!((new.ledger.is_retracted("T002"), new.live().retraction), (needs_word, None));
         new.decide(PLATFORM, Decision::Isolation { lockout, after: None, source: None }).unwrap();
         new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
     }
     new.order(&[&new.sign_again(&again)]);
-    assert!(new.live().needs_isolation);
+    assert!(new.live().retraction.is_some());
 }
 
 /// A draft from before `work`, with that as its tail.

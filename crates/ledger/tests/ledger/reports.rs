@@ -13,7 +13,7 @@ const VESSEL: u16 = 3;
 
 #[test]
 fn a_technician_may_at_any_node_and_that_node_alone_may_not() {
-    let (mut fleet, ..) = Fleet::at_work();
+    let (mut fleet, ..) = Fleet::safe_at_work();
     assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
     let forged = fleet.ask(VESSEL, &["ada:thief"], retraction("T002"));
     assert_eq!(forged, Err(Refusal::BadSignature { person: "ada".into() }));

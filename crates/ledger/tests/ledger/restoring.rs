@@ -7,6 +7,7 @@ use tidewatch_ledger::{
 };
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout};
+use crate::proving_dead::proving;
 use crate::refounding::draft;
 use crate::site::{PLATFORM, founding, person, public, turbine};
 
@@ -110,6 +111,7 @@ fn a_restored_crew_has_one_place_and_displaces_none() {
         let later =
             signed(&mut old, LOST, "sam", if is_relief { relief } else { dispatch(id, "C2") });
         let mut new = refounded(old);
+        new.ask(0, &["sam", "cat"], proving(&new, "sam")).unwrap();
         assert!(new.live().is_safe_to_board());
         restore(&mut new, &later);
         assert_eq!(new.live().dispatch.as_ref().unwrap().id, first);
@@ -413,6 +415,7 @@ fn a_crewed_turbine_whose_row_comes_into_doubt_is_not_safe_to_board() {
     let (mut old, id) = locked_out();
     old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
     let mut new = refounded(old);
+    new.ask(0, &["sam", "cat"], proving(&new, "sam")).unwrap();
     assert!(new.live().is_safe_to_board());
     assert!(doubt(&mut new, &Doubt::Turbine(Turbine { platform: None, ..turbine("T002", false) })));
     assert!(!new.live().is_safe_to_board());

@@ -30,12 +30,12 @@ fn it_holds_for_that_lockout_and_its_turbines_next_however_many_ids_another_memb
         assert!(!fleet.ledger.lockout_on("T1").unwrap().is_safe_to_board());
 
         fleet.decide(0, lockout("T2")).unwrap();
-        assert!(!fleet.ledger.lockout_on("T2").unwrap().needs_isolation);
+        assert!(!fleet.ledger.is_retracted("T2"));
 
         fleet.decide(0, Decision::Clear { dispatch: sent }).unwrap();
         fleet.decide(0, Decision::Release { lockout: id }).unwrap();
         fleet.decide(0, lockout("T1")).unwrap();
-        assert!(fleet.ledger.lockout_on("T1").unwrap().needs_isolation);
+        assert!(fleet.ledger.is_retracted("T1"));
     }
 }
 
@@ -63,7 +63,7 @@ fn with_a_register_a_persons_holds_and_that_of_a_node_with_no_turbine_does_not()
         }
         fleet.order(&[&pending])[0].clone().unwrap();
         let live = fleet.ledger.lockout_on("T002").unwrap();
-        assert_eq!(live.needs_isolation, is_signed);
+        assert_eq!(fleet.ledger.is_retracted("T002"), is_signed);
         assert_eq!(live.reported_by.as_deref(), is_signed.then_some("ada"));
     }
 }
@@ -75,7 +75,7 @@ fn one_that_bars_a_later_lockout_is_not_refused() {
     let late = fleet.sign(0, lockout("T1"));
     let verdict = fleet.decide(1, Decision::Retraction(Retracted::Lockout(late.id())));
     fleet.order(&[&late]);
-    assert!(verdict.is_ok() || !fleet.live().needs_isolation, "it was refused, and yet bars");
+    assert!(verdict.is_ok() || !fleet.ledger.is_retracted("T1"), "it was refused, and yet bars");
 }
 
 #[test]

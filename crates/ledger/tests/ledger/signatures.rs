@@ -190,18 +190,6 @@ fn a_withdrawal_that_comes_first_stands_in_a_refounded_fleet() {
 }
 
 #[test]
-fn a_lockout_from_before_the_register_needs_the_word_that_the_register_asks_for() {
-    let mut fleet = Fleet::of(4);
-    let id = fleet.decide(1, lockout("T001")).unwrap();
-    if fleet.enact(Act::Register(Box::new(founding()))).is_ok() {
-        assert!(fleet.ledger.register().unwrap().turbine("T001").unwrap().needs_isolation);
-        fleet.ask(1, &["sam"], dispatch(id, "C1")).unwrap();
-        let (live, permit) = (fleet.live(), &fleet.entries.last().unwrap().scope.boarding);
-        assert_eq!((live.isolation.clone(), live.is_safe_to_board(), permit), (None, false, &None));
-    }
-}
-
-#[test]
 fn a_node_refuses_what_a_pending_handover_override_or_release_would_defeat() {
     let mut fleet = Fleet::with(&founding());
     let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();

@@ -8,10 +8,10 @@ use tidewatch_ledger::{
     Refusal, Register, Request, Role, Turbine,
 };
 
-use crate::fleet::{Fleet, dispatch, lockout};
+use crate::fleet::{Boardable, Fleet, dispatch, lockout};
 
 pub const DOMAIN: &str = "fleet.example";
-/// Of T001, which needs its word. T002 needs none.
+/// Of T001 and T002. Before rules 8, only T001 needed its word.
 pub const PLATFORM: u16 = 0;
 
 pub fn key(name: &str) -> SecretKey {
@@ -58,6 +58,14 @@ impl Fleet {
         let mut fleet = Fleet::with(&founding());
         let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();
         let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+        (fleet, id, crew)
+    }
+
+    /// As `at_work`, once the plant has said that T002 is isolated.
+    pub fn safe_at_work() -> (Fleet, Hash, Hash) {
+        let (mut fleet, id, crew) = Fleet::at_work();
+        fleet.plant_answers().unwrap();
+        assert!(fleet.live().is_safe_to_board());
         (fleet, id, crew)
     }
 

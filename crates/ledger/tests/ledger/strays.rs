@@ -21,6 +21,7 @@ fn two_crews() -> (Fleet, Hash, Hash, Hash) {
     change(&mut fleet, vec![of_crew("ada", "C1"), of_crew("bo", "c-2")]).unwrap();
     let [other, id] = ["T001", "T002"].map(|it| fleet.ask(0, &["sam"], lockout(it)).unwrap());
     let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    fleet.decide(0, Decision::Isolation { lockout: id, after: None, source: None }).unwrap();
     (fleet, id, crew, other)
 }
 
@@ -98,7 +99,7 @@ fn one_crew_may_hang_its_locks_before_it_is_sent_but_not_two() {
 
 #[test]
 fn a_crew_that_the_register_gives_no_people_is_whoever_is_of_no_other() {
-    let (mut fleet, id, _) = Fleet::at_work();
+    let (mut fleet, id, _) = Fleet::safe_at_work();
     change(&mut fleet, vec![of_crew("bo", "C2")]).unwrap();
     ["ada", "bo"].into_iter().for_each(|person| _ = fleet.lock_on(id, person));
     assert_eq!(

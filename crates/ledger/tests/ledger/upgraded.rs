@@ -1,6 +1,6 @@
 //! What rules 6 have dropped makes nothing safe under rules 7.
 
-use tidewatch_fleet::{Genesis, MemberId, trial};
+use tidewatch_fleet::{Genesis, MemberId, Rules, trial};
 use tidewatch_ledger::{Act, Amendment, Basis, Decision, Ledger, Refusal, Register, Role};
 
 use crate::fleet::{Boardable, DAY, Fleet, lockout, retraction};
@@ -10,15 +10,23 @@ use crate::site::{PLATFORM, founding, person, public, turbine};
 
 impl Fleet {
     pub fn on_rules_6(founding: &Amendment) -> Fleet {
+        Fleet::on_rules(6, founding)
+    }
+
+    pub fn on_rules(rules: Rules, founding: &Amendment) -> Fleet {
         let genesis = trial::genesis(&[1; 4]);
         let register = Register::default().amended(founding, &genesis.roster()).unwrap();
-        Fleet::found(Genesis { rules: 6, inheritance: Some(Ledger::endow(register)), ..genesis })
+        Fleet::found(Genesis { rules, inheritance: Some(Ledger::endow(register)), ..genesis })
     }
 
     pub fn bring_in_rules_7(&mut self) {
-        (0..4).for_each(|member| announce(self, member, 7));
-        self.enact(Act::Rules { version: 7 }).unwrap();
-        (0..4).for_each(|member| announce(self, member, 7));
+        self.bring_in(7);
+    }
+
+    pub fn bring_in(&mut self, version: Rules) {
+        (0..4).for_each(|member| announce(self, member, version));
+        self.enact(Act::Rules { version }).unwrap();
+        (0..4).for_each(|member| announce(self, member, version));
     }
 }
 
@@ -44,7 +52,7 @@ fn no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it() {
         fleet.decide(PLATFORM, fleet.word(None)).unwrap();
         fleet.end_work();
         fleet.send_crew("T002");
-        assert_eq!(fleet.live().boarding(fleet.time), Some(Basis::Unasked));
+        assert_eq!(fleet.last_permit(), Some(Basis::Unasked));
         assert_eq!(fleet.plant_answers(), Ok(()));
     }
 }

@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
-use tidewatch_ledger::{Act, Amendment, Decision, Enclosed, Refusal, Request, Retracted, Turbine};
+use tidewatch_ledger::{Act, Amendment, Decision, Enclosed, Refusal, Request, Turbine};
 
 use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{PLATFORM, founding, turbine};
@@ -64,31 +64,16 @@ fn a_retraction_neither_expires_nor_can_be_withdrawn() {
 #[test]
 fn a_retraction_from_before_a_lockout_holds_until_a_word_under_it() {
     let mut fleet = Fleet::with(&founding());
-    assert_eq!(fleet.decide(1, retraction("T002")), Err(Refusal::NotPlatform));
     retract(&mut fleet);
-    for needs_word in [true, false] {
+    for is_barred in [true, false] {
         let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();
         let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
-        assert_eq!(fleet.live().is_safe_to_board(), !needs_word);
+        assert_eq!(fleet.ledger.is_retracted("T002"), is_barred);
+        assert!(!fleet.live().is_safe_to_board());
         isolate(&mut fleet, None).unwrap();
         assert!(fleet.live().is_safe_to_board());
         fleet.ask(0, &["sam"], Clear { dispatch: crew }).unwrap();
         fleet.ask(0, &["sam"], Release { lockout: id }).unwrap();
-    }
-}
-
-#[test]
-fn a_word_from_before_the_register_can_still_be_taken_back() {
-    let by_a_slip = Decision::Retraction(Retracted::Lockout(Hash([0xab; 32])));
-    for turbine in ["T002", "Unlisted"] {
-        for taken_back in [retraction(turbine), by_a_slip.clone()] {
-            let mut fleet = Fleet::of(4);
-            let id = fleet.decide(1, lockout(turbine)).unwrap();
-            fleet.decide(2, Isolation { lockout: id, after: None, source: None }).unwrap();
-            fleet.enact(Act::Register(Box::new(founding()))).unwrap();
-            fleet.decide(2, taken_back).unwrap();
-            assert_eq!(fleet.live().isolation.as_ref().map(|word| word.isolated), Some(false));
-        }
     }
 }
 
@@ -104,7 +89,7 @@ fn a_retraction_holds_for_the_next_lockout_under_every_spelling() {
         let mut fleet = Fleet::of(4);
         fleet.decide(0, retraction(retracted)).unwrap();
         fleet.decide(0, lockout(locked)).unwrap();
-        assert!(fleet.live().needs_isolation, "{retracted} and {locked}");
+        assert!(fleet.ledger.is_retracted(locked), "{retracted} and {locked}");
     }
 }
 
@@ -161,7 +146,7 @@ fn the_removal_of_another_member_is_no_retraction() {
 
 /// The lockout is ordered before the removal, in its head, or after it.
 #[test]
-fn a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out() {
+fn a_turbine_is_not_boarded_while_its_platform_is_out() {
     for (locks_at, removes_at) in [(0, 1), (1, 1), (2, 1)] {
         let mut rows = founding();
         rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", false) });
@@ -189,7 +174,7 @@ fn a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out() {
 }
 
 #[test]
-fn nor_is_it_after_a_readmission_until_its_platform_has_spoken() {
+fn a_turbine_is_barred_after_its_platforms_readmission_until_that_has_spoken() {
     let mut rows = founding();
     rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", false) });
     let mut fleet = Fleet::with(&rows);
@@ -197,5 +182,5 @@ fn nor_is_it_after_a_readmission_until_its_platform_has_spoken() {
     assert_eq!(fleet.decide(1, retraction("T003")), Err(Refusal::NotAMember));
     fleet.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
     fleet.ask(0, &["sam"], lockout("T003")).unwrap();
-    assert!(fleet.live().needs_isolation);
+    assert!(fleet.ledger.is_retracted("T003"));
 }
