@@ -144,6 +144,7 @@ impl From<Work> for work::Work {
             ended_keys: Default::default(),
             settings: Default::default(),
             annex: Default::default(),
+            supplement: None,
             offers: old.offers,
             spent: old.spent,
             withdrawn: old.withdrawn,

@@ -10,7 +10,7 @@ use tidewatch_ledger::{
     Request, Role,
 };
 
-use crate::fleet::{Boardable, DAY, Fleet, dispatch, keys, lockout};
+use crate::fleet::{DAY, Fleet, dispatch, keys, lockout};
 use crate::site::{founding, key, person, public};
 
 const CAPTURED: u16 = 3;

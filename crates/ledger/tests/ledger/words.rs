@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
-use tidewatch_ledger::{Act, Amendment, Decision, Enclosed, Refusal, Request, Turbine};
+use tidewatch_ledger::{Act, Amendment, Enclosed, Refusal, Request, Turbine};
 
 use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{PLATFORM, founding, turbine};
