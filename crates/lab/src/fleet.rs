@@ -21,6 +21,8 @@ const FIRST_API_PORT: u16 = 9400;
 pub const TURBINES: usize = 1_500;
 pub const CREWS: usize = 400;
 pub const PEOPLE: usize = 3_000;
+/// For each platform at which crews board. The register has a turbine and a crew for each boarding.
+pub const BOARDINGS_MAX: usize = 200;
 
 /// The `tidewatch` program under test.
 #[derive(Clone, Debug)]
@@ -96,7 +98,7 @@ impl Fleet {
         init.args(["--nodes", &links.len().to_string(), "--vessels", &vessels.to_string()]);
         let rows = tempfile::tempdir()?;
         if register {
-            write_register(rows.path())?;
+            write_register(rows.path(), plan)?;
             init.arg("--register").arg(rows.path()).args(["--domain", trial::DOMAIN]);
             init.args(["--signing-origin", trial::SIGNING_ORIGIN]);
         }
@@ -157,13 +159,23 @@ impl Fleet {
     }
 }
 
-fn write_register(dir: &Path) -> Result<()> {
+/// Each boarding at a platform has a turbine and a crew of its own, and both have this name.
+pub fn boarding_name(platform: usize, boarding: usize) -> String {
+    format!("B{platform}n{boarding}")
+}
+
+fn write_register(dir: &Path, plan: &Plan) -> Result<()> {
     let all = trial::register(TURBINES, CREWS, PEOPLE);
     let write =
         |file, header: &str, rows: String| fs::write(dir.join(file), format!("{header}\n{rows}"));
-    let turbines = all.turbines.iter().map(|it| format!("{},54,6,false\n", it.name));
-    write("turbines.csv", "name,latitude,longitude,needs_isolation", turbines.collect())?;
-    write("crews.csv", "name", all.crews.iter().map(|it| format!("{}\n", it.name)).collect())?;
+    let boardings = plan.boarded.iter().flat_map(|&platform| {
+        (0..BOARDINGS_MAX).map(move |boarding| (platform, boarding_name(platform, boarding)))
+    });
+    let turbines = (all.turbines.iter().map(|it| format!("{},54,6,none\n", it.name)))
+        .chain(boardings.clone().map(|(at, name)| format!("{name},54,6,p{:03}\n", at + 1)));
+    write("turbines.csv", "name,latitude,longitude,platform", turbines.collect())?;
+    let crews = all.crews.iter().map(|it| it.name.clone()).chain(boardings.map(|(_, name)| name));
+    write("crews.csv", "name", crews.map(|name| name + "\n").collect())?;
     let people = all.people.iter().filter_map(|it| {
         Some(format!("{},{},supervisor,{}\n", it.name, it.full_name, it.key.as_ref()?))
     });

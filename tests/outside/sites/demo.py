@@ -12,7 +12,7 @@ README = Path(__file__).resolve().parents[3] / "README.md"
 PRINTED_AS = "target/release/tidewatch "
 # A user with no privilege, not even in the check's own namespaces.
 AS_A_USER = "unshare", "--user", "--map-user=1000", "--map-group=1000"
-STORY_S = 180
+STORY_S = 300
 
 
 def running_in(folder):
@@ -33,14 +33,15 @@ def demo(trial):
     tidewatch = *AS_A_USER, trial.fleet.programs / "tidewatch"
 
     def start():
-        program = Program(trial, *tidewatch, "demo", env=environment)
+        program = Program(trial, *tidewatch, "demo", "--register", env=environment)
         probe("demo", "it starts", program.has_said("All are live", STORY_S), True)
         probe("demo", "its nodes can be told from other processes", len(running_in(home)) >= 13, True)
         return program
 
-    def run(words):
-        done = subprocess.run([*tidewatch, *words.split()], capture_output=True, text=True, env=environment)
-        probe("demo", f"`{words}`: {done.stderr}", done.returncode, 0)
+    def run(script):
+        script = script.replace(PRINTED_AS, f"{trial.fleet.programs}/tidewatch ")
+        done = subprocess.run([*AS_A_USER, "bash", "-ec", script], capture_output=True, text=True, env=environment)
+        probe("demo", f"`{script}`: {done.stderr}", done.returncode, 0)
         return done.stdout
 
     def nothing_is_left(after):
@@ -48,10 +49,12 @@ def demo(trial):
         probe("demo", f"what runs after {after}", running_in(home), [])
 
     program = start()
-    printed = [line.removeprefix(PRINTED_AS) for line in README.read_text().splitlines() if line.startswith(PRINTED_AS)]
-    shown = dict(zip(printed, map(run, printed)))
-    probe("demo", "the crew shows while it is aboard", "C3" in shown["lockouts"], True)
-    probe("demo", "the turbine shows after its release", "T042" in run("lockouts"), False)
+    block = next(it for it in README.read_text().split("```") if PRINTED_AS in it).removeprefix("sh")
+    probe("demo", "the README's commands end with a permit", "PERMIT: T041" in run(block), True)
+    probe("demo", "the crew shows while it is aboard", "C5" in run(PRINTED_AS + "lockouts"), True)
+    for words, person in ("lock-off T041", "eve"), ("clear C5", "sam"), ("release T041", "sam"):
+        run(f"{PRINTED_AS}{words} --key ~/.local/state/tidewatch/demo/people/{person}.key")
+    probe("demo", "the turbine shows after its release", "T041" in run(PRINTED_AS + "lockouts"), False)
     program.tell("play")
     probe("demo", "it tells its story", program.has_said("That is the story", STORY_S), True)
     program.tell("quit")

@@ -282,7 +282,7 @@ impl Scenario {
         let group = |names: &Option<String>| {
             names.as_ref().map_or(Ok(Vec::new()), |it| groups.named(it).map(|sets| sets.concat()))
         };
-        ensure!(self.boarded.is_none() || !self.register, "`boarded` works only with no register");
+        ensure!(self.boarded.is_none() || self.register, "`boarded` needs `register = true`");
         Ok(Plan {
             seed,
             links,

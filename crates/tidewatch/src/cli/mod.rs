@@ -13,7 +13,7 @@ pub mod print;
 pub mod read;
 pub mod register;
 pub mod roll_back;
-mod signing;
+pub(crate) mod signing;
 pub mod token;
 mod what_if;
 pub mod work;

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::fleet::Fleet;
 use super::say;
@@ -22,6 +22,9 @@ const REGISTER: [(&str, &str); 3] = [
 
 /// One for each of the register's crews.
 pub const VESSELS: usize = 2;
+
+/// The scenes `race` and `dish` each use up a turbine of the register.
+const RACES_MAX: u32 = 20;
 
 enum Step {
     Tell(&'static str),
@@ -75,10 +78,25 @@ const DARK: &[Step] = &[
     Type("v002", "log --turbine T042"),
 ];
 
-/// Its signing page is served until the demo ends.
+/// For each file of `REGISTER`: a turbine and two crews for each race, and a crew that no scene uses,
+/// which is the reader's own in the README.
+fn added_rows() -> [String; 3] {
+    let races = || 1..=RACES_MAX;
+    let turbine =
+        |race| format!("T{},54.316,{:.3},p002,true\n", 100 + race, 6.2 + 0.014 * f64::from(race));
+    [
+        races().map(turbine).collect(),
+        races().map(|race| format!("A{race},\nB{race},\n")).chain(["C5,v001\n".into()]).collect(),
+        "eve,Eve Marchetti,technician,C5,\n".into(),
+    ]
+}
+
+/// The register's signing page is served until the demo ends.
 pub fn register() -> Result<Option<Changes>> {
     let dir = tempfile::tempdir()?;
-    REGISTER.iter().try_for_each(|(file, rows)| fs::write(dir.path().join(file), rows))?;
+    for ((file, rows), added) in REGISTER.into_iter().zip(added_rows()) {
+        fs::write(dir.path().join(file), format!("{rows}{added}"))?;
+    }
     Source {
         register: Some(dir.path().into()),
         domain: Some("localhost".into()),
@@ -103,10 +121,6 @@ pub fn lose_vessel(fleet: &Fleet) -> Result<Narration> {
 }
 
 fn play(fleet: &Fleet, steps: &'static [Step]) -> Result<Narration> {
-    ensure!(
-        fleet.dir.join("people").exists(),
-        "that needs a demo that was started with --register"
-    );
     let terminal = Terminal { program: env::current_exe()?, dir: fleet.dir.clone() };
     Ok(vec![thread::spawn(move || steps.iter().for_each(|step| terminal.take(step)))])
 }

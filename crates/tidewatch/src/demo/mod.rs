@@ -23,8 +23,12 @@ use self::fleet::Fleet;
 use self::scenes::Narration;
 use crate::api::NodeState;
 
-/// What Enter plays, in turn, and how each is announced.
-const STORY: [(&str, &str); 5] = [
+/// The scenes that Enter plays, in turn, and how each scene is announced.
+const STORY: [(&str, &str); 9] = [
+    ("board", "lock out a turbine and board it"),
+    ("relieve", "relieve the crew"),
+    ("dark", "lose their vessel"),
+    ("heal", "bring the vessel back"),
     ("race", "race two crews for one turbine"),
     ("cut", "cut a quarter of the fleet off"),
     ("race", "race two crews across the cut"),
@@ -32,15 +36,10 @@ const STORY: [(&str, &str); 5] = [
     ("fork", "let a forker loose"),
 ];
 
-/// The same, with a register.
-const DAY: [(&str, &str); 4] = [
-    ("board", "lock out a turbine and board it"),
-    ("relieve", "relieve the crew"),
-    ("dark", "lose their vessel"),
-    ("heal", "bring the vessel back"),
-];
+/// The first scenes of the story need a register, since a fleet with none gives no permit.
+const SCENES_WITH_PERMITS: usize = 4;
 
-const HELP: &str = "  play          the whole story, in about a minute
+const HELP: &str = "  play          the whole story, in a minute or two
   race          two crews ask for one turbine at once
   cut [NAME..]  cut nodes off from the rest
   dish          a platform's dish dies, and a vessel comes alongside
@@ -57,11 +56,11 @@ pub struct Args {
     /// Between any two nodes. 600 is a geostationary satellite's.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(..=5000))]
     round_trip_ms: u64,
-    /// Give the fleet a register, and tell of a working day: personal locks, a permit, a relief,
-    /// a dark vessel and an override.
-    // Off, to keep the first demo short. Give it to see people's locks and permits. It has no gain
-    // to measure. See journal/design/locks-that-belong-to-people.md.
-    #[arg(long)]
+    /// Give the fleet a register of turbines, crews and people. Decisions then need a person's key.
+    /// Without a register, no turbine is ever safe to board.
+    // Off, so that a client can try the API with a token alone. `scripts/demo` turns it on, to show
+    // locks and permits. It has no gain to measure. See journal/design/locks-that-belong-to-people.md.
+    #[arg(long, overrides_with = "register")]
     register: bool,
 }
 
@@ -126,7 +125,7 @@ impl Demo {
             fleet,
             has_register,
             starting,
-            story: if has_register { &DAY } else { &STORY },
+            story: &STORY[if has_register { 0 } else { SCENES_WITH_PERMITS }..],
             scene: None,
             playing: false,
             jobs: 0,
@@ -141,9 +140,15 @@ impl Demo {
                 say(format!("All are live after {:.1} s.", since.elapsed().as_secs_f64()));
                 let key = self.fleet.dir.join("people/sam.key");
                 say(match self.has_register {
-                    true => format!("In another terminal, try `tidewatch lockout T043 --key {}`.", key.display()),
-                    false => "In another terminal, try `tidewatch lockout T042`. For people's own locks, \
-                              start the demo with --register.".into(),
+                    true => format!(
+                        "In another terminal, try `tidewatch lockout T043 --key {}`.",
+                        key.display()
+                    ),
+                    false => {
+                        "In another terminal, try `tidewatch lockout T042`. For locks and permits, \
+                              start the demo with --register."
+                            .into()
+                    }
                 });
                 say("Or type here:\n");
                 say(HELP);
@@ -180,15 +185,15 @@ impl Demo {
 
     fn obey(&mut self, command: &str) -> Narration {
         let started = match command.split_whitespace().collect::<Vec<_>>()[..] {
+            ["board" | "relieve" | "dark" | "dish"] if !self.has_register => {
+                Err(anyhow!("that scene needs a demo that was started with --register"))
+            }
             ["board"] => day::board(&self.fleet),
             ["relieve"] => day::relieve(&self.fleet),
             ["dark"] => day::lose_vessel(&self.fleet),
-            ["race" | "dish"] if self.has_register => {
-                Err(anyhow!("that is played with tokens, in a demo with no register"))
-            }
             ["race"] => {
                 self.jobs += 1;
-                Ok(scenes::race(&self.fleet, self.jobs))
+                scenes::race(&self.fleet, self.jobs)
             }
             ["cut", ref names @ ..] => scenes::cut(&self.fleet, names),
             ["dish"] => {

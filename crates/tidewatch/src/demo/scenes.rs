@@ -9,8 +9,10 @@ use serde_json::{Value, json};
 
 use super::fleet::{Fleet, Node};
 use super::say;
-use crate::api::{NodeState, Outcome, Record};
+use crate::api::{Draft, NodeState, Outcome, Record};
+use crate::cli::signing::Signer;
 use crate::client::ClientError;
+use crate::keystore::Key;
 
 const POLL: Duration = Duration::from_millis(250);
 
@@ -19,7 +21,7 @@ pub type Narration = Vec<JoinHandle<()>>;
 
 /// Two control rooms ask for one turbine at the same moment. One is at the first node, and the
 /// other across the cut, if there is one.
-pub fn race(fleet: &Fleet, number: u32) -> Narration {
+pub fn race(fleet: &Fleet, number: u32) -> Result<Narration> {
     let island = fleet.sky.island().clone();
     let across = (1..fleet.nodes.len()).find(|node| island.contains(node) != island.contains(&0));
     let rivals = [0, across.unwrap_or(1)].map(|index| fleet.nodes[index].clone());
@@ -27,32 +29,50 @@ pub fn race(fleet: &Fleet, number: u32) -> Narration {
     let [one, other] = [rivals[0].name(), rivals[1].name()];
     say(format!("{one} and {other} both want to send a crew to {turbine}."));
     let mut telling = Narration::new();
-    for (node, letter) in rivals.into_iter().zip(["A", "B"]) {
+    for (node, (letter, person)) in rivals.into_iter().zip([("A", "sam"), ("B", "sue")]) {
         let (turbine, crew) = (turbine.clone(), format!("{letter}{number}"));
+        let signer = supervisor(fleet, person)?;
         telling.push(thread::spawn(move || {
             let lockout =
                 json!({"kind": "lockout", "turbine": turbine, "reason": "gearbox inspection"});
-            if let Some(lockout) = decide(&node, &format!("lock out {turbine}"), &lockout) {
+            let signer = signer.as_ref();
+            if let Some(lockout) = decide(&node, signer, &format!("lock out {turbine}"), &lockout) {
                 let dispatch = json!({"kind": "dispatch", "lockout": lockout.id, "crew": crew});
-                decide(&node, &format!("dispatch crew {crew} to {turbine}"), &dispatch);
+                decide(&node, signer, &format!("dispatch crew {crew} to {turbine}"), &dispatch);
             }
         }));
     }
     // The side across a cut has no more to tell until the heal.
     telling.truncate(if across.is_some() { 1 } else { 2 });
-    telling
+    Ok(telling)
+}
+
+/// A fleet with no register has no people, and takes decisions with a token alone.
+fn supervisor(fleet: &Fleet, person: &str) -> Result<Option<Signer>> {
+    let file = fleet.dir.join(format!("people/{person}.key"));
+    let key = file.exists().then(|| Key::open(&file)).transpose()?;
+    Ok(key.map(|key| Signer { person: person.into(), key }))
+}
+
+fn propose(node: &Node, signer: Option<&Signer>, decision: &Value) -> Result<Record> {
+    let Some(signer) = signer else { return Ok(node.client.post("/v1/decisions", decision)?) };
+    let draft: Draft = node.client.post("/v1/drafts", decision)?;
+    let signatures = format!("/v1/drafts/{}/signatures", draft.id);
+    let signed: Draft = node.client.post(&signatures, &signer.sign(&draft)?)?;
+    let id = signed.decision.context("the draft needs another signature")?;
+    Ok(node.client.get(&format!("/v1/decisions/{id}?stale=true"))?)
 }
 
 /// Proposes, and tells each step. Returns the record if it becomes final.
-fn decide(node: &Node, words: &str, decision: &Value) -> Option<Record> {
+fn decide(node: &Node, signer: Option<&Signer>, words: &str, decision: &Value) -> Option<Record> {
     let started = Instant::now();
     let tell = |status: &str, detail: &str| {
         say(format!("  {}  {status:7}  {words}{detail}", node.name()));
     };
-    let mut record: Record = match node.client.post("/v1/decisions", decision) {
+    let mut record = match propose(node, signer, decision) {
         Ok(record) => record,
         Err(error) => {
-            let refused = matches!(&error, ClientError::Problem(problem) if problem.status == 409);
+            let refused = matches!(error.downcast_ref(), Some(ClientError::Problem(problem)) if problem.status == 409);
             tell(if refused { "REFUSED" } else { "unknown" }, &format!(": {error}"));
             return None;
         }
@@ -97,7 +117,7 @@ pub fn cut(fleet: &Fleet, names: &[&str]) -> Result<Narration> {
 /// A platform's dish dies, and a crew boards its turbine all the same, by way of their vessel.
 pub fn lose_dish(fleet: &Fleet, number: u32) -> Result<Narration> {
     ensure!(fleet.sky.island().is_empty(), "heal the cut first");
-    let vessel = fleet.index_of("v001").context("that needs a vessel, and so six nodes")?;
+    let (vessel, signer) = (fleet.index_of("v001")?, supervisor(fleet, "sam")?);
     let dark = fleet.index_of("p002")?;
     let (sky, platform, ashore) =
         (fleet.sky.clone(), fleet.nodes[dark].clone(), fleet.nodes[0].clone());
@@ -117,11 +137,16 @@ pub fn lose_dish(fleet: &Fleet, number: u32) -> Result<Narration> {
 
         let (turbine, crew) = (format!("T{}", 100 + number), format!("A{number}"));
         let lockout = json!({"kind": "lockout", "turbine": turbine, "reason": "mend the dish"});
-        let id = decide(&platform, &format!("lock out {turbine}"), &lockout)?.id;
+        let id = decide(&platform, signer.as_ref(), &format!("lock out {turbine}"), &lockout)?.id;
         let word = json!({"kind": "isolation", "isolated": true, "lockout": id});
-        decide(&platform, &format!("{turbine} is isolated"), &word)?;
+        decide(&platform, None, &format!("{turbine} is isolated"), &word)?;
         let dispatch = json!({"kind": "dispatch", "lockout": id, "crew": crew});
-        decide(&platform, &format!("dispatch crew {crew} to {turbine}"), &dispatch)?;
+        decide(
+            &platform,
+            signer.as_ref(),
+            &format!("dispatch crew {crew} to {turbine}"),
+            &dispatch,
+        )?;
         until(|| ashore.client.get::<Value>(&format!("/v1/lockouts/{id}/permit")).is_ok());
         say(format!("  p001  gives a permit for {turbine}. Type `heal` to mend the dish"));
         Some(())

@@ -68,7 +68,8 @@ fn the_demo_tells_the_whole_story() {
 
 #[test]
 fn in_the_demo_a_platform_with_a_dead_dish_is_boarded_by_way_of_a_vessel() {
-    let Demo { process: demo, .. } = &mut Demo::start(&["--nodes", "7", "--round-trip-ms", "100"]);
+    let Demo { process: demo, .. } =
+        &mut Demo::start(&["--register", "--nodes", "7", "--round-trip-ms", "100"]);
     demo.type_line("dish");
     demo.prints("p002  knows it is cut off");
     demo.prints("p002  FINAL    T101 is isolated");
@@ -100,6 +101,9 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
         "their vessel v001 is dark",
         "Recorded aboard: crew C4, and the locks of bo, dag",
         "final: release T042",
+        "FINAL    dispatch crew A2 to T102",
+        "REFUSED  lock out T102",
+        "has lost its vote",
     ] {
         demo.prints(told);
     }

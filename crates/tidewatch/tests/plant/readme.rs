@@ -11,18 +11,16 @@ const README: &str = include_str!("../../../../README.md");
 const NOBODY: u32 = 65534;
 
 #[test]
-fn the_readme_takes_a_turbine_from_lockout_to_release() {
-    let demo = Demo::start(&["--nodes", "4", "--round-trip-ms", "0"]);
+fn the_readme_takes_a_turbine_from_lockout_to_a_permit() {
+    let demo = Demo::start(&["--register", "--nodes", "4", "--round-trip-ms", "0"]);
     let state = demo.dir.ancestors().nth(2).unwrap();
-    let commands = README.lines().filter_map(|line| line.strip_prefix("target/release/tidewatch "));
-    let run = |arguments: &str| {
-        output_of(Command::new(TIDEWATCH).args(arguments.split(' ')).env("XDG_STATE_HOME", state))
-    };
-    let outputs: Vec<String> = commands.map(run).collect();
+    let block = README.split("```").find(|block| block.contains("tidewatch lockout")).unwrap();
+    let script = block.strip_prefix("sh").unwrap().replace("target/release/tidewatch", TIDEWATCH);
+    let printed =
+        output_of(Command::new("bash").args(["-ec", &script]).env("XDG_STATE_HOME", state));
 
-    let [_, _, while_aboard, _, _] = outputs.as_slice() else { panic!("{outputs:?}") };
-    assert!(while_aboard.contains("T042") && while_aboard.contains("C3"), "{while_aboard}");
-    assert!(!run("lockouts").contains("T042"));
+    let (_, permit) = printed.split_once("PERMIT: T041").expect(&printed);
+    assert!(permit.contains("C5") && permit.contains("eve"), "{permit}");
 }
 
 #[test]

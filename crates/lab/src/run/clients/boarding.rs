@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::crews::decide;
 use super::{Arrivals, Clients, PATIENCE, sleep};
 use crate::Seconds;
+use crate::fleet::{BOARDINGS_MAX, boarding_name};
 use crate::record::{Boarding, Decision, Stage};
 
 const BOARDINGS_PER_MINUTE: f64 = 20.0;
@@ -17,11 +18,14 @@ const BOARDINGS_PER_MINUTE: f64 = 20.0;
 const STAGE_MAX: Seconds = 120.0;
 
 pub async fn work(mut arrivals: Arrivals, platform: usize) {
-    let (clients, mut jobs) = (arrivals.clients.clone(), 0);
+    let clients = arrivals.clients.clone();
+    let mut names = (0..BOARDINGS_MAX).map(|boarding| boarding_name(platform, boarding));
     while arrivals.next(|_| BOARDINGS_PER_MINUTE / 60.0).await.is_some() {
-        jobs += 1;
         if clients.notes().situation.connected(platform) {
-            let (clients, name) = (clients.clone(), clients.named(&format!("B{platform}n"), jobs));
+            let Some(name) = names.next() else {
+                return clients.surprise(platform, "the register has no turbine left to board");
+            };
+            let clients = clients.clone();
             clients.notes().open[platform] += 1;
             tokio::spawn(async move {
                 clients.board(platform, name, arrivals.at).await;

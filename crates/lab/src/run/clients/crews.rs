@@ -119,14 +119,16 @@ fn lock_out_at(node: usize, Arrivals { clients, random, at, .. }: &mut Arrivals)
     tokio::spawn(proposer.run(None, mpsc::unbounded_channel().0));
 }
 
-/// Proposes with a token, and gives the entry if it is granted.
+/// Proposes in one supervisor's name, and gives the entry if it is granted.
 pub async fn decide(
     clients: &Arc<Clients>,
     node: usize,
     decision: Decision,
     scheduled: Seconds,
 ) -> Option<Entry> {
-    let outcome = Proposer::new(clients, node, decision, scheduled).await_outcome("").await;
+    let supervisor = trial::person(0);
+    let outcome =
+        Proposer::new(clients, node, decision, scheduled).await_outcome(&supervisor).await;
     clients.notes().open[node] -= 1;
     outcome.filter(|entry| entry.status == Outcome::Final)
 }
