@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from pathlib import Path
 
 import rosters
@@ -416,6 +417,7 @@ def play(bin, name):
     except Broken as complaint:
         outcome, code = f"BROKEN {name}: {complaint}", 1
     except Exception as mishap:
+        traceback.print_exc()
         outcome, code = f"ERROR {name}: could not finish: {mishap!r}", 2
     finally:
         for node in fleet.nodes:

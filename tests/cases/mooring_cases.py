@@ -147,11 +147,11 @@ def operators_retraction_and_a_proving_from_before_rules_7(fleet, is_proved):
         after = get(p1, "/v1/lockouts/T1")["lockout"]["retraction"]
         by(fleet, "sam", "cat")(p1, "prove-dead", "T1", "--for", 240, "--after", after)
     by(fleet, "sam")(p1, "release", "T1")
-    until("all to be ready", lambda: all(it["rules"] == 7 for it in get(p1, "/v1/members")["members"]))
-    fleet.motion(p1, "rules", 7)()
-    until("rules 7", lambda: all(get(it, "/v1/members")["rules"] == 7 for it in nodes))
+    until("all to be ready", lambda: all(it["rules"] == 8 for it in get(p1, "/v1/members")["members"]))
+    fleet.motion(p1, "rules", 8)()
+    until("rules 8", lambda: all(get(it, "/v1/members")["rules"] == 8 for it in nodes))
     by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C2")
-    holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
+    holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 8 the plant alone has lifted an operator's NOT isolated")
 
 
 @with_control

@@ -35,10 +35,10 @@ def rules_shown(node):
     return {it["name"]: it["rules"] for it in get(node, "/v1/members")["members"]}
 
 
-def bring_in_rules_7(fleet, nodes):
-    until("all to be ready", lambda: all(rules_shown(nodes[0])[it.name] == 7 for it in nodes))
-    fleet.motion(nodes[0], "rules", 7)()
-    until("rules 7", lambda: all(get(it, "/v1/members")["rules"] == 7 for it in nodes))
+def bring_in_rules_8(fleet, nodes):
+    until("all to be ready", lambda: all(rules_shown(nodes[0])[it.name] == 8 for it in nodes))
+    fleet.motion(nodes[0], "rules", 8)()
+    until("rules 8", lambda: all(get(it, "/v1/members")["rules"] == 8 for it in nodes))
 
 
 @with_control
@@ -53,11 +53,11 @@ def operators_retraction_that_0_2_0_holds_through_rules_7(fleet, is_dark):
     retraction = p5.call("/v1/turbines/T1/isolation", {"isolated": False})[1]["id"]
     assert is_dark or verdict(p5, retraction) == "final"
     install(new, nodes[:4])
-    bring_in_rules_7(fleet, nodes[:4])
+    bring_in_rules_8(fleet, nodes[:4])
     p1.grant(kind="lockout", turbine="T2")
     heal(), install(new, [p5])
     assert verdict(p5, retraction) == "final"
-    holds(not plant_makes_safe(fleet, p1, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
+    holds(not plant_makes_safe(fleet, p1, "T1"), "under rules 8 the plant alone has lifted an operator's NOT isolated")
     p1.grant(kind="isolation", isolated=True, **word_for(p1, "T1"))
     until("a permit after a word by hand", lambda: p1.call("/v1/lockouts/T1/permit")[0] == 200)
 
@@ -73,9 +73,9 @@ def member_on_0_2_0_is_listed_with_rules_7(fleet, are_in):
     new = begin_on_0_2_0(fleet)
     p1, *_ = nodes = fleet.found(5)
     install(new, nodes[:4])
-    until("p4 to be ready", lambda: rules_shown(p1)["p4"] == 7)
+    until("p4 to be ready", lambda: rules_shown(p1)["p4"] == 8)
     if are_in:
-        bring_in_rules_7(fleet, nodes[:4])
+        bring_in_rules_8(fleet, nodes[:4])
     holds(rules_shown(p1)["p5"] == 6, f"p5 has never run more than rules 6, and the members are {rules_shown(p1)}")
 
 

@@ -1,12 +1,13 @@
-"""Takes a fleet of release 0.2.0 to this one, and then to rules 7.
+"""Takes a fleet of an earlier release to this release, and then to rules 8.
 
     python3 released.py BIN_DIR CASE
-    unshare -rn sh -c 'ip link set lo up; python3 released.py BIN_DIR_OF_0_2_0 --pin'
+    unshare -rn sh -c 'ip link set lo up; python3 released.py BIN_DIR_OF_THAT_RELEASE --pin VERSION'
 
-The second made `released.tar.xz`, and need not be run again. Its keys were made for the purpose, and guard nothing.
-Its nodes were killed, so their logs end in heads that a start must judge again.
+The second command made each `released-VERSION.tar.xz`, and need not be run again. The keys in those archives were made
+for the purpose, and guard nothing. The nodes were killed, so their logs end in heads that a start must judge again.
 """
 
+import json
 import os
 import subprocess
 import sys
@@ -18,13 +19,21 @@ from locks import until
 from pin_handed_over import REGISTER, pack, propose, work, write
 from upgrades import PLATFORMS, VESSEL, Fleet, assert_holds_what_it_did, assert_one_order, handed_over, main
 
-PINNED = Path(__file__).with_name("released.tar.xz")
 ALL = [*PLATFORMS, VESSEL]
 PEOPLE = REGISTER["people.csv"] + "cat,C,controller,,\ncy,Y,controller,,\n"
 OF_THE_LEDGER = ["id", "turbine", "holder", "dispatch", "locks", "retraction"]
+RULES_OF = {"0.2.0": 6, "0.3.0": 7}
 
 
-def found(program, scratch):
+def pinned(version):
+    return Path(__file__).with_name(f"released-{version}.tar.xz")
+
+
+def lockout_of(fleet, name, turbine):
+    return fleet.get(name, f"/v1/lockouts/{turbine}")["lockout"]
+
+
+def found(program, scratch, version):
     for name, text in (REGISTER | {"people.csv": PEOPLE}).items():
         (scratch / name).write_text(text)
     words = ["fleet", "init", scratch / "fleet", "--nodes", "5", "--vessels", "1", "--register", scratch]
@@ -33,14 +42,32 @@ def found(program, scratch):
     fleet.start(*ALL)
     fleet.await_live(*ALL)
     work(fleet)
-    # Rules 7 would judge each of these otherwise.
+    # Later rules would judge each of these otherwise.
     fleet.run("p001", "lockout T3 @sam", "isolated T3 --no-longer")
-    fleet.run("p001", f"isolated T3 --after {fleet.get('p001', '/v1/lockouts/T3')['lockout']['retraction']}")
+    supervisor = "" if version == "0.2.0" else " @sam"
+    fleet.run("p001", f"isolated T3 --after {lockout_of(fleet, 'p001', 'T3')['retraction']}{supervisor}")
     fleet.run("p002", "lockout T4 @sam", "isolated T4 --no-longer @ada")
-    after = fleet.get("p002", "/v1/lockouts/T4")["lockout"]["retraction"]
+    after = lockout_of(fleet, "p002", "T4")["retraction"]
     fleet.run("p002", f"prove-dead T4 --after {after} --for 5 --reason tested @sam @cat", "release T4 @sam")
     fleet.run("p002", "lockout T4 @sam", "isolated T8 --no-longer @ada", "lockout T8 @sam")
+    if version == "0.3.0":
+        have_a_not_isolated_refused(fleet)
     return fleet
+
+
+def have_a_not_isolated_refused(fleet):
+    """Rules 7 refuse an unsigned NOT isolated for another platform's turbine, which a node that is behind signs."""
+    fleet.kill("p004")
+    (fleet.folder / "rows").mkdir()
+    (fleet.folder / "rows/turbines.csv").write_text("name,latitude,longitude,platform\nT77,54,6,p001\n")
+    fleet.run("p001", "register change --register rows @cat @cy")
+    others = [name for name in ALL if name != "p004"]
+    fleet.kill(*others)
+    fleet.start("p004")
+    said = until("p004 to take it", lambda: fleet.call("p004", "/v1/turbines/T77/isolation", {"isolated": False}))
+    fleet.start(*others)
+    fleet.await_live(*ALL)
+    assert fleet.get("p004", f"/v1/decisions/{said['id']}?wait=30")["status"] == "refused"
 
 
 def answers(fleet):
@@ -54,62 +81,92 @@ def answers(fleet):
     }
 
 
-def pin(program):
+def pin(program, version):
     with tempfile.TemporaryDirectory() as scratch:
-        fleet = found(program, Path(scratch))
+        fleet = found(program, Path(scratch), version)
+        for turbine in "T1", "T9":
+            permit = fleet.get("p001", f"/v1/lockouts/{turbine}/permit")
+            (fleet.folder / f"permit-{turbine}.txt").write_text(permit["code"])
         then = answers(fleet)
         assert_one_order(fleet, ALL, then)
         time.sleep(2)
         fleet.kill(*PLATFORMS)
         write(fleet, VESSEL, {"key": "v001/dark", "set": "alone"})
-        then["pending"][VESSEL] = {propose(fleet, VESSEL, "S1"): "final"}
+        # Both NOT isolated wait in the dark: the first names its lockout's id, and the second names its turbine.
+        lockouts = {it["turbine"]: it["id"] for it in then["lockouts"]}
+        lines = [f"isolated {lockouts['T4']} --no-longer @ada", "isolated S2 --no-longer @ada"]
+        waiting = [json.loads(fleet.attempt(VESSEL, f"{line} --wait 0 --json").stdout)["id"] for line in lines]
+        then["pending"][VESSEL] = dict.fromkeys([propose(fleet, VESSEL, "S1"), *waiting], "final")
         fleet.kill(VESSEL)
-        pack(fleet.folder, then, PINNED)
+        pack(fleet.folder, then, pinned(version))
 
 
 def safe(fleet):
     return fleet.get("p003", "/v1/lockouts")["safe_to_board"]
 
 
-def bring_in_rules_7(fleet, then):
+def bring_in_rules_8(fleet, then, version):
     members = lambda name: fleet.get(name, "/v1/members")
-    until("all to be ready", lambda: [it["rules"] for it in members("p002")["members"]] == [7] * len(ALL))
-    is_warned = lambda line: "pass `rules 7`" in fleet.attempt("p002", line).stdout
-    assert members("p002")["rules"] == 6 and is_warned("status") and is_warned("doctor --dir p002")
-    fleet.run("p002", "motion draft motion rules 7 --via p002")
+    until("all to be ready", lambda: [it["rules"] for it in members("p002")["members"]] == [8] * len(ALL))
+    is_warned = lambda line: "pass `rules 8`" in fleet.attempt("p002", line).stdout
+    assert members("p002")["rules"] == RULES_OF[version] and is_warned("status") and is_warned("doctor --dir p002")
+    assert not safe(fleet), "a turbine is safe to board under the earlier rules"
+    fleet.run("p002", "motion draft motion rules 8 --via p002")
     for steward in 1, 2:
         fleet.run("p002", f"motion approve motion --key stewards/steward{steward}.key --genesis genesis.json")
     fleet.run("p002", "motion propose motion")
-    until("rules 7", lambda: all(members(name)["rules"] == 7 for name in ALL))
-    fleet.run("p003", "lockout S2 @sam")
+    until("rules 8", lambda: all(members(name)["rules"] == 8 for name in ALL))
+    fleet.run("p003", "lockout S3 @sam")
     assert not is_warned("status") and not is_warned("doctor --dir p002")
     fleet.kill(*ALL)
     fleet.start(*ALL)
     fleet.await_live(*ALL)
     assert_one_order(fleet, ALL, then)
+    # The move to rules 8 ends the word of every lockout, which gives each lockout a new retraction.
+    for earlier in then["lockouts"]:
+        assert lockout_of(fleet, "p001", earlier["turbine"])["retraction"] > (earlier.pop("retraction", None) or 0)
     for name in ALL:
         assert_holds_what_it_did(fleet, name, then)
-    assert fleet.attempt("p001", "isolated T8").returncode != 0, "a token has lifted Ada's NOT isolated"
-    fleet.run("p001", "isolated T9")
-    until("T9 to be safe after one word", lambda: "T9" in safe(fleet))
+    time.sleep(10)
+    assert not safe(fleet), "a word from before rules 8 still counts"
+    word = lambda turbine: f"isolated {turbine} --after {lockout_of(fleet, 'p001', turbine)['retraction']}"
+    assert fleet.attempt("p001", word("T8")).returncode != 0, "a token has lifted Ada's NOT isolated"
+    fleet.run("p001", word("T9"))
+    until("T9 to be safe after one word", lambda: safe(fleet) == ["T9"])
     assert fleet.get("p003", "/v1/lockouts/T9/permit")["code"]
 
 
-def what_0_2_0_stored_opens_whole_and_moves_to_rules_7(program):
-    with handed_over(program, PINNED) as (fleet, then):
-        fleet.start("p001")
-        assert_holds_what_it_did(fleet, "p001", then)
-        fleet.start(*ALL[1:])
-        fleet.await_live(*ALL)
-        until("the vessel's reading", lambda: fleet.get("p001", "/v1/observed?key=v001/dark")["values"])
-        bring_in_rules_7(fleet, then)
+def open_and_move_to_rules_8(fleet, then, version):
+    fleet.start("p001")
+    assert_holds_what_it_did(fleet, "p001", then)
+    fleet.start(*ALL[1:])
+    fleet.await_live(*ALL)
+    until("the vessel's reading", lambda: fleet.get("p001", "/v1/observed?key=v001/dark")["values"])
+    bring_in_rules_8(fleet, then, version)
 
 
-def a_fleet_of_0_2_0_is_upgraded_node_by_node(program):
+def what_0_2_0_stored_opens_whole_and_moves_to_rules_8(program):
+    with handed_over(program, pinned("0.2.0")) as (fleet, then):
+        open_and_move_to_rules_8(fleet, then, "0.2.0")
+
+
+def what_0_3_0_stored_opens_whole_and_moves_to_rules_8(program):
+    with handed_over(program, pinned("0.3.0")) as (fleet, then):
+        open_and_move_to_rules_8(fleet, then, "0.3.0")
+
+
+def a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word(program):
+    with handed_over(program, pinned("0.3.0")) as (fleet, _):
+        verify = lambda turbine: fleet.attempt("p001", f"permit verify permit-{turbine}.txt --genesis genesis.json")
+        assert verify("T9").returncode == 0, verify("T9")
+        assert verify("T1").returncode == 1, verify("T1")
+
+
+def a_fleet_of_0_3_0_is_upgraded_node_by_node(program):
     """Both releases judge what both propose, and neither could decide alone from the second step to the third."""
     with tempfile.TemporaryDirectory() as scratch:
-        old = Path(os.environ["EARLIER"], "released/tidewatch")
-        fleet = found(old, Path(scratch))
+        old = Path(os.environ["EARLIER"], "0.3.0/tidewatch")
+        fleet = found(old, Path(scratch), "0.3.0")
         then = answers(fleet)
         for step, name in enumerate(ALL):
             fleet.kill(name)
@@ -122,13 +179,21 @@ def a_fleet_of_0_2_0_is_upgraded_node_by_node(program):
                 fleet.run("p001", f"isolated {turbine} --no-longer")
                 write(fleet, via, {"key": "fleet/mixed", "add": 1})
             assert_one_order(fleet, ALL, then)
-        count = lambda name: fleet.get(name, "/v1/observed?key=fleet/mixed")["values"][0]["value"]
-        until("every add", lambda: all(count(name) == len(ALL) ** 2 for name in ALL))
-        bring_in_rules_7(fleet, then)
+            count = lambda name: fleet.get(name, "/v1/observed?key=fleet/mixed")["values"][0]["value"]
+            until("every add", lambda: all(count(name) == (step + 1) * len(ALL) for name in ALL))
+            digests = lambda: {fleet.get(name, "/v1/status")["observed_digest"] for name in ALL}
+            until("one digest at both releases", lambda: len(digests()) == 1)
+        bring_in_rules_8(fleet, then, "0.3.0")
         fleet.kill(*ALL)
 
 
-CASES = [what_0_2_0_stored_opens_whole_and_moves_to_rules_7, a_fleet_of_0_2_0_is_upgraded_node_by_node]
+CASES = [
+    what_0_2_0_stored_opens_whole_and_moves_to_rules_8,
+    what_0_3_0_stored_opens_whole_and_moves_to_rules_8,
+    a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word,
+    a_fleet_of_0_3_0_is_upgraded_node_by_node,
+]
 
 if __name__ == "__main__":
-    sys.exit(pin(Path(sys.argv[1]).resolve() / "tidewatch") if sys.argv[2:] == ["--pin"] else main(CASES))
+    is_pinning = sys.argv[2:3] == ["--pin"]
+    sys.exit(pin(Path(sys.argv[1]).resolve() / "tidewatch", sys.argv[3]) if is_pinning else main(CASES))

@@ -19,6 +19,7 @@ import sys
 import tarfile
 import tempfile
 import time
+import traceback
 
 from locks import until
 
@@ -241,6 +242,7 @@ def main(cases=CASES):
     try:
         next(case for case in cases if case.__name__ == name)(program)
     except (AssertionError, SystemExit) as error:
+        traceback.print_exc()
         print(f"BROKEN {name}: {error!r}")
         return 1
     print(f"holds  {name}")

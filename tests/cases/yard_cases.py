@@ -259,14 +259,14 @@ def operators_retraction_from_before_rules_7(fleet, is_said_first):
     def retract():
         by(fleet)(p4, "isolated", "T1", "--no-longer")
 
-    def bring_in_rules_7():
-        until("all to be ready", lambda: all(it["rules"] == 7 for it in get(p1, "/v1/members")["members"]))
-        fleet.motion(p1, "rules", 7)()
-        until("rules 7", lambda: all(get(it, "/v1/members")["rules"] == 7 for it in nodes))
+    def bring_in_rules_8():
+        until("all to be ready", lambda: all(it["rules"] == 8 for it in get(p1, "/v1/members")["members"]))
+        fleet.motion(p1, "rules", 8)()
+        until("rules 8", lambda: all(get(it, "/v1/members")["rules"] == 8 for it in nodes))
 
-    for step in (retract, bring_in_rules_7) if is_said_first else (bring_in_rules_7, retract):
+    for step in (retract, bring_in_rules_8) if is_said_first else (bring_in_rules_8, retract):
         step()
-    holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 7 the plant alone has lifted an operator's NOT isolated")
+    holds(not plant_makes_safe(fleet, p4, "T1"), "under rules 8 the plant alone has lifted an operator's NOT isolated")
 
 
 @with_control
@@ -287,18 +287,18 @@ def dark_survivors_bar_from_before_rules_7(fleet, is_brought_first):
         start(p3)
         until("its bar", lambda: any(kind == "doubt" for kind, _, _ in rosters.verdicts(p1)))
 
-    def bring_in_rules_7():
-        until("p1 to be ready", lambda: get(p1, "/v1/members")["members"][0]["rules"] == 7)
-        fleet.motion(p1, "rules", 7)()
-        until("rules 7", lambda: get(p1, "/v1/members")["rules"] == 7)
+    def bring_in_rules_8():
+        until("p1 to be ready", lambda: get(p1, "/v1/members")["members"][0]["rules"] == 8)
+        fleet.motion(p1, "rules", 8)()
+        until("rules 8", lambda: get(p1, "/v1/members")["rules"] == 8)
 
     p1, p3 = refound_without_p3(fleet, work, before=lambda: install(new, fleet.nodes[:2] + fleet.nodes[3:]))
-    for step in (bring_p3, bring_in_rules_7) if is_brought_first else (bring_in_rules_7, bring_p3):
+    for step in (bring_p3, bring_in_rules_8) if is_brought_first else (bring_in_rules_8, bring_p3):
         step()
     by(fleet, "sam")(p1, "lockout", "T1")
     holds(
         poll(lambda: get(p1, "/v1/lockouts/T1")["lockout"].get("reported_by"), 60),
-        "under rules 7 Ann's bar is a plant's",
+        "under rules 8 Ann's bar is a plant's",
     )
 
 
