@@ -64,10 +64,12 @@ def have_a_not_isolated_refused(fleet):
     others = [name for name in ALL if name != "p004"]
     fleet.kill(*others)
     fleet.start("p004")
-    said = until("p004 to take it", lambda: fleet.call("p004", "/v1/turbines/T77/isolation", {"isolated": False}))
+    fleet.get("p004", "/v1/status")
+    fleet.call("p004", "/v1/turbines/T77/isolation", {"isolated": False})
     fleet.start(*others)
     fleet.await_live(*ALL)
-    assert fleet.get("p004", f"/v1/decisions/{said['id']}?wait=30")["status"] == "refused"
+    is_refused = lambda entry: (entry["author"], entry["kind"], entry["status"]) == ("p004", "isolation", "refused")
+    until("its refusal", lambda: any(map(is_refused, fleet.get("p001", "/v1/order?after=0")["entries"])))
 
 
 def answers(fleet):

@@ -60,18 +60,26 @@ def try_permit(trial, code):
         probe("permit", "and with the rosters given, it fails or says the same", exit_code == 1 or said == words, True)
 
 
+def get_a_permit(trial, node, turbine, lockout, within_s):
+    """After its platform's word, a turbine has a permit if the fleet has a register, and otherwise has none."""
+    giver, what = their_platform(trial), f"{node.name} gives a permit for {turbine}"
+    giver.outcome(giver.say(turbine, lockout, isolated=True), FINAL_WITHIN_S)
+    if node.people:
+        permit = until(lambda: node.permit(turbine), within_s)
+        trial.record.probe("permit", what, bool(permit), True)
+        if permit:
+            try_permit(trial, permit["code"])
+    else:
+        is_refused = until(lambda: node.call("GET", f"/v1/lockouts/{turbine}/permit").status == 409, within_s)
+        trial.record.probe("permit", f"{what} with no register", not is_refused, False)
+
+
 def overtaken(trial):
     """A node is cut off, or dozes and wakes cut off, while the rest free one turbine and lock out another."""
     for dozes in False, True:
         node, office = trial.chance.sample(trial.fleet.members, 2)
         (turbine, lockout, dispatch), other = send_crew(trial, office), story_turbine(next(trial.stories))
-        if node.people:
-            giver = their_platform(trial)
-            giver.outcome(giver.say(turbine, lockout, isolated=True), FINAL_WITHIN_S)
-        permit = until(lambda: node.permit(turbine), FINAL_WITHIN_S)
-        trial.record.probe("permit", f"{node.name} gives one for {turbine}", bool(permit), True)
-        if permit:
-            try_permit(trial, permit["code"])
+        get_a_permit(trial, node, turbine, lockout, FINAL_WITHIN_S)
         with alone(trial, [node]):
             if dozes:
                 node.pause()

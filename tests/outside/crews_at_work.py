@@ -39,9 +39,7 @@ class PackagedPlant(Plant):
     def start_bridge(self):
         work = "--map", f"scada/={self.node.name}/", "--notes", "notes", "--state", STATES, "--isolation", WORDS
         command = programs_of(self.node) / "tidewatch", "mqtt", *work, "--turbine", ",".join(self.turbines)
-        # As the guide to upgrades asks for a plant that gives no `timestamp`. Earlier releases ignore it.
-        settings = self.node.using(self.token).environment() | {"TIDEWATCH_MQTT_DIRECT_PLANT": "true"}
-        self.bridge = Program(self.trial, *command, env=settings)
+        self.bridge = Program(self.trial, *command, env=self.node.using(self.token).environment())
 
     def report(self):
         element = str(next(self.numbers))
@@ -73,7 +71,7 @@ class Crews:
             self.expect_safe(turbine, "before the upgrade")
         self.says[self.running] = False
         self.bar(self.running, SILENCE_S)
-        if office.people and people_may_retract:
+        if people_may_retract:
             self.await_bar(office, self.reported, self.report(office, self.reported))
 
     def talk(self):
@@ -83,11 +81,22 @@ class Crews:
                 state = self.plant.states.get(turbine, {})
                 named = {"lockout": state.get("lockout"), "after": state.get("retraction")} if is_isolated else {}
                 if not is_isolated or named["lockout"]:
-                    self.plant.publish(WORDS + turbine, json.dumps({"isolated": is_isolated} | named))
+                    self.plant.say(turbine, flags=(), isolated=is_isolated, **named)
 
     def expect_safe(self, turbine, when):
         what = f"{turbine} is safe to board {when}"
         comes_to(self.trial, "moved up", what, lambda: is_safe(self.office, turbine), True)
+
+    def expect_none_safe(self, node):
+        """An upgraded node calls no turbine safe until the fleet has moved to rules 8."""
+        listed = until(lambda: node.get("/v1/lockouts"), FINAL_WITHIN_S)["safe_to_board"]
+        self.trial.record.probe("moved up", f"safe to board at {node.name} before rules 8", listed, [])
+
+    def note_the_move(self):
+        """The move to rules 8 has no entry of its own. It ends the word of every live lockout, as a retraction does."""
+        lockout = until(lambda: self.office.get(f"/v1/lockouts/{self.sound}"), FINAL_WITHIN_S)["lockout"]
+        self.trial.record.probe("new rules", "the move has ended the plant's word", bool(lockout["retraction"]), True)
+        self.trial.record.note("moved to rules 8", position=lockout["retraction"])
 
     def bar(self, turbine, within_s=0):
         self.barred_since[turbine] = self.trial.record.now() + within_s
@@ -125,18 +134,18 @@ class Crews:
         lockout = grant(kind="lockout", turbine=turbine)
         grant(kind="dispatch", lockout=lockout, crew=story_crew(next(self.trial.stories)))
 
-    def give_first_word(self):
-        """Under its first lockout of rules 7 a turbine waits for a word by hand, and then its plant serves again."""
-        node, turbine, probe = self.plant.node, self.sound, self.trial.record.probe
+    def give_first_word(self, began_before_rules_7):
+        """After rules 6 a turbine waits for one word by hand, and then its plant serves again."""
+        turbine, probe = self.sound, self.trial.record.probe
         self.lock_out_again(turbine)
-        if node.people:
+        if began_before_rules_7:
             self.lock_out_again(self.reported)
             is_safe_unasked = until(lambda: is_safe(self.office, turbine), 5 * PLANT_GAP_S)
             probe("new rules", f"its plant alone makes {turbine} safe to board", is_safe_unasked, False)
             give_word(self.trial, turbine)
             self.expect_safe(turbine, "after a word by hand")
             self.lock_out_again(turbine)
-        self.expect_safe(turbine, "on its plant's word under rules 7")
+        self.expect_safe(turbine, "on its plant's word under rules 8")
 
     def end(self):
         time.sleep(max(0, max(self.barred_since.values()) - self.trial.record.now()) + READ_FOR_S)

@@ -162,7 +162,7 @@ class Load:
         said = []
         for _ in self.turns(node, chance, self.writes_end, 1) if node.people else []:
             live, platforms = self.lockouts.get(node.name, []), node.people.platforms
-            own = [one for one in live if one["needs_isolation"] and platforms.get(one["turbine"]) == node.name]
+            own = [one for one in live if platforms.get(one["turbine"]) == node.name]
             if said and chance.random() < 0.1:
                 node.say(**chance.choice(said))
             elif own:

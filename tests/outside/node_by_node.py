@@ -1,8 +1,8 @@
-"""Takes a loaded fleet of release 0.2.0 to this one by docs/upgrades.md, and holds the record against every check.
+"""Takes a loaded fleet of an earlier release to this one by docs/upgrades.md, and holds the record against every check.
 
-    scripts/try-upgrade 0.2.0 [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
+    scripts/try-upgrade 0.2.0|0.3.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
 
-It is played like `stepping_stone.py`. One vessel is dark throughout, and one platform is cut off while rules 7 come in.
+It is played like `stepping_stone.py`. One vessel is dark throughout, and one platform is cut off while rules 8 come in.
 Half way, the two releases run side by side for longer than any silence takes to show.
 """
 
@@ -21,7 +21,7 @@ from sites.common import comes_to, is_safe
 from stepping_stone import (
     away,
     begin_work,
-    bring_in_rules_7,
+    bring_in_rules_8,
     close_a_segment,
     granted,
     install,
@@ -41,7 +41,7 @@ def upgrade(trial, chosen):
     crews = Crews(trial, office)
     with away(trial, "dark", vessel):
         waiting = vessel.lock_out_unused_turbine()
-        report = vessel.people and crews.report(vessel, crews.reported_in_the_dark)
+        report = crews.report(vessel, crews.reported_in_the_dark)
         for node in [] if chosen.geo else [office, vessel]:
             close_a_segment(node)
         histories = {node: own_history(node) for node in present}
@@ -49,22 +49,24 @@ def upgrade(trial, chosen):
             trial.say(node.name)
             with crews.installing(node):
                 install(trial, node, chosen.new, chosen.kills)
-            crews.expect_safe(crews.sound, f"once {node.name} is upgraded")
+            crews.expect_none_safe(node)
             time.sleep(SILENCE_S if node is present[len(present) // 2] else 0)
         fleet.programs = chosen.new.programs
-        bring_in_rules_7(trial, office, late, chosen.kills)
-        crews.expect_safe(crews.sound, "on its word from before rules 7")
+        bring_in_rules_8(trial, office, late, chosen.kills)
+        crews.note_the_move()
+        began_before_rules_7 = chosen.old.version == "0.2.0"
+        if not began_before_rules_7:
+            crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
     histories[vessel] = own_history(vessel)
     install(trial, vessel, chosen.new, chosen.kills)
     probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
-    if report:
-        crews.await_bar(vessel, crews.reported_in_the_dark, report)
+    crews.await_bar(vessel, crews.reported_in_the_dark, report)
     proofs.try_proof(trial, "moved up", proof)
     try_permit(trial, permit["code"])
-    crews.give_first_word()
+    crews.give_first_word(began_before_rules_7)
     give_word(trial, story_turbine(0))
     for node, before in histories.items():
         try_history(trial, node, before)

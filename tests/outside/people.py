@@ -27,11 +27,6 @@ def is_for_a_story(turbine):
     return turbine.startswith("W")
 
 
-def needs_isolation(turbine):
-    """In a register: the stories' turbines, and every second one of those that are raced for."""
-    return is_for_a_story(turbine) or turbine.startswith("T") and int(turbine[1:]) % 2 == 1
-
-
 class People:
     def __init__(self, folder, count, platforms):
         """Writes a register for that many nodes into the folder."""
@@ -44,7 +39,7 @@ class People:
         turbines = self.turbines + unused + [story_turbine(number) for number in range(STORY_TURBINES)]
         crews = self.crews + [story_crew(number) for number in range(STORY_TURBINES)]
         rows = {
-            "turbines": ["name,latitude,longitude,platform,needs_isolation"] + [self.row(name) for name in turbines],
+            "turbines": ["name,latitude,longitude,platform"] + [self.row(name) for name in turbines],
             "crews": ["name,vessel"] + [f"{name},v001" for name in crews],
             "people": ["name,full_name,role,crew,key"]
             + [f"{name},{name},{role},," for role, names in ROLES.items() for name in names],
@@ -54,7 +49,7 @@ class People:
             (folder / f"{name}.csv").write_text("\n".join(lines) + "\n")
 
     def row(self, turbine):
-        return f"{turbine},54.3,6.2,{self.platforms.get(turbine, 'p001')},{str(needs_isolation(turbine)).lower()}"
+        return f"{turbine},54.3,6.2,{self.platforms.get(turbine, 'p001')}"
 
     def take_keys(self, folder):
         # Only a run with a register needs this package.

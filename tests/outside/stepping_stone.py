@@ -1,10 +1,10 @@
 """Takes a loaded fleet of release 0.1.0 to this one by docs/upgrades.md, and holds the record against every check.
 
-    scripts/try-upgrade 0.1.0 [--seed S] [--nodes N] [--register] [--geo] [--kills none|some|all]
+    scripts/try-upgrade 0.1.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
 
 Each node has its own installation of the packages, and its commands are run from that. One vessel is dark throughout,
 and one platform is cut off while the rules change. One node is given the new package too soon, and one goes back.
-Rules 7 are brought in before the vessel returns.
+Rules 8 are brought in before the vessel returns.
 `--kills` says who is killed as the rules change: nobody, a few again and again, or all. Unless it is nobody, nodes are
 also killed as they first start on a package.
 """
@@ -162,14 +162,13 @@ def granted(trial, node, **request):
 
 def begin_work(trial, node):
     """Puts a crew on a turbine. Gives a proof, a permit, and what takes the crew off again."""
-    turbine, person, by = story_turbine(0), TECHNICIANS[0], {"by": SUPERVISORS[:1]} if node.people else {}
+    turbine, person, by = story_turbine(0), TECHNICIANS[0], {"by": SUPERVISORS[:1]}
     lockout = granted(trial, node, kind="lockout", turbine=turbine, **by)
     dispatch = granted(trial, node, kind="dispatch", lockout=lockout, crew=story_crew(0), **by)
     ending = [{"kind": "clear", "dispatch": dispatch} | by, {"kind": "release", "lockout": lockout} | by]
-    if node.people:
-        lock = granted(trial, node, kind="lock_on", lockout=lockout, person=person, by=[person])
-        ending.insert(0, {"kind": "lock_off", "lock": lock, "by": [person]})
-        their_platform(trial).say(turbine, lockout, isolated=True)
+    lock = granted(trial, node, kind="lock_on", lockout=lockout, person=person, by=[person])
+    ending.insert(0, {"kind": "lock_off", "lock": lock, "by": [person]})
+    their_platform(trial).say(turbine, lockout, isolated=True)
     proof = until(lambda: node.get(f"/v1/decisions/{lockout}/proof"), AGREED_WITHIN_S)
     return proof, until(lambda: node.permit(turbine), AGREED_WITHIN_S), ending
 
@@ -218,25 +217,25 @@ def pass_rules(trial, office, watch, kills, rules):
 
 
 def is_warned(node):
-    """Whether `status` and `doctor` say that the fleet lacks rules 7."""
-    return [says(node, command, "pass `rules 7`") > 0 for command in ("status", f"doctor --dir {node.folder}")]
+    """Whether `status` and `doctor` say that the fleet lacks rules 8."""
+    return [says(node, command, "pass `rules 8`") > 0 for command in ("status", f"doctor --dir {node.folder}")]
 
 
-def bring_in_rules_7(trial, office, late, kills):
+def bring_in_rules_8(trial, office, late, kills):
     present = trial.fleet.others(trial.away)
-    trial.say("rules 7")
-    comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(7)), len(present))
-    trial.record.probe("new rules", "status and doctor ask for rules 7", is_warned(office), [True, True])
+    trial.say("rules 8")
+    comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(8)), len(present))
+    trial.record.probe("new rules", "status and doctor ask for rules 8", is_warned(office), [True, True])
     watch = Watch(trial, present)
     with away(trial, "late", late):
-        pass_rules(trial, office, watch, kills, 7)
+        pass_rules(trial, office, watch, kills, 8)
         trial.recover()
         granted(trial, office, kind="lockout", turbine=story_turbine(2))
         watch.is_over.set()
         trial.say(f"the longest wait for a decision was {watch.pause():.1f} s")
     trial.recover()
     for node in present:
-        comes_to(trial, "new rules", f"the rules at {node.name}", lambda: node.get("/v1/members").get("rules"), 7)
+        comes_to(trial, "new rules", f"the rules at {node.name}", lambda: node.get("/v1/members").get("rules"), 8)
     trial.record.probe("new rules", "status and doctor still ask for them", is_warned(office), [False, False])
 
 
@@ -286,8 +285,9 @@ def upgrade(trial, chosen):
             comes_to(trial, "moved up", f"and that {node.name} is live", lambda: says(node, "status", LIVE), 1)
             with crews.installing(node):
                 install(trial, node, new, kills)
-        crews.expect_safe(crews.sound, "once every node is upgraded")
-        bring_in_rules_7(trial, office, late, kills)
+            crews.expect_none_safe(node)
+        bring_in_rules_8(trial, office, late, kills)
+        crews.note_the_move()
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
@@ -296,7 +296,7 @@ def upgrade(trial, chosen):
     probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
     proofs.try_proof(trial, "moved up", proof)
     try_permit(trial, permit["code"])
-    crews.give_first_word()
+    crews.give_first_word(began_before_rules_7=True)
     give_word(trial, story_turbine(0))
     for node, before in histories.items():
         try_history(trial, node, before)
@@ -358,7 +358,8 @@ def main(story=upgrade, about=__doc__, packages=3):
     parser.add_argument("lab", type=Path, help="tidewatch-lab, for its links")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--nodes", type=int, default=13, help="at least 10, so that two may be away")
-    parser.add_argument("--register", action="store_true", help="people sign, and hang locks")
+    # Only a fleet with a register has turbines that are safe to board.
+    parser.set_defaults(register=True)
     parser.add_argument("--geo", action="store_true", help="behind emulated satellite links")
     parser.add_argument("--kills", choices=["none", "some", "all"], default="some")
     chosen = parser.parse_args()

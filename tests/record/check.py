@@ -1,4 +1,4 @@
-"""Holds a record of load.py against the promises, by rules 7.
+"""Holds a record of load.py against the promises, by rules 8.
 
 check.py FOLDER [EXAMPLES]
 """
@@ -159,7 +159,7 @@ for kind, by in ("streamed", "node"), ("published", "site"):
 
 # The rules, replayed
 
-LIVE, RETRACTED, REPORTED, OUT, STATES, time = {}, set(), {}, set(), [{}], -math.inf
+LIVE, REPORTED, OUT, STATES, time = {}, {}, set(), [{}], -math.inf
 rank = lambda person: ["technician", "supervisor", "controller"].index(FLEET["roles"][person])
 for e in ORDER:
     kind, by, at = e["kind"], e["signed_by"], clock(e["agreed_time"])
@@ -248,7 +248,6 @@ for e in ORDER:
             retraction=e["position"] if turbine in REPORTED else None,
             reported=REPORTED.get(turbine),
             proved=None,
-            needs=TURBINES[turbine][1] or turbine in RETRACTED or TURBINES[turbine][0] in OUT,
             since=e["position"],
         )
     elif kind in ("dispatch", "relieve"):
@@ -270,9 +269,8 @@ for e in ORDER:
     elif kind == "prove_dead":
         it["proved"] = clock(e["until"])
         if it["word"] and not it["word"]["isolated"]:
-            it["word"], it["needs"] = None, True
+            it["word"] = None
     elif kind == "isolation":
-        (RETRACTED.discard if e["isolated"] else RETRACTED.add)(turbine)
         speakers = by or [f"{e['operator']} at {e['author']}"] * e.get("by_hand", False)
         REPORTED.pop(turbine, None) if e["isolated"] else REPORTED.update({turbine: who for who in speakers})
         if it := LIVE.get(turbine):
@@ -283,11 +281,9 @@ for e in ORDER:
     elif "remove" in e.get("act", {}) or kind == "expel":
         OUT.add(e["member"])
         for name in (name for name, (platform, _) in TURBINES.items() if platform == e["member"]):
-            RETRACTED.add(name)
             if it := LIVE.get(name):
                 it.update(
                     word=it["word"] if it["word"] and not it["word"]["isolated"] else None,
-                    needs=True,
                     proved=None,
                     retraction=e["position"],
                 )
@@ -403,7 +399,7 @@ def boarding(turbine, node, sent, at, position, how):
     proved = it and it["proved"] and sent <= it["proved"] + 6
     check(
         "safe only by the order",
-        it and it["dispatch"] and (proved or (it["word"]["isolated"] if it["word"] else not TURBINES[turbine][1])),
+        it and it["dispatch"] and (proved or it["word"] and it["word"]["isolated"]),
         *where,
         it,
     )

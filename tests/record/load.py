@@ -21,6 +21,7 @@ import sys
 import threading
 import time
 import traceback
+from datetime import UTC, datetime
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
@@ -142,7 +143,6 @@ def start(name):
                 f"127.5.0.{site[-1]}:1883",
                 "--isolation",
                 "isolated/",
-                "--direct-plant",
                 "--state",
                 "state/",
                 "--map",
@@ -570,7 +570,8 @@ def plant(chance, site):
             if state.get("lockout") and mood[0] == "true":
                 mood[2] = {"lockout": state["lockout"], "after": state["retraction"], "isolated": True}
             if n % 3 == 0 and (word := {"true": mood[2], "false": {"isolated": False}, "silent": None}[mood[0]]):
-                sent = client.publish(f"isolated/{turbine}", json.dumps(word), 1)
+                dated = {"timestamp": datetime.now(UTC).isoformat()} if word["isolated"] else {}
+                sent = client.publish(f"isolated/{turbine}", json.dumps(word | dated), 1)
                 note("plant", site=site, turbine=turbine, word=word, mid=sent.mid)
 
 

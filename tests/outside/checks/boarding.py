@@ -14,7 +14,7 @@ Situation = namedtuple("Situation", "lockout crew people is_safe")
 
 @check("L7")
 def boarding_is_safe(history):
-    """Only a current list calls a turbine safe to board, with a crew sent and, if needed, its platform's word."""
+    """Only a current list calls a turbine safe to board, with a register, a crew sent and its platform's word."""
     lists = defaultdict(list)
     for call in history.reads("/v1/lockouts"):
         if safe := set(call.answer["safe_to_board"]):
@@ -87,11 +87,12 @@ def is_permit(call):
 
 @check("B19 C3 L7")
 def turbines_are_fresh(history):
-    """A plain read of one turbine shows it as it was at some time between the request and the answer."""
-    yield from unfitting(history, lambda call: not is_permit(call))
+    """A plain read of one turbine shows it as it was at some time between the request and the answer.
+    In a fleet with no register, no permit fits any time."""
+    yield from unfitting(history, lambda call: not (is_permit(call) and history.has_register))
 
 
-@check("B19 L7", due=after_episode("overtaken"))
+@check("B19 L7", only=with_register, due=after_episode("overtaken"))
 def permits_are_true(history):
     """A permit is given only for a turbine that was safe to board, for that crew, after it was asked for."""
     yield from unfitting(history, is_permit)

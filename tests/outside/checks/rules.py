@@ -4,7 +4,7 @@ import functools
 import re
 from collections import defaultdict
 
-from people import CONTROLLERS, SUPERVISORS, needs_isolation
+from people import CONTROLLERS, SUPERVISORS
 
 from . import check, with_register
 from .history import KINDS, seconds, unrepeated, where
@@ -48,8 +48,8 @@ class Turbines:
         self.has_register = history.has_register
         self.platform_of = history.platform_of if history.has_register else lambda turbine: None
         self.lockouts, self.dispatches, self.locks = {}, {}, {}
-        # The members that have been removed or expelled, and the turbines whose next lockout needs a word.
-        self.out, self.doubted = set(), set()
+        # The members that have been removed or expelled.
+        self.out = set()
         # The turbines that a person has said to be NOT isolated. No proving or release ends that.
         self.reported = set()
 
@@ -60,10 +60,7 @@ class Turbines:
         return next((id for id, one in self.lockouts.items() if plain(one["turbine"]) == plain(turbine)), None)
 
     def is_safe(self, lockout):
-        one = self.lockouts[lockout]
-        return bool(self.crew_at(lockout)) and one.get(
-            "word", not (self.has_register and needs_isolation(one["turbine"]))
-        )
+        return bool(self.has_register and self.crew_at(lockout) and self.lockouts[lockout].get("word"))
 
     def is_superseded(self, word):
         return self.lockouts.get(word["lockout"], {}).get("retraction") not in (None, word.get("after"))
@@ -74,7 +71,6 @@ class Turbines:
         return [one for one in self.lockouts.values() if self.platform_of(one["turbine"]) in gone] if gone else []
 
     def retract(self, turbine, position):
-        self.doubted.add(plain(turbine))
         if lockout := self.lockout_at(turbine):
             self.lockouts[lockout] |= {"word": False, "retraction": position}
 
@@ -168,9 +164,7 @@ class Turbines:
         if kind in ("clear", "relieve"):
             self.dispatches.pop(entry["dispatch"], None)
         if kind == "lockout":
-            if self.platform_of(entry["turbine"]) in self.out:
-                self.doubted.add(plain(entry["turbine"]))
-            self.lockouts[entry["id"]] = kept | ({"word": False} if plain(entry["turbine"]) in self.doubted else {})
+            self.lockouts[entry["id"]] = kept
             if plain(entry["turbine"]) in self.reported:
                 self.retract(entry["turbine"], entry["position"])
         elif kind in ("dispatch", "relieve"):
@@ -184,7 +178,6 @@ class Turbines:
         elif kind == "isolation" and entry["isolated"] and lockout in self.lockouts:
             self.lockouts[lockout] |= {"word": True, "giver": entry["author"]}
             self.reported.discard(plain(self.lockouts[lockout]["turbine"]))
-            self.doubted.discard(plain(self.lockouts[lockout]["turbine"]))
         elif kind == "isolation" and not entry["isolated"]:
             self.retract(entry["turbine"], entry["position"])
             if entry["signed_by"] or entry.get("by_hand"):
@@ -221,12 +214,16 @@ class Turbines:
 def replay(history):
     """Each entry, with the turbines as they stood before it."""
     turbines, position = Turbines(history), 1
+    last_before_rules_8 = [note.position for note in history.of("moved to rules 8")]
     while entry := history.order.get(position):
         yield entry, turbines
         if entry["status"] == "final" and entry["kind"] in KINDS:
             turbines.grant(entry)
         elif entry["status"] == "final":
             turbines.change_roster(entry)
+        if position in last_before_rules_8:
+            for lockout in turbines.lockouts.values():
+                turbines.retract(lockout["turbine"], position)
         position += 1
     yield None, turbines
 

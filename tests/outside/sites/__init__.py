@@ -49,8 +49,8 @@ def site(story, nodes=QUIET_NODES, is_loaded=False, register=None, fleet=Fleet, 
 SITES = {
     "refounding": site(refounding.refounding),
     "upgrade": site(upgrade.upgrade, nodes=7, is_loaded=True),
-    "mqtt": site(mqtt.mqtt),
-    "opcua": site(opcua.opcua),
+    "mqtt": site(mqtt.mqtt, register=True),
+    "opcua": site(opcua.opcua, register=True),
     "retention": site(retention.retention, register=False),
     "persons": site(persons.persons, register=True),
     "office": site(office.office, register=False),
@@ -64,7 +64,7 @@ SITES = {
     "interests": site(interests.interests, nodes=7, register=False),
     "historian": site(historian.historian, register=False),
     # It comes last, since the emulator's rules stay in the firewall.
-    "guests": site(guests.guests, 13, is_loaded=True, register=False, fleet=guests.ThinFleet, load=guests.ThinLoad),
+    "guests": site(guests.guests, 13, is_loaded=True, fleet=guests.ThinFleet, load=guests.ThinLoad),
 }
 
 

@@ -2,7 +2,7 @@
 
 import time
 
-from boarding import send_crew, try_permit
+from boarding import get_a_permit, send_crew
 from checks.currency import FOLLOW_S, REJOIN_S
 from client import until
 from episodes import LONG_S
@@ -41,11 +41,8 @@ def work(trial, vessel, when):
         vessel.outcome(vessel.lock_out_unused_turbine(), FOLLOW_S),
         "final",
     )
-    turbine, _, _ = send_crew(trial, vessel)
-    permit = until(lambda: vessel.permit(turbine), FOLLOW_S)
-    probe("guest", f"a permit at {vessel.name} {when}", bool(permit), True)
-    if permit:
-        try_permit(trial, permit["code"])
+    turbine, lockout, _ = send_crew(trial, vessel)
+    get_a_permit(trial, vessel, turbine, lockout, FOLLOW_S)
 
 
 def lose_host(trial, vessel, fault):

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 from boarding import alone, grant, send_crew, their_platform
 from checks.currency import NOTICE_S
@@ -53,7 +54,7 @@ class Plant:
             "--bookmark",
             "bookmark",
         )
-        work += "--state", STATES, "--isolation", WORDS, "--direct-plant", "--turbine", ",".join(self.turbines)
+        work += "--state", STATES, "--isolation", WORDS, "--turbine", ",".join(self.turbines)
         self.bridge = Program(
             self.trial,
             self.trial.fleet.programs / "tidewatch",
@@ -74,8 +75,10 @@ class Plant:
         is_taken = self.publish(f"scada/{SET}", json.dumps({"insert": str(number)}))
         self.trial.record.note("reported", by=self.node.name, element=str(number), is_taken=is_taken)
 
-    def say(self, turbine, **word):
-        self.publish(WORDS + turbine, json.dumps(word), "-r")
+    def say(self, turbine, flags=("-r",), **word):
+        """A `true` counts only with the time at which the plant said it."""
+        dated = {"timestamp": datetime.now(UTC).isoformat()} if word["isolated"] else {}
+        self.publish(WORDS + turbine, json.dumps(word | dated), *flags)
 
     @contextlib.contextmanager
     def bridge_killed(self):
@@ -125,6 +128,11 @@ def give_words(trial, plant, office, turbine, lockout, dispatch):
     plant.publish(WORDS + turbine, "rubbish", "-r")
     expect("after what can't be read", False)
     plant.say(turbine, **word)
+    expect("after a true that does not name what could not be read", False)
+    word |= last_retraction()
+    plant.publish(WORDS + turbine, json.dumps(word))
+    expect("after a true with no timestamp", False)
+    plant.say(turbine, **word)
     expect("after the true is said afresh", True)
     plant.say(turbine, isolated=False)
     expect("after another false", False)
@@ -141,7 +149,7 @@ def give_words(trial, plant, office, turbine, lockout, dispatch):
     grant(trial, office, kind="dispatch", lockout=second, crew=story_crew(next(trial.stories)))
     plant.say(turbine, **word)
     expect("after a true for the lockout before", False)
-    trial.record.probe("plant's word", "the trues that were granted", trues(), 1)
+    trial.record.probe("plant's word", "the trues that were granted", trues(), 2)
     plant.say(turbine, **word | {"lockout": second} | last_retraction())
     expect("after a true for this lockout", True)
 

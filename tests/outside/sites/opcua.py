@@ -23,6 +23,7 @@ name = "{TURBINE}"
 url = "opc.tcp://127.0.0.1:4841/"
 nodes = ["nsu=urn:example:wind;s=WROT"]
 isolated = "nsu=urn:example:wind;s=Isolated"
+turbine = "nsu=urn:example:wind;s=Name"
 """
 # The 3 s of docs/opcua.md, the second by which the state trails, and one for the client.
 BAD_WITHIN_S = 5
@@ -32,7 +33,7 @@ def opcua(trial):
     node, probe, pki = their_platform(trial), trial.record.probe, trial.folder / "pki"
     office, key = trial.fleet.others([node])[0], f"{node.name}/{TURBINE}/WROT/RotSpd"
     (trial.folder / "opcua.toml").write_text(SETTINGS)
-    turbine = Program(trial, PYTHON, "-B", EXAMPLES / "turbine.py", ".", "127.0.0.1", 4841)
+    turbine = Program(trial, PYTHON, "-B", EXAMPLES / "turbine.py", ".", "127.0.0.1", 4841, f"--name={TURBINE}")
     turbine.has_said("listening")
     environment = node.using(trial.fleet.issue_token(node, "bridge", "telemetry")).environment()
     Program(trial, trial.fleet.programs / "tidewatch-opcua", "opcua.toml", env=environment).has_said("serving")

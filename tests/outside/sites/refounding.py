@@ -31,7 +31,7 @@ def refounding(trial):
     giver.outcome(giver.say(crewed, lockout, isolated=True), FINAL_WITHIN_S)
     if fleet.people:
         grant(trial, lost[1], kind="lock_on", lockout=lockout, person=TECHNICIANS[0], by=TECHNICIANS[:1])
-    probe("before it, the crewed turbine is safe to board", is_safe(giver, crewed), True)
+    probe("before it, the crewed turbine is safe to board", is_safe(giver, crewed), bool(fleet.people))
     old_lockouts, old_order = lockouts(giver), order(giver)
     until(lambda: giver.get("/v1/status")["certified_position"] == len(old_order), FINAL_WITHIN_S)
     probe("a draft while the rest could still decide", write_draft(lost[:1]), 1)
