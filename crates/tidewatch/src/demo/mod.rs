@@ -201,7 +201,10 @@ impl Demo {
                 scenes::lose_dish(&self.fleet, self.jobs)
             }
             ["heal"] => scenes::heal(&self.fleet),
-            ["fork"] => scenes::fork(&mut self.fleet, "p003"),
+            ["fork"] => {
+                let third = self.fleet.nodes[2].name().to_owned();
+                scenes::fork(&mut self.fleet, &third)
+            }
             ["fork", name] => scenes::fork(&mut self.fleet, name),
             ["status"] => Ok(scenes::status(&self.fleet)),
             _ => Err(anyhow!("that is not one of these:\n{HELP}")),
