@@ -38,7 +38,7 @@ def lock_out(site, turbine):
 
 
 @with_control
-def node_jumps_to_a_ledger_that_lacks_its_own_order(site, trigger, may_be_live_first=False):
+def node_that_jumps_to_a_second_order_shows_it_as_unchecked_and_stops(site, trigger):
     """logbook-1. While p004 is off, the rest are installed again from their founding folders, and so begin a second
     order. In the control they keep their disks."""
     site.write_fleet(4)
@@ -59,17 +59,19 @@ def node_jumps_to_a_ledger_that_lacks_its_own_order(site, trigger, may_be_live_f
     lock_out(site, "B1")
     site.start("p004")
     has_stopped = lambda: site.running["p004"].poll() is not None
-    look = lambda: (it := site.get("/v1/lockouts?stale=true", "p004"))["current"] and it
-    seen = until("p004 to stop or be live", lambda: has_stopped() or not may_be_live_first and look())
+
+    def is_checked():
+        status = site.status("p004")
+        return status["state"] == "live" and not status["order_unchecked"]
+
+    until("p004 to stop, or to call its order checked", lambda: has_stopped() or is_checked())
     if has_stopped():
         return trigger, "p004 has stopped"
-    locked = [it["turbine"] for it in seen["lockouts"]]
-    return "A1" in locked, f"p004 had certified a lockout of A1, and is live with lockouts of {locked}"
-
-
-CASES["node_that_jumped_from_another_order_stops"] = partial(
-    node_jumps_to_a_ledger_that_lacks_its_own_order, trigger=True, may_be_live_first=True
-)
+    locked = [it["turbine"] for it in site.get("/v1/lockouts", "p004")["lockouts"]]
+    return (
+        "A1" in locked,
+        f"p004 had certified a lockout of A1, and calls an order checked that has lockouts of {locked}",
+    )
 
 
 # Gaps in history

@@ -59,6 +59,10 @@ pub struct Status {
     /// Depends only on the order up to `position`.
     #[schema(value_type = String)]
     pub order_hash: Hash,
+    /// This node has taken a certified ledger, and lacks the entries that link it to the order that the node
+    /// had before. If those entries show a second order, which takes over a third of the weight, the node stops.
+    #[serde(default)]
+    pub order_unchecked: bool,
     /// Equal on two nodes exactly when their observed state is.
     #[schema(value_type = String)]
     pub observed_digest: Hash,

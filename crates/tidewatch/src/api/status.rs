@@ -47,6 +47,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         time: now.wall.into(),
         position: status.position,
         order_hash: status.order_hash,
+        order_unchecked: status.history_missing.0 > 0,
         observed_digest,
         observed_caught_up: observed.has_caught_up,
         observed_behind: observed.authors_behind,

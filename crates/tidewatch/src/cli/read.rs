@@ -249,7 +249,9 @@ fn status(status: Status) {
     }
     if history_entries > 0 {
         let left = print::span(Duration::from_secs(history_s));
-        print::line(format!("  history     {history_entries} entries to fetch, about {left}"));
+        print::line(format!(
+            "  history     {history_entries} entries to fetch, about {left}. Until then the order's past is unchecked"
+        ));
     }
 }
 
