@@ -39,11 +39,12 @@ def backlog_trickles_in_after_its_link_flapped(site, trigger):
     site.hush()
     if trigger:
         time.sleep(14)
-        lines(site, TOPIC, [word] * 5)
-    time.sleep(6 * 3 + 65)
+        lines(site, TOPIC, [edges.stamped(word)] * 5)
+    backlog = [time.sleep(3) or edges.stamped(word) for _ in range(6)]
+    time.sleep(65)
     assert not is_safe()
-    for _ in range(6):
-        lines(site, TOPIC, [word])
+    for old in backlog:
+        lines(site, TOPIC, [old])
         time.sleep(1)
     if within(10, is_safe):
         return False, f"its plant has been dead for over a minute, and p002 has {site.isolation('T042')}"

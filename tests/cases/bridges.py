@@ -968,7 +968,7 @@ def bridge_is_stuck_on_its_log(site):
     site.say("T042", lockout, True)
     until("the plant's word", lambda: site.is_safe("T042", "p002"))
     # Each is logged, and nobody reads that any more.
-    site.mosquitto("mosquitto_pub", "isolated/" + "x" * 250, "-l", "-q", "1", payload=b"{}\n" * 600)
+    site.mosquitto("mosquitto_pub", "isolated/" + "x" * 250, "-l", "-q", "1", payload=b"null\n" * 600)
     time.sleep(3)
     site.say("T042", lockout, False)
     return turns_unsafe(site, "T042", "the bridge is stuck, and its plant has said NOT isolated. Then")

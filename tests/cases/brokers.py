@@ -153,10 +153,10 @@ def parts_story(site, together):
     site.start_broker()
     site.start_bridge(*WORDS)
     word = true_for(site.crew_sent("T042", "C3"))
-    # By then the lockout's id no longer dates a word.
-    time.sleep(55)
+    old = edges.stamped(word)
+    time.sleep(31)
     for _ in range(8):
-        lines(site, "isolated/T042", [word] * together)
+        lines(site, "isolated/T042", [old] * together)
         if within(4, lambda: site.is_safe("T042", "p002")):
             return False, f"a backlog in parts of {together} makes T042 safe to board"
     site.repeat("isolated/T042", word)
@@ -171,16 +171,15 @@ cases(
 
 
 def own_pace_story(site):
-    """Nothing says that the plant is direct. Its undated words come at a living plant's pace, as a second broker may
-    deliver a dead one's. A word by hand and a NOT isolated count all the same, and so do dated words."""
-    site.bridge_settings = {}
+    """Undated words come at a living plant's pace, as a second broker may deliver a dead plant's. A word by hand and a
+    NOT isolated count all the same, and so do dated words."""
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
     lockout = site.crew_sent("T042", "C3")
     is_safe = lambda: site.is_safe("T042", "p002")
     site.repeat("isolated/T042", true_for(lockout), stamps=False)
-    until("the first word", lambda: is_safe() or "--direct-plant" in site.log("bridge"))
+    until("the first word", lambda: is_safe() or "needs a `timestamp`" in site.log("bridge"))
     if within(15, is_safe):
         return False, "words that may be a dead plant's make T042 safe to board"
 

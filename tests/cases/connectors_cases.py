@@ -327,7 +327,7 @@ def slow_broker_story(site, delay_s, version="5"):
     until("the bridge", lambda: "subscribed" in site.log("bridge"))
     lockout = site.crew_sent("T042", "C3")
     site.end("bridge")
-    lines(site, "isolated/T042", [true_for(lockout)] * 600)
+    lines(site, "isolated/T042", [edges.stamped(true_for(lockout))] * 600)
     time.sleep(62)
     if site.is_safe("T042", "p002"):
         raise Unplayable("it is safe with no word")

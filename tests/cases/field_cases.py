@@ -387,7 +387,7 @@ def tower_story(site, left):
     site.start_broker()
     site.start_bridge(*WORDS)
     tower, word = Tower(site), true_for(site.crew_sent("T042", "C3")).encode()
-    say = lambda: tower.publish("isolated/T042", word, *["-r"] * (left == "retained"))
+    say = lambda: tower.publish("isolated/T042", edges.stamped(word), *["-r"] * (left == "retained"))
     until("the plant's word", lambda: say() or time.sleep(1) or is_safe(site))
     time.sleep(1)
     tower.cut()

@@ -101,14 +101,12 @@ def bridge_with_a_slip_in_its_turbines_dies(site, trigger):
 @pair
 def broker_dies_after_a_word_by_hand_beside_undated_trues(site, trigger):
     """hatch-3. The plant and the bridge's command are as for 0.2.0, so the operator has to give the word. The
-    control's plant is said to be direct."""
-    if trigger:
-        site.bridge_settings = {}
+    control's plant dates its words."""
     with_a_broker(site)
     site.start_bridge(*WORDS)
     lockout = site.crew_sent("T042", "C3")
-    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}), stamps=False)
-    until("its first word", lambda: "--direct-plant" in site.log("bridge") or site.is_safe("T042"))
+    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}), stamps=not trigger)
+    until("its first word", lambda: "needs a `timestamp`" in site.log("bridge") or site.is_safe("T042"))
     time.sleep(5)
     await_a_permit(site, "T042")
     site.hush()

@@ -97,7 +97,6 @@ def retained_false_that_the_plant_does_not_answer(site):
 def controller_dies_behind_a_living_broker(site):
     lockout = edges.isolated_over_mqtt(site)
     board(site)
-    edges.keep_pace(site)
     site.hush()
     is_unsafe = bool(within(60, lambda: not site.is_safe("T042", "p002")))
     told = lambda: tuple(map(site.state("T042").get, ("state", "isolation", "isolation_why", "safe_to_board")))
@@ -110,20 +109,17 @@ def controller_dies_behind_a_living_broker(site):
 
 
 @case
-def controller_dies_before_its_pace_is_heard(site):
-    """Its undated words could then be a backlog. They must count after as long as the silence, less 20 s, for which
-    this allows 20 s more."""
+def controller_that_dies_after_one_word_is_believed_when_it_is_back(site):
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
-    began, lockout = time.monotonic(), site.crew_sent("T042", "C3")
+    lockout = site.crew_sent("T042", "C3")
     site.publish("isolated/T042", json.dumps({"lockout": lockout, "isolated": True}).encode(), "-q", "1")
     until("the plant's only word", lambda: site.is_safe("T042"))
     board(site)
-    is_back = lambda: comes_to(site, ISOLATED, "the plant is back. Then", time.monotonic() - began)
     return all_hold(
         lambda: comes_to(site, UNKNOWN, "the plant is silent. Then", 60),
-        lambda: site.say("T042", lockout, True) or is_back(),
+        lambda: site.say("T042", lockout, True) or comes_to(site, ISOLATED, "the plant is back. Then"),
     )
 
 

@@ -531,7 +531,6 @@ def a_bridge_dies(fleet, is_upgraded, is_dark):
             "127.0.0.1:1883",
             "--isolation",
             "isolated/",
-            "--direct-plant",
             "--turbine",
             "T1",
             "--url",

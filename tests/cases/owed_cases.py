@@ -180,7 +180,7 @@ def fast_story(site, every_s):
 
     def speak():
         while plant.poll() is None:
-            os.write(plant.stdin.fileno(), f"{word}\n".encode())
+            os.write(plant.stdin.fileno(), f"{edges.stamped(word)}\n".encode())
             time.sleep(every_s)
 
     threading.Thread(target=speak, daemon=True).start()

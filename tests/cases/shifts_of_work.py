@@ -117,7 +117,7 @@ class Farm:
                     self.client.publish(f"scada/{turbine}/s{tick % 20}", tick, qos=1)
                     with self.lock:
                         if tick % 50 == 10 * int(turbine[1]) and (word := self.words.get(turbine)):
-                            self.client.publish(f"isolated/{turbine}", word, qos=1)
+                            self.client.publish(f"isolated/{turbine}", edges.stamped(word), qos=1)
 
     def tell(self, turbine, line):
         with self.lock:

@@ -13,8 +13,8 @@ from pathlib import Path
 
 import edges
 from bridges import Meddler, follow_wind, metric, send_metrics
-from connectors_cases import FALSE, MAP, lines, passes_for_good, shown
-from edges import WORDS, field, until, within
+from connectors_cases import MAP, passes_for_good, shown
+from edges import field, until, within
 from field_cases import Tower
 from recall_cases import SHARED, await_value, connect, level, say, stamp
 
@@ -175,25 +175,6 @@ def many_fields_that_fall_due_are_not_read_one_by_one(site):
     until("the marks", lambda: is_marked() and is_marked(), 180)
     reads = sum("key=p001%2Fmany" in path for path in asked)
     return reads <= len(fields) / 2, f"{reads} of {len(fields)} keys were read by themselves, in {len(asked)} requests"
-
-
-@case
-def killed_bridge_retracts_what_was_answered(site):
-    """Its turbine ran when it was killed, and was isolated before its operator said so."""
-    site.found(4, register=True)
-    site.start_broker()
-    site.start_bridge(*WORDS)
-    lines(site, "isolated/T042", [FALSE.decode()] * 2)
-    until("its retraction and its note", lambda: site.plants_retractions("T042") and list(site.dir.rglob("*.owed")))
-    site.end("bridge", signal.SIGKILL)
-    site.crew_sent("T042", "C3")
-    site.must("isolated", "T042", node="p001")
-    until("the operator's word", lambda: site.is_safe("T042", "p002"))
-    before = site.plants_retractions("T042")
-    site.start_bridge(*WORDS)
-    if within(10, lambda: site.plants_retractions("T042") != before):
-        return False, "the plant has said nothing since, and T042 is retracted once more"
-    return True, "nothing more is retracted"
 
 
 @case

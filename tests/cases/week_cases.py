@@ -481,9 +481,9 @@ def doctor_and_a_certificate_that_has_expired(site, trigger):
         "isolated", "T042", "--no-longer", "--ca", folder / "api.pem", node="p001", url=f"https://{host}:7401"
     )
     code, said = doctor(site, folder)
-    return (client[0] == 0) == (
-        code == 0
-    ), f"a NOT isolated exits {client[0]} ({last(client[1])[:130]}), and doctor {code}: {said['api']}"
+    # A command that was given this very certificate takes it on any date. A browser does not.
+    holds = client[0] == 0 and (code != 0) == trigger
+    return holds, f"a NOT isolated exits {client[0]} ({last(client[1])[:130]}), and doctor {code}: {said['api']}"
 
 
 @pair

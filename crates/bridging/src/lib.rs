@@ -2,15 +2,14 @@
 //!
 //! **A `false` is owed** until the node has flushed it, or an order that was proved current after it still
 //! shows the turbine's *bar*: a retraction that nothing has answered. Until then it stays at the broker or
-//! in a file. **A `true` needs evidence** that a living plant has just said it. All else is silence, which
-//! orders nothing and makes the turbine unknown.
+//! in a file. **A `true` needs evidence** that a living plant has just said it. Silence orders nothing, and
+//! makes the turbine unknown.
 //!
 //! A [`Topic`] (MQTT) or a [`Variable`] (OPC UA) says what was [`Heard`]. A [`Speaker`] turns that, and a
 //! [`Sight`] of the order, into requests to the node and a report. Times are uptimes of the bridge, and
 //! arrive as arguments, so the simulator runs what ships.
 
 mod debt;
-mod encodings;
 mod sight;
 mod speaker;
 mod topic;
@@ -19,10 +18,9 @@ mod variable;
 use std::time::Duration;
 
 pub use self::debt::Receipt;
-pub use self::encodings::may_be_false;
 pub use self::sight::{Bar, Locked, Sight};
 pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker};
-pub use self::topic::{Message, Said, Topic};
+pub use self::topic::{Message, Said, Topic, is_recent};
 pub use self::variable::{Reading, Span, Variable};
 
 /// No node counts on a word that is older.

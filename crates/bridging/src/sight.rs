@@ -21,8 +21,6 @@ pub struct Sight {
 pub struct Locked {
     pub id: Hash,
     pub retraction: Option<u64>,
-    /// Nobody could name those two before this.
-    pub named_at: Option<Duration>,
     /// The platform's last.
     pub word: Option<bool>,
     pub needs_word: bool,

@@ -35,13 +35,15 @@ pub enum Heard {
         lockout: Hash,
         said_after: Duration,
     },
-    /// A `true` that may have waited somewhere.
-    UndatedTrue,
+    /// A `true` from the broker's queue, where a `false` may be behind it.
+    QueuedTrue,
     /// Nothing that counts is said, and nothing was missed until then.
     Nothing {
         until: Duration,
     },
-    /// The plant can't be heard, or can't tell.
+    /// The plant has gone, or can't tell. The bridge would still hear a `false`, through a new connection.
+    Silence,
+    /// The bridge would not hear a `false`.
     Gap,
 }
 
@@ -191,7 +193,7 @@ impl Speaker {
             Heard::StillTrue { lockout, said_after } => {
                 return self.hear_true(lockout, None, said_after);
             }
-            Heard::UndatedTrue => {
+            Heard::QueuedTrue => {
                 if self.false_at().is_some() {
                     self.debt.hear_true(now, false);
                 }
@@ -204,6 +206,11 @@ impl Speaker {
                 }
                 (self.word, self.is_connected) = (None, true);
                 self.said_after = self.said_after.max(until);
+            }
+            Heard::Silence => {
+                self.end_connection();
+                (self.word, self.is_connected) = (None, true);
+                self.said_after = self.said_after.min(now.saturating_sub(WORD_LIFE + RETRY));
             }
             Heard::Gap => {
                 self.word = None;

@@ -3,13 +3,20 @@
 use std::time::Duration;
 
 use tidewatch_bridging::*;
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Now, Timestamp};
 
 const LOCKOUT: Hash = Hash([1; 32]);
 const PROPOSAL: Hash = Hash([2; 32]);
 const FALSE: Said = Said::False;
-const TRUE: Said = Said::True { lockout: LOCKOUT, after: None, is_timed: false };
+/// The rig dates it as it is said.
+const TRUE: Said = Said::True { lockout: LOCKOUT, after: None, timestamp: None };
 const SECOND: Duration = Duration::from_secs(1);
+
+/// A `true` that has a timestamp keeps it.
+fn dated(said: Said, at: Duration) -> Said {
+    let Said::True { lockout, after, timestamp: None } = said else { return said };
+    Said::True { lockout, after, timestamp: Some(Timestamp::default().after(at)) }
+}
 
 /// A bridge, and a node that orders at once what it is asked to, unless it is told otherwise.
 struct Rig {
@@ -30,7 +37,6 @@ impl Rig {
         let live = Locked {
             id: LOCKOUT,
             retraction: None,
-            named_at: Some(Duration::ZERO),
             word: None,
             needs_word: true,
             is_being_isolated: false,
@@ -55,11 +61,27 @@ impl Rig {
     }
 
     fn deliver(&mut self, said: Said, is_retained: bool, probed: Option<Duration>) -> &mut Rig {
-        let message = Message { said, is_retained, probed };
-        if let Some(heard) = self.topic.hear(self.now, message, Some(self.live)) {
-            self.speaker.hear(self.now, heard);
-        }
+        self.hear(Message { said: dated(said, self.now), is_retained, probed })
+    }
+
+    fn hear(&mut self, message: Message) -> &mut Rig {
+        let now = Now { wall: Timestamp::default().after(self.now), uptime: self.now };
+        self.topic.hear(now, message).map(|heard| self.speaker.hear(self.now, heard));
         self
+    }
+
+    fn say_undated(&mut self) -> &mut Rig {
+        self.hear(Message { said: TRUE, is_retained: false, probed: Some(self.now) })
+    }
+
+    fn say_elsewhere(&mut self, topic: &str, is_false: bool) -> &mut Rig {
+        let heard = self.topic.hear_elsewhere(self.now, topic, is_false);
+        heard.map(|heard| self.speaker.hear(self.now, heard));
+        self
+    }
+
+    fn answer_the_retraction(&self) -> Said {
+        Said::True { lockout: LOCKOUT, after: self.live.retraction, timestamp: None }
     }
 
     fn say(&mut self, said: Said) -> &mut Rig {
@@ -83,7 +105,7 @@ impl Rig {
     fn wait(&mut self, seconds: u32) -> &mut Rig {
         for _ in 0..seconds * 2 {
             self.now += SECOND / 2;
-            self.topic.listen(self.now).map(|heard| self.speaker.hear(self.now, heard));
+            self.topic.listen(self.now, self.now).map(|heard| self.speaker.hear(self.now, heard));
             let sight = Sight {
                 position: self.position,
                 is_current: self.cut_at.is_none(),
@@ -133,7 +155,7 @@ impl Rig {
 fn a_running_plant_orders_one_retraction_and_its_true_is_given_within_seconds() {
     let mut rig = Rig::new();
     assert_eq!(rig.repeat(FALSE, 100).asked, [false]);
-    let word = Said::True { lockout: LOCKOUT, after: rig.live.retraction, is_timed: false };
+    let word = Said::True { lockout: LOCKOUT, after: rig.live.retraction, timestamp: None };
     assert_eq!(rig.say(FALSE).say(word).wait(3).asked, [false, true]);
     assert!(rig.is_vouched_for() && !rig.speaker.needs_note(rig.now));
 }
@@ -141,17 +163,14 @@ fn a_running_plant_orders_one_retraction_and_its_true_is_given_within_seconds() 
 #[test]
 fn a_false_after_a_silence_or_a_will_is_ordered_though_the_bar_stands() {
     assert_eq!(Rig::new().say(FALSE).wait(21).say(FALSE).wait(1).asked, [false; 2]);
-    assert_eq!(
-        Rig::new().say(FALSE).wait(1).say(Said::Unreadable).say(FALSE).wait(1).asked,
-        [false; 2]
-    );
+    assert_eq!(Rig::new().say(FALSE).wait(1).say(Said::Will).say(FALSE).wait(1).asked, [false; 2]);
 }
 
 #[test]
 fn a_repeat_that_no_proof_covers_is_kept_and_ends_a_proving_that_shows_later() {
     let mut rig = Rig::new();
     rig.cut_at = Some(rig.repeat(FALSE, 2).now);
-    rig.say(FALSE).say(Said::Unreadable).wait(35);
+    rig.say(FALSE).say(Said::Will).wait(35);
     assert!(rig.speaker.needs_note(rig.now) && !rig.speaker.is_with_the_node());
     rig.cut_at = None;
     assert!(!rig.prove_dead().wait(1).live.is_proved);
@@ -175,16 +194,16 @@ fn a_proving_stands_only_over_a_plant_that_has_fallen_silent() {
 fn a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops() {
     let mut rig = Rig::new();
     assert_eq!(rig.repeat(FALSE, 9).asked.len(), 1);
-    assert_eq!(rig.say(Said::Unreadable).wait(99).asked.len(), 2);
+    assert_eq!(rig.say(Said::Will).wait(99).asked.len(), 2);
     assert!(!rig.speaker.needs_note(rig.now));
     let now = rig.repeat(FALSE, 9).now;
-    rig.say(Said::Unreadable).speaker.stop(now);
+    rig.say(Said::Will).speaker.stop(now);
     assert_eq!(rig.wait(1).asked.len(), 4);
     assert!(!rig.speaker.needs_note(rig.now));
     let word = Said::True {
         lockout: LOCKOUT,
         after: rig.repeat(FALSE, 9).live.retraction,
-        is_timed: false,
+        timestamp: None,
     };
     assert_eq!(rig.repeat(word, 2).wait(99).asked[4..], [false, true]);
 }
@@ -217,7 +236,7 @@ fn a_word_is_given_again_once_a_proving_has_lapsed() {
 
 #[test]
 fn a_true_is_only_for_the_lockout_and_the_retraction_that_it_names() {
-    let earlier = Said::True { lockout: Hash([9; 32]), after: None, is_timed: false };
+    let earlier = Said::True { lockout: Hash([9; 32]), after: None, timestamp: None };
     assert_eq!(Rig::new().repeat(earlier, 5).asked, [true; 0]);
     assert_eq!(Rig::new().repeat(FALSE, 1).repeat(TRUE, 5).asked, [false]);
 }
@@ -273,31 +292,16 @@ fn a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own() {
     let mut old = isolated();
     old.wait(60).deliver(FALSE, true, None);
     assert_eq!(old.repeat(TRUE, 5).asked, [true, false]);
-    let answer = Said::True { lockout: LOCKOUT, after: old.live.retraction, is_timed: false };
+    let answer = Said::True { lockout: LOCKOUT, after: old.live.retraction, timestamp: None };
     assert_eq!(old.repeat(answer, 1).asked, [true, false, true]);
 }
 
 #[test]
 fn a_true_from_before_the_probe_never_counts_and_a_false_always_does() {
     let mut rig = Rig::new();
-    rig.live.named_at = Some(rig.now);
     (0..10).for_each(|_| _ = rig.deliver(TRUE, false, None).wait(3));
     assert_eq!(rig.deliver(FALSE, false, None).wait(1).asked, [false]);
     assert!(!rig.prove_dead().deliver(FALSE, false, None).wait(1).live.is_proved);
-}
-
-#[test]
-fn a_backlog_from_another_broker_is_no_word_and_a_living_plants_next_is() {
-    let mut rig = Rig::new();
-    for _ in 0..30 {
-        (0..25).for_each(|_| _ = rig.say(TRUE));
-        assert!(!rig.wait(1).is_vouched_for());
-    }
-    for words in [20, 20, 20, 1] {
-        rig.wait(4);
-        (0..words).for_each(|_| assert!(!rig.say(TRUE).is_vouched_for()));
-    }
-    assert!(rig.wait(4).say(TRUE).is_vouched_for());
 }
 
 /// Its plant said `true` every ten seconds, and has been silent for five minutes.
@@ -307,87 +311,128 @@ fn cut_off() -> Rig {
     rig
 }
 
-fn trickle(every_s: u32) {
-    let mut rig = cut_off();
-    for _ in 0..30 {
-        assert!(!rig.say(TRUE).wait(every_s).is_vouched_for(), "a dead plant is believed");
-    }
-}
-
 #[test]
-fn a_backlog_that_trickles_in_is_no_word() {
-    [1, 2, 4, 6].into_iter().for_each(trickle);
-}
-
-#[test]
-fn nor_is_it_if_a_stall_had_brought_the_plants_last_words_together() {
-    for (words, apart_s) in [(5, 0), (7, 1)] {
-        let mut rig = Rig::new();
-        (0..50).for_each(|_| _ = rig.say(TRUE).wait(3));
-        rig.wait(14);
-        (0..words).for_each(|_| _ = rig.say(TRUE).wait(apart_s));
-        rig.wait(300);
-        for _ in 0..30 {
-            assert!(!rig.say(TRUE).wait(1).is_vouched_for(), "a dead plant is believed");
+fn a_dead_plants_backlog_is_no_word_at_any_pace_and_a_living_plants_first_true_counts() {
+    for every_s in [0, 1, 2, 4, 6, 10] {
+        let mut rig = cut_off();
+        let began = rig.now - SECOND * 300;
+        for word in 0..25 {
+            let queued = dated(TRUE, began + SECOND * 10 * word);
+            assert!(!rig.say(queued).wait(every_s).is_vouched_for(), "a dead plant is believed");
         }
-        rig.wait(30).say(TRUE).wait(3);
         assert!(rig.say(TRUE).is_vouched_for(), "a living plant is not believed");
     }
 }
 
-/// So a bridge gives its topics no undated `true`, unless it is told that there is no second broker.
 #[test]
-#[should_panic(expected = "a dead plant is believed")]
-fn nor_is_a_backlog_that_comes_at_the_plants_own_pace() {
-    trickle(10);
+fn an_undated_true_never_counts_at_any_pace() {
+    for every_s in [0, 1, 10] {
+        for mut rig in [Rig::new(), cut_off()] {
+            let asked = rig.asked.clone();
+            (0..30).for_each(|_| assert!(!rig.say_undated().wait(every_s).is_vouched_for()));
+            assert_eq!(rig.asked, asked);
+        }
+    }
 }
 
 #[test]
-fn a_plant_that_is_back_is_believed_at_its_pace_or_by_its_time_or_once_a_backlog_would_have_ended()
-{
-    assert!(cut_off().repeat(TRUE, 1).say(TRUE).is_vouched_for());
-    let timed = Said::True { lockout: LOCKOUT, after: None, is_timed: true };
-    assert!(cut_off().say(timed).wait(2).say(timed).is_vouched_for());
-    let mut faster = cut_off();
-    (0..75).for_each(|_| _ = faster.say(TRUE).wait(4));
-    assert!(faster.is_vouched_for());
-}
-
-#[test]
-fn words_that_can_not_count_keep_a_connection_and_renew_none() {
+fn a_true_is_as_old_as_its_timestamp_and_never_newer_than_its_arrival() {
     let mut rig = Rig::new();
-    let dated = rig.repeat(TRUE, 3).speaker.hearing();
-    let present = rig.repeat(Said::Present, 2).speaker.hearing();
-    assert!(present.connection.is_some() && present.connection != dated.connection);
-    let later = rig.repeat(Said::Present, 9).speaker.hearing();
-    assert_eq!((later.connection, later.isolated), (present.connection, None));
-    assert_eq!(rig.wait(60).speaker.hearing().said_after, rig.now - SECOND * 70);
-    assert_ne!(rig.repeat(Said::Present, 2).speaker.hearing().connection, present.connection);
+    let late = dated(TRUE, rig.now - SECOND * 25);
+    assert!(rig.say(late).wait(4).is_vouched_for() && !rig.wait(1).is_vouched_for());
+    let mut rig = Rig::new();
+    let early = dated(TRUE, rig.now + SECOND * 25);
+    assert!(rig.repeat(early, 2).wait(9).is_vouched_for() && !rig.wait(1).is_vouched_for());
+    let too_early = dated(TRUE, rig.now + SECOND * 30);
+    assert!(!rig.say(too_early).is_vouched_for());
 }
 
 #[test]
-fn a_plant_that_never_pauses_is_believed_within_seconds() {
+fn a_copy_of_a_retained_true_does_not_undo_the_plants_will() {
     let mut rig = Rig::new();
-    (0..4).for_each(|_| _ = rig.say(TRUE).wait(1));
+    let retained = dated(TRUE, rig.now);
+    assert!(rig.retain(retained).wait(2).is_vouched_for());
+    rig.say(Said::Will);
+    (0..20).for_each(|_| {
+        assert!(!rig.retain(retained).is_vouched_for() && !rig.wait(5).is_vouched_for())
+    });
+    assert!(rig.retain(TRUE).is_vouched_for());
+}
+
+#[test]
+fn each_will_starts_a_new_connection_whose_plant_is_quiet() {
+    let mut rig = Rig::new();
+    let mut last = rig.repeat(TRUE, 2).say(TRUE).speaker.hearing();
+    for _ in 0..2 {
+        let hearing = rig.say(Said::Will).speaker.hearing();
+        assert!(hearing.connection.is_some() && hearing.connection != last.connection);
+        assert!(hearing.isolated.is_none() && rig.now > hearing.said_after + WORD_LIFE);
+        last = rig.wait(99).speaker.hearing();
+        assert_eq!(last, hearing);
+    }
     assert_eq!(rig.asked, [true]);
 }
 
 #[test]
-fn a_retained_true_counts_only_while_what_it_names_is_new() {
-    let mut rig = Rig::new();
-    rig.live.named_at = Some(rig.now);
-    assert_eq!(rig.retain(TRUE).wait(31).asked, [true]);
-    for _ in 0..20 {
-        assert!(!rig.retain(TRUE).is_vouched_for());
-        rig.wait(5);
+fn repeated_nulls_or_undated_trues_keep_one_connection_until_they_stop() {
+    let ways: [fn(&mut Rig) -> &mut Rig; 2] = [Rig::say_undated, |rig| rig.say(Said::NoValue)];
+    for say in ways {
+        let mut rig = Rig::new();
+        let dated = rig.repeat(TRUE, 3).prove_dead().speaker.hearing();
+        let first = say(&mut rig).speaker.hearing();
+        assert!(first.connection.is_some() && first.connection != dated.connection);
+        (0..9).for_each(|_| assert_eq!(say(rig.wait(10)).speaker.hearing(), first));
+        assert_eq!((first.isolated, rig.live.is_proved), (None, true));
+        assert_ne!(rig.wait(31).speaker.hearing().connection, first.connection);
     }
+}
+
+#[test]
+fn no_true_counts_while_a_false_is_repeated_at_another_topic() {
+    let mut rig = Rig::new();
+    rig.repeat(TRUE, 2);
+    for _ in 0..20 {
+        let answer = rig.say_elsewhere("TO42", true).wait(5).answer_the_retraction();
+        assert!(!rig.say(answer).wait(5).is_vouched_for());
+    }
+    assert_eq!(rig.asked, [true, false]);
+    let answer = rig.say_elsewhere("TO42", false).answer_the_retraction();
+    assert!(rig.say(answer).wait(3).is_vouched_for());
+    assert_eq!(rig.asked, [true, false, true]);
+}
+
+#[test]
+fn a_single_false_at_another_topic_overrules_a_word_by_hand_until_that_topic_is_cleared() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.say_elsewhere("TO42", true).wait(99).asked, [false]);
+    rig.live.word = Some(true);
+    assert_eq!(rig.wait(1).say_elsewhere("TO42", false).asked, [false; 2]);
+    rig.live.word = Some(true);
+    assert_eq!(rig.wait(60).asked, [false; 2]);
+    assert_eq!(rig.speaker.hearing().said_after, rig.now, "it is taken to have a plant");
+}
+
+#[test]
+fn a_true_overrules_a_false_at_another_topic_that_is_not_repeated_and_a_null_does_not() {
+    let mut rig = Rig::new();
+    let answer = rig.say_elsewhere("TO42", true).wait(31).answer_the_retraction();
+    assert!(rig.say(Said::NoValue).speaker.hearing().false_at.is_some());
+    assert!(rig.say(answer).wait(1).is_vouched_for());
+}
+
+#[test]
+fn the_end_of_a_false_at_another_topic_leaves_the_plants_own_false_standing() {
+    let mut rig = Rig::new();
+    rig.say_elsewhere("T042/1", true).say(FALSE).say_elsewhere("T042/1", false).wait(60);
+    rig.live.word = Some(true);
+    assert_eq!(rig.wait(1).live.word, Some(false));
 }
 
 #[test]
 fn silence_counts_for_a_turbine_that_is_named_or_was_once_heard() {
     let quiet = |rig: &mut Rig| (rig.wait(40).now - rig.speaker.hearing().said_after).as_secs();
     assert_eq!(quiet(&mut Rig::new()), 0);
-    assert_eq!(quiet(Rig::new().say(Said::Aside)), 40);
+    assert_eq!(quiet(Rig::new().say(TRUE)), 40);
     let mut named = Rig::new();
     named.topic = Topic::new(named.now, true);
     assert_eq!(quiet(&mut named), 40);

@@ -150,7 +150,7 @@ fn reading(data: &DataValue, is_running: bool) -> Reading {
 fn may_be_false(value: &Variant) -> bool {
     match value {
         Variant::Boolean(it) => !it,
-        Variant::String(text) => tidewatch_bridging::may_be_false(text.as_ref().as_bytes()),
+        Variant::String(text) => !text.as_ref().eq_ignore_ascii_case("true"),
         Variant::Variant(inner) => may_be_false(inner),
         Variant::Array(all) => all.values.iter().any(may_be_false),
         _ => value.as_f64() == Some(0.0),

@@ -60,6 +60,7 @@ fn main() -> Result<()> {
 
 fn run(args: &Args) -> Result<()> {
     logging::start()?;
+    tidewatch::files::raise_open_limit();
     let Config { pki, stale_after_s, serve, source: sources } = &Config::read(&args.config)?;
     ensure!(serve.is_some() || !sources.is_empty(), "give it a [serve] or a [[source]]");
     let node = &args.connection.client()?;

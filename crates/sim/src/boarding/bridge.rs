@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use tidewatch_bridging::{
     Answer, Ask, Bar, Fate, Heard, Hearing, Locked, Message, Reading, Receipt, Said, Sight, Span,
-    Speaker, Topic, Variable, may_be_false,
+    Speaker, Topic, Variable,
 };
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::{Decision, Request, Retracted, is_same_name};
 use tidewatch_node::presence::{ANY_TURBINE, Listened, Report};
 use tidewatch_node::{Isolation, Known, ProposeError, State};
 
 use super::Source;
 use super::nodes::{Call, Nodes, Reply};
-use super::plant::{ENCODINGS, Mode, Payload, Plant, Published};
+use super::plant::{Mode, Payload, Plant, Published};
 use super::story::spelling;
 use super::truth::{Record, Word};
 
@@ -98,7 +98,7 @@ impl Bridge {
             sure_at: Duration::ZERO,
         };
         if self.has_note {
-            process.hear(now, Message { said: Said::False, is_retained: false, probed: None });
+            process.speaker.hear(now, Heard::False);
             if !self.is_mqtt() {
                 process.speaker.hear(now, Heard::Gap);
             }
@@ -166,21 +166,16 @@ impl Bridge {
     fn sight(&self, nodes: &Nodes) -> Option<Sight> {
         let ((node, clock), now) = (nodes.running(self.host)?, nodes.now());
         let ledger = node.ledger();
-        let lockout = ledger.lockout_on(&self.name).map(|live| {
-            let retraction = live.isolation.as_ref().filter(|it| !it.isolated);
-            let named = retraction.map_or(live.since, |it| it.said);
-            Locked {
-                id: live.id,
-                retraction: live.retraction,
-                named_at: now.checked_sub(clock.wall.max(ledger.agreed_time()).since(named)),
-                word: live.isolation.as_ref().map(|it| it.isolated),
-                needs_word: live.needs_isolation,
-                is_being_isolated: node.being_isolated().any(|it| it.id == live.id),
-                is_proved: live.proved_dead.is_some(),
-                has_lapsed: live.proved_dead.is_some()
-                    && matches!(node.isolation(clock)(live), Isolation::Lapsed { .. }),
-                is_reported: live.reported_by.is_some(),
-            }
+        let lockout = ledger.lockout_on(&self.name).map(|live| Locked {
+            id: live.id,
+            retraction: live.retraction,
+            word: live.isolation.as_ref().map(|it| it.isolated),
+            needs_word: live.needs_isolation,
+            is_being_isolated: node.being_isolated().any(|it| it.id == live.id),
+            is_proved: live.proved_dead.is_some(),
+            has_lapsed: live.proved_dead.is_some()
+                && matches!(node.isolation(clock)(live), Isolation::Lapsed { .. }),
+            is_reported: live.reported_by.is_some(),
         });
         Some(Sight {
             position: ledger.position(),
@@ -328,6 +323,11 @@ impl Bridge {
     }
 }
 
+/// The clock that a plant and its bridge share.
+fn wall_at(now: Duration) -> Timestamp {
+    Timestamp::default().after(now)
+}
+
 impl Process {
     fn sight(&self, now: Duration) -> Option<Sight> {
         let (sight, at) = self.sight?;
@@ -355,8 +355,8 @@ impl Process {
 
     /// Says whether the plant's word has changed, as does the next.
     fn hear(&mut self, now: Duration, message: Message) -> bool {
-        let live = self.sight.and_then(|it| it.0.lockout);
-        self.topic.hear(now, message, live).is_some_and(|heard| self.speaker.hear(now, heard))
+        let clocks = Now { wall: wall_at(now), uptime: now };
+        self.topic.hear(clocks, message).is_some_and(|heard| self.speaker.hear(now, heard))
     }
 
     fn listen(&mut self, now: Duration, plant: &mut Plant, to: (&mut Record, usize)) -> bool {
@@ -376,15 +376,12 @@ impl Process {
                     session.probed = Some(message.at);
                     continue;
                 }
-                Payload::False(it) if may_be_false(ENCODINGS[it].0) => (Said::False, Some(false)),
-                Payload::False(_) => (Said::Unreadable, Some(false)),
-                Payload::Babble => (Said::Unreadable, None),
+                Payload::False(_) => (Said::False, Some(false)),
+                Payload::Babble => (Said::NoValue, None),
                 Payload::True(it) => {
                     self.sure_at = it.at;
-                    (
-                        Said::True { lockout: it.lockout, after: it.after, is_timed: false },
-                        Some(true),
-                    )
+                    let timestamp = Some(wall_at(message.at));
+                    (Said::True { lockout: it.lockout, after: it.after, timestamp }, Some(true))
                 }
             };
             if let Some(is_true) = truth.filter(|_| !message.is_copy) {
@@ -397,7 +394,7 @@ impl Process {
         if session.unacknowledged.is_empty() {
             plant.queue.push_back(Published { payload: Payload::Probe, at: now, is_copy: false });
         }
-        let heard = self.topic.listen(session.probed.unwrap_or(session.since));
+        let heard = self.topic.listen(now, session.probed.unwrap_or(session.since));
         heard.into_iter().for_each(|it| _ = self.speaker.hear(now, it));
         self.session = Some(session);
         has_changed

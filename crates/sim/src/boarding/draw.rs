@@ -4,7 +4,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::plant::ENCODINGS;
+use super::plant::IS_RETAINED;
 use super::story::SPELLINGS;
 use super::{Act, Change, Denier, Fate, Giver, Naming, Shape, Site, Source, Story};
 
@@ -106,7 +106,7 @@ impl Pen {
             self.pick(&[Fate::Left, Fate::Left, Fate::Left, Fate::Withdrawn, Fate::Expiring]);
         let (first, end) = match theme {
             Theme::Running => (
-                PlantRuns(it, self.below(ENCODINGS.len())),
+                PlantRuns(it, self.below(IS_RETAINED.len())),
                 self.pick(&[PlantIsolates(it), PlantRepeats(it), PlantDies(it)]),
             ),
             Theme::Silence => {

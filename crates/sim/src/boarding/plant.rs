@@ -8,16 +8,8 @@ use tidewatch_fleet::Hash;
 
 const REPEATS_EVERY: Duration = Duration::from_secs(8);
 
-/// Ways to say `false`, each with whether it is retained. Over OPC UA all but the first are of doubtful quality.
-pub const ENCODINGS: [(&[u8], bool); 7] = [
-    (br#"{"isolated":false}"#, false),
-    (br#"{"isolated":false}"#, true),
-    (b"{\"isolated\":false,\"reason\":\"ge\xf6ffnet\"}", false),
-    (b"{'Isolated': False}", true),
-    (b"f\0a\0l\0s\0e\0", false),
-    (b"\xa1\x68isolated\xf4", false),
-    (b"0", false),
-];
+/// For each way to say `false`, whether it is retained. Over OPC UA all but the first are of doubtful quality.
+pub const IS_RETAINED: [bool; 7] = [false, true, false, true, false, false, false];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Mode {
@@ -41,6 +33,7 @@ pub struct Check {
 pub enum Payload {
     False(usize),
     True(Check),
+    /// A null, or a bad quality.
     Babble,
     /// The bridge's own.
     Probe,
@@ -89,7 +82,7 @@ impl Plant {
         if now >= self.speak_at {
             self.speak_at = now + REPEATS_EVERY;
             let payload = match self.mode {
-                Mode::Runs(encoding) => Some(Payload::False(encoding)),
+                Mode::Runs(way) => Some(Payload::False(way)),
                 Mode::Isolates | Mode::Repeats => self.check.map(Payload::True),
                 Mode::Babbles => Some(Payload::Babble),
                 Mode::Dead => None,
@@ -113,6 +106,6 @@ impl Plant {
 
 impl Published {
     pub fn is_retained(&self) -> bool {
-        matches!(self.payload, Payload::False(encoding) if ENCODINGS[encoding].1)
+        matches!(self.payload, Payload::False(way) if IS_RETAINED[way])
     }
 }

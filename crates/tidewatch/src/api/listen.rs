@@ -20,7 +20,6 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::{Shutdown, sockopt};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -216,10 +215,7 @@ fn inherited(address: SocketAddr) -> Option<TcpListener> {
 
 /// Anyone can connect, token or not, and must not use up the descriptors that the log needs.
 fn connections_max() -> usize {
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptors / 2).min(CONNECTIONS_MAX) as usize
+    (files::raise_open_limit() / 2).min(CONNECTIONS_MAX) as usize
 }
 
 /// The TLS that the config asks for, or none where none is safe or was waived.

@@ -156,9 +156,9 @@ impl View {
         self.answer.registered.as_ref().is_some_and(|all| all.contains(name))
     }
 
-    pub fn declares_a_plant(&self, turbine: &str) -> bool {
-        let mut plants = self.answer.for_bridges.iter().flat_map(|it| &it.plants);
-        plants.any(|it| it == crate::api::ANY_TURBINE || is_same_name(it, turbine))
+    /// With no register, any name may.
+    pub fn may_be_a_turbine(&self, name: &str) -> bool {
+        self.rows(name) > 0
     }
 
     pub fn sight(&self, turbine: &str) -> Sight {
@@ -177,13 +177,9 @@ impl View {
 
     fn locked(&self, live: &Lockout) -> Locked {
         let state = self.answer.isolation_states.get(&live.turbine);
-        let retraction = live.isolation.as_ref().filter(|it| !it.isolated);
-        let named = retraction.map_or(live.since, |it| it.time);
-        let age = self.answer.for_bridges.as_ref().map(|it| it.time.0.duration_since(named.0));
         Locked {
             id: live.id,
             retraction: live.retraction,
-            named_at: age.and_then(|it| self.asked.checked_sub(it.try_into().ok()?)),
             word: live.isolation.as_ref().map(|it| it.isolated),
             needs_word: live.needs_isolation,
             is_being_isolated: self.answer.being_isolated.contains(&live.turbine),

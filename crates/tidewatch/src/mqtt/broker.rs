@@ -2,18 +2,21 @@
 //! user opens another, so that an acknowledgement can't stray from one connection into the next.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, Weak};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use rumqttc::Transport;
 use tidewatch_fleet::Hash;
+use tokio::runtime::{self, Handle};
 
+use super::lead::{Lead, Leading};
 use super::{v3, v5};
 use crate::bridge::{LOOK_SOON, uptime};
 use crate::cli::print;
@@ -22,8 +25,8 @@ use crate::trust;
 /// How many messages the broker is asked to send ahead of their acknowledgements.
 pub const IN_FLIGHT_MAX: usize = 256;
 
-/// Sending an acknowledgement must never block, since the thread that sends it on may itself be
-/// waiting to hand over a message. Mosquitto sends a whole backlog whatever it was asked, so there
+/// A request never blocks, since the thread that sends it on may itself be waiting to hand over a
+/// message. Mosquitto sends a whole backlog whatever it was asked, so there
 /// is room for one for each packet id, and to spare.
 pub const REQUESTS_MAX: usize = 2 * u16::MAX as usize;
 
@@ -41,6 +44,9 @@ const DRAINED_AFTER: Duration = Duration::from_secs(2);
 
 /// The broker sends a silent connection's will after one and a half of these.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// A broker that is over its quota may answer pings, and leave a request unanswered for ever.
+const ANSWER_WAIT: Duration = KEEP_ALIVE.saturating_mul(2);
+const UNANSWERED: &str = "the broker has left a request unanswered";
 
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
 enum Version {
@@ -73,8 +79,14 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Nodes of two fleets may have one name, and must not have one session.
-    pub fn for_bridge(&self, bridge: &str, fleet: Hash) -> Result<Broker> {
+    /// Nodes of two fleets may have one name, and must not have one session. `lead` is the purpose of
+    /// the connection that [leads](super::lead), if the bridge has several jobs.
+    pub fn for_bridge(
+        &self,
+        bridge: &str,
+        fleet: Hash,
+        lead: Option<&'static str>,
+    ) -> Result<Broker> {
         let (host, port) = (self.broker.rsplit_once(':'))
             .and_then(|(host, port)| {
                 Some((host.trim_matches(['[', ']']).into(), port.parse().ok()?))
@@ -87,7 +99,10 @@ impl Settings {
         let password = self.broker_password.clone().unwrap_or_default();
         let login = self.broker_user.clone().map(|user| (user, password));
         let (version, bridge) = (self.mqtt_version, format!("{}-{bridge}", print::short(fleet)));
-        Ok(Broker { host, port, transport, login, version, bridge })
+        let driver = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (runtime, lead) = (driver.handle().clone(), lead.map(Lead::new));
+        thread::spawn(move || driver.block_on(std::future::pending::<()>()));
+        Ok(Broker { host, port, transport, login, runtime, version, bridge, lead })
     }
 }
 
@@ -96,8 +111,11 @@ pub struct Broker {
     pub port: u16,
     pub transport: Transport,
     pub login: Option<(String, String)>,
+    /// All connections share it, so that each takes only one file.
+    pub runtime: Handle,
     version: Version,
     bridge: String,
+    lead: Option<Arc<Lead>>,
 }
 
 /// What the broker does once a connection has ended.
@@ -120,8 +138,34 @@ impl Broker {
 
     /// `purpose` tells this connection from the bridge's others.
     pub fn connect(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
+        let Some(lead) = &self.lead else { return self.open(purpose, on_disconnect) };
+        if purpose != lead.purpose {
+            lead.follow()?;
+            return self.open(purpose, on_disconnect);
+        }
+        let mut session = self.open(purpose, on_disconnect)?;
+        let is_merged = self.merges_client_ids(purpose);
+        if is_merged {
+            session = self.open(purpose, OnDisconnect::Queue)?;
+        }
+        Ok(Session { _leading: Some(lead.note_connection(is_merged)), ..session })
+    }
+
+    /// Call it while the connection for `purpose` has a session. A client id that was never used resumes a session
+    /// only if the broker takes it for that connection's, which is then evicted. Nothing is wiped or acknowledged.
+    fn merges_client_ids(&self, purpose: &str) -> bool {
+        let unused = format!("{purpose}-{:08x}", rand::random::<u32>());
+        let Ok(trial) = self.open(&unused, OnDisconnect::Queue) else { return false };
+        if !trial.welcome.is_resumed {
+            // This leaves no session behind at the broker.
+            _ = self.open(&unused, OnDisconnect::Forget);
+        }
+        trial.welcome.is_resumed
+    }
+
+    fn open(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
         let id = format!("tidewatch-{}-{purpose}", self.bridge);
-        let (requests, events) = match self.version {
+        let (requests, mut events) = match self.version {
             Version::V5 => v5::connect(self, id, on_disconnect),
             Version::V3 => v3::connect(self, id, on_disconnect),
         };
@@ -130,11 +174,16 @@ impl Broker {
         let user = Arc::downgrade(&backlog);
         // On its own thread the connection stays alive while its user waits for the node. It ends
         // with no goodbye, which would cancel the will.
-        thread::spawn(move || {
-            for event in events.take_while(|_| user.strong_count() > 0) {
+        let reader = thread::spawn(move || {
+            let mut awaited = Awaited::default();
+            for event in events.by_ref().take_while(|_| user.strong_count() > 0) {
                 let Some(packet) = event.context("no connection to the broker").transpose() else {
                     continue;
                 };
+                let packet = packet.and_then(|it| awaited.follow(it));
+                if matches!(packet, Ok(Packet::Asked)) {
+                    continue;
+                }
                 user.upgrade().inspect(|it| it.is_heard.store(true, Ordering::Relaxed));
                 if matches!(packet, Ok(Packet::Alive)) {
                     continue;
@@ -142,13 +191,17 @@ impl Broker {
                 Backlog::admit(&user, &packet);
                 let failed = packet.is_err();
                 if sender.send(packet).is_err() || failed {
-                    return;
+                    break;
                 }
             }
+            events
         });
         let mut session = Session {
             requests,
             packets,
+            _reader: reader,
+            _leading: None,
+            failure: Cell::new(None),
             backlog,
             welcome: Welcome::default(),
             answers: Cell::new(0),
@@ -161,6 +214,33 @@ impl Broker {
         let Packet::Welcome(welcome) = session.next()? else { bail!("the broker sent no welcome") };
         session.welcome = welcome;
         Ok(session)
+    }
+}
+
+/// The requests that the broker has yet to answer. An answer may be behind messages, so each of those gives it time.
+#[derive(Default)]
+struct Awaited {
+    count: usize,
+    since: Duration,
+}
+
+impl Awaited {
+    fn follow(&mut self, packet: Packet) -> Result<Packet> {
+        match packet {
+            Packet::Alive => {
+                ensure!(self.count == 0 || uptime() < self.since + ANSWER_WAIT, UNANSWERED);
+            }
+            Packet::Asked if self.count > 0 => self.count += 1,
+            Packet::Asked => (self.count, self.since) = (1, uptime()),
+            Packet::Subscribed { at_least_once: false } => {
+                bail!("the broker does not grant every subscription at QoS 1")
+            }
+            Packet::Subscribed { .. } | Packet::Published { .. } => {
+                (self.count, self.since) = (self.count.saturating_sub(1), uptime());
+            }
+            Packet::Welcome(_) | Packet::Message(_) => self.since = uptime(),
+        }
+        Ok(packet)
     }
 }
 
@@ -200,6 +280,23 @@ impl Backlog {
 /// All that happens on a connection. `None` is something that needs no attention.
 pub type Events = Box<dyn Iterator<Item = Result<Option<Packet>>> + Send>;
 
+/// The library reads several packets at once, and reports an error ahead of those that it read before the error.
+/// `poll` gives its next event, or those packets and then the error.
+pub fn in_order(
+    mut poll: impl FnMut() -> Result<Option<Packet>, (Vec<Packet>, Error)> + Send + 'static,
+) -> Events {
+    let mut last = VecDeque::new();
+    Box::new(std::iter::from_fn(move || {
+        last.pop_front().or_else(|| match poll() {
+            Ok(event) => Some(Ok(event)),
+            Err((read, error)) => {
+                last.extend(read.into_iter().map(|it| Ok(Some(it))).chain([Err(error)]));
+                last.pop_front()
+            }
+        })
+    }))
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Welcome {
     /// The broker has kept the subscriptions of an earlier connection.
@@ -210,6 +307,8 @@ pub struct Welcome {
 
 pub enum Packet {
     Welcome(Welcome),
+    /// The bridge has sent a subscription, or a message at QoS 1.
+    Asked,
     /// It says nothing else.
     Alive,
     Subscribed {
@@ -316,6 +415,12 @@ pub trait Requests {
 pub struct Session {
     pub requests: Box<dyn Requests>,
     packets: Receiver<Result<Packet>>,
+    /// It keeps the library's end of `requests` open. So no request fails for a connection that has ended, and the
+    /// user learns of the end only after every message that came before it.
+    _reader: JoinHandle<Events>,
+    _leading: Option<Leading>,
+    /// Why the connection has ended, while its last messages are with the user.
+    failure: Cell<Option<Error>>,
     backlog: Arc<Backlog>,
     pub welcome: Welcome,
     answers: Cell<usize>,
@@ -332,7 +437,10 @@ pub struct Session {
 
 impl Session {
     fn next(&self) -> Result<Packet> {
-        let packet = self.packets.recv().context("no connection to the broker")?;
+        let packet = self.packets.recv_timeout(ANSWER_WAIT).map_err(|error| match error {
+            RecvTimeoutError::Timeout => anyhow!(UNANSWERED),
+            RecvTimeoutError::Disconnected => anyhow!("no connection to the broker"),
+        })?;
         self.backlog.release(&packet);
         packet
     }
@@ -401,6 +509,7 @@ impl Session {
 
     /// Waits up to `patience` for a packet, and takes those that have come with it.
     pub fn messages(&self, patience: Duration) -> Result<Vec<Message>> {
+        self.failure.take().map_or(Ok(()), Err)?;
         let first = match self.packets.recv_timeout(patience) {
             Err(RecvTimeoutError::Timeout) => {
                 return self.hear_nothing(patience).map(|()| Vec::new());
@@ -412,15 +521,12 @@ impl Session {
             self.backlog.release(&packet);
             match packet {
                 Ok(Packet::Message(message)) => messages.push(self.place(message)),
-                Ok(Packet::Subscribed { at_least_once }) => {
-                    ensure!(at_least_once, "the broker does not grant every subscription at QoS 1");
-                    self.is_subscribed.set(true);
-                }
+                Ok(Packet::Subscribed { .. }) => self.is_subscribed.set(true),
                 Ok(Packet::Published { .. }) => self.answers.update(|it| it + 1),
-                Ok(Packet::Welcome(_) | Packet::Alive) => {}
+                Ok(Packet::Welcome(_) | Packet::Asked | Packet::Alive) => {}
                 Err(error) if messages.is_empty() => return Err(error),
-                // Those sent at QoS 0 won't come again. The next call finds the connection gone.
-                Err(_) => {}
+                // Those sent at QoS 0 won't come again, nor any if the broker has crashed.
+                Err(error) => self.failure.set(Some(error)),
             }
         }
         let is_ready = |answers| self.is_subscribed.get() && self.answers() >= answers;

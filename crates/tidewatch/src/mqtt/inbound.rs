@@ -18,6 +18,9 @@ use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Date, Writer, uptime};
 
+/// What tells the connection of `--map` from the bridge's others.
+pub const PURPOSE: &str = "in";
+
 const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
 /// How long a connection that sends no probes is kept, if none of its messages can be dated.
 const UNDATED_MAX: Duration = Duration::from_secs(30);
@@ -57,7 +60,7 @@ pub fn save_messages(
     map: &[Mapping],
     Notes { saved, laps, copies, unprobed }: &mut Notes,
 ) -> Result<Infallible> {
-    let session = broker.connect("in", OnDisconnect::Queue)?;
+    let session = broker.connect(PURPOSE, OnDisconnect::Queue)?;
     let (own, connected) = (broker.own_topic(), uptime());
     *unprobed = (*unprobed + 1) % 3;
     let is_probing = *unprobed != 0;

@@ -10,8 +10,10 @@ mod doubts;
 mod enquiry;
 mod inbound;
 mod laps;
+mod lead;
 mod level;
 pub mod mapping;
+mod ours;
 pub mod outbound;
 pub mod payload;
 mod probes;
@@ -27,6 +29,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -36,14 +39,15 @@ use tidewatch_fleet::Hash;
 use self::inbound::Notes;
 use self::laps::Laps;
 use self::mapping::Mapping;
+use self::ours::Ours;
 use self::outbound::Bookmark;
 use self::replays::Saved;
-use self::turbines::{Isolations, Ours};
+use self::turbines::Isolations;
 use crate::bridge::{
     self, Elements, Notebook, Outlets, Owed, Reporter, Sets, Watch, Writer, for_ever,
 };
 use crate::cli::print;
-use crate::client::{Client, Connection, state_dir};
+use crate::client::{Connection, state_dir};
 use crate::files;
 
 const REGISTER_EVERY: Duration = Duration::from_secs(5);
@@ -92,14 +96,11 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_ISOLATION")]
     isolation: Option<String>,
-    /// The plant publishes straight to this broker, with no other broker or gateway between them. Only
-    /// then does its `true` count without a `timestamp`.
-    // Off, since a queue on the way can deliver a dead plant's words just as a living one would. Set it
-    // for a plant with no clock that is known to have none. See
-    // journal/bugs/in-0.2.0/field-7-a-true-from-a-second-broker.md.
-    #[arg(long, env = "TIDEWATCH_MQTT_DIRECT_PLANT")]
+    /// Ignored. Release 0.3.0 took it, and a bridge that refused to start would carry no `false`.
+    #[arg(long, hide = true)]
     direct_plant: bool,
-    /// A turbine for --state and --isolation, in place of this platform's own. May be repeated.
+    /// A turbine that has a plant at this broker. --state then leaves out the others, but --isolation still
+    /// hears all of this platform's turbines. May be repeated.
     #[arg(long, env = "TIDEWATCH_MQTT_TURBINES", value_name = "NAME", value_delimiter = ',')]
     turbine: Vec<String>,
     /// Tells this bridge from its node's others. The broker queues messages under it, so keep it.
@@ -154,25 +155,15 @@ fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Notes, Sets)>
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }
 
-/// Those that the register has, and what to go on asking it for: each name that it lacks, or with no
-/// names, the platform's own. It may be old, and that must not keep retractions from the order.
-fn find_turbines(
-    node: &Client,
-    platform: &str,
-    args: &Args,
-) -> Result<(Vec<String>, Vec<Vec<String>>)> {
-    let (mut found, mut sought) = (Vec::new(), Vec::new());
-    for named in args.turbine.chunks(1).chain(args.turbine.is_empty().then_some(&[][..])) {
-        match bridge::turbines(node, platform, named) {
-            Err(error) if args.isolation.is_none() => return Err(error),
-            Ok(known) if !named.is_empty() => found.extend(known),
-            known => {
-                found.extend(known.unwrap_or_default());
-                sought.push(named.into());
-            }
-        }
-    }
-    Ok((found, sought))
+/// The purpose of the connection whose queue matters most, if the bridge has other jobs too.
+fn leading_job(args: &Args) -> Option<&'static str> {
+    let queued = [
+        args.isolation.is_some().then_some(turbines::PURPOSE),
+        (!args.map.is_empty()).then_some(inbound::PURPOSE),
+    ];
+    let has_unqueued = args.state.is_some() || args.publish.is_some() || !args.sparkplug.is_empty();
+    let mut queued = queued.into_iter().flatten();
+    queued.next().filter(|_| has_unqueued || queued.next().is_some())
 }
 
 pub fn command(args: &Args) -> Result<ExitCode> {
@@ -182,7 +173,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let served = bridge::wait_for(node, writes)?;
     let name = &served.name;
     let bridge = args.name.as_ref().map_or(name.clone(), |own| format!("{name}.{own}"));
-    let broker = &args.broker.for_bridge(&bridge, served.first_fleet)?;
+    let broker = &args.broker.for_bridge(&bridge, served.first_fleet, leading_job(args))?;
     // Not below the decisions' topic, where a subscriber to `TOPIC/#` would take it for one.
     let standing = &args.publish.as_ref().map(|topic| format!("{topic}-isolation"));
     for mapping in &args.map {
@@ -196,6 +187,9 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             "keep aliases fixed: if a birth that moves one is lost, values go to wrong keys"
         );
     }
+    if args.direct_plant {
+        tracing::warn!("--direct-plant is ignored: a `true` counts only with a `timestamp`");
+    }
     let _name = claim_name(served.first_fleet, &bridge)?;
     let outbound = args.publish.as_ref().zip(args.bookmark.as_ref());
     let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
@@ -206,13 +200,19 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         (!args.map.is_empty()).then(notes).transpose()?;
     }
     let has_turbines = args.state.is_some() || args.isolation.is_some();
-    let found = has_turbines.then(|| find_turbines(node, name, args)).transpose()?;
-    let (turbines, sought) = &found.unwrap_or_default();
+    // The register may be old, and that must not keep retractions from the order either.
+    if has_turbines && args.isolation.is_none() {
+        bridge::turbines(node, name, &args.turbine)?;
+    }
+    let ours = &Ours::new(name, &args.turbine);
+    let turbines = &has_turbines.then(|| ours.look_up(node).ok()).flatten().unwrap_or_default();
+    // Each state topic has a connection. Retractions need files too, for their requests and their notes.
+    let state_topics_max = files::raise_open_limit() / 2;
+    let state_topics = &AtomicU64::new(0);
     let watch =
         &if has_turbines || standing.is_some() { Watch::start(node) } else { Watch::default() };
     let start_reports = || Reporter::start(node, format!("mqtt.{bridge}"));
     let reporter = &writes.then(start_reports).unwrap_or_default();
-    let ours = &Ours::new(turbines, &args.turbine);
     let writer = || Writer::new(node, reporter, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
     let open_owed =
@@ -246,18 +246,24 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         }
         let publish_state = move |turbine: String| {
             let Some(prefix) = &args.state else { return };
+            if !args.turbine.is_empty() && !ours.is_named(&turbine) {
+                return;
+            }
             if let Err(error) = topic(&turbine) {
                 return tracing::warn!(%error, "that turbine's state is not published");
+            }
+            if state_topics.fetch_add(1, Ordering::Relaxed) >= state_topics_max {
+                let remedy = "Raise the bridge's hard limit on open files";
+                return tracing::warn!(turbine, "its state is not published. {remedy}");
             }
             let run = move || states::publish_turbine(watch, broker, prefix, &turbine);
             threads.spawn(move || for_ever("publishing a turbine's state", run));
         };
         turbines.iter().cloned().for_each(publish_state);
-        for named in sought {
+        if has_turbines {
             let run = move || loop {
                 thread::sleep(REGISTER_EVERY);
-                let known = bridge::turbines(node, name, named)?.into_iter();
-                known.filter(|it| ours.add(it)).for_each(publish_state);
+                ours.look_up(node)?.into_iter().for_each(publish_state);
             };
             threads.spawn(move || for_ever("following the register", run));
         }
@@ -266,10 +272,13 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let heard = note_file(&folder, served.first_fleet, &bridge, "plants");
             let heard = Notebook::open(heard, "a bridge's plants", turbines);
             let to = Outlets { node, watch, reporter, owed };
-            let mut isolations = Isolations::of(ours, broker, to, heard, args.direct_plant);
-            let run = move || isolations.follow(counter, broker, prefix);
             threads.spawn(|| counter.count_for_ever());
-            threads.spawn(|| for_ever("bringing word of isolation", run));
+            threads.spawn(move || {
+                let mut isolations = Isolations::of(ours, broker, to, heard);
+                for_ever("bringing word of isolation", || {
+                    isolations.follow(counter, broker, prefix)
+                })
+            });
         }
     });
     Ok(ExitCode::SUCCESS)

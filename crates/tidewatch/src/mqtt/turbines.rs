@@ -5,132 +5,60 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tidewatch_bridging::{self as bridging, Hearing, Said, Speaker, Topic};
+use anyhow::{Result, bail, ensure};
+use tidewatch_bridging::{
+    self as bridging, Heard, Hearing, Said, Speaker, Topic, WORD_LIFE, is_recent,
+};
+use tidewatch_fleet::Now;
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
-use super::broker::{Broker, Message, OnDisconnect};
+use super::broker::{Broker, Message, OnDisconnect, Session};
+use super::ours::{Others, Ours};
 use super::probes::Probes;
 use super::words;
 use crate::api::ANY_TURBINE;
 use crate::bridge::{
     IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime,
 };
+use crate::clock;
+
+/// What tells this job's connection from the bridge's others.
+pub const PURPOSE: &str = "isolation";
 
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
 const WORDS_MAX: usize = 2000;
-/// How many of a topic's levels one turbine's name may take.
-const LEVELS_MAX: usize = 8;
+/// More than any `--isolation` prefix has.
+const PREFIX_LEVELS_MAX: usize = 16;
 /// A sound disk has flushed a note well within this.
 const NOTE_WAIT: Duration = Duration::from_secs(1);
+/// For the node's first answer. Without it, another platform's turbine looks like a slip for this platform's.
+const VIEW_WAIT: Duration = Duration::from_secs(5);
 
 const STOPPING: &str = "the bridge is stopping";
-const UNDATED: &str =
-    "a `true` needs a `timestamp`, or --direct-plant if no other broker or gateway is on its way";
-
-/// The turbines that the bridge speaks for.
-pub struct Ours {
-    /// They come from the node's register, which may be old.
-    names: Mutex<Vec<String>>,
-    /// If there are any, no others can be added.
-    named: Vec<String>,
-}
-
-impl Ours {
-    pub fn new(names: &[String], named: &[String]) -> Ours {
-        Ours { names: Mutex::new(names.into()), named: named.into() }
-    }
-
-    fn is_named(&self, turbine: &str) -> bool {
-        self.named.iter().any(|it| is_same_name(it, turbine))
-    }
-
-    /// The names that the register lacks. It may be old, or any of them a slip for another turbine.
-    fn sought(&self) -> impl Iterator<Item = &String> {
-        self.named.iter().filter(|it| self.meant_by(it).is_empty())
-    }
-
-    fn may_have(&self, turbine: &str) -> bool {
-        let is_open = self.named.is_empty() || self.sought().next().is_some();
-        self.is_named(turbine) || is_open && !turbine.is_empty()
-    }
-
-    fn names(&self) -> Vec<String> {
-        self.names.lock().expect("no holder panics").clone()
-    }
-
-    fn has(&self, turbine: &str) -> bool {
-        self.names.lock().expect("no holder panics").iter().any(|it| has_same_readings(it, turbine))
-    }
-
-    /// There may be several: `A01-02` is both `A12` and `A102`.
-    fn meant_by(&self, name: &str) -> Vec<String> {
-        let names = self.names.lock().expect("no holder panics");
-        names.iter().filter(|it| is_same_name(it, name)).cloned().collect()
-    }
-
-    /// Says whether it is new, and no other spelling of one that was there.
-    pub fn add(&self, turbine: &str) -> bool {
-        let (is_new, is_lacking) = (self.meant_by(turbine).is_empty(), !self.has(turbine));
-        self.names.lock().expect("no holder panics").extend(is_lacking.then(|| turbine.into()));
-        is_new
-    }
-}
-
-/// What some of its levels could name, as in `T044/state`.
-fn names_in(topic: &str) -> BTreeSet<String> {
-    let levels = &Vec::from_iter(topic.split('/'));
-    (1..=LEVELS_MAX).flat_map(|count| levels.windows(count)).map(|it| it.join("/")).collect()
-}
 
 struct Plant {
     topic: Topic,
     word: IsolationWord,
-    has_warned: bool,
     has_said_false: bool,
-    /// The topics whose last message on it was a `false`.
-    false_topics: BTreeSet<String>,
 }
 
 impl Plant {
-    /// Says whether its word has changed.
-    fn hear(&mut self, name: &str, message: bridging::Message, view: Option<&View>) -> bool {
-        let live = match message.said {
-            Said::True { .. } => view.and_then(|it| it.sight(name).lockout),
-            _ => None,
-        };
-        let retains = live.is_some() && message.is_retained && message.probed.is_some();
-        if retains && !std::mem::replace(&mut self.has_warned, true) {
-            let remedy = "Have its plant publish it unretained";
-            tracing::warn!(turbine = name, "a retained `true` can't keep it isolated. {remedy}");
-        }
-        if message.said == Said::False {
+    /// Says whether its word has changed. A `false` is proposed under the `name` that it came under.
+    fn hear(&mut self, name: &str, heard: Option<Heard>) -> bool {
+        if heard == Some(Heard::False) {
             self.word.call_it(name);
             self.has_said_false = true;
         }
-        self.topic.hear(uptime(), message, live).is_some_and(|heard| self.word.hear(heard))
-    }
-
-    /// Says whether this has ended the last `false` that stood at any topic.
-    fn note_topic(&mut self, topic: &str, is_false: bool) -> bool {
-        if is_false && self.false_topics.len() < WORDS_MAX {
-            self.false_topics.insert(topic.into());
-        }
-        !is_false && self.false_topics.remove(topic) && self.false_topics.is_empty()
-    }
-
-    fn owe(&mut self, name: &str) {
-        let message = bridging::Message { said: Said::False, is_retained: false, probed: None };
-        self.hear(name, message, None);
+        heard.is_some_and(|it| self.word.hear(it))
     }
 
     fn listen(&mut self, broker: Hearing) {
-        let heard = broker.connection.and_then(|_| self.topic.listen(broker.said_after));
+        let heard = broker.connection.and_then(|_| self.topic.listen(uptime(), broker.said_after));
         heard.into_iter().for_each(|it| _ = self.word.hear(it));
     }
 }
@@ -139,7 +67,7 @@ impl Plant {
 /// it to this platform, and its retraction is proposed at once, for the node to judge.
 pub struct Isolations<'a> {
     plants: BTreeMap<String, Plant>,
-    ours: &'a Ours,
+    ours: &'a Ours<'a>,
     to: Outlets,
     /// The connection to the broker, and until when all that reached it has come.
     broker: Hearing,
@@ -150,81 +78,74 @@ pub struct Isolations<'a> {
     changed: BTreeSet<String>,
     /// Its own turbines that have been looked for in the strangers' topics.
     gained: BTreeSet<String>,
-    /// Nothing between plant and broker keeps a queue. One that does may deliver a dead plant's words at that
-    /// plant's own pace, and only a time in them shows it.
-    is_direct: bool,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(
-        ours: &'a Ours,
-        broker: &Broker,
-        to: Outlets,
-        heard: Notebook,
-        is_direct: bool,
-    ) -> Isolations<'a> {
+    pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Notebook) -> Isolations<'a> {
         let (probes, owed) =
             (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
         let (plants, broker, changed, gained) = Default::default();
-        let mut all =
-            Isolations { plants, ours, to, broker, probes, heard, changed, gained, is_direct };
+        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed, gained };
         // The node knows them by these spellings, whatever the plant's are.
         ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
-        owed.iter().for_each(|(turbine, name)| all.plant_of(turbine).1.owe(name));
+        for (turbine, name) in owed {
+            all.plant_of(&turbine).1.hear(&name, Some(Heard::False));
+        }
+        let deadline = uptime() + VIEW_WAIT;
+        while all.to.watch.view().is_none() && uptime() < deadline {
+            thread::sleep(LOOK_SOON);
+        }
         all
     }
 
-    fn plant_of(&mut self, turbine: &str) -> (&String, &mut Plant) {
-        let is_it = |it: &str| has_same_readings(it, turbine);
-        if !self.plants.keys().any(|it| is_it(it)) {
-            let word =
-                IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
-            let mut plant = Plant {
-                topic: Topic::new(uptime(), self.ours.is_named(turbine) || self.heard.has(turbine)),
-                word,
-                has_warned: false,
-                has_said_false: false,
-                false_topics: BTreeSet::new(),
-            };
-            plant.listen(self.broker);
-            let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
-            if self.ours.has(turbine)
-                && alike.any(|(_, other)| other.word.speaker().hearing().false_at.is_some())
-            {
-                plant.owe(turbine);
-            }
-            self.plants.insert(turbine.into(), plant);
-        }
-        self.plants.iter_mut().find(|(it, _)| is_it(it)).expect("it was put there")
+    /// With the spelling that it is kept under.
+    fn plant_of(&mut self, turbine: &str) -> (String, &mut Plant) {
+        let spelt = self.plants.get_key_value(turbine).map(|it| it.0);
+        let known = spelt.or_else(|| self.plants.keys().find(|it| has_same_readings(it, turbine)));
+        let name = known.cloned().unwrap_or_else(|| self.add_plant(turbine));
+        let plant = self.plants.get_mut(&name).expect("it was put there");
+        (name, plant)
     }
 
-    /// A `false` under a longer topic may have come before the turbine was known to be this platform's.
-    fn gain(&mut self, turbine: &str, view: Option<&View>) {
-        let is_a_name = |it: &str| self.ours.has(it) || view.is_some_and(|view| view.is_a_row(it));
-        let topics = self.plants.iter().filter(|it| it.1.has_said_false && !is_a_name(it.0));
-        let names_it = |topic: &&String| names_in(topic).iter().any(|it| is_same_name(it, turbine));
-        let topics = Vec::from_iter(topics.map(|it| it.0).filter(names_it).cloned());
-        let plant = self.plant_of(turbine).1;
-        for topic in topics {
-            plant.note_topic(&topic, true);
-            plant.owe(turbine);
+    fn add_plant(&mut self, turbine: &str) -> String {
+        let word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
+        let topic = Topic::new(uptime(), self.ours.is_named(turbine) || self.heard.has(turbine));
+        let mut plant = Plant { topic, word, has_said_false: false };
+        plant.listen(self.broker);
+        let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
+        if self.ours.has(turbine)
+            && alike.any(|(_, other)| other.word.speaker().hearing().false_at.is_some())
+        {
+            let heard = plant.topic.hear_elsewhere(uptime(), turbine, true);
+            plant.hear(turbine, heard);
+        }
+        self.plants.insert(turbine.into(), plant);
+        turbine.into()
+    }
+
+    /// A `false` under another topic may have come before these turbines were known to be this platform's.
+    fn gain(&mut self, view: Option<&View>) {
+        let mut new = self.ours.names();
+        new.retain(|turbine| self.gained.insert(turbine.clone()));
+        if new.is_empty() {
+            return;
+        }
+        new.iter().for_each(|turbine| _ = self.plant_of(turbine));
+        let topics = self.plants.iter().filter(|it| it.1.has_said_false && !self.ours.has(it.0));
+        for topic in Vec::from_iter(topics.map(|it| it.0.clone())) {
+            let others = self.ours.others(&topic, view);
+            for turbine in others.names().into_iter().filter(|it| new.contains(it)) {
+                self.tell(turbine, turbine, |it| it.hear_elsewhere(uptime(), &topic, true));
+            }
         }
     }
 
     /// Proposes what is due, and says whether every `false` so far is with the node or on disk.
     fn give(&mut self, writer: &Writer, is_hurried: bool) -> bool {
-        let (view, changed) = (self.to.watch.view(), std::mem::take(&mut self.changed));
-        for turbine in self.ours.names() {
-            if self.gained.insert(turbine.clone()) {
-                self.gain(&turbine, view.as_deref());
-            }
-        }
-        for (turbine, plant) in &mut self.plants {
-            if view.as_ref().is_some_and(|it| it.declares_a_plant(turbine)) {
-                plant.topic.expect_plant(uptime());
-            }
-            plant.listen(self.broker);
-        }
+        let view = self.to.watch.view();
+        self.gain(view.as_deref());
+        let changed = std::mem::take(&mut self.changed);
+        self.plants.values_mut().for_each(|it| it.listen(self.broker));
         // After a pause, its retraction or the end of the connection may be right behind a new word.
         let sight = |it: &String| Some(view.as_ref().filter(|_| !changed.contains(it))?.sight(it));
         let words = self.plants.iter_mut().map(|(turbine, it)| (turbine, &mut it.word));
@@ -245,12 +166,7 @@ impl<'a> Isolations<'a> {
         }
         writer.note_dropped(&dropped);
         // The register may give the platform a turbine while the bridge is away.
-        let any = self.ours.named.is_empty().then_some(ANY_TURBINE);
-        self.ours
-            .sought()
-            .map(String::as_str)
-            .chain(any)
-            .for_each(|it| self.to.reporter.hears(it, self.broker));
+        self.to.reporter.hears(ANY_TURBINE, self.broker);
         let exposed = Vec::from_iter(self.plants.values_mut().filter(|it| !it.word.note(true)));
         let is_all_kept = exposed.is_empty();
         exposed.into_iter().filter(|_| is_hurried).for_each(|it| it.word.speaker().hurry());
@@ -260,16 +176,20 @@ impl<'a> Isolations<'a> {
     pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         self.give(writer, false);
         let failure = self.listen(writer, broker, prefix);
-        self.broker = Hearing::default();
-        self.plants.values_mut().for_each(|it| _ = it.word.hear(it.topic.lose_broker()));
+        self.lose_broker();
         self.give(writer, false);
         failure
+    }
+
+    fn lose_broker(&mut self) {
+        self.broker = Hearing::default();
+        self.plants.values_mut().for_each(|it| _ = it.word.hear(it.topic.lose_broker()));
     }
 
     /// The broker's queue brings the retractions that were made while the bridge was away.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         ensure!(!self.to.owed.is_stopping(), STOPPING);
-        let session = broker.connect("isolation", OnDisconnect::Queue)?;
+        let session = broker.connect(PURPOSE, OnDisconnect::Queue)?;
         self.probes.subscribe(&session, format!("{prefix}#"))?;
         (self.broker.connection, self.broker.said_after) = (Some(rand::random()), uptime());
         let (mut unacknowledged, mut withheld_since) = (Vec::new(), None);
@@ -284,11 +204,16 @@ impl<'a> Isolations<'a> {
             for message in &messages {
                 if message.topic == self.probes.topic {
                     self.probes.hear(message);
-                } else if let Err(why) = self.hear(message, prefix, view.as_deref()) {
+                    continue;
+                }
+                if let Err(why) = self.hear(message, prefix, view.as_deref()) {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
+                if self.probes.published_after.is_some() {
+                    leave_former_prefix(&session, message, prefix)?;
+                }
             }
-            self.broker.said_after = self.probes.published_after.unwrap_or(self.broker.said_after);
+            self.follow_probes();
             let is_hurried = withheld_since.is_some_and(|it| uptime() >= it + NOTE_WAIT);
             let is_all_kept = self.give(writer, is_hurried || self.to.owed.notes.is_failing());
             writer.note_dropped(&dropped);
@@ -300,82 +225,112 @@ impl<'a> Isolations<'a> {
         }
     }
 
+    /// While probes are held up, so is a `false`. The bridge then does not report that it listens.
+    fn follow_probes(&mut self) {
+        let Some(probed) = self.probes.published_after else { return };
+        if uptime() < probed + WORD_LIFE {
+            self.broker.connection.get_or_insert_with(rand::random);
+            self.broker.said_after = probed;
+        } else {
+            self.lose_broker();
+        }
+    }
+
+    /// Its error says what the plant should do differently. The message has been heeded all the same.
     fn hear(&mut self, message: &Message, prefix: &str, view: Option<&View>) -> Result<()> {
-        let named = message.topic.strip_prefix(prefix).unwrap_or_default();
-        let read = words::read(message.payload().ok(), jiff::Timestamp::now());
-        let is_false = matches!(read, Ok(Said::False));
-        let mut meant = self.ours.meant_by(named);
-        // Names ignore punctuation, so `T042/1` is `T421` too. A `false` is for all that it may mean.
-        let is_a_name = match is_false {
-            true => view.is_some_and(|it| it.is_a_row(named)),
-            false => !meant.is_empty() || view.is_some_and(|it| it.is_registered(named)),
-        };
-        let names = if is_a_name { BTreeSet::new() } else { names_in(named) };
-        let mut mentioned = BTreeSet::from_iter(names.iter().flat_map(|it| self.ours.meant_by(it)));
-        if is_false && mentioned.is_empty() && self.ours.sought().next().is_some() {
-            let is_a_turbine = |it: &String| view.is_some_and(|view| view.is_registered(it));
-            mentioned.extend(names.into_iter().filter(|it| it != named && is_a_turbine(it)));
-        }
-        mentioned.retain(|it| !meant.contains(it));
-        for turbine in &mentioned {
-            let was_the_last = self.plant_of(turbine).1.note_topic(named, is_false);
-            let said = match message.payload() {
-                _ if is_false => Said::False,
-                // It clears a retained `false`, which must not stay the plant's last word.
-                Ok([]) if was_the_last => Said::Unreadable,
-                _ => Said::Aside,
-            };
-            self.tell((turbine, turbine), (message, said), view);
-        }
+        // The broker may still have a subscription that an earlier start made, under another prefix.
+        let name = message.topic.strip_prefix(prefix).unwrap_or(&message.topic);
+        let now = Now { wall: clock::wall(), uptime: uptime() };
+        let mut said = words::read(message.payload().ok());
+        let is_false = said == Said::False;
         if self.plants.len() >= WORDS_MAX {
             let Isolations { plants, ours, to, .. } = self;
             plants.retain(|turbine, it| {
                 ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.notes.has(turbine)
             });
         }
-        let may_be_ours = self.ours.may_have(named) && self.plants.len() < WORDS_MAX;
-        ensure!(may_be_ours || !meant.is_empty(), "that is not one of this bridge's turbines");
-        let read = read.and_then(|said| {
-            let is_plain = is_false || meant.len() < 2 || self.ours.has(named);
-            ensure!(is_plain, "it could mean {}", meant.join(" or "));
-            Ok(match said {
-                Said::True { is_timed: false, .. } if !self.is_direct => Said::Present,
-                said => said,
-            })
-        });
-        let said = read.as_ref().copied().unwrap_or(Said::Unreadable);
-        let is_heeded = is_false && meant.is_empty() && !mentioned.is_empty();
-        if meant.is_empty() || matches!(said, Said::True { .. } | Said::Present) && meant.len() > 1
-        {
-            meant = vec![named.into()];
+        let has_room = self.plants.len() < WORDS_MAX;
+        let (ours, others) = (self.ours, self.ours.others(name, view));
+        for turbine in others.names().into_iter().filter(|it| has_room || ours.has(it)) {
+            self.tell(turbine, turbine, |it| it.hear_elsewhere(now.uptime, name, is_false));
         }
+
+        let mut meant = ours.meant_by(name);
+        let is_for_a_stranger = meant.is_empty() && !name.is_empty() && has_room;
+        let is_true = matches!(said, Said::True { .. });
+        let is_ambiguous = is_true && meant.len() > 1 && !ours.has(name);
+        if is_ambiguous {
+            said = Said::NoValue;
+        } else if is_for_a_stranger || is_true && meant.len() > 1 {
+            meant = vec![name.into()];
+        }
+        let (is_retained, probed) = (message.retention.is_flagged(), self.probes.published_after);
         for turbine in &meant {
-            let plant = self.tell((turbine, named), (message, said), view);
-            plant.note_topic(named, is_false);
-            if is_heeded {
+            let told = bridging::Message { said, is_retained, probed };
+            let (turbine, plant) = self.tell(turbine, name, |it| it.hear(now, told));
+            if is_false && matches!(&others, Others::Mentioned(it) if !it.is_empty()) {
                 plant.word.speaker().set_aside();
             }
+            if ours.has(&turbine) {
+                self.heard.set(&turbine, Some(&"heard".into()));
+            }
         }
-        ensure!(said != Said::Present, UNDATED);
-        read.map(drop).context("its isolation is unknown until it speaks again")
+
+        ensure!(!is_ambiguous, "it could mean {}", meant.join(" or "));
+        explain(message, said, &others, now)
     }
 
-    /// Gives one turbine a message that came under some `name`.
+    /// Gives one turbine's topic a message that came under some `name`.
     fn tell(
         &mut self,
-        (turbine, name): (&str, &str),
-        (message, said): (&Message, Said),
-        view: Option<&View>,
-    ) -> &mut Plant {
-        let turbine = &self.plant_of(turbine).0.clone();
-        let (is_retained, probed) = (message.retention.is_flagged(), self.probes.published_after);
-        if self.ours.has(turbine) {
-            self.heard.set(turbine, Some(&"heard".into()));
-        }
-        let message = bridging::Message { said, is_retained, probed };
-        if self.plant_of(turbine).1.hear(name, message, view) {
+        turbine: &str,
+        name: &str,
+        hear: impl FnOnce(&mut Topic) -> Option<Heard>,
+    ) -> (String, &mut Plant) {
+        let (turbine, plant) = self.plant_of(turbine);
+        let heard = hear(&mut plant.topic);
+        if plant.hear(name, heard) {
             self.changed.insert(turbine.clone());
         }
-        self.plant_of(turbine).1
+        self.plant_of(&turbine)
     }
+}
+
+/// Fails with what is wrong with a message, for the log and the count of malformed messages.
+fn explain(message: &Message, said: Said, others: &Others, now: Now) -> Result<()> {
+    match (said, others) {
+        (Said::Will, Others::All(_)) => Ok(()),
+        (Said::False, Others::All(_)) => {
+            let remedy = "An empty message at its topic ends that";
+            bail!(
+                "it names no turbine of the register, so it retracts all of this platform's. {remedy}"
+            )
+        }
+        (_, Others::All(_)) => bail!("it names no turbine of the register"),
+        (Said::False, _) if message.payload().ok().and_then(words::field) == Some(false.into()) => {
+            Ok(())
+        }
+        (Said::False, _) => bail!("it is no exact `true`, so it is taken for a `false`"),
+        (Said::True { timestamp: None, .. }, _) => bail!("a `true` needs a `timestamp`"),
+        (Said::True { timestamp: Some(it), .. }, _) if !is_recent(it, now.wall) => {
+            bail!("its `timestamp` is not within {} s of the bridge's clock", WORD_LIFE.as_secs())
+        }
+        (Said::True { .. }, _) => Ok(()),
+        (Said::Will | Said::NoValue, _) => bail!("its isolation is unknown until it speaks again"),
+    }
+}
+
+/// A former prefix that now has other data would retract for ever. While only plants' words come there, the
+/// present prefix may be the slip, so the subscription stays. Call it once the broker's queue is drained.
+fn leave_former_prefix(session: &Session, message: &Message, prefix: &str) -> Result<()> {
+    let topic = format!("{}/", message.topic);
+    if topic.starts_with(prefix)
+        || message.payload().is_ok_and(|it| it.is_empty() || words::field(it).is_some())
+    {
+        return Ok(());
+    }
+    tracing::warn!(message.topic, "leaving the subscription of a former --isolation prefix");
+    let mut prefixes =
+        topic.match_indices('/').map(|(at, _)| &topic[..=at]).take(PREFIX_LEVELS_MAX);
+    prefixes.try_for_each(|former| session.requests.unsubscribe(&format!("{former}#")))
 }

@@ -1,11 +1,13 @@
 //! MQTT 3.1.1, in which a broker acknowledges a message that it refuses like any other.
 
 use anyhow::Result;
-use rumqttc::{Client, Event, Incoming, LastWill, MqttOptions, Publish, QoS, SubscribeFilter};
+use rumqttc::{
+    AsyncClient, Event, Incoming, LastWill, MqttOptions, Outgoing, Publish, QoS, SubscribeFilter,
+};
 
 use super::broker::{
     Broker, Delivery, Events, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX, Packet,
-    REQUESTS_MAX, Requests, Retention, Terms, Welcome,
+    REQUESTS_MAX, Requests, Retention, Terms, Welcome, in_order,
 };
 
 pub fn connect(
@@ -29,14 +31,25 @@ pub fn connect(
             options.set_last_will(LastWill::new(topic, payload, QoS::AtLeastOnce, true))
         }
     };
-    let (client, mut connection) = Client::new(options, REQUESTS_MAX);
-    connection.eventloop.network_options.set_tcp_nodelay(true);
-    let events = std::iter::from_fn(move || connection.recv().ok());
-    (Box::new(client), Box::new(events.map(|event| Ok(packet(event?)))))
+    let (client, mut connection) = AsyncClient::new(options, REQUESTS_MAX);
+    connection.network_options.set_tcp_nodelay(true);
+    let runtime = broker.runtime.clone();
+    let events = in_order(move || {
+        runtime.block_on(connection.poll()).map(packet).map_err(|error| {
+            (connection.state.events.drain(..).filter_map(packet).collect(), error.into())
+        })
+    });
+    (Box::new(client), events)
 }
 
 fn packet(event: Event) -> Option<Packet> {
-    let Event::Incoming(packet) = event else { return None };
+    let packet = match event {
+        Event::Incoming(packet) => packet,
+        Event::Outgoing(Outgoing::Publish(1..) | Outgoing::Subscribe(_)) => {
+            return Some(Packet::Asked);
+        }
+        Event::Outgoing(_) => return None,
+    };
     Some(match packet {
         Incoming::ConnAck(answer) => {
             Packet::Welcome(Welcome { is_resumed: answer.session_present, ..Welcome::default() })
@@ -55,22 +68,22 @@ fn packet(event: Event) -> Option<Packet> {
     })
 }
 
-impl Requests for Client {
+impl Requests for AsyncClient {
     fn subscribe_on(&self, filters: Vec<String>, _: Terms) -> Result<()> {
         let filters = filters.into_iter().map(|it| SubscribeFilter::new(it, QoS::AtLeastOnce));
-        Ok(self.subscribe_many(filters)?)
+        Ok(self.try_subscribe_many(filters)?)
     }
 
     fn unsubscribe(&self, filter: &str) -> Result<()> {
-        Ok(Client::unsubscribe(self, filter)?)
+        Ok(self.try_unsubscribe(filter)?)
     }
 
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
         let qos = if delivery == Delivery::AtMostOnce { QoS::AtMostOnce } else { QoS::AtLeastOnce };
-        Ok(Client::publish(self, topic, qos, matches!(delivery, Delivery::Retained(_)), payload)?)
+        Ok(self.try_publish(topic, qos, matches!(delivery, Delivery::Retained(_)), payload)?)
     }
 
     fn acknowledge(&self, pkid: u16) -> Result<()> {
-        Ok(self.ack(&Publish { pkid, ..Publish::new("", QoS::AtLeastOnce, "") })?)
+        Ok(self.try_ack(&Publish { pkid, ..Publish::new("", QoS::AtLeastOnce, "") })?)
     }
 }

@@ -1,16 +1,17 @@
 //! MQTT 5, in which a broker says when it refuses a message, and a retained one can expire.
 
 use anyhow::Result;
+use rumqttc::Outgoing;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Filter, LastWill, PubAckReason, Publish, PublishProperties, RetainForwardRule,
     SubscribeProperties, SubscribeReasonCode,
 };
-use rumqttc::v5::{Client, Event, Incoming, MqttOptions};
+use rumqttc::v5::{AsyncClient, Event, Incoming, MqttOptions};
 
 use super::broker::{
     Broker, Delivery, Events, IN_FLIGHT_MAX, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX,
-    Packet, REQUESTS_MAX, Requests, Retention, Terms, Welcome,
+    Packet, REQUESTS_MAX, Requests, Retention, Terms, Welcome, in_order,
 };
 
 pub fn connect(
@@ -41,19 +42,28 @@ pub fn connect(
             options.set_last_will(LastWill::new(topic, payload, QoS::AtLeastOnce, true, None))
         }
     };
-    let (client, mut connection) = Client::new(options, REQUESTS_MAX);
-    let events = std::iter::from_fn(move || {
+    let (client, mut connection) = AsyncClient::new(options, REQUESTS_MAX);
+    let runtime = broker.runtime.clone();
+    let events = in_order(move || {
         // A broker may turn the keep-alive off, and the library would then give it no time to answer.
-        if connection.eventloop.options.keep_alive().is_zero() {
-            connection.eventloop.options.set_keep_alive(KEEP_ALIVE);
+        if connection.options.keep_alive().is_zero() {
+            connection.options.set_keep_alive(KEEP_ALIVE);
         }
-        connection.recv().ok()
+        runtime.block_on(connection.poll()).map(packet).map_err(|error| {
+            (connection.state.events.drain(..).filter_map(packet).collect(), error.into())
+        })
     });
-    (Box::new(client), Box::new(events.map(|event| Ok(packet(event?)))))
+    (Box::new(client), events)
 }
 
 fn packet(event: Event) -> Option<Packet> {
-    let Event::Incoming(packet) = event else { return None };
+    let packet = match event {
+        Event::Incoming(packet) => packet,
+        Event::Outgoing(Outgoing::Publish(1..) | Outgoing::Subscribe(_)) => {
+            return Some(Packet::Asked);
+        }
+        Event::Outgoing(_) => return None,
+    };
     Some(match packet {
         Incoming::ConnAck(answer) => Packet::Welcome(Welcome {
             is_resumed: answer.session_present,
@@ -84,7 +94,7 @@ fn packet(event: Event) -> Option<Packet> {
     })
 }
 
-impl Requests for Client {
+impl Requests for AsyncClient {
     fn subscribe_on(&self, filters: Vec<String>, terms: Terms) -> Result<()> {
         let filter = |it| Filter {
             preserve_retain: terms.keeps_flags,
@@ -95,11 +105,11 @@ impl Requests for Client {
             ..Filter::new(it, QoS::AtLeastOnce)
         };
         let properties = SubscribeProperties { id: terms.id, user_properties: Vec::new() };
-        Ok(self.subscribe_many_with_properties(filters.into_iter().map(filter), properties)?)
+        Ok(self.try_subscribe_many_with_properties(filters.into_iter().map(filter), properties)?)
     }
 
     fn unsubscribe(&self, filter: &str) -> Result<()> {
-        Ok(Client::unsubscribe(self, filter)?)
+        Ok(self.try_unsubscribe(filter)?)
     }
 
     fn publish(&self, topic: &str, payload: Vec<u8>, delivery: Delivery) -> Result<()> {
@@ -110,14 +120,14 @@ impl Requests for Client {
         };
         let properties =
             PublishProperties { message_expiry_interval: life_s, ..Default::default() };
-        Ok(self.publish_with_properties(topic, qos, life_s.is_some(), payload, properties)?)
+        Ok(self.try_publish_with_properties(topic, qos, life_s.is_some(), payload, properties)?)
     }
 
     fn ping(&self) -> Result<()> {
-        Ok(self.unsubscribe("tidewatch-probe/none")?)
+        Ok(self.try_unsubscribe("tidewatch-probe/none")?)
     }
 
     fn acknowledge(&self, pkid: u16) -> Result<()> {
-        Ok(self.ack(&Publish { pkid, ..Publish::new("", QoS::AtLeastOnce, "", None) })?)
+        Ok(self.try_ack(&Publish { pkid, ..Publish::new("", QoS::AtLeastOnce, "", None) })?)
     }
 }

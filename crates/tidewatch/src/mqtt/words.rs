@@ -1,15 +1,14 @@
 //! Reading a plant's word on isolation from a payload.
 //!
 //! A `true` must be exact: strict JSON, with no field that is not understood, since any might say that the
-//! value is forced or old. A `false` needs no syntax at all. It is looked for in the bytes, so nothing else
-//! in a message can hide it.
+//! value is forced or old. Silence must be exact too, because it ends no proving. Every other payload is a
+//! `false`, so no encoding and no damage can hide a `false`.
 
-use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
-use tidewatch_bridging::{Said, WORD_LIFE, may_be_false};
-use tidewatch_fleet::Hash;
+use tidewatch_bridging::Said;
+use tidewatch_fleet::{Hash, Timestamp};
 
 use super::payload;
 use crate::api::Quality;
@@ -22,59 +21,75 @@ struct Exact {
     lockout: Hash,
     after: Option<u64>,
     #[serde(rename = "reason")]
-    _reason: Option<IgnoredAny>,
-    /// These two are read from the whole, where a null is not the same as none.
+    _reason: Option<String>,
+    /// This is read from the whole, where a null is not the same as none.
     #[serde(rename = "quality")]
     _quality: Option<IgnoredAny>,
-    #[serde(rename = "timestamp")]
-    _timestamp: Option<IgnoredAny>,
+    timestamp: Option<Value>,
 }
 
-/// Gives a `true` or a `false`, or why it is neither. One that was too large to keep may have been a `false`.
-pub fn read(payload: Option<&[u8]>, now: jiff::Timestamp) -> Result<Said> {
-    let Some(payload) = payload else { return Ok(Said::False) };
-    let text = payload::text(payload).unwrap_or_default();
-    let whole: Value = serde_json::from_str(&text).unwrap_or_default();
-    let quality = whole.get("quality");
-    let exact = serde_json::from_str::<Exact>(&text).context("it is not an exact `true`");
-    if let Ok(Exact { isolated: true, lockout, after, .. }) = exact
-        && whole.is_object()
-        && !(whole["reason"].is_object() && may_be_false(whole["reason"].to_string().as_bytes()))
-    {
-        let is_good = quality.is_none_or(payload::is_plainly_good);
-        ensure!(is_good, "its `quality` is not plainly good");
-        let said = whole.get("timestamp").map(payload::time).transpose()?;
-        let is_now = said.is_none_or(|it| now.duration_since(it.0).unsigned_abs() < WORD_LIFE);
-        ensure!(is_now, "its `timestamp` is not within {} s of now", WORD_LIFE.as_secs());
-        return Ok(Said::True { lockout, after, is_timed: said.is_some() });
+/// The fields that can say that a message has no value. To parse them here refuses a message that has either twice.
+#[derive(Deserialize)]
+struct Marks {
+    #[serde(rename = "isolated")]
+    _isolated: Option<IgnoredAny>,
+    quality: Option<Value>,
+}
+
+/// `payload` is None if it was too large to keep.
+pub fn read(payload: Option<&[u8]>) -> Said {
+    if payload.is_some_and(<[u8]>::is_empty) {
+        return Said::Will;
     }
+    let text = payload.and_then(|it| payload::text(it).ok()).unwrap_or_default();
+    match serde_json::from_str(&text) {
+        Ok(Value::Null) => Said::NoValue,
+        Ok(whole @ Value::Object(_)) if has_no_value(&text, &whole) => Said::NoValue,
+        Ok(whole @ Value::Object(_)) => exact_true(&text, &whole).unwrap_or(Said::False),
+        _ => Said::False,
+    }
+}
+
+/// Its field `isolated`, if it is JSON that has that field.
+pub fn field(payload: &[u8]) -> Option<Value> {
+    let whole: Value = serde_json::from_str(&payload::text(payload).ok()?).ok()?;
+    whole.get("isolated").cloned()
+}
+
+fn has_no_value(text: &str, whole: &Value) -> bool {
     // A controller that is switched off reads as false. But to some makers, 0 to 3 are good.
-    let is_bad = quality.is_some_and(|it| {
-        it.as_u64().is_none_or(|code| code > 3) && payload::quality(it) == Quality::Bad
-    });
-    ensure!(!is_bad, "its `quality` is bad");
-    if !may_be_false(payload) {
-        exact?;
-    }
-    Ok(Said::False)
+    let is_bad = |it: Value| {
+        it.as_u64().is_none_or(|code| code > 3) && payload::quality(&it) == Quality::Bad
+    };
+    serde_json::from_str::<Marks>(text).is_ok_and(|marks| {
+        whole.get("isolated").is_some_and(Value::is_null) || marks.quality.is_some_and(is_bad)
+    })
+}
+
+fn exact_true(text: &str, whole: &Value) -> Option<Said> {
+    let Exact { isolated, lockout, after, timestamp, .. } = serde_json::from_str(text).ok()?;
+    let time = timestamp.and_then(|it| payload::time(&it).ok());
+    let timestamp = time.and_then(|it| it.0.as_millisecond().try_into().ok()).map(Timestamp);
+    let is_true = isolated && whole.get("quality").is_none_or(payload::is_plainly_good);
+    is_true.then_some(Said::True { lockout, after, timestamp })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const NOW_S: i64 = 1_799_078_400;
+    const LOCKOUT: Hash = Hash([1; 32]);
 
-    fn said(payload: impl AsRef<[u8]>) -> Option<Said> {
-        read(Some(payload.as_ref()), jiff::Timestamp::from_second(NOW_S).unwrap()).ok()
+    fn said(payload: impl AsRef<[u8]>) -> Said {
+        read(Some(payload.as_ref()))
     }
 
-    fn true_with(more: &str) -> Option<Said> {
-        said(format!(r#"{{"lockout":"{}","after":7,"isolated":true{more}}}"#, Hash([1; 32])))
+    fn true_with(more: &str) -> Said {
+        said(format!(r#"{{"lockout":"{LOCKOUT}","after":7,"isolated":true{more}}}"#))
     }
 
     #[test]
-    fn a_false_is_found_whatever_is_around_it() {
+    fn a_payload_that_is_no_exact_true_or_silence_is_a_false() {
         let wide = Vec::from_iter(br#"{"isolated":false}"#.iter().flat_map(|&it| [0, it]));
         let payloads: [&[u8]; _] = [
             b"{\"isolated\":false,\"reason\":\"ge\xf6ffnet\"}",
@@ -117,41 +132,69 @@ mod tests {
             b"eyJpc29sYXRlZCI6ZmFsc2V9\n",
             b"ZmFsc2U=",
             b"66616C7365",
+            b"\x78\x9c\x4b\x4b\xcc\x29\x4e\x05\x00",
+            b"offline",
+            b"offline\0",
+            b" ",
+            b"{}",
+            b"true",
+            b"0.5",
+            br#"{"online":false}"#,
+            br#"{"isolated":true}"#,
+            br#"{"isolated":null"#,
+            br#"[null,"bad"]"#,
+            br#"{"isolated":false,"isolated":null}"#,
+            br#"{"isolated":false,"quality":"good","quality":"bad"}"#,
             &wide,
         ];
         for payload in payloads {
-            assert_eq!(said(payload), Some(Said::False), "{}", payload.escape_ascii());
+            assert_eq!(said(payload), Said::False, "{}", payload.escape_ascii());
         }
-        assert_eq!(true_with(r#","isolated":false"#), Some(Said::False));
-        assert_eq!(true_with(r#","reason":{"isolated":false}"#), Some(Said::False));
-        assert_eq!(read(None, jiff::Timestamp::UNIX_EPOCH).unwrap(), Said::False);
+        assert_eq!(said(format!(r#"[true,"{LOCKOUT}",7,null,null,1]"#)), Said::False);
+        assert_eq!(read(None), Said::False);
     }
 
     #[test]
-    fn a_will_or_a_bad_value_is_silence() {
+    fn only_an_empty_payload_a_null_or_a_bad_quality_is_silence() {
+        assert_eq!(said(""), Said::Will);
         let bad = r#"{"isolated":false,"quality":"Bad_NotConnected"}"#;
-        for payload in ["", "offline", "offline\0", "{}", r#"{"online":false}"#, "true", "0.5", bad]
-        {
-            assert_eq!(said(payload), None, "{payload}");
+        for payload in ["null", r#"{"isolated":null,"kv":0}"#, bad, r#"{"quality":24}"#] {
+            assert_eq!(said(payload), Said::NoValue, "{payload}");
         }
-        assert_eq!(said(r#"{"isolated":null,"kv":0}"#), None);
+        for quality in [r#""bad""#, "false"] {
+            assert_eq!(true_with(&format!(r#","quality":{quality}"#)), Said::NoValue, "{quality}");
+        }
     }
 
     #[test]
-    fn a_true_counts_only_if_all_that_is_in_it_speaks_for_it() {
-        let word = |is_timed| Some(Said::True { lockout: Hash([1; 32]), after: Some(7), is_timed });
-        let now = format!(r#","timestamp":{}"#, NOW_S - 5);
+    fn a_true_is_a_false_unless_all_that_is_in_it_speaks_for_it() {
+        let word = |timestamp| Said::True { lockout: LOCKOUT, after: Some(7), timestamp };
         let reason = r#","reason":"it was not isolated before""#;
-        for more in ["", r#","quality":"Good""#, r#","quality":192"#, reason, &now] {
-            assert_eq!(true_with(more), word(more == now), "{more}");
+        for more in ["", r#","quality":"Good""#, r#","quality":192"#, reason] {
+            assert_eq!(true_with(more), word(None), "{more}");
         }
-        let qualities = [r#""bad""#, r#""Good_LocalOverride""#, "216", "0", "null", "false"];
-        let times = [NOW_S - 31, NOW_S + 31].map(|it| format!(r#","timestamp":{it}"#));
-        let others =
-            [r#","forced":true"#, r#","q":false"#, r#","Quality":24"#, r#","timestamp":null"#];
+        let qualities = [r#""uncertain""#, r#""Good_LocalOverride""#, "216", "0", "null"];
+        let others = [
+            r#","forced":true"#,
+            r#","q":false"#,
+            r#","Quality":24"#,
+            r#","isolated":false"#,
+            r#","reason":{"isolated":false}"#,
+        ];
         let marks = qualities.map(|it| format!(r#","quality":{it}"#));
-        for more in marks.into_iter().chain(times).chain(others.map(String::from)) {
-            assert_eq!(true_with(&more), None, "{more}");
+        for more in marks.into_iter().chain(others.map(String::from)) {
+            assert_eq!(true_with(&more), Said::False, "{more}");
         }
+    }
+
+    #[test]
+    fn a_trues_timestamp_is_read_in_each_documented_form_and_no_other() {
+        let read = |time: &str| match true_with(&format!(r#","timestamp":{time}"#)) {
+            Said::True { timestamp, .. } => timestamp,
+            other => panic!("{time} makes it {other:?}"),
+        };
+        let forms = ["1799078400", "1799078400000", r#""2027-01-04T16:00:00Z""#];
+        assert_eq!(forms.map(read), [Some(Timestamp(1_799_078_400_000)); 3]);
+        assert_eq!(["null", r#""today""#, "-5"].map(read), [None; 3]);
     }
 }

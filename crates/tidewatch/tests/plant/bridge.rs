@@ -445,14 +445,19 @@ fn a_turbine_that_the_register_lacks_is_never_called_free() {
     until("the platform's own", || plant.retained("state/T042")["state"] == "free");
 }
 
+/// A plant's word, with the present time.
+fn dated(mut word: Value) -> String {
+    word["timestamp"] = tidewatch::clock::wall().0.into();
+    word.to_string()
+}
+
 #[test]
 fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work =
-        ["--isolation", "isolated/", "--direct-plant", "--state", "state/", "--turbine", "T1"];
+    let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
     let say = |id: &Value, isolated: bool| {
-        let word = json!({"lockout": id, "isolated": isolated}).to_string();
+        let word = dated(json!({"lockout": id, "isolated": isolated}));
         output_of(plant.mosquitto("mosquitto_pub", "isolated/T1").args(["-r", "-m", &word]));
     };
     let is_ordered = |isolated: bool| {
@@ -487,12 +492,12 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
     say(id, true);
     // It must come from a living plant too, so that only its lockout speaks against it.
     for _ in 0..3 {
-        plant.publish("isolated/T1", &json!({"lockout": id, "isolated": true}).to_string());
+        plant.publish("isolated/T1", &dated(json!({"lockout": id, "isolated": true})));
         thread::sleep(Duration::from_secs(3));
     }
     // Each count shows that the bridge has listened again, so by the second it has judged the word.
     for count in [1, 2] {
-        plant.publish("isolated/T2", "true");
+        plant.publish("isolated/T2", "null");
         until("the count", || plant.value("p001/mqtt/malformed") == count);
     }
     // The broker has queued both retractions, and they may come apart.
@@ -504,8 +509,7 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
 fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work =
-        ["--isolation", "isolated/", "--direct-plant", "--state", "state/", "--turbine", "T1"];
+    let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
     let say = |word: &str| {
         output_of(plant.mosquitto("mosquitto_pub", "isolated/T1").args(["-r", "-m", word]));
     };
@@ -516,8 +520,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         })
     };
     let id = decide(&node, lockout("T1"))["id"].clone();
-    let isolated =
-        |after: &Value| json!({"lockout": id, "isolated": true, "after": after}).to_string();
+    let isolated = |after: &Value| dated(json!({"lockout": id, "isolated": true, "after": after}));
     let mut bridge = plant.bridge_for(&work);
     bridge.prints("subscribed");
     let (mut named, mut dropped) = (Value::Null, 0);
@@ -543,7 +546,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         thread::sleep(Duration::from_secs(1));
         say(&isolated(&named));
         for _ in 0..2 {
-            plant.publish("isolated/T2", "true");
+            plant.publish("isolated/T2", "null");
             dropped += 1;
             until("the count", || plant.value("p001/mqtt/malformed") == dropped);
         }
@@ -556,12 +559,12 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
 fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work = ["--isolation", "isolated/", "--direct-plant", "--turbine", "T1"];
-    let word = json!({"lockout": decide(&node, lockout("T1"))["id"], "isolated": true}).to_string();
+    let work = ["--isolation", "isolated/", "--turbine", "T1"];
+    let word = json!({"lockout": decide(&node, lockout("T1"))["id"], "isolated": true});
     let seen = || node.get::<Value>("/v1/lockouts/T1").unwrap_or_default();
     let say_until_isolated = || {
         until("the word", || {
-            plant.publish("isolated/T1", &word);
+            plant.publish("isolated/T1", &dated(word.clone()));
             seen()["isolation_state"]["state"] == "isolated"
         });
     };
@@ -570,7 +573,7 @@ fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
     let position = node.get::<Value>("/v1/status").unwrap()["position"].clone();
 
     drop(bridge);
-    plant.publish("isolated/T1", &word);
+    plant.publish("isolated/T1", &dated(word.clone()));
     let _bridge = plant.bridge_for(&work);
     until("the gap", || seen()["isolation_state"]["why"] == "plant_silent");
     thread::sleep(Duration::from_secs(3));
