@@ -1,8 +1,8 @@
 //! Taking back the history that a disk gave up for want of room.
 //!
-//! An author gives up its own because keepers have it, and a keeper that is quite full gives up copies. If each stayed
-//! without them, disks that filled in turn would lose the last. So whatever is given up for room is *recalled* when
-//! room returns, from any neighbour that has it. Its label was noted as it went, so no neighbour need be believed.
+//! An author whose disk is short gives up its own history, because keepers have it. Most queries go to the author,
+//! so it *recalls* that history when room returns, from any neighbour that has it. The author noted each parcel's
+//! label as it went, so no neighbour need be believed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;

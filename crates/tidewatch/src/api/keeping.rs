@@ -2,20 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::{Done, Errand, Missed, Parcel, Part};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use tracing::warn;
 
 use super::{Api, Problem, history};
 use crate::disk::{DiskError, Keeper, Retention, Segments};
-
-/// The keeper must see for how long the disk has been short, even while nothing is sent to it.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 struct Runner {
@@ -36,19 +31,10 @@ pub async fn run_errands(api: Api, retention: Retention) -> Result<(), Problem> 
     let runner = Runner { api, me, keeper, failed: Arc::default(), lent: Arc::default() };
     loop {
         let (runner, telemetry) = (runner.clone(), telemetry.clone());
-        match timeout(LOOK_EVERY, telemetry.errand()).await {
-            Ok(errand) => {
-                let errand = errand?;
-                tokio::spawn(async move {
-                    Ok::<_, Problem>(telemetry.done(runner.run(errand).await).await?)
-                });
-            }
-            Err(_) => {
-                if let Ok(mut keeper) = runner.keeper.try_lock_owned() {
-                    spawn_blocking(move || keeper.keep(Instant::now(), BTreeMap::new()));
-                }
-            }
-        }
+        let errand = telemetry.errand().await?;
+        tokio::spawn(
+            async move { Ok::<_, Problem>(telemetry.done(runner.run(errand).await).await?) },
+        );
     }
 }
 
@@ -128,8 +114,7 @@ impl Runner {
     /// Those that get no receipt look elsewhere.
     async fn keep(&self, parts: BTreeMap<MemberId, Part>) -> Done {
         let mut keeper = self.keeper.clone().lock_owned().await;
-        Done::Kept(
-            spawn_blocking(move || keeper.keep(Instant::now(), parts)).await.unwrap_or_default(),
-        )
+        let receipts = spawn_blocking(move || keeper.keep(parts).unwrap_or_default());
+        Done::Kept(receipts.await.unwrap_or_default())
     }
 }

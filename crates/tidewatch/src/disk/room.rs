@@ -1,9 +1,9 @@
 //! Keeping room on the disk for decisions, and getting it back if something else has taken it.
 //!
 //! History is the one thing here that is both large and dispensable, so it gives way: first the
-//! fleet's, which its authors keep too, and then what of our own other nodes have flushed. So our
-//! copies of theirs may be the last. They go only for newer ones, or if the node can't run otherwise.
-//! Whatever of those two kinds goes for want of room is recalled once there is plenty.
+//! fleet's, which its authors keep too, and then the part of our own that other nodes have flushed.
+//! That part is recalled once there is plenty of room. Our copies of other nodes' history may be the
+//! last, so a shortage never deletes them: it only makes the [`Keeper`] refuse more.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
@@ -26,10 +26,6 @@ const KEPT_FREE_BYTES: u64 = 2 << 30;
 
 /// Beyond new copies of both logs, so that a node does not start only to fail again.
 const SPARE_BYTES: u64 = 1 << 20;
-
-/// A disk that is short takes no copies for so long, since room may return. Then it trades old for
-/// new, or a fleet of short disks could share nothing, and telemetry would stop for good.
-const SHORTAGE_MAY_PASS_IN: Duration = Duration::from_secs(600);
 
 /// A disk is sound again once so many flushes in a row have each taken no longer than this.
 const PROMPT_FLUSHES: usize = 3;
@@ -109,18 +105,9 @@ impl Room {
         let needed = self.size_of(DECISION_LOG) + self.size_of(OBSERVED_LOG) + SPARE_BYTES;
         loop {
             let written = self.probe(needed).and_then(|file| file.sync_data());
-            if !(is_full(&written) && self.give_up_some(needed).unwrap_or(false)) {
+            if !(is_full(&written) && self.segments.remove_oldest_own().unwrap_or(false)) {
                 return written.is_ok() || self.data.try_exists().is_ok_and(|exists| !exists);
             }
-        }
-    }
-
-    /// Copies stay if the node would lack what is `needed` even without them.
-    fn give_up_some(&self, needed: u64) -> Result<bool, DiskError> {
-        let is_in_vain = |(free, _)| free + self.segments.bytes_of_copies() < needed;
-        match self.bytes().is_ok_and(is_in_vain) {
-            true => self.segments.remove_oldest_own(),
-            false => self.segments.remove_oldest_shared(),
         }
     }
 
@@ -185,58 +172,51 @@ impl Room {
     }
 }
 
-/// Takes in neighbours' copies. Once those have half of history's room, or the disk is short, they
-/// stay at the size that they had then, and the member that has most loses its oldest.
+/// Takes in neighbours' copies, and keeps them within a limit that no shortage lowers.
+///
+/// The limit is `own_mb`, or half of the most room that this disk has ever had for history. So a small
+/// disk goes on rotating its copies, and a disk that another program fills loses none.
 pub struct Keeper {
     room: Room,
-    retention: Retention,
+    own_bytes: u64,
     arrivals: Arrivals,
-    short_since: Option<Instant>,
-    held_to: Option<u64>,
+    limit: u64,
 }
 
 impl Keeper {
     pub fn new(room: Room, retention: Retention) -> Keeper {
-        Keeper { room, retention, arrivals: Arrivals::default(), short_since: None, held_to: None }
+        let own_bytes = u64::from(retention.own_mb) * 1_000_000;
+        Keeper { room, own_bytes, arrivals: Arrivals::default(), limit: 0 }
     }
 
-    /// Gives a receipt for each part that it took. Call it often, if with none.
+    /// Gives a receipt for each part that it took.
     pub fn keep(
         &mut self,
-        now: Instant,
         mut parts: BTreeMap<MemberId, Part>,
-    ) -> BTreeMap<MemberId, (Label, u64)> {
-        self.short_since = self.room.is_short().then(|| self.short_since.unwrap_or(now));
-        if parts.is_empty() || self.short_since.is_some_and(|at| now < at + SHORTAGE_MAY_PASS_IN) {
-            return BTreeMap::new();
+    ) -> io::Result<BTreeMap<MemberId, (Label, u64)>> {
+        let (segments, (free, size)) = (&self.room.segments, self.room.bytes()?);
+        if self.limit < self.own_bytes {
+            let room = self.room.for_history()? + segments.bytes_of_copies();
+            let room = segments.most_room(room)?.min(size - kept_free(size));
+            self.limit = self.own_bytes.min(room / 2);
         }
-        self.held_to = self.crowded_copies().map(|bytes| self.held_to.unwrap_or(bytes));
-        // One of over half might push out all the rest, and then itself.
-        let fits = |part: &Part| self.held_to.is_none_or(|bytes| part.label.bytes <= bytes / 2);
-        if self.short_since.is_some() {
-            parts.retain(|_, part| fits(part));
-        } else if !parts.values().all(fits) {
-            self.held_to = None;
+        let is_limited_by_disk = self.limit < self.own_bytes;
+        // A copy of over half the limit might push out all the rest, and then itself.
+        parts.retain(|_, part| !is_limited_by_disk || part.label.bytes <= self.limit / 2);
+        let is_short = free < kept_free(size);
+        if is_short {
+            // Copies that have reached their limit take no more room as they rotate.
+            let growth = self.limit.saturating_sub(segments.bytes_of_copies());
+            parts.retain(|_, part| growth < part.label.bytes && part.label.bytes < free / 2);
         }
-        let segments = &self.room.segments;
-        let receipts = parts.into_iter().filter_map(|(author, part)| {
+        let receipts = BTreeMap::from_iter(parts.into_iter().filter_map(|(author, part)| {
             Some((author, (part.label, segments.keep(&mut self.arrivals, author, &part).ok()?)))
-        });
-        let receipts = receipts.collect();
-        match self.held_to.map(|bytes| segments.trim_copies(bytes)) {
-            Some(Err(_)) => BTreeMap::new(),
-            _ => receipts,
+        }));
+        // Otherwise the usual expiry is soon enough, and the folder need not be listed.
+        if (is_limited_by_disk || is_short) && !receipts.is_empty() {
+            segments.trim_copies(self.limit).map_err(io::Error::other)?;
         }
-    }
-
-    /// Their size, if they are to grow no more.
-    fn crowded_copies(&self) -> Option<u64> {
-        // Retention stops them first, and the folder need not be listed.
-        if self.room.spare().ok()? > u64::from(self.retention.own_mb) * 1_000_000 {
-            return None;
-        }
-        let bytes = self.room.segments.bytes_of_copies();
-        (self.short_since.is_some() || bytes >= self.room.for_history().ok()?).then_some(bytes)
+        Ok(receipts)
     }
 }
 

@@ -241,12 +241,6 @@ impl Segments {
         outcome
     }
 
-    /// The last resort: our own, or else copies, which their authors may have given up. False if
-    /// nothing may go.
-    pub(super) fn remove_oldest_shared(&self) -> Result<bool, DiskError> {
-        Ok(self.remove_oldest_own()? || self.remove_some(self.copies())?)
-    }
-
     /// Only ever the oldest that was not skipped. False unless others have flushed it.
     pub(super) fn remove_oldest_own(&self) -> Result<bool, DiskError> {
         let shared_before = self.shared_before();

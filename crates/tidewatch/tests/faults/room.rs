@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
@@ -202,10 +202,10 @@ fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
     assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
 
-/// Only copies can go. It would get there by failing and starting afresh too, but would refuse writes meanwhile.
+/// It would get there by failing and starting afresh too, but would refuse writes meanwhile.
 #[test]
 fn a_start_on_a_full_disk_makes_room_before_it_writes() {
-    let (mut fleet, disk, _) = keeper_of(10);
+    let (mut fleet, disk) = stopped_with_history();
     disk.fill("by-another");
     disk.start(&mut fleet, 0);
     fleet.await_state(0, "live");
@@ -234,51 +234,84 @@ fn keeper_of(count: usize) -> (Fleet, SmallDisk, Room) {
     (fleet, disk, room)
 }
 
-fn leave_four_megabytes(disk: &SmallDisk, room: &Room) {
+/// As another program would.
+fn leave_free(disk: &SmallDisk, room: &Room, megabytes: usize) {
+    fs::write(disk.data.join("other"), []).unwrap();
     let (free, _) = room.bytes().unwrap();
-    fs::write(disk.data.join("other"), vec![1; free as usize - (4 << 20)]).unwrap();
+    fs::write(disk.data.join("other"), vec![1; free as usize - (megabytes << 20)]).unwrap();
 }
 
 /// Whether all but the end of a copy of three megabytes is taken.
-fn takes(keeper: &mut Keeper, now: Instant, member: u16) -> bool {
+fn takes(keeper: &mut Keeper, member: u16) -> bool {
     let label = Label { segment: Timestamp(99), content: Hash(rand::random()), bytes: 3 << 20 };
     let part = Part { label, offset: 0, bytes: vec![1; (3 << 20) - 1] };
-    !keeper.keep(now, [(MemberId(member), part)].into()).is_empty()
+    !keeper.keep([(MemberId(member), part)].into()).unwrap().is_empty()
+}
+
+fn copies(disk: &SmallDisk) -> usize {
+    disk.segments("from-1") + disk.segments("from-2")
 }
 
 #[test]
-fn a_short_disk_gives_up_copies_only_for_newer_ones_and_only_if_it_stays_short() {
+fn a_disk_that_another_program_fills_refuses_new_copies_and_deletes_none_across_restarts() {
     let (_fleet, disk, room) = keeper_of(10);
-    leave_four_megabytes(&disk, &room);
-    let (mut keeper, now) = (Keeper::new(room.clone(), Retention::default()), Instant::now());
-    room.make(MemberId(0)).unwrap();
-    assert!(!takes(&mut keeper, now, 3));
-    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 20);
+    let start = || Keeper::new(room.clone(), Retention::default());
+    let mut first = start();
+    assert!(takes(&mut first, 3));
+    // Too little for decisions, and then enough for two more copies.
+    for (free_mb, taken) in [(4, 0), (10, 0), (29, 2)] {
+        leave_free(&disk, &room, free_mb);
+        room.make(MemberId(0)).unwrap();
+        let took = |keeper: &mut Keeper| (4..50).filter(|&member| takes(keeper, member)).count();
+        assert_eq!(took(&mut first) + took(&mut start()), taken, "with {free_mb} MB free");
+        assert_eq!(copies(&disk), 20);
+    }
+    fs::remove_file(disk.data.join("other")).unwrap();
+    assert!(takes(&mut first, 50));
+}
 
-    // A liar that begins one copy after another pushes out no more than one of them takes.
-    assert!((0..50).all(|_| takes(&mut keeper, now + Duration::from_secs(600), 3)));
-    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 17);
-    assert!(room.bytes().unwrap().0 >= 4 << 20);
+#[test]
+fn copies_of_an_earlier_release_stay_though_the_disk_is_nearly_full_at_the_upgrade() {
+    let (_fleet, disk, room) = keeper_of(10);
+    leave_free(&disk, &room, 4);
+    assert!(!takes(&mut Keeper::new(room, Retention::default()), 3));
+    assert_eq!(copies(&disk), 20);
 }
 
 #[test]
 fn copies_leave_half_of_a_small_disks_room_and_are_still_taken() {
     let (_fleet, disk, room) = keeper_of(10);
     let mut keeper = Keeper::new(room.clone(), Retention::default());
-    assert!((3..9).all(|member| takes(&mut keeper, Instant::now(), member)));
-    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 20);
-    assert!((9..60).all(|member| takes(&mut keeper, Instant::now(), member)));
+    assert!((3..9).all(|member| takes(&mut keeper, member)));
+    assert_eq!(copies(&disk), 20);
+    assert!((9..60).all(|member| takes(&mut keeper, member)));
     assert!(room.spare().unwrap() > 40 << 20);
 }
 
+/// Otherwise a fleet of such disks could share nothing, and its telemetry would stop for good.
 #[test]
-fn a_full_disk_gives_up_copies_only_if_that_lets_the_node_start() {
-    let (_fleet, disk, room) = keeper_of(10);
-    File::create(disk.data.join("observed.log")).unwrap().set_len(30 << 20).unwrap();
+fn copies_go_on_rotating_on_a_disk_that_was_always_half_full_and_then_runs_short() {
+    let (_fleet, disk, room) = keeper_of(0);
+    leave_free(&disk, &room, 60);
+    let mut keeper = Keeper::new(room.clone(), Retention::default());
+    assert!((3..60).all(|member| takes(&mut keeper, member)));
+    assert!(room.spare().unwrap() >= 18 << 20);
+    leave_free(&disk, &room, 20);
+    assert!(room.is_short() && (60..90).all(|member| takes(&mut keeper, member)));
+    assert!(room.bytes().unwrap().0 >= 17 << 20);
+}
+
+#[test]
+fn a_node_whose_full_disk_holds_only_copies_keeps_them_and_starts_once_it_is_cleared() {
+    let (mut fleet, disk, room) = keeper_of(10);
     disk.fill("other");
-    assert!(!room.reclaim() && disk.segments("from-1") == 10);
-    fs::remove_file(disk.data.join("observed.log")).unwrap();
-    assert!(room.reclaim() && disk.segments("from-1") == 8);
+    assert!(!room.reclaim());
+    disk.start(&mut fleet, 0);
+    until("the node to say so", || !fleet.process(0).lines_with("disk is full").is_empty());
+    fs::remove_file(disk.data.join("other")).unwrap();
+    fleet.await_state(0, "live");
+    assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
+    assert_eq!(copies(&disk), 20);
 }
 
 fn whole(parcel: &Parcel) -> Vec<u8> {
@@ -301,47 +334,30 @@ fn share_the_newest(own: &Segments, kept: &Segments) -> Label {
 }
 
 #[test]
-fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
+fn history_outlasts_disks_that_all_fill_to_the_last_byte_and_returns_to_its_author() {
     let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
     let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
     let (me, label) = (MemberId(0), share_the_newest(&own, &kept));
-    let mut pair = [(&author, &own, me), (&keeper, &kept, MemberId(1))];
-    for _ in 0..4 {
-        let [(disk, segments, member), (_, others, other)] = pair;
-        let room = Room::at(&disk.data);
-        let fills = (0..DISK_MB).take_while(|_| segments.find(member, (me, label)).is_some());
-        let fills = Vec::from_iter(fills.map(|it| it.to_string()).inspect(|it| {
-            disk.fill(it);
-            room.reclaim();
-        }));
-        assert!(segments.find(member, (me, label)).is_none(), "it was never given up");
-        assert_eq!(segments.missed(room.for_recalls()), []);
-        fills.iter().for_each(|it| fs::remove_file(disk.data.join(it)).unwrap());
-        for missed in segments.missed(room.for_recalls()) {
-            if let Some(lent) = others.find(other, missed) {
-                segments.restore(member, missed, &whole(&lent)).unwrap();
+    let room = Room::at(&author.data);
+    for _ in 0..2 {
+        let fills = Vec::from_iter((0..DISK_MB).map(|it| it.to_string()));
+        for disk in [&author, &keeper] {
+            for fill in &fills {
+                disk.fill(fill);
+                Room::at(&disk.data).reclaim();
             }
         }
-        assert!(segments.find(member, (me, label)).is_some(), "no disk has it");
-        pair.reverse();
-    }
-}
-
-#[test]
-#[should_panic(expected = "no disk has it")] // Open: K3
-fn so_it_does_though_all_are_full_at_once() {
-    let ((_fleet, author), (_other, keeper, _)) = (stopped_with_history(), keeper_of(0));
-    let [own, kept] = [&author, &keeper].map(|it| Segments::at(&it.data));
-    let (me, label) = (MemberId(0), share_the_newest(&own, &kept));
-    let pair = [(&author, &own, me), (&keeper, &kept, MemberId(1))];
-    for (disk, segments, member) in pair {
-        let room = Room::at(&disk.data);
-        for fill in (0..DISK_MB).take_while(|_| segments.find(member, (me, label)).is_some()) {
-            disk.fill(&fill.to_string());
-            room.reclaim();
+        assert!(own.find(me, (me, label)).is_none(), "its author never gave it up");
+        assert!(kept.find(MemberId(1), (me, label)).is_some(), "no disk has it");
+        assert_eq!(own.missed(room.for_recalls()), []);
+        fills.iter().for_each(|it| fs::remove_file(author.data.join(it)).unwrap());
+        for missed in own.missed(room.for_recalls()) {
+            if let Some(lent) = kept.find(MemberId(1), missed) {
+                own.restore(me, missed, &whole(&lent)).unwrap();
+            }
         }
+        assert!(own.find(me, (me, label)).is_some(), "it never came back to its author");
     }
-    assert!(pair.iter().any(|it| it.1.find(it.2, (me, label)).is_some()), "no disk has it");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use tidewatch_fleet::{MemberId, Timestamp};
@@ -19,8 +19,8 @@ use crate::files::flush_folder_of;
 const FROM: &str = "from-";
 /// What the smallest copy counts as, which bounds the number of files.
 const FILE_BYTES_MIN: u64 = 16 << 10;
-/// For each listing of the folder, when the disk is full.
-const FREED_BYTES_MIN: u64 = 4 << 20;
+/// An empty file, whose name gives the most bytes that this disk has had for history.
+const ROOM: &str = "room";
 /// The name of a member's copy that is still arriving.
 pub(super) const ARRIVING: Timestamp = Timestamp(u64::MAX);
 /// Different segments that a member may send under one name. Each takes an old disk.
@@ -219,20 +219,22 @@ impl Segments {
         Ok(())
     }
 
-    /// Some at a time, since a listing for each of a liar's smallest would take hours. False if
-    /// there were none.
-    pub(super) fn remove_some(&self, mut copies: Copies) -> Result<bool, DiskError> {
-        let mut freed = 0;
-        while freed < FREED_BYTES_MIN
-            && let Some((kind, (name, size))) = copies.take_next_to_go()
-        {
-            self.give_up(name, &kind)?;
-            freed += size;
+    /// The greater of the `room` that history has now, and the most that it had before.
+    pub(in crate::disk) fn most_room(&self, room: u64) -> io::Result<u64> {
+        let path = |bytes| self.path(Timestamp(bytes), ROOM);
+        match self.list_whole(|it| it == ROOM)?.iter().map(|it| it.0.0).max() {
+            Some(most) if most >= room => Ok(most),
+            Some(most) => fs::rename(path(most), path(room)).map(|()| room),
+            None => {
+                // A disk of an earlier release, or a backup, may be short just now.
+                let room = room.max(2 * self.bytes_of_copies());
+                fs::create_dir_all(&self.folder)?;
+                fs::write(path(room), "").map(|()| room)
+            }
         }
-        Ok(freed > 0)
     }
 
-    pub(super) fn copies(&self) -> Copies {
+    fn copies(&self) -> Copies {
         let mut copies = Copies::default();
         for (name, kind, bytes) in self.list_where(is_copy) {
             copies.0.entry(kind).or_default().push((name, bytes.max(FILE_BYTES_MIN)));
@@ -243,10 +245,10 @@ impl Segments {
 
 /// By kind, which names their author: each one's name and size, oldest first.
 #[derive(Default)]
-pub(super) struct Copies(BTreeMap<String, Vec<(Timestamp, u64)>>);
+struct Copies(BTreeMap<String, Vec<(Timestamp, u64)>>);
 
 impl Copies {
-    pub fn bytes(&self) -> u64 {
+    fn bytes(&self) -> u64 {
         self.0.values().flatten().map(|(_, bytes)| bytes).sum()
     }
 
@@ -258,11 +260,7 @@ impl Copies {
 }
 
 pub(super) fn is_copy(kind: &str) -> bool {
-    author_of(kind).is_some()
-}
-
-pub(super) fn author_of(kind: &str) -> Option<MemberId> {
-    kind.strip_prefix(FROM)?.parse().ok().map(MemberId)
+    kind.strip_prefix(FROM).is_some_and(|member| member.parse::<u16>().is_ok())
 }
 
 pub(super) fn kind(author: MemberId) -> String {

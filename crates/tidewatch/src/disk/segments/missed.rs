@@ -1,14 +1,14 @@
-//! The history that was given up for want of room, and is to be recalled when there is some.
+//! The part of this node's own history that was given up for want of room, and is to be recalled when there is some.
 //!
 //! Each parcel leaves an empty file, `NAME.missed-MEMBER-BYTES-HASH`, which a full disk has room for. What goes by the
-//! limits on history, or for newer copies, leaves none.
+//! limits on history leaves none. A disk of format 10 may have such files for other members' copies too.
 
 use std::fs;
 
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 use tidewatch_observed::{Label, Missed, Parcel};
 
-use super::copies::{ARRIVING, TWINS_MAX, author_of, kind};
+use super::copies::{ARRIVING, TWINS_MAX, kind};
 use super::{Segments, THINNED, WHOLE};
 use crate::disk::{DiskError, Log};
 
@@ -23,12 +23,9 @@ impl Segments {
         let _ = fs::write(self.path(Timestamp(0), &format!("{MEMBER}{}", me.0)), "");
     }
 
-    /// Removes a segment or a copy, and notes what it held if it can.
+    /// Removes a segment, and notes what it held if it can.
     pub(super) fn give_up(&self, name: Timestamp, kind: &str) -> Result<(), DiskError> {
-        let missed = match author_of(kind) {
-            Some(author) => Vec::from_iter(self.copy(author, name).map(|it| (author, it.label()))),
-            None => self.own_labels(name).unwrap_or_default(),
-        };
+        let missed = self.own_labels(name).unwrap_or_default();
         self.remove(name, kind)?;
         missed.iter().for_each(|it| _ = fs::write(self.path(it.1.segment, &note(it)), ""));
         Ok(())

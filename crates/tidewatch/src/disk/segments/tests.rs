@@ -175,7 +175,7 @@ fn a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn() {
     let backup = Segments::at(&data.path().join("backup"));
     fs::create_dir(data.path().join("backup")).unwrap();
     segments.copy_closed(&backup).unwrap();
-    while backup.remove_oldest_shared().unwrap() {}
+    while backup.remove_oldest_own().unwrap() {}
     let nothing = Retention { fleet_days: Some(0), fleet_mb: 0, own_days: Some(0), own_mb: 0 };
     segments.expire(ME, nothing, segments.shared_before().unwrap()).unwrap();
     for disk in [&segments, &backup] {
@@ -183,7 +183,7 @@ fn a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn() {
     }
 
     share(skipped);
-    assert!(segments.unshared().is_empty() && segments.remove_oldest_shared().unwrap());
+    assert!(segments.unshared().is_empty() && segments.remove_oldest_own().unwrap());
 }
 
 #[test]
@@ -199,9 +199,9 @@ fn a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its
     let backup = Segments::at(&data.path().join("backup"));
     fs::create_dir(data.path().join("backup")).unwrap();
     segments.copy_closed(&backup).unwrap();
-    while backup.remove_oldest_shared().unwrap() {}
+    while backup.remove_oldest_own().unwrap() {}
     while segments.thin_oldest(ME).unwrap() {}
-    while segments.remove_oldest_shared().unwrap() {}
+    while segments.remove_oldest_own().unwrap() {}
     let a_day = Retention { own_days: Some(1), ..Retention::default() };
     segments.expire(ME, a_day, segments.shared_before().unwrap()).unwrap();
     for disk in [&segments, &backup] {
@@ -210,7 +210,7 @@ fn a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its
     }
 
     share(doubted, false);
-    assert!(segments.oldest_doubted().is_none() && segments.remove_oldest_shared().unwrap());
+    assert!(segments.oldest_doubted().is_none() && segments.remove_oldest_own().unwrap());
 }
 
 #[test]
@@ -359,16 +359,6 @@ fn a_segment_that_is_closed_again_while_it_is_sent_does_not_count_as_shared() {
         segments.note_sent(name, ME, &second, false).unwrap()
             && segments.shared_before() > Some(name)
     );
-}
-
-#[test]
-fn a_short_disk_is_not_listed_anew_for_each_of_a_liars_smallest_copies() {
-    let data = tempfile::tempdir().unwrap();
-    let segments = Segments::at(data.path());
-    fs::create_dir(&segments.folder).unwrap();
-    (0..1000).for_each(|at| fs::write(segments.path(day(at), "from-1"), [0]).unwrap());
-    let listings = (0..).take_while(|_| segments.remove_oldest_shared().unwrap()).count();
-    assert!(listings < 10 && segments.list("from-1").is_empty(), "{listings}");
 }
 
 #[test]
