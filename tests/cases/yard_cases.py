@@ -7,6 +7,7 @@ Run it in a network namespace of its own. It needs `iptables`, `strace` and libf
 """
 
 import copy
+import json
 import os
 import subprocess
 import sys
@@ -113,8 +114,8 @@ def pending_revocation_under_a_key_that_is_left_out(fleet, has_a_new_key):
 
 
 @with_control
-def lost_members_reading_under_a_key_that_is_left_out(fleet, has_a_new_key):
-    """operator-14. Only p3, which is dark at the refounding, holds it."""
+def lost_members_reading_under_a_left_out_key_is_kept_in_a_file_and_shown_as_missing(fleet, has_a_new_key):
+    """operator-14. Only p3, which is dark at the refounding, holds it. In the control it reaches the new fleet."""
 
     def work():
         _, p2, p3, p4, _ = fleet.nodes
@@ -126,7 +127,18 @@ def lost_members_reading_under_a_key_that_is_left_out(fleet, has_a_new_key):
     p1, p3 = refound_without_p3(fleet, work)
     assert adopt_late(fleet, p3).returncode == 0
     start(p3)
-    holds(poll(lambda: values(p1, "p2/count"), 20 if has_a_new_key else 120), "the new fleet lacks what p2 had saved")
+    if not has_a_new_key:
+        holds(poll(lambda: values(p1, "p2/count"), 120), "the new fleet lacks what p2 had saved")
+        return
+    files = poll(lambda: list((p3.dir / "data").glob("left-out-p2-*.json")), 60)
+    holds(files, "p3 has kept no file of what it dropped")
+    kept = {it["key"]: it["value"] for it in json.loads(files[0].read_text())}
+    holds(kept.get("p2/count") == 100, f"the file has {kept}")
+    time.sleep(2)  # The drop is flushed within a second.
+    p3.stop(), start(p3)
+    for node, prefix in (p1, "p2/count"), (p3, "p2/count"), (p3, ""):
+        page = get(node, f"/v1/observed?prefix={prefix}")
+        holds("p2" in page.get("incomplete", []), f"{node.name} says nothing of what p2 had saved: {page}")
 
 
 @with_control

@@ -727,6 +727,8 @@ for it in CALLS:
         a < it["at"] and it["sent"] < b for a, b in DOWN[it["node"]]
     ):
         check("status and writes are answered", it["at"] - it["sent"] < 10 or is_bad(it) and it["body"], it)
+# A node that was dark or down may go on showing a member as removed after its readmission.
+may_be_out = lambda member, at: any(x["node"] == member and x["at"] < at for x in N["removing"] + N["liar"])
 for it in reads("/v1/observed"):
     values, node = it["values"], it["node"]
     check("values are sorted", list(values) == sorted(values), node, it["at"])
@@ -735,6 +737,7 @@ for it in reads("/v1/observed"):
         check(
             "no doubt without a cause",
             not x.get("in_doubt")
+            or may_be_out(x["key"].split("/")[0], it["at"])
             or any(
                 s["how"] in ("machine", "backup")
                 for s in spoilt(x["elements_in_doubt"][0][:4] if x["key"] == "fleet/set" else x["author"], 0, it["at"])

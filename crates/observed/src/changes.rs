@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::StartId;
 
+use crate::state::dictionary::FLOORS;
 use crate::state::facts;
 
 /// Thirteen seconds of a whole fleet's changes.
@@ -75,7 +76,7 @@ impl Changes {
                 break;
             }
             cursor.changes += 1;
-            if key.starts_with(prefix) && !facts::is_hidden(key) {
+            if key.starts_with(prefix) && !facts::is_hidden(key) && &**key != FLOORS {
                 found.push((cursor, key.to_string()));
             }
         }

@@ -228,6 +228,14 @@ impl Memory {
         *forgotten.entry(UNTICKETED).or_insert(ticket.number) == ticket.number
     }
 
+    pub fn has_taken_unticketed_adds(&self) -> bool {
+        self.head.forgotten.contains_key(&UNTICKETED)
+    }
+
+    pub fn knows_any(&self, places: &BTreeSet<Place>) -> bool {
+        self.entries.values().any(|it| places.contains(&it.0.place))
+    }
+
     pub fn may_have_forgotten_a_repeat(&self) -> bool {
         let Head { forgotten, forgotten_of_all, .. } = &self.head;
         let lost = forgotten.iter().filter(|it| *it.0 != UNTICKETED).map(|it| it.1);

@@ -78,6 +78,10 @@ pub enum Record {
     /// One that a later key's took in at that time, and which is kept in case a refounding leaves that key out. It is
     /// followed by its pages, and framed as nobody's too.
     Forebear(Box<Manifest>, Timestamp),
+    /// Where branches of this author's ended that were given up. It is framed as nobody's.
+    Dropped(MemberId, Vec<Place>),
+    /// The first and last batches of spans of our own streams, from other disks, whose receipts are lost.
+    Unreceipted(Vec<(Place, Place)>),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -166,6 +170,14 @@ fn with_pages(mut bytes: Vec<u8>, snapshot: &Snapshot, held: &BTreeMap<PageId, P
 
 pub fn discard(author: MemberId, content: Hash) -> Vec<u8> {
     frame(Some(author), &Record::Discard(content))
+}
+
+pub(crate) fn dropped(author: MemberId, ends: &[Place]) -> Vec<u8> {
+    frame(None, &Record::Dropped(author, ends.into()))
+}
+
+pub(crate) fn unreceipted(spans: &[(Place, Place)]) -> Vec<u8> {
+    frame(None, &Record::Unreceipted(spans.into()))
 }
 
 pub(crate) fn keyed(entries: Vec<(Entry, u64)>) -> Vec<u8> {

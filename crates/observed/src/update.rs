@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, StartId, Timestamp};
+use tidewatch_fleet::{MemberId, MemberSet, StartId, Timestamp};
 
 use self::context::Context;
 pub(crate) use self::context::TOMBSTONE_AGE_MIN;
@@ -17,7 +17,7 @@ use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Cell, LARGE_CELL_BYTES};
 use crate::state::contribution::Contribution;
-use crate::state::dictionary::{self, Definition, Dictionary, KEY_BYTES_MAX, SHARED, Slot};
+use crate::state::dictionary::{self, Definition, Dictionary, FLOORS, KEY_BYTES_MAX, SHARED, Slot};
 use crate::state::entry::{Body, Entry, Kind};
 use crate::state::facts::{Buckets, Fact, Facts};
 use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
@@ -25,6 +25,7 @@ use crate::state::remark::Remark;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::{Quality, Source};
 use crate::state::value::Value;
+use crate::state::vector::VersionVector;
 
 /// A batch is folded in one go. This keeps that to milliseconds.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -88,6 +89,8 @@ pub enum WriteError {
         "{0:?} can't be a key: use at most {KEY_BYTES_MAX} bytes, no control characters, and no \"/\" at the end"
     )]
     BadKey(String),
+    #[error("only the node itself writes {0:?}")]
+    Reserved(String),
     #[error("the number for {0:?} is not finite")]
     NotFinite(String),
     #[error("the string for {0:?} is longer than {TEXT_BYTES_MAX} bytes")]
@@ -149,6 +152,9 @@ impl Update {
         if !dictionary::is_well_formed(&self.key) {
             return Err(WriteError::BadKey(key()));
         }
+        if self.key == FLOORS {
+            return Err(WriteError::Reserved(key()));
+        }
         self.action.within_limits().map_err(|excess| match excess {
             Excess::NotFinite => WriteError::NotFinite(key()),
             Excess::Text => WriteError::TextTooLong(key()),
@@ -176,6 +182,9 @@ pub fn compose<'a>(
         facts: &Facts::default(),
         may_forget: false,
         may_drop_tombstones: true,
+        folds: Folds::Surplus,
+        aged: &VersionVector::default(),
+        false_floors: &MemberSet::new(),
     };
     let sharers = |key: &str| others(key).into_iter().filter(|it| it.author != me).collect();
     let mut composer = Composer::new(own, time);
@@ -193,6 +202,22 @@ pub(crate) struct Author<'a> {
     pub facts: &'a Facts,
     pub may_forget: bool,
     pub may_drop_tombstones: bool,
+    pub folds: Folds,
+    /// Its batches whose tallies an old floor can stand for.
+    pub aged: &'a VersionVector,
+    /// The members whose floors it denies.
+    pub false_floors: &'a MemberSet,
+}
+
+/// Which tallies an author folds into floors, beside those that are too many for their cell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Folds {
+    #[default]
+    Surplus,
+    /// Those that keep a deleted key in use, once they are old.
+    Aged,
+    /// Those at any age, since a write has no room. A reader that lags by a moment then doubts for that moment.
+    All,
 }
 
 impl<'a> Author<'a> {
@@ -236,6 +261,8 @@ pub(crate) struct Composer<'a> {
     pub forgotten: Buckets,
     /// The registers in which it replaces other members' values, each with how many members'.
     pub displaced: Vec<(&'a str, usize)>,
+    /// The writers for which it needs floors, each with whether all the tallies that it folds are aged.
+    pub folded: BTreeMap<MemberId, bool>,
 }
 
 impl<'a> Composer<'a> {
@@ -252,6 +279,7 @@ impl<'a> Composer<'a> {
             only_frees,
             forgotten,
             displaced,
+            folded: BTreeMap::new(),
         }
     }
 
@@ -340,6 +368,9 @@ impl<'a> Composer<'a> {
     fn account_for(&mut self, key: &'a str, context: &Context) {
         if context.has_forgotten {
             self.forgotten = self.forgotten.with(Buckets::of(key));
+        }
+        for &(writer, is_aged) in &context.folded {
+            *self.folded.entry(writer).or_insert(true) &= is_aged;
         }
         self.displaced.extend((context.displaced > 0).then_some((key, context.displaced)));
     }

@@ -2,8 +2,8 @@
 //!
 //! A survivor that was dark may hold it, and no node of the new fleet can check it. So no such stream may stay in the
 //! state. Our own are signed again, as streams of a key that the fleet has. Another member's can be signed again only by
-//! that member, and would then count twice here, so they are dropped, and the operator is told. They may have taken in
-//! what earlier keys had signed, so the last snapshot of each of those is kept as a *forebear*, and then stands again.
+//! that member, and would then count twice here, so they are dropped, and the operator is given their values. They
+//! may have taken in what earlier keys had signed, so the last snapshot of each of those is kept as a *forebear*, and then stands again.
 
 use tidewatch_fleet::{MemberId, MemberSet, Now, StartId};
 
@@ -17,13 +17,14 @@ use crate::state::facts::Fact;
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::{KeyId, Place, VersionVector};
 use crate::view::rivals::Graves;
+use crate::view::{Reading, View};
 
 #[derive(Debug, Default)]
 pub struct LeftOut {
     /// Neither can come from a neighbour, so each is looked for once in a start.
     may_have_own: bool,
     may_have_others: bool,
-    dropped: MemberSet,
+    dropped: Vec<(MemberId, Vec<Reading>)>,
 }
 
 impl LeftOut {
@@ -33,8 +34,9 @@ impl LeftOut {
 }
 
 impl Replica {
-    /// The members of which something has been dropped since the last call.
-    pub fn take_left_out(&mut self) -> MemberSet {
+    /// The members of which something has been dropped since the last call, each with its values as they stood.
+    /// Save those before the next [`Chore`](super::Chore).
+    pub fn take_left_out(&mut self) -> Vec<(MemberId, Vec<Reading>)> {
         std::mem::take(&mut self.left_out.dropped)
     }
 
@@ -76,16 +78,20 @@ impl Replica {
             return;
         }
         let left_out = self.store.snapshots(None).filter(|it| self.is_anothers_left_out(it));
-        let left_out = Vec::from_iter(left_out.map(|it| (it.author, it.seal.content)));
-        left_out.iter().for_each(|it| self.store.discard(now.uptime, it.0, it.1));
+        let left_out = Vec::from_iter(left_out.map(|it| (it.author, it.seal)));
         for author in MemberSet::from_iter(left_out.iter().map(|it| it.0)).iter() {
+            let view = View::of(self.roster.clone(), [self.store.holding(author)]);
+            self.left_out.dropped.push((author, view.scan("", "", usize::MAX)));
+            for (_, seal) in left_out.iter().filter(|it| it.0 == author) {
+                self.store.discard(now.uptime, author, seal.content);
+                self.store.note_dropped(author, seal.place);
+            }
             for forebear in self.store.forebears(author) {
                 if !self.is_anothers_left_out(&forebear) {
                     self.store.admit(now.uptime, &forebear, None, true);
                 }
             }
             self.retired.check(author);
-            self.left_out.dropped.insert(author);
             self.claims.reconsider_useless();
         }
     }

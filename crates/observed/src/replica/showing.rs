@@ -6,12 +6,13 @@
 //! An excerpt is flushed like the rest, but only a whole snapshot can be passed on, and a cut may have begun that
 //! nothing has yet told of. So an answer that shows something of an excerpt has its whole fetched, and waits for that
 //! too. Keys that chatter under an open stream would undo the node's interests, so that has an allowance. In a known
-//! cut there is none, and each whole is asked for as soon as its excerpt has come.
+//! cut there is none, and each whole is asked for as soon as its excerpt has come. The same holds for an author
+//! that is out of reach. A whole that does not come in time is *overdue*, and what only its excerpt holds is in doubt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Now};
+use tidewatch_fleet::{MemberId, MemberSet, Now};
 
 use super::cadence::AUTHOR_BYTES;
 use super::{FLUSH_WAIT, Output, Replica};
@@ -32,6 +33,8 @@ pub struct Wholes {
     /// Until when readers have used up their allowance.
     spent_until: Duration,
     is_cut_off: bool,
+    /// As of the last turn.
+    pub overdue: MemberSet,
 }
 
 impl Wholes {
@@ -116,6 +119,15 @@ impl Replica {
         self.disk_failure.is_some() || self.store.saving_for(now) >= FLUSH_WAIT
     }
 
+    /// The authors whose wholes have been asked for in vain, or can be asked of nobody.
+    pub fn overdue(&self, now: Duration) -> MemberSet {
+        let overdue = self.wholes.asked.iter().filter(|&(&author, it)| {
+            !self.store.holding(author).covers(it.place)
+                && (now >= it.since + WHOLE_WAIT || self.feeds.feed(author).is_none())
+        });
+        overdue.map(|it| *it.0).collect()
+    }
+
     fn forget_met_wholes(&mut self) {
         self.wholes.asked.retain(|&author, it| !self.store.holding(author).covers(it.place));
     }
@@ -133,9 +145,15 @@ impl Replica {
         // Routes tell of a cut within seconds, but are hearsay. Being live is proved, but outlasts a cut by 25 s.
         self.wholes.is_cut_off = !ahead.is_empty()
             && (!routes.is_live || self.roster.weight_of(&in_reach()) < self.roster.quorum());
-        if self.wholes.is_cut_off {
-            ahead.into_iter().for_each(|it| _ = self.wholes.want(now, it, Duration::ZERO));
+        for (author, place) in ahead {
+            if self.wholes.is_cut_off || !is_in_reach(&author) && !routes.far.contains(author) {
+                self.wholes.asked.entry(author).or_insert(Whole { place, since: now, ask_at: now });
+            }
         }
+        let overdue = self.overdue(now);
+        let turned = overdue.symmetric_difference(&self.wholes.overdue);
+        turned.iter().for_each(|author| self.store.note_keys_ahead(now, author));
+        self.wholes.overdue = overdue;
         for (&author, whole) in &mut self.wholes.asked {
             if now >= whole.ask_at && self.feeds.feed(author).is_some() {
                 whole.ask_at = now + self.cadence.settle.max(now - whole.since);

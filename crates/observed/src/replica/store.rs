@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
+use super::folding::Folding;
 use super::replay::{Unfolded, replay};
 use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
@@ -100,6 +101,9 @@ pub struct Store {
     pub changes: Changes,
     pub memory: Memory,
     pub old_notes: Notes,
+    /// The first and last batches of spans that other disks wrote, and whose receipts never came here.
+    pub unreceipted: Vec<(Place, Place)>,
+    pub folding: Folding,
     /// The authors whose branches have changed in a way that no bulletin can tell of.
     pub realigned: MemberSet,
     /// Those that may have changed since a view was last brought up to date.
@@ -146,6 +150,7 @@ impl Store {
         let (mut authors, mut keyed, mut heads) = (Vec::new(), Vec::new(), Vec::<Head>::new());
         let mut delayed = (MemberSet::new(), Duration::ZERO);
         let (mut old_notes, mut excerpts) = (Notes::default(), BTreeMap::new());
+        let mut unreceipted = Vec::new();
         let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
         for (later, bytes) in (0..records.len()).rev().zip(records) {
             let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
@@ -161,6 +166,11 @@ impl Store {
                     heads.push(next);
                 }
                 (Some((Record::Delayed(authors, period), _)), _) => delayed = (authors, period),
+                (Some((Record::Unreceipted(spans), _)), _) => unreceipted = spans,
+                (Some((Record::Dropped(author, ends), _)), _) if author.index() < MEMBERS_MAX => {
+                    let holding = &mut kept_mut(&mut authors, author).holding;
+                    ends.into_iter().for_each(|end| holding.note_dropped(end));
+                }
                 (Some((Record::Noted8(notes), _)), _) => old_notes.noted.extend(notes),
                 (Some((Record::Renoted8(notes), _)), _) => old_notes.noted = notes,
                 (Some((Record::Restored8, _)), _) => old_notes.noted.clear(),
@@ -197,7 +207,7 @@ impl Store {
         }
         let own = &kept_mut(&mut authors, me).holding;
         old_notes.met = own.branches().iter().map(|it| it.seal.content).collect();
-        keyed.retain(|it| own.covers(it.0.place) || was_renamed(it.0.place, own));
+        keyed.retain(|it| own.covers(it.0.place) || own.covers_under_any_key(it.0.place));
         authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         let listed = starts.last().copied().filter(|_| !is_copy);
         let has_a_past = is_copy || !heads.is_empty() || !starts.is_empty();
@@ -215,6 +225,8 @@ impl Store {
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
             old_notes,
+            unreceipted,
+            folding: Folding::default(),
             segment,
             early_bytes: start.0 as usize % (SEGMENT_BYTES / 2),
             state_bytes: 0,
@@ -341,8 +353,18 @@ impl Store {
         self.delayed = (authors, period);
     }
 
-    /// For when readers are to be told something else of an author's age.
-    fn note_keys_of(&mut self, now: Duration, author: MemberId) {
+    /// For when readers are to be told something else of what only an author's excerpt holds.
+    pub fn note_keys_ahead(&mut self, now: Duration, author: MemberId) {
+        let Kept { ahead, holding, .. } = kept_mut(&mut self.authors, author);
+        if let Some((excerpt, whole)) = ahead.as_ref().zip(holding.branches().first()) {
+            let cells = excerpt.contribution.urgent_cells();
+            let ahead = cells.filter(|(key, cell)| whole.contribution.packed_cell(key) != *cell);
+            self.changes.note(now, || ahead.map(|it| it.0).collect());
+        }
+    }
+
+    /// For when readers are to be told something else of an author's age or standing.
+    pub fn note_keys_of(&mut self, now: Duration, author: MemberId) {
         if let Some(branch) = self.holding(author).branches().first().cloned() {
             self.note_all_keys(now, &branch, &[]);
         }
@@ -473,6 +495,12 @@ impl Store {
         }
     }
 
+    /// For a branch that has been discarded, and may hold what its author had saved.
+    pub fn note_dropped(&mut self, author: MemberId, end: Place) {
+        self.kept_mut(author).holding.note_dropped(end);
+        self.log(record::dropped(author, &[end]));
+    }
+
     /// For a batch that is yet to be logged.
     pub fn remember(&mut self, entry: Entry, may_add_again: bool) {
         let number = self.memory.insert(entry);
@@ -531,7 +559,11 @@ impl Store {
             let (delayed, period) = &self.delayed;
             opening.extend((!delayed.is_empty()).then(|| record::delayed(delayed, *period)));
             opening.extend(record::old_notes(&self.old_notes));
-            for kept in &mut self.authors {
+            let spans = &self.unreceipted;
+            opening.extend((!spans.is_empty()).then(|| record::unreceipted(spans)));
+            for (kept, author) in self.authors.iter_mut().zip((0..).map(MemberId)) {
+                let ends = kept.holding.dropped();
+                opening.extend((!ends.is_empty()).then(|| record::dropped(author, ends)));
                 kept.forebears.retain(|it| now.wall.since(it.1) < FOREBEARS_KEPT_FOR);
                 opening.extend(kept.forebears.iter().map(record::forebear));
                 if kept.logged.take().is_some() {
@@ -559,7 +591,14 @@ impl Store {
 
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
         let kept = self.kept_mut(snapshot.author);
-        let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
+        let dropped_before = kept.holding.dropped().to_vec();
+        let replaced = kept.holding.admit(snapshot, run);
+        let mut dropped = kept.holding.dropped().to_vec();
+        dropped.retain(|it| !dropped_before.contains(it));
+        (!dropped.is_empty()).then(|| self.log(record::dropped(snapshot.author, &dropped)));
+        let (kept, Some(replaced)) = (self.kept_mut(snapshot.author), replaced) else {
+            return false;
+        };
         let is_alone = kept.holding.branches().len() == 1;
         if is_alone && matches!(&replaced[..], [old] if snapshot.is_in_line_with(old)) {
             kept.ahead.take_if(|it| it.seal.place <= snapshot.seal.place);
@@ -635,12 +674,6 @@ impl Store {
         self.touched.insert(author);
         kept_mut(&mut self.authors, author)
     }
-}
-
-/// Whether it is held in a stream of another signing key (see `left_out`).
-fn was_renamed(place: Place, holding: &Holding) -> bool {
-    let mut held = holding.branches().iter().flat_map(|it| it.vector().places());
-    held.any(|it| place.key().stream(it.start.0) == place.start && it.sequence >= place.sequence)
 }
 
 fn page_bytes(snapshot: &Snapshot) -> usize {

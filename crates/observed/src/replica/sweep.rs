@@ -3,7 +3,8 @@
 //! Garbage usually goes with the next write to its key (see `update`). But a key that is written once
 //! and then deleted has no next write. So a node goes through its keys, a few in each turn, when it may
 //! forget traces that it has kept, and again and again once it has used much of its room. It also does so
-//! before it refuses a write for want of room.
+//! before it refuses a write for want of room. Those two kinds of sweep also fold the tallies that keep deleted
+//! keys in use.
 
 use std::mem;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::state::Flaw;
 use crate::state::dictionary::{KEYS_MAX, SHARED};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
-use crate::update::{BATCH_UPDATES_MAX, WriteError};
+use crate::update::{BATCH_UPDATES_MAX, Folds, WriteError};
 
 /// It sweeps once it has used one part in so many of its room.
 const USED_ONE_IN: usize = 16;
@@ -44,6 +45,7 @@ pub struct Sweep {
 impl Replica {
     pub(super) fn sweep(&mut self, now: Now) {
         self.writer.unpacked.drop_idle(now.wall);
+        self.take_sightings(now.uptime);
         let is_small = |it: &Snapshot| {
             let used = it.contribution.footprint();
             used.keys * USED_ONE_IN < QUOTA.keys && used.bytes * USED_ONE_IN < QUOTA.bytes
@@ -51,15 +53,15 @@ impl Replica {
         if now.uptime < self.sweep.due_at || self.writer.is_overloaded() {
             return;
         }
+        let is_large = !self.store.snapshots(Some(self.me)).all(is_small);
         if self.sweep.turns == 0 {
             let has_traces = self.writer.may_forget(now.wall, &self.store)
                 && mem::take(&mut self.writer.may_have_traces);
-            let is_large = !self.store.snapshots(Some(self.me)).all(is_small);
             if !(has_traces || is_large && self.readiness.has_caught_up()) {
                 return;
             }
         }
-        self.sweep_step(now);
+        self.sweep_step(now, if is_large { Folds::Aged } else { Folds::Surplus });
     }
 
     /// Tries a `write` again after a sweep, if it had no room. Other members may have deleted what takes that.
@@ -88,7 +90,7 @@ impl Replica {
         if mem::replace(&mut self.sweep.awaits, awaits) && !awaits || now.uptime >= in_vain_until {
             self.take_backlog(now.uptime, None);
             (self.sweep.after, self.sweep.turns) = Default::default();
-            (0..STEPS_AT_ONCE_MAX).all(|_| self.sweep_step(now));
+            (0..STEPS_AT_ONCE_MAX).all(|_| self.sweep_step(now, Folds::All));
             answer = write(self);
             if !lacks_room(&answer) {
                 (self.sweep.short, self.sweep.awaits) = (None, false);
@@ -100,9 +102,9 @@ impl Replica {
     }
 
     /// False once it has come to the last key.
-    fn sweep_step(&mut self, now: Now) -> bool {
+    fn sweep_step(&mut self, now: Now, folds: Folds) -> bool {
         let Sweep { due_at, turns, after, .. } = &mut self.sweep;
-        match self.writer.sweep(now.wall, &mem::take(after), &mut self.store) {
+        match self.writer.sweep(now.wall, (&mem::take(after), folds), &mut self.store) {
             Some(last) => (*after, *turns) = (last, *turns + 1),
             None => {
                 let took = port::turn(self.roster.members.len()) * mem::take(turns);

@@ -205,6 +205,7 @@ impl Writer {
         self.unpacked = unpacked;
         written?;
         self.rates.check(now.uptime, &composer.displaced)?;
+        self.doubt_unticketed((updates, client), &mut composer, store);
         let has_facts = self.sign_facts(&mut composer, store);
         receipt.iter().for_each(|(_, key, op)| composer.push(key, op.clone()));
         let (forgotten, displaced) = (composer.forgotten, mem::take(&mut composer.displaced));

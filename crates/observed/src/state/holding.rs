@@ -37,6 +37,9 @@ const SMALL_BRANCH_BYTES: usize = 128 << 10;
 const ASIDE_BYTES_MAX: usize = 16 << 20;
 const ASIDE_BYTES_EACH_MIN: usize = ASIDE_BYTES_MAX / 256;
 
+/// The ends of so many dropped branches are remembered. The last is then one that no snapshot can reach.
+const DROPPED_MAX: usize = 256;
+
 /// Of one author under all its keys.
 pub const MARKS_MAX: usize = 32 * BRANCHES_MAX;
 
@@ -52,6 +55,7 @@ static NOTHING: LazyLock<Contribution> = LazyLock::new(Contribution::default);
 pub struct Holding {
     branches: Vec<Arc<Snapshot>>,
     aside: Vec<Arc<Snapshot>>,
+    dropped: Vec<Place>,
     tail: VecDeque<Recent>,
     tail_bytes: usize,
     has_long_tail: bool,
@@ -77,6 +81,27 @@ impl Holding {
     /// No reader is shown them, and no neighbour told of them.
     pub fn aside(&self) -> &[Arc<Snapshot>] {
         &self.aside
+    }
+
+    /// Where the branches ended that were given up, and that no snapshot has since brought back.
+    pub fn dropped(&self) -> &[Place] {
+        &self.dropped
+    }
+
+    pub fn note_dropped(&mut self, end: Place) {
+        if self.dropped.len() >= DROPPED_MAX {
+            self.dropped[DROPPED_MAX - 1].sequence = u64::MAX;
+        } else if !self.dropped.contains(&end) && !self.covers_under_any_key(end) {
+            self.dropped.push(end);
+        }
+    }
+
+    /// Whether a batch is held, perhaps in a stream of another signing key (see `replica::left_out`).
+    pub fn covers_under_any_key(&self, place: Place) -> bool {
+        let mut held = self.branches.iter().flat_map(|it| it.vector().places());
+        held.any(|it| {
+            place.key().stream(it.start.0) == place.start && it.sequence >= place.sequence
+        })
     }
 
     /// One that was set aside, and for which there is now room.
@@ -222,6 +247,8 @@ impl Holding {
                 return None;
             }
         }
+        let dropped = std::mem::take(&mut self.dropped).into_iter();
+        self.dropped = dropped.filter(|&it| !self.covers_under_any_key(it)).collect();
         if let Some(run) = run {
             let base = replaced.iter().find(|old| run.follows(old.seal.place));
             let (from, to) = (base.map(|old| old.seal.content), snapshot.seal);
@@ -261,10 +288,11 @@ impl Holding {
         self.aside.push(branch.clone());
         self.aside.sort_by_cached_key(|it| Reverse(it.mark().rank()));
         let mut room = ASIDE_BYTES_MAX;
-        self.aside.retain(|it| {
+        let surplus = self.aside.extract_if(.., |it| {
             let left = room.checked_sub(bytes_of(it).max(ASIDE_BYTES_EACH_MIN));
-            left.inspect(|&left| room = left).is_some()
+            left.inspect(|&left| room = left).is_none()
         });
+        Vec::from_iter(surplus).iter().for_each(|it| self.note_dropped(it.seal.place));
     }
 
     /// Gives the branch with this hash, which is then no longer held.

@@ -14,7 +14,7 @@ use tidewatch_fleet::{MemberId, StartId};
 use super::Flaw;
 use super::cell::{self, Cell};
 use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
-use super::dictionary::{KEYS_MAX, SHARED};
+use super::dictionary::{FLOORS, KEYS_MAX, SHARED};
 use super::entry::Body;
 use super::facts;
 use super::pack::Unpack;
@@ -156,6 +156,6 @@ impl Contribution {
     }
 
     fn is_in_use(&self, (key, cell): &(&str, &[u8])) -> bool {
-        !facts::is_hidden(key) && !cell::is_deleted(cell, &self.vector)
+        !facts::is_hidden(key) && *key != FLOORS && !cell::is_deleted(cell, &self.vector)
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::others::Others;
-use super::{Action, Author};
+use super::{Action, Author, Folds};
 use crate::state::batch::{Op, Same, Trace};
 use crate::state::cell;
 use crate::state::dictionary::SHARED;
@@ -27,7 +27,7 @@ use crate::state::remark::Remark;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
-use crate::state::usage::{QUOTA, SET_BYTES_MAX, TOMBSTONES_MAX};
+use crate::state::usage::{SET_BYTES_MAX, TOMBSTONES_MAX};
 use crate::state::vector::{KeyId, Place};
 use crate::view::rivals::{Graves, Rivals};
 use crate::view::tallies::{self, Tally};
@@ -39,10 +39,9 @@ pub(crate) const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
 /// A cell that is larger forgets its traces, even while a lost disk may yet come back. It fits 8,192 of them.
 const TRACED_BYTES_MAX: usize = SET_BYTES_MAX * 3 / 4;
 
-/// Tallies are kept for a vessel that is dark, however long: the latest so many of a cell.
+/// Tallies are kept for a vessel that is dark, however long: the latest so many of a cell. The rest are folded into
+/// floors once they are aged, or at once if there are as many again.
 const TALLIES_MAX: usize = 2048;
-/// They keep a deleted key in use, and may do so only within one part in so many of their author's room.
-const TALLIED_ONE_IN: usize = 16;
 
 pub struct Context<'a> {
     author: &'a Author<'a>,
@@ -70,6 +69,8 @@ pub struct Context<'a> {
     pub has_forgotten: bool,
     /// How many other members' values it has replaced.
     pub displaced: usize,
+    /// The writers of the tallies that it has folded, each with whether the tally was aged.
+    pub folded: Vec<(MemberId, bool)>,
 }
 
 impl<'a> Context<'a> {
@@ -125,6 +126,7 @@ impl<'a> Context<'a> {
             given,
             has_forgotten: false,
             displaced: 0,
+            folded: Vec::new(),
         }
     }
 
@@ -341,6 +343,9 @@ impl<'a> Context<'a> {
         let is_taken_whole = self.graves.wholes.iter().any(|it| it.author == me);
         let (mut writes, mut gone, mut forgotten) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         let mut liars = self.false_talliers();
+        if self.is_shared() && (kind.is_some() || !cell::content(own).is_empty()) {
+            liars.extend(self.author.false_floors.iter());
+        }
         let young = TOMBSTONE_AGE_MIN.as_millis() as u64;
         for (entry, at) in own.iter().zip(0..) {
             if matches!(entry.body, Body::Tombstone(tag, _) if tag.author != me)
@@ -382,7 +387,9 @@ impl<'a> Context<'a> {
             left.extend(rivals.of(entry).filter(|it| forgotten.remove(&it.name()).is_some()));
         }
         self.has_forgotten |= !forgotten.is_empty();
-        let mut tallies = self.renew_tallies(&mut gone);
+        let mut folded = Vec::new();
+        let mut tallies = self.renew_tallies(&mut gone, &mut folded);
+        self.folded.extend(folded);
         tallies.extend(liars.into_iter().map(tallies::denial));
         gone.extend(forgotten.into_values());
         gone.sort_unstable();
@@ -405,8 +412,13 @@ impl<'a> Context<'a> {
         others.iter().filter(|it| !lies.is_empty() && has_one(&it.1)).map(|it| it.0).collect()
     }
 
-    /// Those that stand for the tombstones which are `gone`. Adds the positions of those that have served.
-    fn renew_tallies(&self, gone: &mut Vec<u32>) -> Vec<(Tag, Takes)> {
+    /// Those that stand for the tombstones which are `gone`. Adds the positions of those that it replaces, or has
+    /// `folded`.
+    fn renew_tallies(
+        &self,
+        gone: &mut Vec<u32>,
+        folded: &mut Vec<(MemberId, bool)>,
+    ) -> Vec<(Tag, Takes)> {
         let own = &self.members[0].1;
         let has = |subject| !cell::on(own, subject).is_empty();
         let mut by_stream = BTreeMap::new();
@@ -421,31 +433,32 @@ impl<'a> Context<'a> {
         }
         let held = own.iter().zip(0..).filter_map(|(it, at)| Some((Tally::of(it)?, it.time, at)));
         let mut held = Vec::from_iter(held);
-        if held.is_empty() && by_stream.is_empty() {
-            return Vec::new();
-        }
-        let used = self.author.tip.footprint();
-        let has_room = has(Subject::Set)
-            || used.keys * TALLIED_ONE_IN < QUOTA.keys && used.bytes * TALLIED_ONE_IN < QUOTA.bytes;
-        let most = if has_room { TALLIES_MAX } else { 0 };
-        let mut room = most.saturating_sub(by_stream.len());
+        let folds = if has(Subject::Set) { Folds::Surplus } else { self.author.folds };
+        let (aged_max, young_max) = match folds {
+            Folds::Surplus => (TALLIES_MAX, 2 * TALLIES_MAX),
+            Folds::Aged => (0, 2 * TALLIES_MAX),
+            Folds::All => (0, 0),
+        };
+        let mut kept = by_stream.len();
         held.sort_by_key(|it| Reverse(it.1));
         for (Tally { writer, through, .. }, _, at) in held {
+            let is_aged = self.author.aged.covers(own[at as usize].place());
             match by_stream.get_mut(&(writer, through.start)) {
                 Some(renewed) => *renewed = through.max(*renewed),
-                None if room > 0 => {
-                    room -= 1;
+                None if kept < if is_aged { aged_max } else { young_max } => {
+                    kept += 1;
                     continue;
                 }
-                None => {}
+                None => folded.push((writer, is_aged)),
             }
             gone.push(at);
         }
+        folded.extend(by_stream.keys().skip(young_max).map(|it| (it.0, false)));
         let take = |((writer, _), through)| {
             let theirs = self.members.iter().find(|it| it.0 == writer);
             Tally::take(writer, through, theirs.map_or(&[], |it| &it.1)).tombstone()
         };
-        by_stream.into_iter().take(most).map(take).collect()
+        by_stream.into_iter().take(young_max).map(take).collect()
     }
 
     /// Whether a tombstone's write has been dropped by its author. `writes` keeps those that are left.

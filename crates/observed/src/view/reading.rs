@@ -40,7 +40,7 @@ pub struct Reading {
     pub place: Option<Place>,
     /// The sessions that it rests on: that of a register's value, or of each author's part of a set.
     pub sessions: Vec<(MemberId, u32)>,
-    /// What was signed does not settle it: it may have been replaced, taken away or counted twice.
+    /// What was signed does not settle it: it may have been replaced, taken away or counted twice, or be unknown to the fleet.
     pub in_doubt: bool,
     /// The other values that a register in doubt may have, or those of a set's elements that are in doubt.
     pub others: Vec<Value>,
@@ -87,6 +87,8 @@ struct Standing<'a> {
     facts: &'a Facts,
     entry: &'a Entry<'a>,
     is_in_doubt: bool,
+    /// The doubt is also of what its author may have taken out of a set.
+    is_unproven: bool,
     /// It is a value that another member's had seen. In format 8 that did not always bury it.
     is_outdated: bool,
     /// Its author is out of the fleet.
@@ -121,14 +123,24 @@ pub(super) fn read<'a>(
                     && rival.body == entry.body
                     && !graves.has(author, rival)
             };
+            let is_unproven = view.is_unproven(key, author, entry.place());
             let is_in_doubt = rivals.is_crowded
+                || is_unproven
                 || !rivals.of(entry).all(agrees)
                 || is_late(entry.place()) && !follows_a_kept_total(entry)
                 || suspects.has(author, entry)
                 || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
             let is_outdated =
                 matches!(entry.body, Body::Value(_)) && graves.was_seen(author, entry);
-            all.push(Standing { author, facts, entry, is_in_doubt, is_outdated, has_left });
+            all.push(Standing {
+                author,
+                facts,
+                entry,
+                is_in_doubt,
+                is_unproven,
+                is_outdated,
+                has_left,
+            });
         }
     }
     // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
@@ -289,7 +301,7 @@ fn read_set(all: &[Standing], reading: &mut Reading) {
             doubted.extend(it.is_in_doubt.then_some(element));
         }
     }
-    reading.in_doubt = !doubted.is_empty();
+    reading.in_doubt = !doubted.is_empty() || all.iter().any(|it| it.is_unproven);
     reading.others = doubted.into_iter().map(|it| Value::Text(it.into())).collect();
     reading.content = Content::Set(elements.into_iter().map(String::from).collect());
 }

@@ -6,14 +6,14 @@
 //! more, or has yet to reach the place, may hold one that was removed, and doubts them all.
 //!
 //! Only the writer can tell that a tally is untrue. With its next write to the key it then leaves a *denial*, and
-//! readers heed no more of that member's tallies of its entries there.
+//! readers heed no more of that member's tallies or [floors](super::floors) for its entries there.
 //!
 //! Both are packed as tombstones that take nothing, so a release that knows of neither shows nothing for them.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::{MemberId, StartId};
+use tidewatch_fleet::{MemberId, MemberSet, StartId};
 
 use super::rivals::Graves;
 use crate::state::cell;
@@ -78,30 +78,45 @@ pub(crate) fn untrue(
     all.filter(|&it| Tally::in_tombstone(it).is_some_and(is_untrue)).map(|it| it.0).collect()
 }
 
-/// By stream, the last batch whose entries for one key may have been removed.
+/// The entries for one key that may have been removed.
 #[derive(Default)]
-pub(super) struct Suspects(BTreeMap<(MemberId, StartId), u64>);
+pub(super) struct Suspects {
+    /// By stream, the last batch that has any.
+    through: BTreeMap<(MemberId, StartId), u64>,
+    /// The writers whose entries are all suspect, since the reader is below a floor.
+    below_floors: MemberSet,
+}
 
 impl Suspects {
     /// `members` are in order. Only a present member's tallies count, or a liar's would outlast its expulsion.
+    /// `unmet` gives, by writer, the removers whose floors the reader has yet to reach.
     pub fn of(
         members: &[(MemberId, Vec<Entry>)],
+        unmet: &BTreeMap<MemberId, MemberSet>,
         is_member: impl Fn(MemberId) -> bool,
         holds: impl Fn(MemberId, Place) -> bool,
     ) -> Suspects {
         let (mut suspects, mut sorted) = (Suspects::default(), BTreeMap::new());
+        let is_denied = |remover, entries: &[Entry]| {
+            let (tag, takes) = denial(remover);
+            !cell::on(entries, Subject::Tombstone(tag, takes)).is_empty()
+        };
+        for (writer, entries) in members {
+            let mut removers = unmet.get(writer).into_iter().flat_map(MemberSet::iter);
+            let is_below = removers.any(|it| is_member(it) && !is_denied(it, entries));
+            suspects.below_floors.extend(is_below.then_some(*writer));
+        }
         let removers = members.iter().filter(|it| is_member(it.0));
         let tallies =
             removers.flat_map(|(by, it)| it.iter().filter_map(Tally::of).map(|it| (*by, it)));
         for (remover, Tally { writer, through, left }) in tallies {
             let Ok(at) = members.binary_search_by_key(&writer, |it| it.0) else { continue };
-            let (tag, takes) = denial(remover);
-            if !cell::on(&members[at].1, Subject::Tombstone(tag, takes)).is_empty() {
+            if is_denied(remover, &members[at].1) {
                 continue;
             }
             let held = sorted.entry(writer).or_insert_with(|| places(&members[at].1));
             if count(held, through) > left || !holds(writer, through) {
-                let last = suspects.0.entry((writer, through.start)).or_default();
+                let last = suspects.through.entry((writer, through.start)).or_default();
                 *last = through.sequence.max(*last);
             }
         }
@@ -110,7 +125,8 @@ impl Suspects {
 
     pub fn has(&self, writer: MemberId, entry: &Entry) -> bool {
         let Place { start, sequence } = entry.dot.place;
-        self.0.get(&(writer, start)).is_some_and(|&last| sequence <= last)
+        self.below_floors.contains(writer)
+            || self.through.get(&(writer, start)).is_some_and(|&last| sequence <= last)
     }
 }
 

@@ -1,6 +1,6 @@
 //! More lost disks than a node shows branches of.
 
-use super::network::{Disk, Network};
+use super::network::{Disk, Network, id};
 use super::*;
 
 #[test]
@@ -35,20 +35,34 @@ fn every_add_counts_though_too_many_lost_disks_to_show_meet_while_their_author_i
 }
 
 #[test]
-#[should_panic(expected = "some adds are lost")] // Open: K8
-fn so_it_does_though_they_are_too_many_to_set_aside() {
+fn an_author_stays_incomplete_if_more_lost_disks_meet_than_can_be_set_aside() {
     const DISKS: usize = 330;
     let mut network = Network::ring(2, &[]);
-    let mut holder = Disk::default();
+    let mut branches = Vec::new();
     for _ in 0..DISKS {
         network.restart_with(0, Disk::default(), Vec::new());
         network.write(0, &[add("p001/n", 1)]);
         let branch = network.nodes[0].replica.view().snapshots()[0].clone();
-        holder.log.push(tidewatch_observed::record::snapshot(&branch, &Default::default()));
+        branches.push(tidewatch_observed::record::snapshot(&branch, &Default::default()));
     }
-    network.restart_on(1, holder);
+    network.restart_on(1, Disk { log: branches.clone(), ..Disk::default() });
     network.link(vec![(0, 1)]);
     network.run(900.0);
-    assert!(network.nodes[1].replica.incomplete().is_empty());
-    assert_eq!(network.read(1, "p001/n"), counter(DISKS as i128), "some adds are lost");
+    for _ in 0..2 {
+        let Some(Content::Counter(sum)) = network.read(1, "p001/n") else { panic!("it counts") };
+        assert!((320..DISKS as i128).contains(&sum), "{sum}");
+        assert!(network.nodes[1].replica.dropped().contains(id(0)), "adds are lost in silence");
+        network.uptime += std::time::Duration::from_secs(7 * 3600);
+        network.write(1, &[add("p002/n", 1)]);
+        network.run(1.0);
+        network.restart(1);
+    }
+
+    // Another holder brings the dropped branches, now that there is room.
+    let mut disk = network.nodes[1].disk.clone();
+    disk.log.extend(branches);
+    network.restart_on(1, disk);
+    network.run(300.0);
+    assert_eq!(network.shown(1, "p001/n"), sure(counter(DISKS as i128)));
+    assert!(network.nodes[1].replica.dropped().is_empty());
 }

@@ -39,7 +39,9 @@ fn what_was_saved_under_it_is_signed_again_and_counts_once_everywhere() {
         (0..3).for_each(|node| network.restart(node));
         network.run(20.0);
         network.settle(all, 20);
-        assert_eq!(network.nodes[1].replica.take_left_out().contains(id(0)), round == 0);
+        let left_out = network.nodes[1].replica.take_left_out();
+        assert_eq!(left_out.iter().any(|it| it.0 == id(0)), round == 0);
+        assert!(network.nodes[1].replica.dropped().is_empty(), "it has all come back");
         assert!(network.try_write_with(0, &keyed, (key, None)).unwrap().is_repeat);
         let shown = ["p001/n", "p001/r", "p001/old", "fleet/s"].map(|it| network.shown(2, it));
         assert_eq!(shown, [counter(101), register(2), None, elements(&["GAS"])].map(sure));
@@ -67,9 +69,15 @@ fn what_a_lost_member_saved_before_it_stands_again_and_reaches_the_fleet() {
     (network.roster, network.is_refounded, network.vouches_at_once) =
         (refounded.into(), true, true);
     network.link(vec![(1, 2)]);
-    for _ in 0..2 {
+    for round in 0..3 {
         (1..3).for_each(|node| network.restart(node));
         network.run(30.0);
+        let left_out = network.nodes[1].replica.take_left_out().into_iter().flat_map(|it| it.1);
+        let kept = left_out.filter(|it| it.key == "p001/n").map(|it| it.content).next();
+        assert_eq!(kept, counter(102).filter(|_| round == 0));
+        assert!(network.nodes[1].replica.dropped().contains(id(0)));
+        network.uptime += std::time::Duration::from_secs(7 * 3600 * round);
+        network.write(1, &[add("p002/n", 1)]);
         network.settle(|it| it > 0, 20);
         let shown = ["p001/n", "p001/s"].map(|it| network.shown(2, it));
         assert_eq!(shown, [counter(100), elements(&["GAS"])].map(sure));

@@ -7,7 +7,7 @@ use tidewatch_mesh::Capacity;
 use tidewatch_observed::{IdempotencyKey, Quality, Source, WriteError, record};
 
 use super::network::{Disk, Network, VESSEL, id};
-use super::rotation::give_a_new_key;
+use super::rotation::{counter_in_doubt, give_a_new_key};
 use super::*;
 
 pub fn send(network: &mut Network, key: &str, updates: &[Update]) {
@@ -1221,18 +1221,56 @@ fn a_repeat_counts_at_a_reader_that_has_yet_to_get_its_first_try() {
     assert_eq!(network.read(2, "p001/n"), counter(5));
 }
 
-#[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: K21
-fn a_repeat_with_no_ticket_counts_once_though_it_is_older_than_all_receipts() {
+/// The batch "64" adds to two counters, and 256 later ones push out its receipt. Gives the disk from before all that.
+fn with_a_lost_receipt() -> (Network, Disk) {
     let mut network = Network::ring(4, &[1, 2]);
+    send(&mut network, "earlier", &[add("p001/early", 1)]);
+    let old = network.nodes[0].disk.clone();
     for number in 0..64 + 1 + 256 {
-        let updates = if number == 64 { adds().to_vec() } else { vec![add("p001/other", 1)] };
+        let updates = if number == 64 { adds().to_vec() } else { vec![add("p001/busy", 1)] };
         send(&mut network, &number.to_string(), &updates);
     }
     all_count(&mut network, 5);
+    (network, old)
+}
+
+#[test]
+fn a_repeat_with_no_ticket_that_is_older_than_all_receipts_leaves_its_counters_in_doubt() {
+    for (is_empty, is_cut_off) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut network, old) = with_a_lost_receipt();
+        let (links, keys) = (network.links(), ["p001/n", "fleet/n"]);
+        is_cut_off.then(|| network.cut_off(|it| it == 0));
+        network.restart_on(0, if is_empty { Disk::default() } else { old });
+        for _ in 0..2 {
+            network.run(20.0);
+            restart_in_a_new_segment(&mut network);
+        }
+        send(&mut network, "64", &adds());
+        network.link(links);
+        network.run(30.0);
+        assert_eq!(keys.map(|key| network.shown(1, key)), [10, 10].map(counter_in_doubt));
+        assert_eq!(network.shown(1, "p001/busy"), sure(counter(320)));
+
+        network.write(0, &keys.map(delete));
+        send(&mut network, "afresh", &adds());
+        network.run(10.0);
+        assert_eq!(keys.map(|key| network.shown(1, key)), [5, 5].map(counter).map(sure));
+    }
+}
+
+#[test]
+fn lost_receipts_put_no_counter_in_doubt_for_a_ticket_a_new_counter_or_an_intact_disk() {
+    let (mut network, _) = with_a_lost_receipt();
+    network.restart(0);
+    send(&mut network, "on the same disk", &adds());
+    (0..256).for_each(|it| send(&mut network, &format!("more {it}"), &[add("p001/other", 1)]));
+    all_count(&mut network, 10);
     network.restart_on(0, Disk::default());
-    all_count(&mut network, 5);
-    send(&mut network, "64", &adds());
+    all_count(&mut network, 10);
+    send_with_ticket(&mut network, "with a ticket", &adds());
+    network.write(0, &adds());
+    send(&mut network, "with none", &[add("p001/new", 1)]);
     network.run(10.0);
-    assert_eq!(network.read(1, "p001/n"), counter(5), "the repeat has counted twice");
+    let shown = ["p001/n", "fleet/n", "p001/new"].map(|key| network.shown(1, key));
+    assert_eq!(shown, [20, 20, 1].map(counter).map(sure));
 }

@@ -226,16 +226,16 @@ fn so_both_are_said_to_have_come_late() {
     assert_eq!([true, false].map(|is_honest| brought_late(is_honest).2), [true, true]);
 }
 
-fn either(values: &[i64]) -> Shown {
+pub fn either(values: &[i64]) -> Shown {
     Shown::Either(values.iter().copied().map(Value::Int).collect())
 }
 
-fn set_in_doubt(all: &[&str], doubted: &[&str]) -> Shown {
+pub fn set_in_doubt(all: &[&str], doubted: &[&str]) -> Shown {
     let doubted = doubted.iter().map(|&it| Value::Text(it.into()));
     Shown::Doubted(elements(all).unwrap(), doubted.collect())
 }
 
-fn counter_in_doubt(sum: i128) -> Shown {
+pub fn counter_in_doubt(sum: i128) -> Shown {
     Shown::Doubted(Content::Counter(sum), Vec::new())
 }
 
@@ -788,30 +788,53 @@ fn it_stays_in_doubt_though_the_successor_was_down_or_loses_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the saved value is gone")] // Open: K5
-fn so_it_is_if_the_member_was_removed() {
+fn a_value_that_a_thief_of_a_removed_members_key_may_have_replaced_is_in_doubt() {
     let (mut network, forged) = saved_and_forged();
     remove_the_member(&mut network);
     network.cut_off(|it| it == 0);
     network.run(150.0);
     bring_in(&mut network, vec![forged]);
-    assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]), "the saved value is gone");
+    assert_eq!([1, 2].map(|it| network.shown(it, "p001/r")), [either(&[2]), either(&[2])]);
 }
 
 #[test]
-#[should_panic(expected = "it has reached nobody")] // Open: kept-8
-fn what_a_member_saved_before_it_was_starved_and_removed_reaches_the_fleet() {
+fn a_removed_members_own_keys_are_in_doubt_until_it_is_readmitted_with_its_last_writes() {
     let mut network = Network::ring(3, &[1]);
+    let keys = ["p001/n", "p001/s", "p001/cleared", "fleet/n"];
+    let [n, s, cleared, shared] = keys;
+    network.write(0, &[add(n, 1), insert(s, "GAS"), remove(cleared, "GAS"), add(shared, 1)]);
     network.run(5.0);
-    network.write(0, &[add("p001/n", 1)]);
+    network.write(0, &[add(n, 1)]);
     network.nodes[0].starved_until = network.uptime + std::time::Duration::from_secs(10);
     network.run(5.0);
+    let now = network.now();
+    let (_, cursor) = network.nodes[2].replica.changes(now, None, "p001/", 9).unwrap();
     remove_the_member(&mut network);
     network.run(60.0);
-    assert_eq!(network.read(2, "p001/n"), counter(1), "it has reached nobody");
+    assert_eq!(
+        keys.map(|key| network.shown(2, key)),
+        [
+            counter_in_doubt(1),
+            set_in_doubt(&["GAS"], &["GAS"]),
+            set_in_doubt(&[], &[]),
+            sure(counter(1))
+        ]
+    );
+    let now = network.now();
+    let (changed, _) = network.nodes[2].replica.changes(now, Some(cursor), "p001/", 9).unwrap();
+    assert_eq!(changed.len(), 3, "streams are told");
+
+    let roster = Arc::make_mut(&mut network.roster);
+    roster.members[0].standing = tidewatch_fleet::Standing::Active;
+    roster.epoch += 1;
+    network.vouches_at_once = true;
+    give_a_new_key(&mut network);
+    network.restart(0);
+    network.run(60.0);
+    assert_eq!([n, s].map(|key| network.shown(2, key)), [counter(2), elements(&["GAS"])].map(sure));
 }
 
-fn what_a_former_key_lost(loses_another_disk: bool) -> super::network::Shown {
+fn what_a_former_key_lost(loses_another_disk: bool) -> Network {
     let mut network = Network::ring(3, &[1]);
     network.vouches_at_once = true;
     network.write(0, &[set("p001/r", 1)]);
@@ -832,16 +855,19 @@ fn what_a_former_key_lost(loses_another_disk: bool) -> super::network::Shown {
     network.link(links);
     network.run(30.0);
     assert!(!network.nodes[0].replica.progress().has_caught_up);
-    network.shown(0, "p001/r")
+    network
 }
 
 #[test]
 fn a_key_that_has_never_lost_a_disk_or_caught_up_takes_what_its_former_lost_with_no_doubt() {
-    assert_eq!(what_a_former_key_lost(false), sure(register(7)));
+    assert_eq!(what_a_former_key_lost(false).shown(0, "p001/r"), sure(register(7)));
 }
 
 #[test]
-#[should_panic(expected = "left: Either")] // Open: stories-1
-fn so_does_one_that_has_lost_a_disk() {
-    assert_eq!(what_a_former_key_lost(true), sure(register(7)));
+fn a_key_that_has_lost_a_disk_doubts_what_its_former_lost_only_until_it_has_caught_up() {
+    let mut network = what_a_former_key_lost(true);
+    assert_eq!(network.shown(0, "p001/r"), either(&[7, 1]));
+    network.nodes[0].is_isolated = false;
+    network.run(60.0);
+    (0..3).for_each(|node| assert_eq!(network.shown(node, "p001/r"), sure(register(7))));
 }

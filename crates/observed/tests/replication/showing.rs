@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewatch_observed::{Interests, Message, Unkept};
 
 use super::network::Network;
+use super::rotation::either;
 use super::*;
 
 const AUTHOR: usize = 0;
@@ -133,8 +134,7 @@ fn a_read_that_shows_nothing_of_an_excerpt_leaves_its_author_on_its_period() {
 }
 
 #[test]
-#[should_panic(expected = "the alarm is lost")] // Open: leads-13
-fn an_alarm_that_was_shown_reaches_the_fleet_though_its_batch_never_came() {
+fn an_alarm_whose_batch_does_not_come_is_in_doubt_until_it_does() {
     let mut network = line(true);
     network.nodes[RELAY].answers_only_probes = true;
     network.nodes[RELAY].tampers = |it| {
@@ -144,7 +144,25 @@ fn an_alarm_that_was_shown_reaches_the_fleet_though_its_batch_never_came() {
     };
     raise(&mut network, 1);
     assert_eq!(show(&mut network, ALARM), Ok(register(1)));
+    assert!(!network.nodes[VESSEL].replica.overdue(network.uptime).is_empty());
     network.link(vec![(VESSEL, SHORE)]);
+    for _ in 0..2 {
+        network.run(60.0);
+        assert_eq!(network.shown(VESSEL, ALARM), either(&[1]), "only this vessel has it");
+        network.restart(VESSEL);
+    }
+    network.link(vec![(AUTHOR, VESSEL), (VESSEL, SHORE)]);
     network.run(60.0);
-    assert_eq!(network.read(SHORE, ALARM), register(1), "the alarm is lost");
+    assert_eq!([VESSEL, SHORE].map(|it| network.shown(it, ALARM)), [1, 1].map(register).map(sure));
+}
+
+#[test]
+fn alarms_that_chatter_past_a_readers_allowance_are_in_no_doubt_on_a_sound_link() {
+    let mut network = line(true);
+    network.link(vec![(AUTHOR, RELAY), (RELAY, VESSEL), (RELAY, SHORE)]);
+    for value in 1..=600 {
+        raise(&mut network, value);
+        assert_eq!(show(&mut network, ALARM), Ok(register(value)));
+        assert_eq!(network.shown(VESSEL, ALARM), sure(register(value)));
+    }
 }

@@ -62,6 +62,7 @@ impl From<WriteError> for Problem {
             WriteError::AwaitsDeletions => return Problem::unavailable("not_current", error),
             WriteError::BatchSize(0)
             | WriteError::BadKey(_)
+            | WriteError::Reserved(_)
             | WriteError::NotFinite(_)
             | WriteError::UnitTooLong(_)
             | WriteError::TextTooLong(_) => return Problem::invalid(error),
@@ -159,9 +160,17 @@ pub async fn read(
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let heard = api.sources_heard().await?;
     let keys = key.as_ref().unwrap_or(&prefix).clone();
-    let view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
-    keep(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
-    let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
+    let mut view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
+    let keys = key.as_ref().unwrap_or(&prefix);
+    keep(&api, staleness, keys).await?;
+    view.overdue = api.node.telemetry().with(|it, now, _| it.overdue(now.uptime)).await?;
+    let mut incomplete = incomplete(&api, &view.roster, keys);
+    // A member that has left may have saved keys that reached nobody.
+    let owner = keys.split_once('/').and_then(|it| view.roster.by_name(it.0));
+    let left =
+        owner.filter(|&it| view.roster.active(it).is_none()).map(|it| name(&view.roster, it));
+    let left = left.filter(|it| !incomplete.contains(it));
+    incomplete.extend(left);
     let page =
         move || Readings { incomplete, ..page(&view, &heard, key.as_deref(), &prefix, &after) };
     aside(move || Json(page()).into_response()).await

@@ -128,8 +128,8 @@ pub struct Reading {
     /// What a `fleet/` key holds in other types than that of its latest write.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicts: Vec<Conflict>,
-    /// A disk was lost or put back, and no signed fact says whether this still stands. A register in
-    /// doubt has the quality `uncertain` at best. Writing it, or the element, again ends the doubt.
+    /// No signed fact says whether this still stands, as after a lost disk or its member's removal. A
+    /// register in doubt has the quality `uncertain` at best. Writing it, or the element, again ends the doubt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub in_doubt: bool,
     /// The other values that a register in doubt may have.
@@ -176,8 +176,8 @@ pub enum Kind {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Readings {
     pub values: Vec<Reading>,
-    /// Members of whom a neighbour claimed updates and never gave them, and neighbours that have yet to say what
-    /// they hold. Keys may be missing or old.
+    /// Members whose updates this node has given up on or dropped, neighbours that have yet to say what they hold,
+    /// and a removed member whose own keys were asked for. Keys may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete: Vec<String>,
     /// The oldest `delayed` that any key asked for can have. A key that is newer may be missing.
@@ -364,6 +364,13 @@ impl Reading {
             delayed: reading.delay.map(Into::into),
         })
     }
+}
+
+/// A value that the node has dropped, as it is kept in a file.
+pub(crate) fn left_out(reading: observed::Reading) -> Json {
+    let ((kind, value), unit) = (typed(reading.content), reading.source.unit);
+    let time = Time::from(reading.time);
+    serde_json::json!({"key": reading.key, "type": kind, "value": value, "unit": unit, "time": time})
 }
 
 fn typed(content: Content) -> (Kind, Json) {

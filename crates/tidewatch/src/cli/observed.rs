@@ -252,7 +252,7 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
 
 fn warn_of(incomplete: &[String]) {
     for author in incomplete.iter().map(|it| print::plain(it)) {
-        eprintln!("INCOMPLETE: this node gave up waiting for what {author} has written or holds.");
+        eprintln!("INCOMPLETE: this node may lack some of what {author} has written or holds.");
     }
 }
 

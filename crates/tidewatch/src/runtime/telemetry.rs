@@ -24,7 +24,7 @@ use super::Stopped;
 use super::queue::Queue;
 use crate::clock::Clock;
 use crate::disk::{Contents, DiskError, Listed, Log, SavedShares, Segments, Starts, Writer};
-use crate::folder;
+use crate::{api, files, folder};
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
 const NICENESS: i32 = 10;
@@ -54,7 +54,7 @@ pub struct Glance {
     pub view: Option<Arc<View>>,
     pub ticket: Option<Ticket>,
     pub disk_failure: Option<String>,
-    /// The authors of whom a neighbour claimed something that was given up on.
+    /// The authors of whom a neighbour claimed something that was given up on, or of whom something was dropped.
     pub incomplete: MemberSet,
     /// The neighbours that were given up on before they had claimed anything.
     pub unheard: MemberSet,
@@ -201,6 +201,7 @@ pub(super) struct Disk {
     pub contents: Contents,
     pub starts: Starts,
     pub next_key: PathBuf,
+    pub data: PathBuf,
     pub segments: Segments,
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
@@ -221,8 +222,17 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Arc::default(),
         };
-        let Disk { log, contents, starts, next_key, segments, shares, on_failure, on_resuming } =
-            disk;
+        let Disk {
+            log,
+            contents,
+            starts,
+            next_key,
+            data,
+            segments,
+            shares,
+            on_failure,
+            on_resuming,
+        } = disk;
         let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
         let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
@@ -258,6 +268,7 @@ impl Thread {
                 unsaved,
                 unkept: Vec::new(),
                 next_key,
+                data,
             };
             worker.run(clock, &inbox, &report, &writes);
         };
@@ -304,6 +315,7 @@ struct Worker {
     /// Those who wait to be shown what they have read.
     unkept: Vec<(Showing, oneshot::Sender<Result<(), Unkept>>)>,
     next_key: PathBuf,
+    data: PathBuf,
 }
 
 impl Worker {
@@ -376,7 +388,7 @@ impl Worker {
             *glance = Glance {
                 progress,
                 ticket: Some(replica.ticket()),
-                incomplete: replica.incomplete(),
+                incomplete: replica.incomplete().union(&replica.dropped()),
                 unheard: replica.unheard(),
                 late_arrivals: replica.late_arrivals(now.uptime),
                 takes_keyed_writes: !replica.awaits_receipts(now.uptime),
@@ -385,13 +397,19 @@ impl Worker {
                 disk_failure: replica.disk_failure().cloned(),
             };
         });
-        for author in replica.take_left_out().iter() {
-            let member = replica.view().roster.get(author).map(|it| it.name.clone());
-            warn!(
-                ?member,
-                "the refounding has left out a member's key, so no node can check what it signed with that. \
-                 Those observed updates are dropped here, and come back if that member's disk does"
-            );
+        for (author, values) in replica.take_left_out() {
+            let member = replica.view().roster.members[author.index()].name.clone();
+            let path = self.data.join(format!("left-out-{member}-{}.json", now.wall.0));
+            let values = Vec::from_iter(values.into_iter().map(api::left_out));
+            self.log.run(move || {
+                warn!(
+                    "the refounding has left out a key of {member}'s, so no node can check what it signed with that. \
+                     Those observed updates are dropped here, and come back if that member's disk does. Its last \
+                     values go to {}",
+                    path.display()
+                );
+                let _ = files::write_json(&path, &values).inspect_err(|error| error!("{error:#}"));
+            });
         }
         if progress.has_twin && !had_twin {
             error!(

@@ -132,16 +132,18 @@ fn observed_state_and_its_history_outlive_a_refounding() {
             office.client(name).write(&batch, &amount.to_string(), None).is_ok()
         });
     };
-    let shows = |office: &Office, name: &str, values: Value| {
+    let shows = |office: &Office, name: &str, values: Value, doubted: &[&str]| {
         until("it has every value", || {
             let page: Value =
                 office.client(name).get("/v1/observed?stale=true").unwrap_or_default();
-            let shown = page["values"].as_array().into_iter().flatten().map(|it| &it["value"]);
-            json!(Vec::from_iter(shown)) == values && !page.to_string().contains("doubt")
+            let shown = || page["values"].as_array().into_iter().flatten();
+            let in_doubt = shown().filter(|it| it.to_string().contains("doubt"));
+            json!(Vec::from_iter(shown().map(|it| &it["value"]))) == values
+                && Vec::from_iter(in_doubt.filter_map(|it| it["key"].as_str())) == doubted
         })
     };
     [("a", 1), ("b", 10), ("d", 100)].into_iter().for_each(|(name, it)| add(&office, name, it));
-    shows(&office, "b", json!([1, 10, 100, 111]));
+    shows(&office, "b", json!([1, 10, 100, 111]), &[]);
     let history = "/v1/observed/history?key=d/r&stale=true";
     let past = office.get("b", history)["updates"].take();
     grant_and_certify(&office, lockout("T1"));
@@ -153,9 +155,10 @@ fn observed_state_and_its_history_outlive_a_refounding() {
         office.run(&format!("refound adopt new.json --dir {name}"));
         office.start(name);
     }
-    shows(&office, "a", json!([1, 10, 100, 111]));
+    // The lost member may have written more.
+    shows(&office, "a", json!([1, 10, 100, 111]), &["d/r"]);
     [("a", 1000), ("b", 10)].into_iter().for_each(|(name, it)| add(&office, name, it));
-    shows(&office, "b", json!([1000, 10, 100, 1111]));
+    shows(&office, "b", json!([1000, 10, 100, 1111]), &["d/r"]);
     assert_eq!(
         (&office.get("b", history)["updates"], past[0]["update"]["set"].as_i64()),
         (&past, Some(100))

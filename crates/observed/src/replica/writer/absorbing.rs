@@ -61,6 +61,7 @@ impl Writer {
         }
         branches.sort_by_key(|it| (it.key() != self.key_id(), Reverse(it.mark().rank())));
         for branch in &branches {
+            self.find_unreceipted(branch, store);
             store.remember_receipts(&branch.contribution);
             self.has_twin |= self.is_twin(branch);
             self.hear_of(branch);

@@ -10,15 +10,16 @@ use tidewatch_fleet::Timestamp;
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
 use crate::history::setbacks;
+use crate::replica::folding;
 use crate::replica::store::Store;
 use crate::state::batch::Op;
 use crate::state::cell;
-use crate::state::dictionary::SHARED;
+use crate::state::dictionary::{FLOORS, SHARED};
 use crate::state::entry::Body;
 use crate::state::facts::{self, Buckets, Fact, HORIZONS, Horizon, STARTS};
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::QUOTA;
-use crate::update::{Author, BATCH_UPDATES_MAX, Composer};
+use crate::update::{Author, BATCH_UPDATES_MAX, Composer, Folds};
 
 /// After a disk is lost or restored, for a vessel that was dark to bring back the last of it.
 const TRACES_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -46,9 +47,17 @@ impl Writer {
     }
 
     /// Collects the garbage of the next keys after `from`, and gives the last of those.
-    pub fn sweep(&mut self, time: Timestamp, from: &str, store: &mut Store) -> Option<String> {
+    pub fn sweep(
+        &mut self,
+        time: Timestamp,
+        (from, folds): (&str, Folds),
+        store: &mut Store,
+    ) -> Option<String> {
         let (tip, others) = (self.tip.clone(), self.others(store));
-        let keys = tip.keys.keys_from(from).filter(|&key| key != from && !facts::is_hidden(key));
+        let keys = tip
+            .keys
+            .keys_from(from)
+            .filter(|&key| key != from && key != FLOORS && !facts::is_hidden(key));
         let mut keys = Vec::from_iter(keys.take(BATCH_UPDATES_MAX));
         let mut sharers = super::sharers(self.me, store, SHARED);
         sharers.retain(|it| {
@@ -56,7 +65,8 @@ impl Writer {
             next.is_some_and(|it| it.starts_with(SHARED) && Some(&it) <= keys.last())
         });
         keys.truncate((LOOKUPS_MAX / sharers.len().max(1)).max(1));
-        let (author, mut composer) = (self.author(&others, time, store), Composer::new(&tip, time));
+        let author = Author { folds, ..self.author(&others, time, store) };
+        let mut composer = Composer::new(&tip, time);
         for &key in &keys {
             if !cell::is_plain(tip.packed_cell(key)) && !cell::is_void(tip.packed_cell(key)) {
                 composer.sweep(&author, key, if key.starts_with(SHARED) { &sharers } else { &[] });
@@ -76,7 +86,7 @@ impl Writer {
         &'a self,
         others: &'a [std::sync::Arc<Snapshot>],
         time: Timestamp,
-        store: &Store,
+        store: &'a Store,
     ) -> Author<'a> {
         Author {
             me: self.me,
@@ -86,11 +96,15 @@ impl Writer {
             facts: &self.facts,
             may_forget: self.may_forget(time, store),
             may_drop_tombstones: self.may_drop_tombstones,
+            folds: Folds::Surplus,
+            aged: &store.folding.aged,
+            false_floors: &store.folding.liars,
         }
     }
 
     /// Adds what a batch must sign beside its writes. False if there is nothing.
     pub(super) fn sign_facts(&self, composer: &mut Composer, store: &Store) -> bool {
+        folding::sign_floors(&self.tip, composer, store);
         // Format 8 forgot its traces with no word of that. A batch has room for one horizon.
         let is_upgrade = self.tip.is_of_format_8();
         let forgets_more = is_upgrade && composer.forgotten != Buckets::default();
