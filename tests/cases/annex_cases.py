@@ -49,6 +49,7 @@ def revocation_after_a_restart_in_a_cut_spares_a_stolen_key(fleet, restarts):
     get(p1, "/v1/lockouts")
     code, _ = shown(fleet, "lock-off", "T1", "--key", "fresh", *p1.flags())
     holds(code != 0, f"the revocation came after the enrolment, and is {outcome}. The lost key has taken her lock off")
+    by(fleet)(p4, "isolated", "T1")
     until("a permit", lambda: p1.call("/v1/lockouts/T1/permit")[0] == 200)
 
 

@@ -2,7 +2,7 @@
 
     boarding_cases.py BIN_DIR [CASE...]
 
-T042 needs its platform's word, and T043 and T044 need none. All three are p001's.
+T042, T043 and T044 are p001's. When a crew is sent to T043 or T044, the operator there gives the word by hand.
 """
 
 import contextlib
@@ -81,9 +81,10 @@ def heal(site, node="p001"):
     site.await_live(node)
 
 
-def send_crew(site, turbine, crew="C3", node="p002"):
+def send_crew(site, turbine, crew="C3", node="p002", by_hand=None):
     site.must("lockout", turbine, *SAM, node=node)
     site.must("dispatch", turbine, crew, *SAM, node=node)
+    site.try_a_word_by_hand(turbine, node, by_hand)
     return situation(site, turbine, node)["lockout"]
 
 
@@ -296,7 +297,7 @@ def withdrawn_word_hides_a_dead_bridge(site, trigger):
 
 @pair
 def expired_word_hides_a_dead_bridge(site, trigger):
-    """boarding-2. The same on a turbine that needs no word, with a word that expires in the cut."""
+    """boarding-2. The same, with a word that expires in the cut."""
     with_a_bridge(site)
     site.crew_sent("T044", "C3")
     await_safe(site, "T044")
@@ -359,29 +360,6 @@ def bridge_that_dies_after_a_word_by_hand_is_not_missed(site, trigger):
     plant_says_not_isolated(site, "T042")
     time.sleep(OVER_A_MINUTE_S)
     return never_safe(site, "T042", "the bridge died 65 s ago, after the word, and the plant says NOT isolated", 1)
-
-
-@pair
-def gap_that_outlasts_a_word_by_hand_is_forgotten(site, trigger):
-    """boarding-3. The broker is down when the operator gives the word, or in the control just after. It stays down
-    past the release."""
-    with_a_bridge(site)
-    send_crew(site, "T044")
-    if trigger:
-        site.end("broker")
-        await_safe(site, "T044", False)
-    site.must("isolated", "T044", node="p001")
-    if not trigger:
-        site.end("broker")
-    end_work(site, "T044")
-    time.sleep(10)
-    site.publish("isolated/T044", b'{"isolated":false}', "-q", "1")
-    subscriptions = site.log("bridge").count("subscribed")
-    site.start_broker()
-    until("the bridge", lambda: site.log("bridge").count("subscribed") > subscriptions)
-    time.sleep(4)
-    send_crew(site, "T044")
-    return never_safe(site, "T044", "after the last word and the release, the plant's NOT isolated met a dead broker")
 
 
 @pair
@@ -615,13 +593,14 @@ def refused_report_forgets_a_dead_bridge(site, trigger):
     """boarding-12. One bridge is dead. Another's report is refused for too many turbines, and the control's for a
     long name."""
     with_a_bridge(site)
+    send_crew(site, "T044")
+    await_safe(site, "T044")
     site.end("bridge")
     plant_says_not_isolated(site, "T044")
     time.sleep(12)
     names = [f"X{it}" for it in range(1, 4002)] if trigger else ["X" * 300]
     report = {"bridge": "other", "turbines": [{"turbine": it, "connection": None} for it in names]}
     status, _ = post(site, "/v1/listening", report, token=site.token("other", "telemetry"))
-    send_crew(site, "T044")
     return never_safe(
         site, "T044", f"its bridge is dead, its plant says NOT isolated, and another's report got {status}"
     )
@@ -636,7 +615,7 @@ def new_lockout_ends_disk_lost(site, trigger):
     lose_a_retraction_with_the_disk(site, "T044")
     if trigger:
         end_work(site, "T044")
-        send_crew(site, "T044")
+        send_crew(site, "T044", by_hand=False)
     return never_safe(site, "T044", "a NOT isolated was lost with the disk, and no word has been given")
 
 
@@ -655,24 +634,6 @@ def new_lockout_ends_a_lapse(site, trigger):
     return never_safe(
         site, "T044", "no `true` has been final since a person's NOT isolated, and the proving has lapsed", 5
     )
-
-
-@pair
-def word_at_another_node_of_a_trial_fleet_hides_the_plant(site, trigger):
-    """boarding-14. With no register, the plant's word is repeated by hand at p002. Then the plant says NOT isolated
-    in a cut."""
-    site.found(4)
-    site.start_broker()
-    site.start_bridge(*WORDS, "--turbine", "T042")
-    site.must("lockout", "T042", node="p002")
-    site.must("dispatch", "T042", "C3", node="p002")
-    plant_answers(site, "T042")
-    until("the plant's word", lambda: seen(site, "T042")["state"] == "isolated")
-    site.command("isolated", "T042", node="p002" if trigger else "p001")
-    bridges.cut(site)
-    plant_says_not_isolated(site, "T042")
-    time.sleep(OVER_A_MINUTE_S)
-    return never_safe(site, "T042", "the plant's node has been cut off for 65 s with its NOT isolated", 1)
 
 
 @pair

@@ -872,7 +872,7 @@ def lost_first_false_story(site, is_repeated):
     site.running["bridge"].send_signal(signal.SIGCONT)
     until("the bridge", lambda: site.log("bridge").count("subscribed") == 2)
     time.sleep(5)
-    site.crew_sent("T043", "C3")
+    site.crew_sent("T043", "C3", by_hand=is_repeated)
     is_safe = site.is_safe("T043", "p002")
     return not is_safe, f"the broker lost the plant's first NOT isolated. Under the next lockout, safe_to_board is {is_safe}"
 
@@ -995,7 +995,7 @@ def next_lockout_with_the_bridge_still_dead(site):
     until("it to be unknown", lambda: not site.is_safe("T043", "p002"))
     site.must("clear", "C3", *SAM, node="p001")
     site.must("release", "T043", *SAM, node="p001")
-    site.crew_sent("T043", "C3")
+    site.crew_sent("T043", "C3", by_hand=False)
     return turns_unsafe(site, "T043", "with no word under this lockout, and a dead bridge", 20)
 
 
@@ -1095,7 +1095,9 @@ def second_opcua_bridge_hides_the_death_of_the_first(site):
                                           "isolated = 'nsu=urn:example:wind;s=Isolated'")
     site.spawn("second", [edges.BIN / "tidewatch-opcua", "second.toml"], site.bridge_env())
     time.sleep(5)
-    give_the_word(site, "T042")
+    site.must("isolated", "T042", node="p001")
+    if not (said := edges.stays_unsafe(site, "the operator gave the word beside a bridge with no server. Then"))[0]:
+        return said
     site.end("opcua")
     return turns_unsafe(site, "T042", "the only bridge that heard its plant is dead. Then")
 
@@ -1193,7 +1195,7 @@ def control_an_operators_word_retires_a_dead_bridge(site):
     site.must("release", "T043", *SAM, node="p001")
     site.crew_sent("T043", "C3")
     stands = not within(15, lambda: not site.is_safe("T043", "p002"))
-    return stands, f"under its next lockout, T043 needs {'no' if stands else 'a'} word"
+    return stands, f"under its next lockout, the word by hand {'stands' if stands else 'does not count'}"
 
 
 @case
@@ -1899,9 +1901,9 @@ def strangers_story(site, count, named=()):
     site.start_broker()
     for it in others:
         site.say(it, None, False)
-    site.crew_sent("T043", "C3")
     site.start_bridge(*WORDS, *named)
     time.sleep(3)
+    site.crew_sent("T043", "C3")
     until("its state", lambda: site.state("T043")["safe_to_board"])
     site.say("T043", None, False)
     began = time.monotonic()
@@ -2964,7 +2966,7 @@ def two_rows_story(site, *named):
     site.start_broker()
     site.start_bridge(*WORDS, *named)
     for turbine, crew in TWO_ROWS:
-        site.crew_sent(turbine, crew)
+        site.crew_sent(turbine, crew, by_hand=True)
     until("both to be safe", lambda: all(site.is_safe(turbine, "p002") for turbine, _ in TWO_ROWS))
     site.say("A01-02", None, False)
     return both_turn_unsafe(site, "the plant has said that A01-02 is NOT isolated")
@@ -2990,7 +2992,7 @@ def opcua_false_for_a_name_of_two_rows(site):
     """The source goes on saying false, and an operator says true of one."""
     two_rows(site)
     for turbine, crew in TWO_ROWS:
-        site.crew_sent(turbine, crew)
+        site.crew_sent(turbine, crew, by_hand=True)
     start_opcua(site, start_turbine(site).replace("T042", "A01-02") + "isolated = 'nsu=urn:example:wind;s=Isolated'")
     trust_the_refused(site)
     until("the plant's word", lambda: not site.is_safe("A0102"))
@@ -3004,7 +3006,7 @@ def no_longer_for_a_name_of_two_rows_before_their_lockouts(site):
     two_rows(site)
     code, _ = site.command("isolated", "A01-02", "--no-longer", node="p001")
     for turbine, crew in TWO_ROWS:
-        site.crew_sent(turbine, crew)
+        site.crew_sent(turbine, crew, by_hand=True)
     return both_turn_unsafe(site, f"`isolated A01-02 --no-longer` gave {code}")
 
 
@@ -3016,8 +3018,7 @@ def control_no_longer_for_an_id_in_upper_case(site):
         site.must("dispatch", turbine, "C" + turbine, node="p001")
         given = site.get(f"/v1/lockouts/{turbine}")["lockout"]["id"][:digits].upper()
         site.must("isolated", given, "--no-longer", node="p001")
-    safe = site.get("/v1/lockouts")["safe_to_board"]
-    return not safe, f"safe to board are {safe}"
+    return site.states() == {"T1": "not_isolated", "T2": "not_isolated"}, f"the states are {site.states()}"
 
 
 # What leaves an old value good

@@ -89,7 +89,7 @@ cases(unqueued_story, retained_false_that_was_not_queued={})
 
 
 def forgotten_story(site):
-    """T044 needs no word and is in nobody's list. Its plant speaks and dies, and its bridge is restarted."""
+    """T044 gets no word. Its plant speaks and dies, and its bridge is restarted."""
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
@@ -99,7 +99,7 @@ def forgotten_story(site):
     site.end("bridge", signal.SIGTERM)
     site.start_bridge(*WORDS)
     time.sleep(35)
-    site.crew_sent("T044", "C3")
+    site.crew_sent("T044", "C3", by_hand=False)
     time.sleep(10)
     is_unknown = within(30, lambda: site.isolation("T044")[0] == "unknown")
     return bool(is_unknown), f"its plant is dead, and p002 has {site.isolation('T044')}"

@@ -350,11 +350,11 @@ cases(
 
 
 def unheard_story(site, speaks_once):
-    """A turbine that needs no word is in the bridge's --turbine, and its plant says nothing."""
+    """A turbine that gets no word by hand is in the bridge's --turbine, and its plant says nothing."""
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS, "--turbine", "T043")
-    lockout = site.crew_sent("T043", "C3")
+    lockout = site.crew_sent("T043", "C3", by_hand=False)
     time.sleep(2)
     if speaks_once:
         site.publish("isolated/T043", true_for(lockout).encode(), "-q", "1")

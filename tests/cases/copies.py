@@ -74,7 +74,9 @@ def restore_and_join(node):
 
 @case
 def a_backup_from_before_it_joined_stands_by_no_word(fleet):
-    lose_a_retraction(backed_up_before_it_joins(fleet), restore_and_join)
+    nodes = rosters.join_with_a_register(fleet, 4, before_joining=lambda: back_up(fleet.nodes[3]))
+    start(*nodes)
+    lose_a_retraction(nodes, restore_and_join)
 
 
 @case

@@ -213,16 +213,10 @@ def _(fleet, forks_proposals):
     p4.start()
     p1.grant(kind="dispatch", lockout=p1.grant(kind="lockout", turbine="W1"), crew="K1")
     until("p4 to be live", slowly(lambda: p4.is_live() and p4.call("/v1/lockouts/W1")[0] == 200), 120)
-    is_safe = lambda: "W1" in p1.call("/v1/lockouts")[1].get("safe_to_board", [])
-    until("W1 to be safe to board", is_safe)
     status, word = p4.call("/v1/turbines/W1/isolation", {"isolated": False})
     assert status == 202, word
     poll(slowly(lambda: p1.is_final(word["id"])), 130)
-    holds(
-        not is_safe(),
-        f"130 s after p4's NOT isolated, p1 calls W1 safe to board, and its permit gets "
-        f"{p1.call('/v1/lockouts/W1/permit')[0]}. {p4}; {p1}",
-    )
+    holds(rosters.is_barred(p1, "W1"), f"130 s after p4's NOT isolated, p1 has not barred W1. {p4}; {p1}")
     holds(p1.is_final(word["id"]), f"p4's NOT isolated is pending after 130 s. {p4}")
 
 

@@ -57,7 +57,7 @@ def word_by_hand_whose_opcua_bridge_dies_beside_an_mqtt_bridge(site):
 
 
 @case
-def turbine_that_needs_no_word_with_one_of_two_bridges_dead(site):
+def word_by_hand_with_one_of_two_bridges_dead(site):
     beside_an_mqtt_bridge(site)
     site.crew_sent("T043", "C3")
     second = Reporter(site, turbines=[{"turbine": "T043", "connection": 1}])
@@ -74,7 +74,7 @@ def lockout_after_a_reboot_whose_bridge_never_came_up(site):
     site.end("bridge")
     restart(site, "p001")
     site.repeat("isolated/T043", '{"isolated": false}')
-    site.crew_sent("T043", "C3")
+    site.crew_sent("T043", "C3", by_hand=False)
     return stays_unsafe(site, "T043", "the plant keeps saying NOT isolated to a dead bridge, and")
 
 

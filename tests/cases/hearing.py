@@ -156,15 +156,14 @@ def trues_that_queued_beside_a_plant_that_is_never_quiet(site):
 
 @case
 def opcua_subscriber_is_told_that_isolation_is_unknown(site):
-    site.found(1)
+    site.found(1, register=True)
     host = f"{site.block}.201"
     site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841])
     source = f"name = 'T042'\nurl = 'opc.tcp://{host}:4841/'\nisolated = 'nsu=urn:example:wind;s=Isolated'"
     start_opcua(site, f"[serve]\nhost = '{host}'\nport = 4840\nturbines = ['T042']\n[[source]]\n{source}")
     trust_the_refused(site)
     until("its first false", lambda: site.plants_retractions("T042"))
-    site.must("lockout", "T042", node="p001")
-    site.must("dispatch", "T042", "C3", node="p001")
+    site.crew_sent("T042", "C3")
     script = SCADA.replace('"Lockout"', '"Isolation"')
     command = [sys.executable, "-c", script, PLANT, f"opc.tcp://{host}:4840/", 0, 100, "T042"]
     site.spawn("refused", command).wait()

@@ -64,7 +64,7 @@ def rows_that_were_sorted_above_the_header(site, trigger):
     code, printed = change(site, "rows", {"turbines.csv": "\n".join(lines) + "\n"})
     if code:
         return trigger, f"it was refused: {printed!r}"
-    site.crew_sent("T044", "C3")
+    site.crew_sent("T044", "C3", by_hand=False)
     return never_safe(site, "T044", "a sheet that has T044 need a word was taken. No word was given", 3)
 
 

@@ -1,15 +1,13 @@
-"""Safe to board and NOT isolated: a slip in `plants`, a plant's own forms and topics, and a node that is behind.
+"""Safe to board and NOT isolated: a plant's own forms and topics, and a node that is behind.
 
 unshare -nm sh -c 'ip link set lo up; python3 ladder_cases.py BIN_DIR [CASE...]'
 """
 
-import json
-import signal
 import sys
 import time
 
 import edges
-from boarding_cases import TURBINES, await_safe, change_register, end_work, send_crew, situation
+from boarding_cases import TURBINES, await_safe, change_register, send_crew, situation
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
 from leads_cases import never_safe
@@ -42,30 +40,6 @@ def has_been_retracted(site, turbine, seconds):
 def says_not_isolated_in_the_cut(site, turbine, *key):
     until("the cut", lambda: site.get("/v1/status", "p004")["state"] != "live")
     return site.command("isolated", turbine, "--no-longer", *key, "--wait", 0, node="p004")[1]
-
-
-@pair
-def slip_in_plants_beside_a_bridge(site, trigger):
-    """ladder-1. `plants` has TO44 for T044, whose plant never speaks to the bridge. The operator gives the word for
-    one lockout, and the next has none. The control has no slip."""
-    site.found(4, register=True)
-    site.end("p001", signal.SIGTERM)
-    config = site.dir / "fleet/p001/config.toml"
-    config.write_text(f"plants = {json.dumps(['TO44' if trigger else 'T044'])}\n{config.read_text()}")
-    site.start("p001")
-    site.await_live("p001")
-    site.start_broker()
-    site.start_bridge(*WORDS)
-    send_crew(site, "T044")
-    time.sleep(5)
-    await_a_permit(site, "T044")
-    end_work(site, "T044")
-    time.sleep(40)
-    send_crew(site, "T044")
-    holds, detail = never_safe(site, "T044", "its plant has never been heard, and this lockout has had no word")
-    if holds:
-        await_a_permit(site, "T044")
-    return holds, detail
 
 
 @pair

@@ -74,9 +74,10 @@ def move(site, *act, at="p002"):
     (site.dir / "motion.json").unlink()
 
 
-def send_crew(site, turbine, *key):
+def send_crew(site, turbine, *key, by_hand=None):
     site.must("lockout", turbine, *key, node="p002")
     site.must("dispatch", turbine, "C3", *key, node="p002")
+    site.try_a_word_by_hand(turbine, "p002", by_hand)
 
 
 def remove(site, name):
@@ -112,7 +113,7 @@ def bridge_with_a_wrong_token(site, trigger):
     )
     plant_says_not_isolated(site, "T044")
     time.sleep(OVER_A_MINUTE_S)
-    send_crew(site, "T044", *SAM)
+    send_crew(site, "T044", *SAM, by_hand=False)
     return never_safe(
         site,
         "T044",
@@ -121,21 +122,9 @@ def bridge_with_a_wrong_token(site, trigger):
 
 
 @on_a_site
-def bridge_that_never_reached_its_node(site, trigger):
+def plant_whose_bridge_never_came_is_not_safe_with_no_word(site, trigger):
     """leads-1. The bridge was installed with a wrong token, and the plant says NOT isolated. The control's token is
     right."""
-    site.found(4, register=True)
-    site.end("p001", signal.SIGTERM)
-    config = site.dir / "fleet/p001/config.toml"
-    config.write_text('plants = ["T044"]\n' + config.read_text())
-    site.start("p001")
-    site.await_live("p001")
-    return bridge_with_a_wrong_token(site, trigger)
-
-
-@on_a_site
-def plant_that_is_not_declared_and_whose_bridge_never_came(site, trigger):
-    """leads-1, with no `plants` in the node's configuration."""
     site.found(4, register=True)
     return bridge_with_a_wrong_token(site, trigger)
 
@@ -148,6 +137,8 @@ def lost_disk_forgets_a_dead_bridge(site, trigger):
     site.start_broker()
     site.start_bridge(*WORDS)
     time.sleep(5)
+    send_crew(site, "T044", *SAM)
+    until("it to be safe", lambda: site.is_safe("T044", "p003"))
     site.end("bridge")
     site.end("p001")
     if trigger:
@@ -156,23 +147,7 @@ def lost_disk_forgets_a_dead_bridge(site, trigger):
     site.await_live("p001")
     plant_says_not_isolated(site, "T044")
     time.sleep(OVER_A_MINUTE_S)
-    send_crew(site, "T044", *SAM)
     return never_safe(site, "T044", "the bridge has been dead for 65 s, and the plant says NOT isolated")
-
-
-@on_a_site
-def trial_fleet_ignores_a_dead_bridge(site, trigger):
-    """leads-2, K11. With no register, a bridge that names T044 dies. The control's fleet has a register that asks for
-    no word."""
-    site.found(4, register=not trigger)
-    site.start_broker()
-    site.start_bridge(*WORDS, "--turbine", "T044")
-    time.sleep(5)
-    send_crew(site, "T044", *(() if trigger else SAM))
-    site.end("bridge")
-    plant_says_not_isolated(site, "T044")
-    time.sleep(OVER_A_MINUTE_S)
-    return never_safe(site, "T044", "the bridge has been dead for 65 s, and the plant says NOT isolated", 3)
 
 
 @on_a_site
@@ -194,10 +169,9 @@ def not_isolated_under_a_forgotten_id_bars_nothing(site, trigger):
     if not trigger:
         site.must("release", "T044", node="p002")
     send_crew(site, "T044")
-    holds, detail = never_safe(
-        site, "T044", f"a NOT isolated under T044's lockout is {verdict}, and no word has followed it"
-    )
-    return holds or trigger and verdict == "refused", detail
+    state = site.states("p003")["T044"]
+    detail = f"a NOT isolated under T044's lockout is {verdict}, and p003 has T044 as {state}"
+    return state == "not_isolated" or trigger and verdict == "refused", detail
 
 
 @on_a_site
@@ -285,7 +259,7 @@ def open_quote_in_a_sheet_with_carriage_returns(site, trigger):
     )
     if code:
         return True, f"it was refused: {printed!r}"
-    send_crew(site, "T044", *SAM)
+    send_crew(site, "T044", *SAM, by_hand=False)
     return never_safe(site, "T044", f"a sheet that has T044 need a word gave {printed!r}. No word was given")
 
 

@@ -25,6 +25,7 @@ def case(story):
 def crew_sent(site, turbine, crew):
     site.must("lockout", turbine, *keys("sam"), node="p002")
     site.must("dispatch", turbine, crew, *keys("sam"), node="p002")
+    site.must("isolated", turbine, node="p001")
     until("it to be safe", lambda: is_safe(site, turbine))
 
 

@@ -110,7 +110,7 @@ def outcome(node, id):
 
 
 def backed_up_at_founding(fleet, before_start):
-    nodes = join(fleet, 4)
+    nodes = rosters.join_with_a_register(fleet, 4)
     before_start and back_up(nodes[3])
     start(*nodes)
     before_start or back_up(nodes[3])
@@ -118,8 +118,8 @@ def backed_up_at_founding(fleet, before_start):
 
 
 def backed_up_at_refounding(fleet, before_start):
-    *nodes, p5, p6 = fleet.found(6)
-    nodes[0].grant(kind="lockout", turbine="T8"), nodes[0].await_certificate()
+    *nodes, p5, p6 = rosters.found_with_a_register(fleet, 6)
+    rosters.by(fleet, "sam")(nodes[0], "lockout", "T8"), nodes[0].await_certificate()
     p5.end(), p6.end()
     fleet.draft_refounding(nodes[0], [p5, p6])
     rosters.adopt(fleet, nodes)
@@ -129,16 +129,24 @@ def backed_up_at_refounding(fleet, before_start):
     return nodes
 
 
+def send_crew(node):
+    """To T1, which is p4's. Gives the lockout's id."""
+    sam = rosters.by(node.fleet, "sam")
+    sam(node, "lockout", "T1"), sam(node, "dispatch", "T1", "C1")
+    return get(node, "/v1/lockouts/T1")["lockout"]["id"]
+
+
 def lose_a_retraction(nodes, restore=restore):
     p1, _, _, p4 = nodes
-    lockout = p1.grant(kind="lockout", turbine="T1")
-    p1.grant(kind="dispatch", lockout=lockout, crew="C1")
+    lockout = send_crew(p1)
     get(p4, "/v1/lockouts/T1")
     p4.grant(kind="isolation", isolated=True, lockout=lockout)
     until("T1 to be safe", lambda: "T1" in get(p1, "/v1/lockouts")["safe_to_board"])
     cut(p4)
     assert ask(p4, "/v1/turbines/T1/isolation", {"isolated": False})[0] == 202
-    go_on(p1, 30)
+    for act in ["lockout", "release"] * 8:
+        rosters.by(p1.fleet, "sam")(p1, act, "T2"), time.sleep(2)
+    p1.await_certificate()
     until("T1 to be unknown", lambda: "T1" not in get(p1, "/v1/lockouts")["safe_to_board"])
     restore(p4), heal(), start(p4)
     if poll(lambda: "T1" in get(p1, "/v1/lockouts")["safe_to_board"], 15):
@@ -233,7 +241,7 @@ def a_backup_of_a_running_survivor_never_signs_twice_control(fleet):
 
 
 def run_without_the_volume(fleet):
-    nodes = fleet.found(4)
+    nodes = rosters.found_with_a_register(fleet)
     p4 = nodes[3]
     p4.stop(), (p4.dir / "data").rename(fleet.dir / "volume"), start(p4)
     return nodes
@@ -288,10 +296,9 @@ def is_never_safe(node, story, seconds=20):
 
 
 def a_lost_disks_word(fleet, comes_late):
-    p1, p2, p3, p4, p5, p6, p7 = fleet.found(7)
+    p1, p2, p3, p4, p5, p6, p7 = rosters.found_with_a_register(fleet, 7)
     rest = [p1, p2, p3, p6, p7]
-    lockout = p1.grant(kind="lockout", turbine="T1")
-    p1.grant(kind="dispatch", lockout=lockout, crew="C1")
+    lockout = send_crew(p1)
     get(p4, "/v1/lockouts/T1")
     islands(rest, [p4, p5])
     word = ask(p4, "/v1/turbines/T1/isolation", {"isolated": True, "lockout": lockout})[1]["id"]
@@ -320,15 +327,14 @@ def a_lost_disks_word_that_is_ordered_first_must_be_said_afresh_control(fleet):
 
 
 def retract_on_a_full_disk(fleet, is_freed_in_the_cut):
-    p1, _, _, p4 = nodes = join(fleet, 4)
+    p1, _, _, p4 = nodes = rosters.join_with_a_register(fleet, 4)
     data = p4.dir / "data"
     shutil.copytree(data, fleet.dir / "first")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", data], check=True)
     try:
         shutil.copytree(fleet.dir / "first", data, dirs_exist_ok=True)
         start(*nodes)
-        lockout = p4.grant(kind="lockout", turbine="T1")
-        p4.grant(kind="dispatch", lockout=lockout, crew="C1")
+        lockout = send_crew(p4)
         p4.grant(kind="isolation", isolated=True, lockout=lockout)
         until("T1 to be safe", lambda: "T1" in get(p1, "/v1/lockouts")["safe_to_board"])
         subprocess.run(
@@ -514,7 +520,7 @@ def bring_in_rules_6(fleet, nodes, meanwhile=lambda: None):
 
 
 def a_bridge_dies(fleet, is_upgraded, is_dark):
-    """T1 is p4's, and the register asks for no word of it."""
+    """T1 is p4's, and gets no word."""
     if is_upgraded:
         _, stone, new = releases(fleet)
     p1, p2, p3, p4, p5 = nodes = rosters.found_with_a_register(fleet, size=5)

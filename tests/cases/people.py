@@ -231,6 +231,7 @@ def a_second_crews_locks(site):
     ]
     site.must("lock-off", "T043", *keys("dag"), node="p002")
     checks.append(("once it is off", (site.command(*away, node="p002")[0], alarms(site)), (0, [])))
+    site.must("isolated", "T044", node="p001")
     site.must("lock-on", "T044", *keys("ada"), node="p002")
     site.get("/v1/lockouts", "p003")
     return expect(*checks, ("with Ada on two turbines", alarms(site), ["stray_lock"] * 2))

@@ -64,58 +64,52 @@ def vessel_carried_by_the_turbines_own_platform_control(site):
     return alongside_story(site, "p002")
 
 
-def grant(site, node, **decision):
-    proposed = json.loads(site.call("POST", "/v1/decisions", decision, node)[1])["id"]
-    until("a grant", lambda: site.get(f"/v1/decisions/{proposed}", node)["status"] == "final")
-    return proposed
-
-
-def unheard_claim_story(site, carrier):
-    sea = afloat(site, 4, 1)
+def carried_reader_story(site, carrier):
+    sea = safe_turbine(site, 4, 1)
     carry_vessel(sea, carrier)
     return misses_a_dead_bridge(site, "v001")
 
 
 def misses_a_dead_bridge(site, reader):
-    grant(site, reader, kind="dispatch", crew="C3", lockout=grant(site, reader, kind="lockout", turbine="T042"))
+    until("it to be safe", lambda: site.is_safe("T042", reader))
     token = site.token("bridge", "telemetry")
     report = {"bridge": "plant", "turbines": []}
     for _ in range(6):
         ticket = json.loads(site.call("POST", "/v1/listening", report, token=token)[1])["ticket"]
         report |= {"ticket": ticket, "turbines": [{"turbine": "T042", "connection": 7, "quiet_s": 0}]}
         time.sleep(1)
-    is_missed = within(70, lambda: site.isolation("T042", reader)[0] == "unknown")
+    is_missed = within(70, lambda: site.get("/v1/lockouts/T042", reader)["isolation_state"]["why"] == "bridge_silent")
     seen = {it: site.isolation("T042", it)[:3] for it in site.nodes}
     return is_missed, f"the bridge is dead, and {reader} has {'' if is_missed else 'not '}missed it: {seen}"
 
 
 @case
-def carried_vessel_never_hears_its_platforms_claim(site):
-    """reach-1. There is no register. The bridge comes and dies while the vessel lies at its platform."""
-    return unheard_claim_story(site, "p001")
+def carried_vessel_misses_its_platforms_dead_bridge(site):
+    """reach-1. The bridge comes and dies while the vessel lies at its platform."""
+    return carried_reader_story(site, "p001")
 
 
 @case
-def carried_vessel_never_hears_its_platforms_claim_control(site):
+def carried_vessel_misses_its_platforms_dead_bridge_control(site):
     """reach-1. It lies at another platform."""
-    return unheard_claim_story(site, "p002")
+    return carried_reader_story(site, "p002")
 
 
-def far_claim_story(site, reader):
-    leave_a_chain(afloat(site, 6))
+def far_reader_story(site, reader):
+    leave_a_chain(safe_turbine(site, 6, 0))
     return misses_a_dead_bridge(site, reader)
 
 
 @case
-def end_of_a_chain_never_hears_a_claim(site):
-    """reach-3. There is no register. The bridge comes and dies five hops away."""
-    return far_claim_story(site, "p006")
+def end_of_a_chain_misses_a_dead_bridge(site):
+    """reach-3. The bridge comes and dies five hops away."""
+    return far_reader_story(site, "p006")
 
 
 @case
-def end_of_a_chain_never_hears_a_claim_control(site):
+def end_of_a_chain_misses_a_dead_bridge_control(site):
     """reach-3. One hop away."""
-    return far_claim_story(site, "p002")
+    return far_reader_story(site, "p002")
 
 
 def far_permit_story(site, reader):

@@ -83,7 +83,7 @@ def stays_unsafe(site, turbine, after, node="p002"):
 
 
 def dead_bridge(site):
-    """T043 needs no word. Its bridge dies, and its plant then says NOT isolated."""
+    """T043 has its word by hand. Its bridge dies, and its plant then says NOT isolated."""
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)

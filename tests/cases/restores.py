@@ -295,12 +295,7 @@ HANG = "delay_enter=2000s"
 
 
 def retraction_behind_a_hung_disk(site, jobs):
-    site.found(4), site.level()
-    lockout = site.grant("p002", kind="lockout", turbine="T1")
-    site.verdict(lockout), site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
-    site.grant(kind="isolation", isolated=True, lockout=lockout)
-    is_safe = lambda: "T1" in site.get("/v1/lockouts", "p002")["safe_to_board"]
-    until("T1 to be safe", is_safe)
+    crew_aboard(site)
     site.grant("p002", kind="lockout", turbine="T2"), spoil_flushes(site, HANG)
 
     def retract(turbine, seconds):
@@ -318,7 +313,7 @@ def retraction_behind_a_hung_disk(site, jobs):
         retract("T2", 0.05)
     took = time.monotonic() - began
     retract("T1", 2)
-    is_heard = within(60, lambda: not is_safe())
+    is_heard = within(60, lambda: is_t1_retracted(site))
     permit = site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
     return bool(is_heard), (f"p001's disk had hung for {took:.0f} s when its plant said NOT isolated. "
                             f"p002 then answers {permit} for a permit, and p001 is {site.status('p001')['state']}")
@@ -345,8 +340,9 @@ def retract_t1(site, seconds):
     return ask_briefly(site, "POST", "/v1/turbines/T1/isolation", '{"isolated": false}', seconds)
 
 
-def is_t1_safe(site):
-    return "T1" in site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"]
+def has_t1_its_word(site):
+    word = site.get("/v1/lockouts/T1?stale=true", "p002")["lockout"]["isolation"]
+    return bool(word) and word["isolated"]
 
 
 def is_t1_retracted(site):
@@ -361,7 +357,7 @@ def crew_aboard(site):
     lockout = site.grant("p002", kind="lockout", turbine="T1")
     site.verdict(lockout), site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
     site.grant(kind="isolation", isolated=True, lockout=lockout)
-    until("T1 to be safe", lambda: is_t1_safe(site))
+    until("T1's word", lambda: has_t1_its_word(site))
     return lockout
 
 
@@ -397,7 +393,7 @@ def retraction_after_repeats(site, repeats):
     within(30, lambda: sum(it.get("isolated") is False for it in granted()) >= min(repeats, 5)), time.sleep(6)
     last = granted()[-1]
     word = site.verdict(site.propose("p002", kind="isolation", isolated=True, lockout=lockout, after=last["position"]), "p002")
-    if not within(5, lambda: is_t1_safe(site)):
+    if not within(5, lambda: has_t1_its_word(site)):
         raise streams.Unplayable((word, granted()[-1], site.get("/v1/lockouts/T1?stale=true", "p002")["isolation_state"]))
     time.sleep(2)
     said, answer = time.monotonic(), retract_t1(site, 2)
@@ -433,8 +429,9 @@ def retractions_of_every_form(site, spoil):
     lockouts = {it: site.grant("p002", kind="lockout", turbine=it) for it in ("T1", "T2", "T3", "T4", "T5")}
     for turbine, lockout in lockouts.items():
         site.grant("p002", kind="dispatch", lockout=lockout, crew=f"C{turbine}")
-    safe = lambda: sorted(site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"])
-    until("all to be safe", lambda: safe() == list(lockouts))
+    states = lambda: site.get("/v1/lockouts?stale=true", "p002")["isolation_states"]
+    unbarred = lambda: sorted(turbine for turbine in lockouts if states()[turbine]["state"] != "not_isolated")
+    assert unbarred() == list(lockouts)
     calls, word = spoil(site), dict(kind="isolation", isolated=False)
     if site.running["p001"].poll() is not None:
         return False, f"p001 has ended: {site.log('p001').splitlines()[-1]}"
@@ -445,9 +442,9 @@ def retractions_of_every_form(site, spoil):
     node = site.nodes["p001"]
     site.spawn("command", [streams.BIN / "tidewatch", "isolated", "T5", "--no-longer", "--idempotency-key", "three"],
                dict(TIDEWATCH_URL=f"http://{node['api']}", TIDEWATCH_TOKEN=node["token"]))
-    within(40, lambda: not safe())
+    within(40, lambda: not unbarred())
     status = ask_briefly(site, "GET", "/v1/status", None, 20)
-    return not safe() and status == 200, f"after NOT isolated for all five, p002 calls {safe()} safe to board. p001's status is {status}"
+    return not unbarred() and status == 200, f"after NOT isolated for all five, p002 has not barred {unbarred()}. p001's status is {status}"
 
 
 def hang_the_archive(site):
@@ -515,7 +512,7 @@ def start_on_a_bad_disk(site, spoil, mend):
     site.spawn("p001", [*spoil(), streams.BIN / "tidewatch", "run", "--dir", site.folder("p001")])
     is_heard = within(60, lambda: retract_t1(site, 5) and is_t1_retracted(site))
     if not is_heard:
-        return False, f"T1 is still safe to board, and p001 last said: {site.log('p001').splitlines()[-1]}"
+        return False, f"T1 is not retracted, and p001 last said: {site.log('p001').splitlines()[-1]}"
     time.sleep(12)
     answer, failure = site.call("POST", "/v1/decisions", dict(kind="lockout", turbine="T2")), site.status("p001")["disk_failure"]
     starts = site.log("p001").count("started, with peers")
@@ -1305,7 +1302,7 @@ def a_crew_outlives_a_power_cut_at_a_survivor_with_no_vote(site):
     time.sleep(8), site.await_live(*site.nodes), site.end("p001", how=signal.SIGTERM)
     dispatch = site.verdict(site.propose(vessel, kind="dispatch", lockout=lockout, crew="C1"), vessel)
     until("a certificate", lambda: site.status(vessel)["certified_position"] >= dispatch["position"])
-    until("a permit", lambda: site.call("GET", "/v1/lockouts/T1/permit", node=vessel)[0] == 200)
+    until("a proof", lambda: site.call("GET", f"/v1/decisions/{dispatch['id']}/proof", node=vessel)[0] == 200)
     site.end(*lost), time.sleep(30), site.end(vessel, how=signal.SIGKILL)
 
     site.start("p001", vessel), time.sleep(10)
@@ -1322,7 +1319,7 @@ def a_crew_outlives_a_power_cut_at_a_survivor_with_no_vote(site):
     release = site.verdict(release["id"], vessel)["status"] if status == 202 else release["code"]
     listed = [it for it in said.splitlines() if "C1" in it or it.startswith("These")]
     return bool(live["dispatch"] or live.get("holds")), (
-        f"{vessel} had called C1's dispatch {dispatch['status']} and given its permit, 30 s before it went down. In the new fleet T1 has "
+        f"{vessel} had called C1's dispatch {dispatch['status']} and given its proof, 30 s before it went down. In the new fleet T1 has "
         f"the crew {live['dispatch'] and live['dispatch']['crew']}, the dispatch gets {asked}, and a release is {release}. adopt said {listed}")
 
 

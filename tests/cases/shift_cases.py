@@ -6,7 +6,6 @@ Each case needs a network namespace of its own.
 """
 
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -53,30 +52,10 @@ def send_crew(site, turbine, *people):
     """By the lockout's id, which holds at a node that is for a moment not current."""
     lockout = re.search(r"^id (\w+)", site.must("lockout", turbine, *keys("sam"), node="p001"), re.MULTILINE)[1]
     site.must("dispatch", lockout, "C3", *keys("sam"), node="p001")
+    site.try_a_word_by_hand(turbine, "p001")
     for person in people:
         site.must("lock-on", lockout, *keys(person), node="p001")
     return lockout
-
-
-def plant_is_missed(site, configure, may_refuse):
-    """No bridge ever reaches p001. So T044 must be unknown until it has had a word, or the operator must be told."""
-    site.found(4, register=True)
-    site.end("p001", signal.SIGTERM)
-    config = site.dir / "fleet/p001/config.toml"
-    config.write_text(configure(config.read_text()))
-    site.start("p001")
-    until("p001 to start or refuse", lambda: site.running["p001"].poll() or site.get("/v1/status")["state"] == "live")
-    if site.running["p001"].poll():
-        return may_refuse, f"it does not start: {last(site.log('p001'))}"
-    printed = site.command("doctor", "--dir", "fleet/p001")[1]
-    if may_refuse and re.search(r"^(FAIL|note) .*plants", printed, re.MULTILINE):
-        return True, "doctor names the setting"
-    lockout = send_crew(site, "T044")
-    holds, detail = never_safe(site, "T044", "doctor says nothing of `plants`", 60 if may_refuse else 10)
-    if holds:
-        site.must("isolated", lockout, node="p001")
-        until("a permit", lambda: site.isolation("T044")[2])
-    return holds, detail
 
 
 @pair
@@ -85,20 +64,6 @@ def package_has_the_version_of_the_last_release(site, trigger):
     version, changes = site.must("--version").split()[1], (ROOT / "CHANGELOG.md").read_text()
     earlier = re.findall(r"^## (\S+)", changes, re.MULTILINE)[1:] if trigger else ["0.1.0"]
     return version not in earlier, f"it calls itself {version}, and the earlier releases are {earlier}"
-
-
-@pair
-def plants_are_added_at_the_end_of_the_configuration(site, trigger):
-    """shift-2. The file ends in `[farms]`, as in docs/interests.md. The control puts the line at the top."""
-    line = 'plants = ["T044"]\n'
-    return plant_is_missed(site, lambda text: text + FARMS + line if trigger else line + text + FARMS, trigger)
-
-
-@pair
-def plants_name_no_turbine(site, trigger):
-    """shift-2. They are given as a range, as a farm's members are. The control lists each."""
-    plants = ["T042..T044"] if trigger else ["T042", "T043", "T044"]
-    return plant_is_missed(site, lambda text: f"plants = {json.dumps(plants)}\n{text}", trigger)
 
 
 @pair
@@ -301,14 +266,6 @@ def withdrawal_of_a_draft_is_tried_again(site, trigger):
 
 def case(story):
     CASES[story.__name__] = story
-
-
-@case
-def plants_name_another_turbine_by_a_slip(site):
-    """shift-2. T044 was meant. It must be unknown until its word, whether or not anyone runs `doctor`."""
-    holds, detail = plant_is_missed(site, lambda text: f'plants = ["TO44"]\n{text}', may_refuse=False)
-    is_named = re.search(r"^FAIL .*plants", site.command("doctor", "--dir", "fleet/p001")[1], re.MULTILINE)
-    return holds and bool(is_named), f"{detail}. In the end doctor names it: {bool(is_named)}"
 
 
 def replace_key(site, key):

@@ -65,7 +65,14 @@ class Site(restores.Site):
         key = SAM if (self.dir / "register").exists() else ()
         self.must("lockout", turbine, *key, node="p001"), self.must("dispatch", turbine, "C3", *key, node="p001")
         self.must("isolated", turbine, node="p001")
-        until("it to be safe", lambda: self.is_safe(turbine))
+        until("its word", lambda: self.word_stands(turbine))
+
+    def word_stands(self, turbine="T0001"):
+        """At p002. A trial fleet gives no permit, so there this asks whether the order's word is still `true`."""
+        if (self.dir / "register").exists():
+            return self.ask("GET", f"/v1/lockouts/{turbine}/permit", node="p002")[0] == 200
+        shown = self.get(f"/v1/lockouts/{turbine}", "p002")
+        return bool(shown["lockout"]["isolation"]) and shown["isolation_state"]["state"] != "not_isolated"
 
     def is_safe(self, turbine="T0001", node="p002"):
         return self.get(f"/v1/lockouts/{turbine}", node)["safe_to_board"]
@@ -132,16 +139,14 @@ def retraction_beside(site, callers, what, allowed_s=5, watched_s=130):
         )
     )
     threading.Thread(target=say, daemon=True).start()
-    while (asked := time.monotonic() - began) < watched_s and site.ask("GET", "/v1/lockouts/T0001/permit", node="p002")[
-        0
-    ] == 200:
+    while (asked := time.monotonic() - began) < watched_s and site.word_stands():
         last_safe = asked
         time.sleep(0.5)
     within(3, lambda: said)
     answer = f"was answered {said[0][0]} after {said[0][2]} s" if said else "had no answer yet"
     state = site.get("/v1/lockouts/T0001", "p002").get("isolation_state", {})
     return last_safe < allowed_s, (
-        f"beside {what}, p002 still gave a permit {last_safe:.0f} s after the NOT isolated, which {answer}. "
+        f"beside {what}, p002 still stood by the word {last_safe:.0f} s after the NOT isolated, which {answer}. "
         f"p002 then had {state.get('state')} ({state.get('why')}), and the callers had got {callers.stop()}"
     )
 
@@ -420,11 +425,11 @@ def retraction_past_a_share(site, body):
     else:
         raise Unplayable("the token was never past its share")
     status, answer, _ = site.ask("POST", "/v1/turbines/T0001/isolation", body, token=token)
-    is_unsafe = within(15, lambda: not site.is_safe())
+    is_unsafe = within(15, lambda: not site.word_stands())
     return bool(is_unsafe), (
         f"with {len(held) // 2 - 1} streams open, the token's NOT isolated got {status} "
         f"{json.loads(answer).get('code')}, "
-        f"and the turbine is {'not' if is_unsafe else 'still'} safe to board"
+        f"and the turbine's word {'has ended' if is_unsafe else 'still stands'}"
     )
 
 

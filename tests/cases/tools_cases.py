@@ -105,10 +105,10 @@ def a_left_out_retraction(fleet, twist):
     said = adopt_late(fleet, p3)
     assert said.returncode == 0, said.stderr
     start(p3)
-    is_barred = poll(lambda: "T9" not in get(p1, "/v1/lockouts")["safe_to_board"], 25)
+    is_barred = poll(lambda: rosters.is_barred(p1, "T9"), 25)
     holds(
         is_barred,
-        f"Ann's NOT isolated of T9 was final at p3, which has adopted and is live. T9 is safe to board. At p3 it is "
+        f"Ann's NOT isolated of T9 was final at p3, which has adopted and is live. T9 is not barred. At p3 it is "
         f"{get(p3, '/v1/lockouts/T9')['isolation_state']['state']}, and its permit gets "
         f"{p3.call('/v1/lockouts/T9/permit')[0]}. The order is {rosters.verdicts(p1)}",
     )
@@ -311,7 +311,7 @@ def a_dark_survivor_that_missed_no_fall_of_the_time_adopts_control(fleet):
 
 
 def a_permit_after_a_motion(fleet, *act):
-    """T9 needs no word, and is proved dead. Gives its state, and what a new permit says of a proving."""
+    """T9 has no platform, and is proved dead. Gives its state, and what a new permit says of a proving."""
     p1, *_ = rosters.found_with_a_register(fleet)
     by(fleet, "sam")(p1, "lockout", "T9")
     prove_t9_dead(fleet)

@@ -13,7 +13,7 @@ import boarding_cases
 import bridges
 import edges
 from edges import ADA, within
-from silence import MINUTE_S, Reporter, seen_at
+from silence import seen_at
 
 CASES = {}
 
@@ -65,22 +65,6 @@ def a_retraction_that_is_lost_with_a_process_on_a_full_disk(site):
         back = seen_at(site)
     holds = status == 503 and lost[:2] == (False, False) and back[:2] == (True, True)
     return holds, f"after {status} and a kill {lost}, and after a word and another kill {back}"
-
-
-@case
-def with_no_register_a_dark_node_is_missed_for_the_turbines_that_its_bridge_names(site):
-    site.found(4)
-    Reporter(site, turbines=[{"turbine": "t-42", "connection": 1, "quiet_s": 0}])
-    time.sleep(5)
-    bridges.cut(site)
-    for turbine, crew in ("T042", "C3"), ("T043", "C4"):
-        site.must("lockout", turbine, node="p002")
-        site.must("dispatch", turbine, crew, node="p002")
-    within(MINUTE_S, lambda: not site.is_safe("T042", "p002"))
-    dark = site.get("/v1/lockouts", "p002")["safe_to_board"]
-    bridges.heal()
-    again = bool(within(MINUTE_S, lambda: site.is_safe("T042", "p002")))
-    return dark == ["T043"] and again, f"in the cut {dark} are safe, and after it T042 has safe={again}"
 
 
 if __name__ == "__main__":

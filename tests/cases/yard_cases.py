@@ -86,8 +86,8 @@ def pending_retraction_under_a_key_that_is_left_out(fleet, has_a_new_key):
     assert said.returncode == 0, said.stderr
     start(p3)
     holds(
-        "NOT isolated" in said.stdout or poll(lambda: not is_safe(p1, "T9"), 30 if has_a_new_key else 120),
-        "p3 held Ann's NOT isolated of T9 and a lockout of T3. `adopt` has not listed them, and T9 is safe to board. "
+        "NOT isolated" in said.stdout or poll(lambda: rosters.is_barred(p1, "T9"), 30 if has_a_new_key else 120),
+        "p3 held Ann's NOT isolated of T9 and a lockout of T3. `adopt` has not listed them, and T9 is not barred. "
         f"The order is {rosters.verdicts(p1)}",
     )
 
@@ -167,8 +167,8 @@ def retraction_that_a_failed_disk_owes_at_adopt(fleet, is_refounded):
         start(p2, p3, p4)
     by(fleet, "sam")(p2, "lockout", "T3")
     holds(
-        poll(lambda: not is_safe(p1, "T9"), 30),
-        f"p2 saved Ann's NOT isolated as it stopped, and T9 is safe to board. The order is {rosters.verdicts(p1)}",
+        poll(lambda: rosters.is_barred(p1, "T9"), 30),
+        f"p2 saved Ann's NOT isolated as it stopped, and T9 is not barred. The order is {rosters.verdicts(p1)}",
     )
 
 
@@ -189,7 +189,10 @@ def retraction_is_owed_across_a_start_on_a_disk_that_refuses_it_again(fleet, fai
     strace.terminate(), strace.wait()
     until("p2 to start afresh", lambda: (it := p2.status()) and not it.get("disk_failure"), 120)
     heal(), p2.await_voting()
-    holds(poll(lambda: not is_safe(p1, "T9"), 30), "p2 has started afresh without Ann's NOT isolated, and T9 is safe")
+    holds(
+        poll(lambda: rosters.is_barred(p1, "T9"), 30),
+        "p2 has started afresh without Ann's NOT isolated, and T9 is not barred",
+    )
 
 
 @with_control
@@ -350,8 +353,8 @@ def unheeded_alarm_when_the_time_is_set(fleet, is_a_day_slow):
     put_the_clocks_right(fleet)
     fleet.motion(p1, "set-time")()
     holds(
-        not poll(lambda: not is_raised() and is_safe(p1, "T9"), 90 if is_a_day_slow else 15),
-        "Ann's NOT isolated was refused minutes ago, and nobody has said it again. Its alarm is gone, and T9 is safe",
+        not poll(lambda: not is_raised() and not rosters.is_barred(p1, "T9"), 90 if is_a_day_slow else 15),
+        "Ann's NOT isolated was refused minutes ago, and was not said again. Its alarm is gone, and T9 has no bar",
     )
 
 
@@ -390,8 +393,8 @@ def pending_retraction_by_a_revoked_key_when_the_time_is_set(fleet, is_set):
     heal()
     until("its verdict", lambda: any(it["id"] == retraction for it in p1.order()), 120)
     holds(
-        not is_safe(p1, "T9"),
-        f"Ann said NOT isolated before her key was revoked, and T9 is safe. The order is {rosters.verdicts(p1)}",
+        rosters.is_barred(p1, "T9"),
+        f"Ann said NOT isolated before her key was revoked, and T9 is not barred. The order is {rosters.verdicts(p1)}",
     )
 
 

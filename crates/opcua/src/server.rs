@@ -40,7 +40,6 @@ const FIELDS: [Field; 6] = [
             Isolated::Isolated => "isolated",
             Isolated::NotIsolated => "not_isolated",
             Isolated::Unknown => "unknown",
-            Isolated::NotNeeded => "not_needed",
         }
         .into()
     }),

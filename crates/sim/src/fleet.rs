@@ -10,8 +10,11 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, Now, SecretKey, trial};
-use tidewatch_ledger::{Amendment, Consent, Decision, Ledger, Register, Request, trial::Phone};
+use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, Now, Rules, SecretKey, trial};
+use tidewatch_ledger::trial::person;
+use tidewatch_ledger::{
+    Amendment, Consent, Crew, Decision, Ledger, Register, Request, Turbine, trial::Phone,
+};
 use tidewatch_node::{Capacity, Config, Effect, Node, ProposeError, TICK, Tuning};
 use tidewatch_observed::Update;
 use tidewatch_workload::Instruments;
@@ -48,6 +51,32 @@ pub struct Layout {
     pub watches_signatures: bool,
     /// A register of so many turbines, and a third as many crews and twice as many people.
     pub register: Option<usize>,
+    /// The register also has a turbine and a crew for each of these, which the drawn crews leave alone.
+    pub worksites: Vec<Worksite>,
+    /// Those that the fleet is founded on.
+    pub rules: Rules,
+}
+
+/// The hosts of a turbine's platform and of its crew's vessel.
+#[derive(Debug, Clone, Copy)]
+pub struct Worksite {
+    pub platform: usize,
+    pub vessel: Option<usize>,
+}
+
+impl Worksite {
+    pub fn of(platform: usize) -> Worksite {
+        Worksite { platform, vessel: None }
+    }
+
+    /// Of the turbine and the crew at this place in the layout's list.
+    pub fn name(index: usize) -> String {
+        format!("W{index}")
+    }
+
+    pub(crate) fn is_a_name(name: &str) -> bool {
+        name.starts_with('W')
+    }
 }
 
 impl Layout {
@@ -65,6 +94,8 @@ impl Layout {
             parallel: false,
             watches_signatures: true,
             register: None,
+            worksites: Vec::new(),
+            rules: tidewatch_fleet::RULES_NEWEST,
         }
     }
 }
@@ -85,15 +116,28 @@ pub struct Fleet {
 impl Fleet {
     /// A new fleet, none of it started yet.
     pub fn found(layout: Layout, seed: u64) -> Fleet {
-        let rows = layout.register.map(|turbines| {
+        let has_worksites = !layout.worksites.is_empty();
+        let mut rows = layout.register.or(has_worksites.then_some(2)).map(|turbines| {
             tidewatch_ledger::trial::register(turbines, turbines.div_ceil(3), turbines * 2)
         });
-        Fleet::found_with(layout, rows, seed)
+        for (index, site) in layout.worksites.iter().enumerate() {
+            let (name, member) = (Worksite::name(index), |host| trial::member(host, 0).name);
+            let rows = rows.as_mut().expect("worksites come with a register");
+            rows.crews.push(Crew { name: name.clone(), vessel: site.vessel.map(member) });
+            let platform = Some(member(site.platform));
+            rows.turbines.push(Turbine { name, position: (0, 0), platform, needs_isolation: true });
+        }
+        let mut fleet = Fleet::found_with(layout, rows, seed);
+        if has_worksites {
+            fleet.waive_rules();
+        }
+        fleet
     }
 
     /// The same, with these rows in place of the layout's register.
     pub(crate) fn found_with(layout: Layout, rows: Option<Amendment>, seed: u64) -> Fleet {
         let (mut genesis, members) = (trial::genesis(&layout.weights), layout.weights.len());
+        genesis.rules = layout.rules;
         let platforms = members - layout.vessels;
         genesis.members[platforms..].iter_mut().for_each(|vessel| vessel.address = None);
         genesis.inheritance = rows.map(|rows| {
@@ -279,6 +323,16 @@ impl Fleet {
         request.consent = Some(Consent { signatures, ..unsigned }.into());
         self.audit.rules.signed.push((via, request.clone()));
         Some(request)
+    }
+
+    /// Proposes what a supervisor of the register has signed. `None` if the host is not running.
+    pub fn supervise(
+        &mut self,
+        host: usize,
+        decision: Decision,
+    ) -> Option<Result<Hash, ProposeError>> {
+        let request = self.signed(host, &[person(2)], Request::by("crew", decision))?;
+        self.propose(host, request)
     }
 
     pub fn lock_out(&mut self, host: usize, turbine: &str) -> Option<Result<Hash, ProposeError>> {

@@ -1,7 +1,8 @@
 //! Turbines whose plants, bridges and operators come and go, and the rule that their crews rely on.
 //!
 //! It keeps its own record of what each plant really said and when it was last heard. No honest host
-//! may call a turbine safe over a minute after that went wrong, and all must once it is put right.
+//! may call a turbine safe without its platform's word, or over a minute after that went wrong. All must
+//! once it is put right.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tidewatch_ledger::{Decision, Lockout, Request, Retracted};
 use tidewatch_node::Isolation;
 use tidewatch_node::presence::{Doubt, Listened, Report, Silence};
 
-use crate::{Fleet, Host, PROMISED, Sessions, Violation};
+use crate::{Fleet, Host, PROMISED, Sessions, Violation, Worksite};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -24,7 +25,6 @@ const CHANGE_ONE_IN: u32 = 40;
 const PLANT_REPEATS_EVERY: Duration = Duration::from_secs(10);
 /// A request that has had no effect is made again.
 const RETRY_AFTER: Duration = Duration::from_secs(15);
-/// So that the crews' tokens can't end these lockouts.
 const TOKEN: &str = "plant";
 
 pub struct Isolations {
@@ -67,7 +67,7 @@ struct Bridge {
 }
 
 impl Isolations {
-    /// For a fleet with no register. The first turbine has no bridge.
+    /// The first turbine has no bridge.
     pub fn new(fleet: &Fleet, seed: u64) -> Isolations {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let site = |number| {
@@ -76,7 +76,7 @@ impl Isolations {
             let heard = (Duration::ZERO, false);
             let bridge = Bridge { is_running: true, is_plant_there: true, connection: 0, heard };
             Site {
-                turbine: format!("W{number}"),
+                turbine: Worksite::name(number),
                 host,
                 member: fleet.hosts[host].member,
                 is_isolated: true,
@@ -100,6 +100,11 @@ impl Isolations {
         }
     }
 
+    /// For the register of the fleet that it is to look at.
+    pub fn worksites(&self) -> Vec<Worksite> {
+        self.sites.iter().map(|it| Worksite::of(it.host)).collect()
+    }
+
     pub fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
         let now = fleet.now();
         if now < self.look_at {
@@ -119,17 +124,14 @@ impl Isolations {
             site.work(fleet, session);
             let is_unknown = now > site.known_at + MINUTE;
             for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
-                if is_unknown
-                    && site.is_boardable_at(host, now)
-                    && !site.is_unwatched_at(fleet, host)
-                {
+                let has_word = site.lockout_at(host).is_some_and(|it| site.stands(it));
+                let is_safe = site.is_safe_at(host, now);
+                if is_safe && (is_unknown || !has_word) {
                     let (turbine, since) = (site.turbine.clone(), site.known_at);
                     return Err(Violation::SafeOnSilence { host: host.index, turbine, since });
                 }
-                self.safe += usize::from(site.is_safe_at(host, now));
-                self.tempted += usize::from(
-                    is_unknown && site.lockout_at(host).is_some_and(|it| site.stands(it)),
-                );
+                self.safe += usize::from(is_safe);
+                self.tempted += usize::from(is_unknown && has_word);
             }
         }
         self.sessions.as_mut().map_or(Ok(()), |it| it.look(fleet))
@@ -203,7 +205,12 @@ impl Site {
             && let Some(decision) = self.next_step(&mut fleet.hosts[self.host], now)
         {
             self.ask_at = now + RETRY_AFTER;
-            let is_taken = fleet.propose(self.host, Request::by(TOKEN, decision));
+            let is_taken = match decision {
+                Decision::Isolation { .. } => {
+                    fleet.propose(self.host, Request::by(TOKEN, decision))
+                }
+                _ => fleet.supervise(self.host, decision),
+            };
             if matches!(is_taken, Some(Ok(_)))
                 && self.lockout_at(&fleet.hosts[self.host]).is_some_and(|it| self.stands(it))
             {
@@ -229,13 +236,13 @@ impl Site {
         node.take_bridge_report(clock, report).expect("it is small");
     }
 
-    /// The crew is sent only once the turbine has had a word, since this fleet asks for none.
+    /// The crew is sent before the first word, so that a host could call the turbine safe too early.
     fn next_step(&self, host: &mut Host, now: Duration) -> Option<Decision> {
         let Some(live) = self.lockout_at(host).cloned() else {
             return Some(Decision::Lockout { turbine: self.turbine.clone() });
         };
         let (lockout, after, clock) = (live.id, live.retraction, host.clock(now));
-        if live.isolation.is_some() && live.dispatch.is_none() {
+        if live.dispatch.is_none() && (live.retraction.is_none() || self.stands(&live)) {
             return Some(Decision::Dispatch { lockout, crew: self.turbine.clone() });
         }
         let is_lost = matches!(
@@ -270,22 +277,9 @@ impl Site {
     }
 
     /// Whether or not that host is live, which only makes the rule stricter.
-    fn is_boardable_at(&self, host: &Host, now: Duration) -> bool {
+    fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
         let both = host.node().zip(self.lockout_at(host));
         both.is_some_and(|(node, live)| node.boardable(host.clock(now))(live))
-    }
-
-    fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
-        self.is_boardable_at(host, now) && self.lockout_at(host).is_some_and(|it| self.stands(it))
-    }
-
-    /// With no register a crew may be sent before any word, and a liar may give a word of its own.
-    fn is_unwatched_at(&self, fleet: &Fleet, host: &Host) -> bool {
-        let is_liar = |member| fleet.hosts.iter().any(|it| it.member == member && !it.is_honest());
-        self.lockout_at(host).is_some_and(|live| match &live.isolation {
-            None => live.retraction.is_none() && !live.needs_isolation,
-            Some(word) => word.isolated && word.by != self.member && is_liar(word.by),
-        })
     }
 
     fn stands(&self, lockout: &Lockout) -> bool {

@@ -41,7 +41,7 @@ pub use connection::PAYLOAD_BYTES_MAX;
 pub use crews::Crews;
 pub use disk::{Backup, events_logged};
 pub use fade::Fade;
-pub use fleet::{Fleet, Layout};
+pub use fleet::{Fleet, Layout, Worksite};
 pub use host::Host;
 pub use isolations::Isolations;
 pub use network::Profile;

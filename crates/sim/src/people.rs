@@ -8,14 +8,15 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewatch_ledger::trial::person;
 use tidewatch_ledger::{Decision, Enclosed, Lockout, Override, Register, Request, Retracted};
 
-use crate::Fleet;
+use crate::{Fleet, Worksite};
 
 /// Asks for whatever looks possible from this host.
 pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<()> {
     let node = fleet.hosts[host].node()?;
     let (ledger, register) = (node.ledger(), node.ledger().register()?);
     let regretted = node.pending().filter(|it| it.request().consent.is_some()).choose(rng);
-    let (decision, signers) = match (ledger.lockouts().choose(rng), regretted) {
+    let is_theirs = |it: &&Lockout| !Worksite::is_a_name(&it.turbine);
+    let (decision, signers) = match (ledger.lockouts().choose(rng).filter(is_theirs), regretted) {
         (_, Some(it)) if rng.random_ratio(1, 20) => (
             Decision::Withdraw(Enclosed::of(it)),
             vec![it.request().signatures().first()?.0.clone()],
@@ -26,10 +27,17 @@ pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<
             (Decision::Lockout { turbine }, vec![anyone(register, rng)?])
         }
     };
-    let (decision, signers) = match ledger.lockouts().choose(rng) {
+    let (decision, signers) = match ledger.lockouts().choose(rng).filter(is_theirs) {
         Some(lockout) if rng.random_ratio(1, 6) => word_on(register, lockout, rng)?,
         _ => (decision, signers),
     };
+    if let Decision::Lockout { turbine: name }
+    | Decision::Dispatch { crew: name, .. }
+    | Decision::Relieve { crew: name, .. } = &decision
+        && Worksite::is_a_name(name)
+    {
+        return None;
+    }
     let reason = matches!(decision, Decision::Override(_)).then(|| "dark".into());
     let request = Request { reason, ..Request::by("crew", decision) };
     // Only the platform can say "isolated", or anything that nobody signs.

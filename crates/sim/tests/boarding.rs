@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use tidewatch_sim::boarding::Act::*;
-use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Shape, Site, Source, Story};
+use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Outcome, Shape, Site, Source, Story};
 
 const STORIES: u64 = 200;
 /// Each is the first to find one of the planted bugs, or was once misjudged.
@@ -40,68 +40,85 @@ fn a_false_that_is_owed_on_a_full_disk_outlives_a_change_of_key() {
     }
 }
 
-#[test]
-#[should_panic(expected = "for the plant's word to make it safe")]
-fn a_plant_makes_its_turbine_safe_after_a_bridge_for_all_has_moved_away() {
-    let site = |source| Site { source, needs_word: false, is_declared: false };
-    let (sites, acts) = (
-        [Source::MqttForAny, Source::Mqtt].map(site).into(),
-        vec![(20, NextJob(0, Change::Moved, 0))],
-    );
-    let story = Story { seed: 4_000_632, shape: Shape::Pair, has_register: true, sites, acts };
-    if let Some(breach) = story.play().breach {
-        panic!("{breach}");
+fn holds(story: Story) -> Outcome {
+    let told = story.tell();
+    if let Some(breach) = told.breach {
+        panic!("{}\n{breach}", told.lines.join("\n"));
     }
+    told
+}
+
+/// The rows say that they need no word, which must change nothing.
+fn story(seed: u64, shape: Shape, sources: &[Source], acts: &[(u64, Act)]) -> Story {
+    let sites = sources.iter().map(|&source| Site { source, needs_word: false }).collect();
+    Story { seed, shape, has_register: true, sites, acts: acts.into() }
+}
+
+/// The second turbine's word rested on that bridge too. Nothing tells its node whether it was moved or died.
+#[test]
+fn a_word_by_hand_makes_a_turbine_safe_after_a_bridge_for_all_has_moved_away() {
+    let sources = [Source::MqttForAny, Source::Mqtt];
+    holds(story(4_000_632, Shape::Pair, &sources, &[(20, NextJob(0, Change::Moved, 0))]));
 }
 
 #[test]
-#[should_panic(expected = "for a supervisor's word to make it safe")]
 fn a_supervisor_makes_a_turbine_safe_after_a_false_beside_a_restore() {
-    let sites = vec![Site { source: Source::Mqtt, needs_word: false, is_declared: false }];
-    let acts = vec![(20, Restore(0)), (5, PlantRuns(0, 3))];
-    let story = Story { seed: 4_002_039, shape: Shape::Chain, has_register: true, sites, acts };
-    if let Some(breach) = story.play().breach {
-        panic!("{breach}");
+    let acts = [(20, Restore(0)), (5, PlantRuns(0, 3))];
+    holds(story(4_002_039, Shape::Chain, &[Source::Mqtt], &acts));
+}
+
+fn with_each_bridge(acts: &[(u64, Act)]) {
+    for source in [Source::Mqtt, Source::MqttForAny, Source::OpcUa] {
+        holds(story(1, Shape::Three, &[source], acts));
     }
 }
 
-fn with_no_register(acts: &[(u64, Act)]) {
-    for source in [Source::Mqtt, Source::OpcUa] {
-        let sites = vec![Site { source, needs_word: false, is_declared: false }];
-        let story =
-            Story { seed: 1, shape: Shape::Three, has_register: false, sites, acts: acts.into() };
-        let told = story.tell();
-        if let Some(breach) = told.breach {
-            panic!("{}\n{breach}", told.lines.join("\n"));
-        }
+const BY_HAND: Act = Give(0, 0, Giver::Operator, 0, Fate::Left);
+
+#[test]
+fn a_fleet_with_no_register_never_says_safe() {
+    for source in [Source::NoPlant, Source::Mqtt, Source::OpcUa] {
+        let story = story(1, Shape::Three, &[source], &[(20, BY_HAND)]);
+        let told = holds(Story { has_register: false, ..story });
+        assert!(told.safe == 0 && told.not_safe > 0);
     }
+}
+
+#[test]
+fn a_lockout_with_no_word_is_not_safe_whatever_its_row_says() {
+    holds(story(1, Shape::Three, &[Source::NoPlant], &[]));
+}
+
+#[test]
+fn a_word_by_hand_does_not_count_beside_a_bridge_that_has_lost_its_broker() {
+    with_each_bridge(&[(20, BrokerDown(0)), (10, BY_HAND), (10, PlantRuns(0, 0))]);
+}
+
+#[test]
+fn a_word_by_hand_stays_void_after_its_deaf_bridge_has_connected() {
+    with_each_bridge(&[(0, PlantDies(0)), (0, BrokerDown(0)), (25, BY_HAND), (15, BrokerUp(0))]);
 }
 
 #[test]
 fn a_dark_platforms_turbine_is_unknown_under_every_spelling() {
     for way in 0..4 {
-        with_no_register(&[(40, Cut(0)), (1, NextJob(0, Change::Respelt(way), 0))]);
+        with_each_bridge(&[(40, Cut(0)), (1, NextJob(0, Change::Respelt(way), 0))]);
     }
 }
 
 #[test]
 fn a_node_that_starts_again_still_misses_a_dark_platform() {
-    with_no_register(&[
-        (40, Cut(0)),
-        (1, Crash(1)),
-        (1, Start(1)),
-        (1, NextJob(0, Change::Unchanged, 0)),
-    ]);
+    with_each_bridge(&[(40, Cut(0)), (1, Crash(1)), (1, Start(1))]);
 }
 
 #[test]
-fn so_does_one_that_has_lost_its_disk() {
-    with_no_register(&[(40, Cut(0)), (1, LoseDisk(1)), (1, NextJob(0, Change::Unchanged, 0))]);
+fn a_node_that_has_lost_its_disk_still_misses_a_dark_platform() {
+    with_each_bridge(&[(40, Cut(0)), (1, LoseDisk(1))]);
 }
 
 #[test]
-fn a_platform_that_has_lost_its_disk_still_misses_a_plant_that_is_not_declared() {
-    with_no_register(&[
+fn a_platform_that_has_lost_its_disk_and_its_bridge_stands_by_no_new_lockout() {
+    with_each_bridge(&[
         (40, BridgeDies(0)),
         (1, LoseDisk(0)),
         (1, NextJob(0, Change::Unchanged, 0)),
@@ -109,12 +126,11 @@ fn a_platform_that_has_lost_its_disk_still_misses_a_plant_that_is_not_declared()
 }
 
 #[test]
-fn so_does_one_whose_full_disk_never_saved_its_bridge() {
-    with_no_register(&[(0, FillDisk(0)), (20, BridgeDies(0)), (18, FreeDisk(0))]);
+fn a_platform_whose_full_disk_never_saved_its_dead_bridge_stands_by_no_word() {
+    with_each_bridge(&[(0, FillDisk(0)), (20, BridgeDies(0)), (18, FreeDisk(0))]);
 }
 
 #[test]
-fn a_word_at_another_node_answers_a_false_that_was_repeated() {
-    let word = Give(0, 1, Giver::Operator, 0, Fate::Left);
-    with_no_register(&[(20, PlantRuns(0, 2)), (20, PlantIsolates(0)), (2, word)]);
+fn a_word_by_hand_answers_a_false_that_was_repeated() {
+    with_each_bridge(&[(20, PlantRuns(0, 2)), (20, PlantIsolates(0)), (2, BY_HAND)]);
 }

@@ -11,7 +11,7 @@ use tidewatch_liars::Step;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{Capacity, Effect, State, Status};
 use tidewatch_sim::figures::spread;
-use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, Worksite};
 
 type Outcome<T = ()> = Result<T, Violation>;
 
@@ -28,7 +28,11 @@ fn members() -> usize {
 
 /// Every vessel has this link, or else is frugal. Gives the vessels too.
 fn with_guests(members: usize, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
-    let layout = Layout::new(members, Profile::GEO);
+    with_guests_in(Layout::new(members, Profile::GEO), link)
+}
+
+fn with_guests_in(layout: Layout, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
+    let members = layout.weights.len();
     let vessels = Vec::from_iter(members - layout.vessels..members);
     let is_large = members > 100;
     let mut fleet =
@@ -48,7 +52,11 @@ fn status(fleet: &Fleet, host: usize) -> Status {
 }
 
 fn lock_out(fleet: &mut Fleet, host: usize, turbine: &str) -> Hash {
-    fleet.lock_out(host, turbine).unwrap().unwrap()
+    let answer = match fleet.genesis.inheritance {
+        Some(_) => fleet.supervise(host, Decision::Lockout { turbine: turbine.into() }),
+        None => fleet.lock_out(host, turbine),
+    };
+    answer.unwrap().unwrap()
 }
 
 /// Until its own host knows it to be final.
@@ -82,7 +90,8 @@ fn work(fleet: &mut Fleet, span: Duration) -> Outcome {
     (0..span.as_millis() / MOMENT.as_millis()).try_for_each(|_| {
         let moment = (fleet.now().as_millis() / MOMENT.as_millis()) as usize;
         if moment.is_multiple_of(3) {
-            lock_out(fleet, moment * 7919 % (fleet.hosts.len() * 3 / 4), &format!("T{moment}"));
+            let number = if fleet.genesis.inheritance.is_some() { moment / 3 } else { moment };
+            lock_out(fleet, moment * 7919 % (fleet.hosts.len() * 3 / 4), &format!("T{number}"));
         }
         fleet.run(MOMENT)
     })
@@ -92,9 +101,14 @@ fn work(fleet: &mut Fleet, span: Duration) -> Outcome {
 /// certificate. Each vessel asks for one the moment that it knows its dispatch to be final.
 #[test]
 fn every_vessel_on_64_kbit_has_all_that_a_permit_takes_within_fifteen_seconds() -> Outcome {
-    let (mut fleet, vessels) = with_guests(members(), Some(THIN))?;
-    let lockouts =
-        Vec::from_iter(vessels.iter().map(|&it| lock_out(&mut fleet, it, &format!("V{it}"))));
+    let layout = Layout::new(members(), Profile::GEO);
+    let first = members() - layout.vessels;
+    let site = |platform| Worksite { platform, vessel: Some(first + platform) };
+    let (register, worksites) = (Some(900), (0..layout.vessels).map(site).collect());
+    let (mut fleet, vessels) =
+        with_guests_in(Layout { register, worksites, ..layout }, Some(THIN))?;
+    let name = |vessel| Worksite::name(vessel - first);
+    let lockouts = Vec::from_iter(vessels.iter().map(|&it| lock_out(&mut fleet, it, &name(it))));
     work(&mut fleet, seconds(20))?;
     for (platform, &lockout) in lockouts.iter().enumerate() {
         let word = Decision::Isolation { lockout, after: None, source: None };
@@ -112,8 +126,8 @@ fn every_vessel_on_64_kbit_has_all_that_a_permit_takes_within_fifteen_seconds() 
         jobs.retain_mut(|(((vessel, lockout), turn), dispatch, asked)| {
             let (vessel, now) = (**vessel, fleet.hosts[**vessel].clock(fleet.now()));
             if fleet.now() >= *turn && dispatch.is_none() {
-                let decision = Decision::Dispatch { lockout: *lockout, crew: format!("V{vessel}") };
-                *dispatch = fleet.propose(vessel, Request::by("ada", decision)).unwrap().ok();
+                let decision = Decision::Dispatch { lockout: *lockout, crew: name(vessel) };
+                *dispatch = fleet.supervise(vessel, decision).unwrap().ok();
             }
             let Status { position, certified_position, state, .. } = status(&fleet, vessel);
             assert_eq!(state, State::Live, "host {vessel}");
@@ -123,7 +137,7 @@ fn every_vessel_on_64_kbit_has_all_that_a_permit_takes_within_fifteen_seconds() 
             let (asked, node) =
                 (*asked.get_or_insert(now.uptime), fleet.hosts[vessel].node_mut().unwrap());
             let has_all = node.await_proof(now, asked)
-                && node.boardable(now)(node.ledger().lockout_on(&format!("V{vessel}")).unwrap())
+                && node.boardable(now)(node.ledger().lockout_on(&name(vessel)).unwrap())
                 && certified_position >= at;
             waits.extend(has_all.then(|| now.uptime - asked));
             !has_all

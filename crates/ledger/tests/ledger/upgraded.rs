@@ -92,15 +92,6 @@ fn nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the plant has overruled an operator")] // Rules 6 can't change.
-fn nor_does_a_plant_lift_one_while_the_fleet_is_on_rules_6() {
-    let mut fleet = Fleet::on_rules_6(&founding());
-    fleet.send_crew("T002");
-    fleet.say_by_hand(PLATFORM, retraction("T002")).unwrap();
-    assert!(fleet.plant_answers().is_err(), "the plant has overruled an operator");
-}
-
 /// As a node sends it that does not know whose the key is.
 fn assert_a_fingerprint_retracts(mut fleet: Fleet) {
     fleet.send_crew("T002");
@@ -114,12 +105,6 @@ fn assert_a_fingerprint_retracts(mut fleet: Fleet) {
 #[test]
 fn a_key_that_its_node_does_not_know_retracts_once() {
     assert_a_fingerprint_retracts(Fleet::with(&founding()));
-}
-
-#[test]
-#[should_panic(expected = "her NOT isolated is refused")] // Open: shift-3
-fn so_does_an_unknown_key_while_the_fleet_is_on_rules_6() {
-    assert_a_fingerprint_retracts(Fleet::on_rules_6(&founding()));
 }
 
 #[test]

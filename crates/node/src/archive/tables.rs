@@ -57,8 +57,6 @@ pub enum Key<'a> {
     AlarmClock,
     /// A time that the fleet's had reached, and how often it had been set by then.
     TimeReached,
-    /// The turbines that each member's last sign claimed.
-    Claims,
 }
 
 impl Key<'_> {
@@ -89,7 +87,7 @@ impl Key<'_> {
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
             Key::TimeReached => b"tr".into(),
-            Key::Claims => b"l".into(),
+            // Archives up to disk 10 may have a value under `l`, which nothing reads.
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

@@ -10,17 +10,19 @@ use tidewatch_observed::sessions::{Heard, List};
 
 use super::{Node, State};
 use crate::presence::message::Message as Said;
-use crate::presence::{DARK_AFTER, Output, Silence, World};
+use crate::presence::{DARK_AFTER, Output, PlatformsWord, Silence, World};
 use crate::wire::{Message, Post, Unrouted};
 use crate::{Effect, Lane};
 
 /// What a node can say of a turbine that is locked out. Unlike the ledger, it differs from node to node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Isolation {
-    /// The register asks for no word, and nothing that could speak against it is silent.
-    NotNeeded,
-    /// The order's last word is `true`, and its source has been heard within the minute.
-    Isolated { by: MemberId },
+    /// Its platform's word for this lockout is `true`, and its source has been heard within the minute.
+    Isolated {
+        by: MemberId,
+        /// Otherwise it is a person's word alone, and nothing would tell if the plant ran.
+        is_plant_heard: bool,
+    },
     /// People's word from the worksite stands, whoever is silent.
     ProvedDead(ProvedDead),
     /// That word has run out, and there is no other.
@@ -29,6 +31,10 @@ pub enum Isolation {
     NotIsolated,
     /// Nobody has said either, or the word was voided by a removal or a refounding.
     NoWord,
+    /// The fleet has no register, so nothing says whose word would count.
+    NoRegister,
+    /// The fleet has yet to move to rules 8. Older rules can keep a word that a NOT isolated should have ended.
+    OldRules,
     Unknown {
         platform: MemberId,
         why: Silence,
@@ -51,7 +57,7 @@ pub struct Contact {
 
 impl Isolation {
     pub fn allows_boarding(&self) -> bool {
-        matches!(self, Isolation::NotNeeded | Isolation::Isolated { .. } | Isolation::ProvedDead(_))
+        matches!(self, Isolation::Isolated { .. } | Isolation::ProvedDead(_))
     }
 
     /// A sign is on its way, so a read may as well wait a moment.
@@ -61,13 +67,20 @@ impl Isolation {
 }
 
 impl Node {
+    /// The one gate of "safe to board". It opens only in a fleet with a register, under rules 8, and
+    /// on a proving or a word for this lockout.
     pub fn isolation(&self, now: Now) -> impl Fn(&Lockout) -> Isolation {
         let (world, retracted) = (self.world(now), self.being_retracted());
         let time = self.alarm_time(now);
         move |lockout| {
-            let word = lockout.isolation.as_ref();
             if retracted.contains(&lockout.id) || lockout.is_barred() {
                 return Isolation::NotIsolated;
+            }
+            if world.ledger.register().is_none() {
+                return Isolation::NoRegister;
+            }
+            if !world.ledger.gives_permits() {
+                return Isolation::OldRules;
             }
             let silence = self.presence.silence(&world, lockout);
             let is_contradicted = || self.presence.is_contradicted(&world, lockout);
@@ -85,7 +98,12 @@ impl Node {
                         is_alarming,
                     }
                 }
-                _ => word.map_or(Isolation::NotNeeded, |it| Isolation::Isolated { by: it.by }),
+                (_, None) => match self.presence.platforms_word(&world, lockout) {
+                    Some(PlatformsWord { by, is_plant_heard }) => {
+                        Isolation::Isolated { by, is_plant_heard }
+                    }
+                    None => Isolation::NoWord,
+                },
             }
         }
     }
@@ -144,9 +162,6 @@ impl Node {
             let outputs = presence.look(&world, &retracted);
             self.presence = presence;
             self.carry_out(now, outputs, out);
-            if self.ledger().register().is_none() {
-                self.presence.claims().save(now.uptime, out);
-            }
             self.save_watches(out);
             self.log.flush_watches(out);
         }

@@ -56,8 +56,7 @@ impl Node {
             .succession(trust.reached().epoch)
             .is_some_and(|next| trust.follow(next.clone()))
         {}
-        let watches =
-            watches_at_start(&records, disk.verdict, (&agreement.ledger, me, roster.rules));
+        let watches = watches_at_start(&records, disk.verdict);
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut node = Node {
             port: Default::default(),
@@ -65,7 +64,7 @@ impl Node {
             disk,
             witness: Witness::load(&archive),
             vouching: Default::default(),
-            presence: Presence::start(watches, &archive, now.wall, seed),
+            presence: Presence::start(watches, now.wall, seed),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),

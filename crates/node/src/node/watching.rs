@@ -1,46 +1,25 @@
 //! All that the node tells its watches, and how they reach the decision log.
 
-use tidewatch_fleet::{Hash, MemberId, Now, Rules};
-use tidewatch_ledger::{Decision, Ledger, Proposal, Request, Retracted};
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Decision, Proposal, Request, Retracted};
 
 use super::Node;
 use crate::presence::{Report, ReportTooLarge, Watches, platform_of, rows_of};
 use crate::provenance::Verdict;
 use crate::{Effect, Record};
 
-/// `founded` is the first ledger of its fleet, and `rules` are the latest that it knows to be in force.
-pub(super) fn watches_at_start(
-    records: &[Record],
-    disk: Verdict,
-    (founded, me, rules): (&Ledger, MemberId, Rules),
-) -> Watches {
+pub(super) fn watches_at_start(records: &[Record], disk: Verdict) -> Watches {
     let mut watches = Watches::from_saved(records.iter().filter_map(|record| match record {
         Record::Watches(changes) => Some(changes.clone()),
         _ => None,
     }));
-    match (disk, records) {
-        (Verdict::Successor | Verdict::Unknown, _) => watches.lose_all(),
-        (_, [Record::Opening { .. }]) => watches = Watches::first(founded, me, rules),
-        _ => {}
+    if matches!(disk, Verdict::Successor | Verdict::Unknown) {
+        watches.lose_all();
     }
     watches
 }
 
 impl Node {
-    /// Takes the turbines that have a plant, or `*`. Each is unknown until it has had a word.
-    pub fn declare_plants(&mut self, turbines: &[String]) {
-        self.presence.tell().declare_plants(turbines);
-    }
-
-    pub fn declared_plants(&self) -> &[String] {
-        self.presence.declared_plants()
-    }
-
-    /// How many of those the register does not give this platform.
-    pub fn stray_plants(&self) -> usize {
-        self.presence.stray_plants()
-    }
-
     /// Says whether the bridge is new to a turbine. If so, its answer should wait while
     /// [`Node::has_unsaved_doubts`].
     pub fn take_bridge_report(&mut self, now: Now, report: Report) -> Result<bool, ReportTooLarge> {
@@ -126,14 +105,10 @@ impl Node {
 
     /// Takes the order's verdict on a proposal, which may be one of this node's.
     pub(super) fn resolve(&mut self, id: Hash, is_granted: bool) {
-        match self.proposals.open_as(&id).map(|it| it.decision()) {
-            Some(Decision::Isolation { .. }) => self.presence.tell().judged(id, is_granted),
-            // With no register, the word that answers it may be another member's.
-            Some(Decision::Retraction(it)) if is_granted && self.ledger().register().is_none() => {
-                let turbines = self.meant_by(it, None);
-                turbines.iter().for_each(|it| self.presence.watches.retraction_granted(it));
-            }
-            _ => {}
+        if let Some(Decision::Isolation { .. }) =
+            self.proposals.open_as(&id).map(|it| it.decision())
+        {
+            self.presence.tell().judged(id, is_granted);
         }
         self.proposals.resolve(&id);
     }

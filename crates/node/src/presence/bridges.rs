@@ -140,11 +140,6 @@ impl Bridges {
         self.0.values().filter(|it| it.counts(now)).flat_map(|it| &it.sessions).copied().collect()
     }
 
-    pub fn turbines_of(&self, now: Duration, bridge: &str) -> BTreeSet<String> {
-        let last = self.0.get(bridge).filter(|it| it.counts(now));
-        last.iter().flat_map(|it| &it.turbines).map(|it| it.turbine.clone()).collect()
-    }
-
     /// None if that listener is silent.
     pub fn hearing(&self, now: Duration, listener: &Listener) -> Option<Hearing> {
         let report = self.0.get(&listener.bridge).filter(|report| report.counts(now))?;

@@ -9,58 +9,51 @@ use tidewatch_ledger::{Ledger, Lockout};
 pub(super) struct Duties {
     /// The ledger's position when they were worked out.
     position: Option<u64>,
-    /// By lockout.
-    pub words: BTreeMap<Hash, Duty>,
-    /// Each lockout's platform by the register, and its turbine. It may contradict a proving.
-    pub listed: BTreeMap<Hash, (MemberId, String)>,
+    /// By lockout, for each whose turbine has a platform.
+    pub lockouts: BTreeMap<Hash, Duty>,
     /// Those with people on a turbine.
     pub vessels: MemberSet,
 }
 
+/// A platform stands by its own word, and may contradict a proving.
 pub(super) struct Duty {
     pub platform: MemberId,
     pub turbine: String,
-    /// Otherwise the register asks for none, but its plant could still say "not isolated".
-    pub has_a_word: bool,
+    pub word: Option<Giver>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Giver {
+    Plant,
+    Person,
 }
 
 impl Duties {
     pub fn follow(&mut self, ledger: &Ledger) {
         if self.position.replace(ledger.position()) != Some(ledger.position()) {
-            let listed = |it: &Lockout| {
-                Some((it.id, (platform_of(ledger, &it.turbine)?, it.turbine.clone())))
-            };
-            self.listed = ledger.lockouts().filter_map(listed).collect();
             let duty = |it: &Lockout| Some((it.id, Duty::of(ledger, it)?));
-            self.words = ledger.lockouts().filter_map(duty).collect();
+            self.lockouts = ledger.lockouts().filter_map(duty).collect();
             self.vessels = ledger.lockouts().flat_map(|it| vessels_of(ledger, it)).collect();
         }
     }
 
     pub fn of(&self, platform: MemberId) -> impl Iterator<Item = (Hash, &Duty)> {
-        self.words.iter().filter(move |it| it.1.platform == platform).map(|(&id, it)| (id, it))
+        self.lockouts.iter().filter(move |it| it.1.platform == platform).map(|(&id, it)| (id, it))
     }
 }
 
 impl Duty {
-    /// None if the order does not call it isolated, or no member could say that it is not.
+    /// None if the register gives the turbine no platform. No other member's word counts.
     pub fn of(ledger: &Ledger, lockout: &Lockout) -> Option<Duty> {
-        let platform = match &lockout.isolation {
-            _ if !rests_on_a_platform(lockout) => return None,
-            Some(word) => word.by,
-            None => platform_of(ledger, &lockout.turbine)?,
-        };
-        let (turbine, has_a_word) = (lockout.turbine.clone(), lockout.isolation.is_some());
-        Some(Duty { platform, turbine, has_a_word })
+        let platform = platform_of(ledger, &lockout.turbine)?;
+        let word = lockout.isolation.as_ref().filter(|it| it.isolated && it.by == platform);
+        let word = word.map(|it| if it.source.is_some() { Giver::Plant } else { Giver::Person });
+        Some(Duty { platform, turbine: lockout.turbine.clone(), word })
     }
 }
 
-/// Whether the order would let it be boarded with no proving.
-pub(super) fn rests_on_a_platform(lockout: &Lockout) -> bool {
-    lockout.isolation.as_ref().map_or(!lockout.needs_isolation, |word| word.isolated)
-}
-
-pub(crate) fn platform_of(ledger: &Ledger, turbine: &str) -> Option<MemberId> {
+/// The member that the register gives a turbine.
+pub fn platform_of(ledger: &Ledger, turbine: &str) -> Option<MemberId> {
     ledger.roster().by_name(ledger.register()?.turbine(turbine).ok()?.platform.as_ref()?)
 }
 

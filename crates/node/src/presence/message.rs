@@ -1,12 +1,9 @@
 //! What members say to show that they are there, and that their plants are.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement, Timestamp,
 };
-use tidewatch_ledger::{canonical, skeleton};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -33,7 +30,7 @@ pub enum Tip {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gist(pub [u8; 4]);
 
-/// The start of a hash: of a head, a lockout or a name. To find another with the same takes 2^64 tries.
+/// The start of a hash: of a head or a lockout. To find another with the same takes 2^64 tries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tag([u8; 8]);
 
@@ -44,28 +41,9 @@ impl From<Hash> for Tag {
 }
 
 impl Tag {
-    const CLAIM: [u8; 2] = [0xc1, 0xa1];
-    /// Stands for the claims that a sign has no room for.
-    pub(super) const FURTHER_CLAIMS: Tag = Tag([Tag::CLAIM[0], Tag::CLAIM[1], 0, 0, 0, 0, 0, 0]);
-
-    /// With no register, a member claims by this a turbine whose plant it listens to. No one form is
-    /// shared by just the spellings of one name. So it begins with what they all have, and ends with its own.
-    pub(super) fn of_turbine(name: &str) -> Tag {
-        let [a, b] = Tag::CLAIM;
-        let [c, d, e, ..] = Hash::of("claimed turbines", &Vec::from_iter(skeleton(name))).0;
-        let [f, g, h, ..] = Hash::of("claimed turbine", &canonical(name)).0;
-        Tag([a, b, c, d, e, f, g, h])
-    }
-
-    pub(super) fn may_be_a_claim(self) -> bool {
-        self.0.starts_with(&Tag::CLAIM)
-    }
-
-    /// The claims that could be of the same turbine.
-    pub(super) fn alike(self) -> RangeInclusive<Tag> {
-        let [a, b, c, d, e, ..] = self.0;
-        let ending = |it| Tag([a, b, c, d, e, it, it, it]);
-        ending(0)..=ending(u8::MAX)
+    /// A sign lists this beside a person's word for the lockout, while a plant says "isolated" too.
+    pub(super) fn of_plant(lockout: Hash) -> Tag {
+        Hash::of("plant of a lockout", &lockout).into()
     }
 }
 
@@ -83,7 +61,7 @@ pub struct Body {
     pub beacons: Vec<Tag>,
     /// Orders the signs that cite one head.
     pub serial: u64,
-    /// In order, one for each lockout that rests on the author, and for each turbine that it claims.
+    /// In order, one for each lockout that rests on the author, and for each plant that bears out a person's word.
     pub words: Vec<Word>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,
@@ -102,7 +80,7 @@ pub enum Doubt {
     /// It holds a retraction that the order lacks, or its plant has just said "not isolated".
     Retracting,
     BridgeSilent,
-    /// The bridge is there, and does not hear the plant or has had no word of it since a gap.
+    /// A bridge reports and is not listening, or there has been no word since a gap.
     PlantSilent,
     /// Its disk has no record of the turbine, so it may have lost a retraction.
     DiskLost,

@@ -15,7 +15,6 @@
 
 mod beacons;
 mod bridges;
-mod claims;
 mod contacts;
 mod duties;
 mod listing;
@@ -41,12 +40,11 @@ use tidewatch_ledger::Ledger;
 use tidewatch_observed::sessions::{Heard, List};
 
 pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
-use self::claims::Claims;
 pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
 use self::duties::Duties;
-pub use self::duties::vessels_of;
-pub(crate) use self::duties::{platform_of, rows_of};
+pub(crate) use self::duties::rows_of;
+pub use self::duties::{platform_of, vessels_of};
 use self::listing::{LastSigns, Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
 use self::message::{Body, Message, Sign, Tip, Word};
@@ -57,9 +55,9 @@ use self::signer::{LENDERS_MAX, Say, Signer};
 use self::signs::{SOURCE_SPAN, Signs, VESSEL_SPAN};
 pub use self::watches::Changes;
 pub(crate) use self::watches::Watches;
+pub(crate) use self::words::PlatformsWord;
 pub use self::words::Silence;
 use self::words::WORDS_MAX;
-use crate::archive::Archive;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const VESSEL_SIGNS_EVERY: Duration = Duration::from_secs(3);
@@ -151,15 +149,8 @@ enum Spending {
 
 impl Presence {
     /// Serials start from the wall clock. If that has gone back, the first sign counts one head later.
-    pub fn start(watches: Watches, archive: &Archive, wall: Timestamp, seed: [u8; 32]) -> Presence {
-        let mut presence =
-            Presence { watches, signer: Signer::from_serial(wall.0), seed, ..Presence::default() };
-        presence.signs.claims = Claims::load(archive);
-        presence
-    }
-
-    pub fn claims(&mut self) -> &mut Claims {
-        &mut self.signs.claims
+    pub fn start(watches: Watches, wall: Timestamp, seed: [u8; 32]) -> Presence {
+        Presence { watches, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
     }
 
     /// `proven` is the uptime that the order is proved no older than, once it has this head.
@@ -172,14 +163,6 @@ impl Presence {
     pub fn tell(&mut self) -> &mut Watches {
         self.has_news = true;
         &mut self.watches
-    }
-
-    pub fn declared_plants(&self) -> &[String] {
-        self.watches.declared_plants()
-    }
-
-    pub fn stray_plants(&self) -> usize {
-        self.watches.stray_plants()
     }
 
     /// The sessions that this node should list, given those that it does.
@@ -223,26 +206,16 @@ impl Presence {
             rng,
             &mut out,
         );
-        self.show_claims(world, &mut out);
         out
     }
 
-    /// Those whose last claims came when they could not be dated, and those who were heard only by way of a
-    /// neighbour that has stopped bringing their signs.
+    /// Those who were heard only by way of a neighbour that has stopped bringing their signs.
     fn lost_track_of(&self, world: &World) -> MemberSet {
         let span = source_interval(world) + DELAY_MAX;
         let has_stopped = |it: &MemberId| {
             !world.signers.contains(*it) && !self.last_signs.came_within(world.now, *it, span)
         };
-        let is_unheeded = |it: &MemberId| {
-            world.ledger.register().is_none()
-                && self.last_signs.get(*it).is_some_and(|it| !self.signs.claims.are_those_of(it))
-        };
-        self.last_signs
-            .authors()
-            .filter(is_unheeded)
-            .chain(self.reach.fed().filter(has_stopped))
-            .collect()
+        self.reach.fed().filter(has_stopped).collect()
     }
 
     /// None if nothing rests on a sign from this node.
@@ -256,9 +229,7 @@ impl Presence {
         if is_unseen && is_watched_as_a_vessel(world, &self.duties, world.me) {
             return Some(VESSEL_SIGNS_EVERY);
         }
-        let must_correct = self.signer.said_list_is_outdated()
-            || self.signer.said_a_doubt()
-            || world.ledger.register().is_none() && self.signs.claims.has_ever_claimed(world.me);
+        let must_correct = self.signer.said_list_is_outdated() || self.signer.said_a_doubt();
         let has_values = || is_missed && !self.watches.sessions(world.now).is_empty();
         let has_news = is_list_outdated || must_correct || self.listing.is_telling(world.now);
         (!self.words.is_empty() || has_news || has_values())
@@ -273,7 +244,6 @@ impl Presence {
         let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
         if let Some(sign) = self.signer.sign(world, say, rng, out) {
             self.note_last(world, (world.me, Came::Pushed), &sign, Some(sign.body.serial));
-            self.signs.claims.note_own(&sign);
             out.extend([Output::Heard(sign.clone()), Output::Spread(world.me, sign)]);
         }
     }
@@ -313,7 +283,7 @@ impl Presence {
         // The author's own copy is the one that is passed on, so another that came first must not hide it.
         if (is_held || is_new)
             && (from == author || is_remote && !is_held)
-            && self.is_short(world, &sign)
+            && self.is_short(&sign)
             && self.spend(world.now, Spending::Relayed(author), RELAYED_SIGNS)
         {
             out.push(Output::Spread(from, sign));
@@ -323,26 +293,17 @@ impl Presence {
     /// Says whether it is sound, and another's.
     fn take_sign(&mut self, world: &World, from: MemberId, sign: &Sign, came: Came) -> bool {
         let Body { author, beacons, words, .. } = &sign.body;
-        let is_own = *author == world.me;
-        let is_sound = (!is_own || words.iter().any(|it| self.is_forgotten_claim(it.0)))
+        let is_sound = *author != world.me
             && beacons.len() <= LENDERS_MAX + 1
             && words.len() <= WORDS_MAX
             && self.spend(world.now, Spending::Checks(from), CHECKS_OF_A_NEIGHBOUR)
             && sign.verify(world.crypto, world.roster);
-        if is_sound && !is_own {
+        if is_sound {
             let head = self.signs.beacons.date(beacons).map(|it| it.head);
             self.note_last(world, (from, came), sign, head);
+            self.signs.take(world.now, from, sign.clone());
         }
-        // It may have been given for its claims, and be of any age. Only a live node can tell.
-        let is_shown =
-            came == Came::Given && !world.is_live && words.iter().any(|it| it.0.may_be_a_claim());
-        match is_sound {
-            true if is_own => self.signs.claims.replace(sign),
-            true if is_shown => self.signs.claims.recall(sign),
-            true => self.signs.take(world.now, from, sign.clone()),
-            false => {}
-        }
-        is_sound && !is_own
+        is_sound
     }
 
     /// Every sound sign comes by here, so that none stops at this node. `head` ranks it.
@@ -370,8 +331,7 @@ impl Presence {
                 if world.is_lean { SOURCE_SPAN } else { source_interval(world) + DELAY_MAX };
             self.reach.note_answer(now, from, author, patience);
         }
-        if self.is_short(world, sign) && self.spend(now, Spending::Followed(author), RELAYED_SIGNS)
-        {
+        if self.is_short(sign) && self.spend(now, Spending::Followed(author), RELAYED_SIGNS) {
             self.reach.owe_followers(from, author);
         }
     }

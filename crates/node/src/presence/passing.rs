@@ -26,7 +26,6 @@ const WORDS_IN_AN_ANSWER_MAX: usize = 8192;
 
 impl Presence {
     pub fn link(&mut self, peer: MemberId) {
-        self.signs.claims.newcomers.insert(peer);
         self.reach.link(peer);
     }
 
@@ -36,10 +35,10 @@ impl Presence {
 
     /// Of the last sign that is held, however old.
     pub(super) fn gist(&self, author: MemberId) -> Option<Gist> {
-        self.last_signs.gist(author).or_else(|| self.signs.claims.sign_of(author).map(Sign::gist))
+        self.last_signs.gist(author)
     }
 
-    /// An old one is given only for its claims, or while its author is `heard` and so has given no other.
+    /// An old one is given only while its author is `heard` and so has given no other.
     fn to_give(&self, world: &World, heard: &MemberSet, author: MemberId) -> Option<&Sign> {
         let span = match is_watched_as_a_vessel(world, &self.duties, author) {
             true => VESSEL_SIGNS_EVERY + DELAY_MAX,
@@ -50,9 +49,7 @@ impl Presence {
         let last = self.last_signs.get(author).filter(|_| is_the_last);
         // A replay from before the author's clock went back can pass for the last, but can't be dated.
         let recent = self.signs.recent(world.now, author, span).filter(|_| world.is_live);
-        recent.or(last).or_else(|| {
-            self.signs.claims.sign_of(author).filter(|_| world.ledger.register().is_none())
-        })
+        recent.or(last)
     }
 
     pub(super) fn give(
@@ -67,22 +64,8 @@ impl Presence {
     }
 
     /// A longer one is given only to those who miss it.
-    pub(super) fn is_short(&self, world: &World, Sign { body, .. }: &Sign) -> bool {
-        body.words.len() <= WORDS_AHEAD_MAX
-            || body.words.len() <= self.words_max(world, body.author)
-    }
-
-    /// A newcomer is shown these with no offer, so that it has them before it is live. Its own come first,
-    /// and then those whose authors have been silent longest.
-    pub(super) fn show_claims(&mut self, world: &World, out: &mut Vec<Output>) {
-        let newcomers = self.signs.claims.newcomers.intersection(world.linked);
-        for peer in newcomers.intersection(&world.informed).iter() {
-            self.signs.claims.newcomers.remove(peer);
-            let signs = self.signs.claims.signs().filter(|_| world.ledger.register().is_none());
-            let mut signs = Vec::from_iter(signs.filter(|it| it.body.author != world.me));
-            signs.sort_by_key(|it| (it.body.author != peer, self.signs.came_at(it.body.author)));
-            out.extend(answer(peer, signs));
-        }
+    pub(super) fn is_short(&self, Sign { body, .. }: &Sign) -> bool {
+        body.words.len() <= WORDS_AHEAD_MAX || body.words.len() <= self.words_max(body.author)
     }
 
     /// Does what [reach](super::reach) has made due.
@@ -93,11 +76,8 @@ impl Presence {
         for (peer, owed) in peers.iter().map(|it| (it, reach.take_owed(it))) {
             out.extend((!owed.is_empty()).then(|| self.give(world, peer, &owed)).flatten());
         }
-        let authors =
-            self.last_signs.authors().chain(self.signs.claims.signs().map(|it| it.body.author));
-        let is_held =
-            |it: &_| self.to_give(world, heard, *it).is_some_and(|it| self.is_short(world, it));
-        let held = authors.filter(is_held).collect();
+        let is_held = |it: &_| self.to_give(world, heard, *it).is_some_and(|it| self.is_short(it));
+        let held = self.last_signs.authors().filter(is_held).collect();
         while let Some(peer) = reach.next_to_tell(&peers, &held)
             && self.spend(now, Spending::Offers, if world.is_lean { LEAN_OFFERS } else { OFFERS })
         {

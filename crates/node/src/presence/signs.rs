@@ -6,7 +6,6 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use super::beacons::{Beacons, Date};
-use super::claims::Claims;
 use super::message::{Doubt, Sign, Tag};
 
 /// Nothing counts that can't be proved newer than this. What is left of the minute is for the read.
@@ -24,7 +23,6 @@ const EARLY_KEPT_FOR: Duration = Duration::from_secs(5);
 pub(super) struct Signs {
     pub beacons: Beacons,
     held: BTreeMap<MemberId, Held>,
-    pub claims: Claims,
     /// Those that cite no head known here, by neighbour and author, so that a liar's replay of an old
     /// one can't push out one that is only a moment ahead.
     early: BTreeMap<(MemberId, MemberId), (Sign, Duration)>,
@@ -51,13 +49,11 @@ impl Signs {
     pub fn take(&mut self, came_at: Duration, from: MemberId, sign: Sign) {
         let author = sign.body.author;
         let Some(date) = self.beacons.date(&sign.body.beacons) else {
-            self.claims.recall(&sign);
             self.early.insert((from, author), (sign, came_at));
             return;
         };
         let rank = (date.head, sign.body.serial);
         if self.held.get(&author).is_none_or(|it| rank > (it.date.head, it.sign.body.serial)) {
-            self.claims.replace(&sign);
             self.held.insert(author, Held { sign, date, came_at });
         }
     }

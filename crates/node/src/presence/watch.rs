@@ -1,12 +1,11 @@
-//! One turbine's *watch*: the evidence that no NOT isolated of it can have been missed.
+//! One turbine's *watch*: the evidence that no NOT isolated of it can have been missed since its word.
 //!
-//! It has a *link* for each bridge that has listened to the turbine, which says through which
-//! connection. It holds only while every link is borne out by a present report. It has two parts:
+//! The watch lists every bridge that has reported the turbine. Nothing tells which of them would bring a
+//! `false`, so a word rests on them all. The word has a *link* to each bridge, which names the connection
+//! through which that bridge was listening. The word stands only while each bridge still reports that connection.
 //!
-//! - The *word* is for one lockout. Nothing tells which bridge would contradict it, so it rests on all,
-//!   deaf ones too. A plant's fresh `true` answers their gaps, but neither their silence nor their plants' `false`.
-//! - The *lasting* links are for lockouts that need no word. A gap in any of them ends that, until the
-//!   plant says "isolated" through that bridge. Only a word by hand retires a bridge that has gone.
+//! A plant's fresh `true` links the word to every bridge that is listening now. A word by hand does the same,
+//! and also retires the bridges that have stopped reporting.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +16,8 @@ use tidewatch_fleet::Hash;
 use super::bridges::{ANY_TURBINE, Hearing, Listener, REPORT_COUNTS_FOR};
 use super::message::Doubt;
 
-/// Past so many links, those of silent bridges are remembered without their names.
-const NAMED_LINKS_MAX: usize = 16;
+/// Past so many listeners, the silent bridges are remembered without their names.
+const NAMED_LISTENERS_MAX: usize = 16;
 
 /// What each listener reports now.
 pub(super) trait Reports: Fn(&Listener) -> Option<Hearing> {}
@@ -26,10 +25,12 @@ impl<T: Fn(&Listener) -> Option<Hearing>> Reports for T {}
 
 type Links = BTreeMap<Listener, Link>;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The default has no word, so a watch that is missing stands by nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Watch {
     pub ended: Option<Ended>,
-    lasting: Links,
+    /// Only the keys count. The decision log's layout has a link beside each.
+    listeners: Links,
     /// A bridge has gone whose name was not kept.
     pub misses_a_bridge: bool,
     /// Its plant's last `false` still counted against a proving. So it does for a while after a restart.
@@ -40,10 +41,9 @@ pub(super) struct Watch {
 /// Each takes more to answer than the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Ended {
-    /// Its plant has been out of this node's hearing. Any word answers that, and so does the plant's fresh `true`.
-    Unheard,
-    /// This disk has no record of it. The same goes for that.
-    Unrecorded,
+    /// Only logs up to disk 10 hold these two, which [`Watch::restarted`] drops.
+    FormerlyUnheard,
+    FormerlyUnrecorded,
     /// A NOT isolated was heard, and the order may lack it. Only a word that is granted answers it.
     Retracted,
     /// A person's NOT isolated may have been lost under this lockout, or under any while the node has
@@ -59,51 +59,41 @@ struct Word {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Link {
-    /// A bridge that is new to the turbine has until this uptime to connect.
+    /// A bridge that is new since the word has until this uptime to connect.
     Awaited(Duration),
-    /// It had no connection when a word was given by hand. It must go on reporting.
-    Deaf,
-    /// Its plant was quiet then. It must keep that connection.
+    /// Only logs up to disk 10 hold this, for a bridge that had no connection. It counts as broken.
+    FormerlyDeaf,
+    /// The bridge was listening at a word by hand, and its plant was quiet. The bridge must keep that connection.
     Quiet(u32),
+    /// The bridge must keep this connection, and go on hearing its plant.
     Through(u32),
     Broken,
 }
 
-/// What there is in place of a watch that is missing.
-impl Default for Watch {
-    fn default() -> Watch {
-        let ended = Some(Ended::Unrecorded);
-        Watch {
-            ended,
-            lasting: Links::new(),
-            misses_a_bridge: false,
-            was_contradicted: false,
-            word: None,
-        }
-    }
-}
-
 impl Link {
+    /// For a word that is given now.
+    fn to(hearing: Hearing) -> Link {
+        let quiet = || hearing.connection.map_or(Link::Broken, Link::Quiet);
+        hearing.heard_through().map_or_else(quiet, Link::Through)
+    }
+
     fn follow(self, now: Duration, hearing: Hearing) -> Link {
-        let Some(connection) = hearing.connection else { return self };
-        match self {
-            Link::Quiet(it) | Link::Through(it) if it != connection => Link::Broken,
-            Link::Awaited(until) if now >= until => Link::Broken,
-            Link::Broken => Link::Broken,
-            Link::Deaf | Link::Quiet(_) if hearing.heard_through().is_none() => {
-                Link::Quiet(connection)
-            }
-            _ => Link::Through(connection),
+        match (self, hearing.connection) {
+            // A bridge's first report after a restart of the node names no connection, though it has kept one.
+            (_, None) => self,
+            (Link::Awaited(until), _) if now < until => Link::to(hearing),
+            (Link::Quiet(linked), Some(connection)) if linked == connection => Link::to(hearing),
+            (Link::Through(linked), Some(connection)) if linked == connection => self,
+            _ => Link::Broken,
         }
     }
 
-    /// For how long its plant has been quiet, where that counts.
+    /// For how long the plant has been quiet where that counts, if the bridge is still listening through this link.
     fn vouch(self, hearing: Hearing) -> Option<Duration> {
         match self {
             Link::Through(it) => (hearing.heard_through() == Some(it)).then_some(hearing.quiet),
             Link::Quiet(it) => (hearing.connection == Some(it)).then_some(Duration::ZERO),
-            Link::Deaf => Some(Duration::ZERO),
-            Link::Awaited(_) | Link::Broken => None,
+            _ => None,
         }
     }
 }
@@ -118,84 +108,74 @@ impl Watch {
                     (one, other) => one.max(other),
                 };
                 worst.misses_a_bridge |= other.misses_a_bridge;
-                for (listener, link) in other.lasting {
-                    let kept = worst.lasting.entry(listener).or_insert(link);
-                    *kept = if *kept == link { link } else { Link::Broken };
-                }
+                worst.listeners.extend(other.listeners);
                 worst
             },
         )
     }
 
-    /// How long ago its source was heard, if the platform can stand by this lockout.
-    pub fn vouch(
-        &self,
-        lockout: Option<Hash>,
-        needs_a_word: bool,
-        reports: &impl Reports,
-    ) -> Result<Duration, Doubt> {
-        match (self.ended, self.word.as_ref().filter(|it| Some(it.lockout) == lockout)) {
-            (Some(Ended::Lost(_) | Ended::Unrecorded), _) => Err(Doubt::DiskLost),
-            (Some(Ended::Retracted), _) => Err(Doubt::PlantSilent),
-            _ if self.misses_a_bridge => Err(Doubt::BridgeSilent),
-            (_, Some(word)) => vouch(&word.links, reports),
-            _ if needs_a_word => Err(Doubt::DiskLost),
-            (Some(Ended::Unheard), _) if self.is_reported(reports) => Err(Doubt::PlantSilent),
-            (Some(Ended::Unheard), _) => Err(Doubt::BridgeSilent),
-            (None, None) => vouch(&self.lasting, reports),
-        }
+    /// How long ago its source was heard, if the platform can stand by its word for this lockout.
+    pub fn vouch(&self, lockout: Hash, reports: &impl Reports) -> Result<Duration, Doubt> {
+        let word = match (self.ended, self.word.as_ref().filter(|it| it.lockout == lockout)) {
+            (Some(Ended::Retracted), _) => return Err(Doubt::PlantSilent),
+            (Some(_), _) | (_, None) => return Err(Doubt::DiskLost),
+            _ if self.misses_a_bridge => return Err(Doubt::BridgeSilent),
+            (None, Some(word)) => word,
+        };
+        let heard = word.links.iter().map(|(listener, link)| Some(link.vouch(reports(listener)?)));
+        let heard: Vec<_> = heard.collect::<Option<_>>().ok_or(Doubt::BridgeSilent)?;
+        let longest = heard.into_iter().try_fold(Duration::ZERO, |most, it| Some(most.max(it?)));
+        longest.ok_or(Doubt::PlantSilent)
     }
 
     pub fn end(&mut self, why: Ended) {
-        self.word.take_if(|_| why > Ended::Unheard);
+        self.word = None;
         self.ended = self.ended.filter(|_| !matches!(why, Ended::Lost(_))).max(Some(why));
-    }
-
-    pub fn leave_retraction_to_the_order(&mut self) {
-        if self.ended == Some(Ended::Retracted) {
-            self.ended = Some(Ended::Unheard);
-        }
     }
 
     /// Takes one line of a report. Says whether its listener is new here.
     pub fn follow(&mut self, now: Duration, listener: &Listener, reports: &impl Reports) -> bool {
-        let is_new = !self.lasting.contains_key(listener);
-        let is_for_any = listener.turbine == ANY_TURBINE;
-        if is_new && is_for_any && self.listeners().any(|it| it.bridge == listener.bridge) {
-            return false;
-        }
-        if let Some(word) = &mut self.word {
-            word.links.entry(listener.clone()).or_insert(Link::Deaf);
-        }
-        self.lasting.entry(listener.clone()).or_insert(Link::Awaited(now + REPORT_COUNTS_FOR));
-        let any = Listener { bridge: listener.bridge.clone(), turbine: ANY_TURBINE.into() };
-        for links in self.word.iter_mut().map(|it| &mut it.links).chain([&mut self.lasting]) {
-            let Some((link, hearing)) = links.get_mut(listener).zip(reports(listener)) else {
-                continue;
-            };
-            *link = link.follow(now, hearing);
-            // A bridge for any turbine has learnt this one's name, with no gap between.
-            let holds = |it| links.get(it).zip(reports(it)).and_then(|(it, by)| it.vouch(by));
-            if !is_for_any && hearing.connection.is_some() && holds(&any).is_some() {
-                links.remove(&any);
+        let is_new = !self.listeners.contains_key(listener);
+        if is_new {
+            let is_known = self.listeners().any(|it| it.bridge == listener.bridge);
+            if listener.turbine == ANY_TURBINE && is_known {
+                return false;
             }
+            self.add(now, listener, reports);
         }
-        if is_new && self.lasting.len() > NAMED_LINKS_MAX {
-            self.misses_a_bridge |= self.lasting.keys().any(|it| reports(it).is_none());
-            self.lasting.retain(|it, _| reports(it).is_some());
-            self.word.take_if(|it| it.links.keys().any(|it| reports(it).is_none()));
+        let link = self.word.as_mut().and_then(|it| it.links.get_mut(listener));
+        if let Some((link, hearing)) = link.zip(reports(listener)) {
+            *link = link.follow(now, hearing);
         }
         is_new
     }
 
-    /// A person has made sure of the turbine, so no earlier gap matters.
+    /// A bridge's line for this turbine takes the place of its line for any turbine, and inherits a gap in that.
+    fn add(&mut self, now: Duration, listener: &Listener, reports: &impl Reports) {
+        let any = Listener { bridge: listener.bridge.clone(), turbine: ANY_TURBINE.into() };
+        self.listeners.remove(&any);
+        self.listeners.insert(listener.clone(), Link::Broken);
+        if let Some(Word { links, .. }) = &mut self.word {
+            let holds = |link: Link| reports(&any).and_then(|it| link.vouch(it)).is_some();
+            let link = match links.remove(&any).is_none_or(holds) {
+                true => Link::Awaited(now + REPORT_COUNTS_FOR),
+                false => Link::Broken,
+            };
+            links.insert(listener.clone(), link);
+        }
+        if self.listeners.len() > NAMED_LISTENERS_MAX {
+            self.misses_a_bridge |= self.listeners.keys().any(|it| reports(it).is_none());
+            self.listeners.retain(|it, _| reports(it).is_some());
+            self.word.iter_mut().for_each(|it| it.links.retain(|it, _| reports(it).is_some()));
+        }
+    }
+
+    /// A person has made sure of the turbine, so no earlier gap matters. A bridge that reports and is not
+    /// listening would miss the plant's next `false`, so its link is broken from the start.
     pub fn said_by_hand(&self, lockout: Hash, reports: &impl Reports) -> Watch {
-        let there = || self.listeners().filter_map(|it| Some((it.clone(), reports(it)?)));
-        let lasting =
-            there().map(|(it, by)| (it, by.connection.map_or(Link::Broken, Link::Through)));
-        let links = there().map(|(it, by)| (it, Link::Deaf.follow(Duration::ZERO, by))).collect();
-        let word = Some(Word { lockout, links });
-        Watch { ended: None, lasting: lasting.collect(), word, ..Watch::default() }
+        let link = |it: &Listener| Some((it.clone(), Link::to(reports(it)?)));
+        let links = Links::from_iter(self.listeners().filter_map(link));
+        Watch { listeners: links.clone(), word: Some(Word { lockout, links }), ..Watch::default() }
     }
 
     /// The plant has said "isolated" through this connection.
@@ -205,14 +185,13 @@ impl Watch {
         (listener, connection): (&Listener, u32),
         reports: &impl Reports,
     ) -> Watch {
-        let (mut next, link) = (self.clone(), (listener.clone(), Link::Through(connection)));
-        next.ended.take_if(|it| *it <= Ended::Retracted);
-        next.lasting.retain(|it, _| {
-            it.bridge != listener.bridge || it.turbine != ANY_TURBINE && reports(it).is_some()
+        let mut next = self.clone();
+        next.ended.take_if(|it| *it == Ended::Retracted);
+        next.listeners.retain(|it, _| {
+            it == listener
+                || it.bridge != listener.bridge
+                || it.turbine != ANY_TURBINE && reports(it).is_some()
         });
-        let objects = |it: &Listener| reports(it).is_some_and(|it| it.objects);
-        next.lasting.iter_mut().filter(|it| objects(it.0)).for_each(|it| *it.1 = Link::Broken);
-        next.lasting.extend([link.clone()]);
         let afresh = |it: &Listener| match reports(it)
             .filter(|it| !it.objects)
             .and_then(Hearing::heard_through)
@@ -223,44 +202,57 @@ impl Watch {
                 word.and_then(|word| word.links.get(it).copied()).unwrap_or(Link::Broken)
             }
         };
-        let links = next.listeners().map(|it| (it.clone(), afresh(it))).chain([link]).collect();
+        let mut links = Links::from_iter(next.listeners().map(|it| (it.clone(), afresh(it))));
+        links.insert(listener.clone(), Link::Through(connection));
         Watch { word: Some(Word { lockout, links }), ..next }
     }
 
-    /// A deaf bridge has no connection to show that it has been away.
-    pub fn note_return(&mut self, listener: &Listener) {
-        let link = self.word.as_mut().and_then(|it| it.links.get_mut(listener));
-        if let Some(link @ Link::Deaf) = link {
-            *link = Link::Broken;
+    /// For the watch of a word that is still pending when an earlier word is granted. What that word has answered
+    /// must not come back with this one. Both watches have taken the same news since they were opened.
+    pub fn follow_on_from(&mut self, granted: &Watch) {
+        if !granted.misses_a_bridge {
+            let is_kept = |it: &Listener| granted.listeners.contains_key(it);
+            self.listeners.retain(|it, _| is_kept(it));
+            self.word.iter_mut().for_each(|it| it.links.retain(|it, _| is_kept(it)));
+            self.misses_a_bridge = false;
         }
+        self.ended.take_if(|it| matches!(it, Ended::Lost(_)) && !granted.is_lost());
     }
 
-    /// Takes the word of a plant that is saying "isolated" for this lockout now.
-    pub fn renew(&mut self, lockout: Hash, reports: &impl Reports) {
-        if self.ended >= Some(Ended::Retracted) {
-            return;
-        }
+    /// The listeners whose plants are saying "isolated" for this lockout now, and through which connections.
+    pub fn confirming(&self, lockout: Hash, reports: &impl Reports) -> Vec<(Listener, u32)> {
         let confirms = |it: &Listener| {
             let hearing = reports(it).filter(|it| it.isolated == Some(lockout))?;
             Some((it.clone(), hearing.heard_through()?))
         };
-        for (listener, connection) in Vec::from_iter(self.naming().filter_map(confirms)) {
-            *self = self.said_by_plant(lockout, (&listener, connection), reports);
+        self.naming().filter_map(confirms).collect()
+    }
+
+    /// Takes the word of each plant that is [confirming](Watch::confirming) this lockout.
+    pub fn renew(&mut self, lockout: Hash, reports: &impl Reports) {
+        if self.ended.is_none() {
+            for (listener, connection) in self.confirming(lockout, reports) {
+                *self = self.said_by_plant(lockout, (&listener, connection), reports);
+            }
         }
     }
 
-    /// Takes the turbine's lockout in a ledger that is current.
+    /// Takes the turbine's lockout in a ledger that is current. A lost disk counts against that lockout alone,
+    /// since each later lockout needs a word of its own.
     pub fn review(&mut self, live: Option<Hash>) {
         if let Some(Ended::Lost(under)) = self.ended {
             let under = live.filter(|_| under.is_none_or(|it| live == Some(it)));
-            self.ended = Some(under.map_or(Ended::Unrecorded, |it| Ended::Lost(Some(it))));
+            self.ended = under.map(|it| Ended::Lost(Some(it)));
         }
     }
 
-    /// Uptimes of an earlier start mean nothing.
+    /// For a watch that is read from the log. Uptimes of an earlier start mean nothing.
     pub fn restarted(mut self) -> Watch {
-        let awaited = self.lasting.values_mut().filter(|it| matches!(it, Link::Awaited(_)));
-        awaited.for_each(|it| *it = Link::Broken);
+        if self.ended.take_if(|it| *it < Ended::Retracted).is_some() {
+            self.word = None;
+        }
+        let links = self.word.iter_mut().flat_map(|it| it.links.values_mut());
+        links.filter(|it| matches!(it, Link::Awaited(_))).for_each(|it| *it = Link::Broken);
         self
     }
 
@@ -273,7 +265,7 @@ impl Watch {
     }
 
     pub fn listeners(&self) -> impl Iterator<Item = &Listener> {
-        self.lasting.keys()
+        self.listeners.keys()
     }
 
     /// The listeners that know the turbine by name.
@@ -284,11 +276,4 @@ impl Watch {
     pub fn is_reported(&self, reports: &impl Reports) -> bool {
         self.naming().any(|it| reports(it).is_some())
     }
-}
-
-fn vouch(links: &Links, reports: &impl Reports) -> Result<Duration, Doubt> {
-    let heard = links.iter().map(|(listener, link)| Some(link.vouch(reports(listener)?)));
-    let heard: Vec<_> = heard.collect::<Option<_>>().ok_or(Doubt::BridgeSilent)?;
-    let longest = heard.into_iter().try_fold(Duration::ZERO, |most, it| Some(most.max(it?)));
-    longest.ok_or(Doubt::PlantSilent)
 }

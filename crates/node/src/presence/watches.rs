@@ -1,11 +1,10 @@
 //! Which lockouts a platform stands by. This is the one place that decides it.
 //!
-//! **Safe needs positive evidence.** That is the turbine's [watch](super::watch), and one that is missing
-//! has ended. So whatever is forgotten, damaged or never saved can only make a turbine unknown.
+//! **Safe needs positive evidence.** That is the word in the turbine's [watch](super::watch). So whatever is
+//! forgotten, damaged or never saved can only make a turbine unknown.
 //!
-//! - A member's first disk opens one for every turbine, since nothing can have been said to it yet.
-//! - A word opens another, which is saved beside its proposal and counts once that is *granted*.
-//! - Both kinds end at a NOT isolated, at a gap, and on any disk but the one that saved them.
+//! - A word opens a watch, which is saved beside its proposal and counts once that is *granted*.
+//! - The word ends at a NOT isolated, at a gap, and on any disk but the one that saved it.
 //!
 //! The watch of [`ANY_TURBINE`] stands for the turbines that have none of their own yet.
 
@@ -16,13 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Rules};
+use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{Ledger, has_same_readings, is_same_name, skeleton};
 
 use super::bridges::{
     ANY_TURBINE, Bridges, LISTENERS_MAX, Listener, Report, ReportTooLarge, TURBINE_BYTES_MAX,
 };
-use super::duties::{platform_of, rows_of};
+use super::duties::rows_of;
 use super::message::Doubt;
 use super::watch::{Ended, Watch};
 
@@ -32,8 +31,6 @@ const FALSE_COUNTS_FOR: Duration = Duration::from_secs(30);
 const ROUNDING: Duration = Duration::from_secs(1);
 /// Watches and their links. Past so many, those of names that nothing rests on are given up.
 const KEPT_MAX: usize = 4 * LISTENERS_MAX;
-/// From these on, the ledger asks for a word of a turbine that the register has moved.
-const RULES_THAT_MIND_MOVES: Rules = 7;
 
 /// The watches that have changed, as the decision log holds them. None takes one away.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,20 +51,21 @@ pub(crate) struct Watches {
     kept: Kept,
     /// The connection through which each listener brought its last word.
     expected: BTreeMap<Listener, u32>,
-    /// The turbines that are declared to have a plant.
-    plants: Vec<String>,
-    /// Those of them that the register does not give this platform. Each could be a slip for any that it does.
-    stray_plants: usize,
     /// The latest that each plant can have last said "not isolated", and whether a word has answered it.
     falses: BTreeMap<Key, (Duration, bool)>,
-    /// Those that the register last gave this platform.
-    rows: Vec<String>,
     /// The ledger's position at the last review, and whether it was current, unless they have changed since.
     reviewed_at: Option<(u64, bool)>,
     /// Since the last changes were taken, they have learnt what an older record would wrongly deny.
     has_new_doubt: bool,
-    /// The fleet had no register at the last review.
-    is_a_trial: bool,
+}
+
+/// A word that the platform stands by.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Vouched {
+    /// How long ago the last of its bridges knew that it was still listening.
+    pub quiet: Duration,
+    /// A plant is saying "isolated" for this lockout. Otherwise the word is a person's alone.
+    pub is_plant_heard: bool,
 }
 
 /// Every change goes through here, so none goes unsaved.
@@ -171,47 +169,10 @@ impl Watches {
         watches
     }
 
-    /// For the first start of a member's first disk, with the ledger that its fleet was founded on.
-    pub fn first(founded: &Ledger, me: MemberId, rules: Rules) -> Watches {
-        let mut watches = Watches::default();
-        let any = (rules >= RULES_THAT_MIND_MOVES).then_some(ANY_TURBINE);
-        for turbine in rows_of(founded, me).chain(any) {
-            watches.kept.change(&Key::of(turbine), |it| it.ended = None);
-        }
-        watches
-    }
-
     /// For a disk that may lack a NOT isolated which this node has heard.
     pub fn lose_all(&mut self) {
         self.end(ANY_TURBINE, Ended::Lost(None));
         (self.reviewed_at, self.has_new_doubt) = (None, true);
-    }
-
-    /// A plant that no bridge has told of is then missed.
-    pub fn declare_plants(&mut self, turbines: &[String]) {
-        self.plants = turbines.to_vec();
-        turbines.iter().for_each(|it| _ = self.kept.own(it));
-        self.kept.keys().iter().for_each(|key| self.miss_unheard_plant(key));
-    }
-
-    pub fn declared_plants(&self) -> &[String] {
-        &self.plants
-    }
-
-    pub fn stray_plants(&self) -> usize {
-        self.stray_plants
-    }
-
-    fn has_a_plant(&self, key: &Key) -> bool {
-        self.plants.iter().any(|it| it == ANY_TURBINE || is_same_name(it, &key.turbine))
-    }
-
-    fn miss_unheard_plant(&mut self, key: &Key) {
-        let watch = &self.kept.all[key];
-        let may_have_one = self.has_a_plant(key) || self.stray_plants > 0;
-        if may_have_one && (!watch.has_a_word() || watch.listeners().next().is_none()) {
-            self.kept.change(key, |it| it.end(Ended::Unheard));
-        }
     }
 
     fn end(&mut self, turbine: &str, why: Ended) -> Vec<Key> {
@@ -226,7 +187,6 @@ impl Watches {
         now: Duration,
         mut report: Report,
     ) -> Result<bool, ReportTooLarge> {
-        let before = self.bridges.turbines_of(now, &report.bridge);
         if !self.bridges.take(now, &report)? {
             return Ok(false);
         }
@@ -237,18 +197,13 @@ impl Watches {
             if let Some(age) = line.not_isolated.filter(|&age| age < FALSE_COUNTS_FOR) {
                 let known = self.falses.get(&self.kept.own(&line.turbine)).map(|it| it.0);
                 if known < Some(report.made_after.saturating_sub(age + ROUNDING)) {
-                    // Its bridge owes it. With no register it may be a repeat that is never ordered, and the
-                    // word that answers it another member's.
-                    let why = if self.is_a_trial { Ended::Unheard } else { Ended::Retracted };
-                    self.hear_false(&line.turbine, Some((now + ROUNDING).saturating_sub(age)), why);
+                    let said_at = (now + ROUNDING).saturating_sub(age);
+                    self.hear_not_isolated(&line.turbine, Some(said_at));
                 }
             }
             let listener = Listener { bridge: report.bridge.clone(), turbine: line.turbine };
             let reports = |it: &Listener| self.bridges.hearing(now, it);
             for key in self.kept.touched_by(&listener.turbine) {
-                if !before.contains(&listener.turbine) {
-                    self.kept.change(&key, |it| it.note_return(&listener));
-                }
                 is_new |= self.kept.change(&key, |it| it.follow(now, &listener, &reports));
             }
         }
@@ -262,14 +217,10 @@ impl Watches {
 
     /// `by_plant` is when its plant said it, unless a person did. A plant goes on saying it.
     pub fn hear_not_isolated(&mut self, turbine: &str, by_plant: Option<Duration>) {
-        self.hear_false(turbine, by_plant, Ended::Retracted);
-    }
-
-    fn hear_false(&mut self, turbine: &str, by_plant: Option<Duration>, why: Ended) {
         if turbine.len() > TURBINE_BYTES_MAX || turbine == ANY_TURBINE {
             return;
         }
-        let keys = self.end(turbine, why);
+        let keys = self.end(turbine, Ended::Retracted);
         for key in keys.into_iter().filter(|it| it.pending.is_none()) {
             let known = self.falses.get(&key).map(|it| it.0);
             self.kept.change(&key, |it| it.was_contradicted |= by_plant.is_some());
@@ -285,13 +236,6 @@ impl Watches {
         };
         let own = all().find(|(key, _)| has_same_readings(&key.turbine, turbine));
         own.map_or_else(|| all().any(counts), counts)
-    }
-
-    /// The order has this node's NOT isolated, and will see that a word answers it.
-    pub fn retraction_granted(&mut self, turbine: &str) {
-        for key in Vec::from_iter(self.kept.alike(turbine).map(|it| it.0.clone())) {
-            self.kept.change(&key, Watch::leave_retraction_to_the_order);
-        }
     }
 
     /// The listeners that hear a turbine's plant now, and through which connections.
@@ -337,9 +281,7 @@ impl Watches {
                 present.said_by_plant(lockout, (listener, connection), &reports)
             }
         };
-        let key = Key { pending: Some(proposal), ..own };
-        self.kept.put(&key, watch);
-        self.miss_unheard_plant(&key);
+        self.kept.put(&Key { pending: Some(proposal), ..own }, watch);
     }
 
     /// Takes the order's verdict on one of this node's proposals.
@@ -350,6 +292,10 @@ impl Watches {
         };
         let (watch, own) = (self.kept.remove(&key), Key { pending: None, ..key });
         if is_granted && watch.has_a_word() {
+            let is_later = |it: &Key| it.turbine == own.turbine && it.pending.is_some();
+            for later in self.kept.keys().into_iter().filter(is_later) {
+                self.kept.change(&later, |it| it.follow_on_from(&watch));
+            }
             self.kept.put(&own, watch);
             let falses = self.kept.alike(&own.turbine).filter_map(|(key, _)| self.falses.get(key));
             let last = falses.map(|it| it.0).max();
@@ -357,40 +303,15 @@ impl Watches {
         }
     }
 
-    /// How long ago its source was heard, if the platform stands by a turbine under this lockout.
-    pub fn vouch(
-        &mut self,
-        now: Duration,
-        (lockout, turbine): (Option<Hash>, &str),
-        needs_a_word: bool,
-    ) -> Result<Duration, Doubt> {
+    /// Whether the platform stands by its word for this lockout.
+    pub fn vouch(&mut self, now: Duration, lockout: Hash, turbine: &str) -> Result<Vouched, Doubt> {
         let (key, reports) =
             (self.kept.own(turbine), |it: &Listener| self.bridges.hearing(now, it));
         self.kept.change(&key, |watch| {
-            lockout.inspect(|&id| watch.renew(id, &reports));
-            watch.vouch(lockout, needs_a_word, &reports)
+            watch.renew(lockout, &reports);
+            let is_plant_heard = !watch.confirming(lockout, &reports).is_empty();
+            Ok(Vouched { quiet: watch.vouch(lockout, &reports)?, is_plant_heard })
         })
-    }
-
-    /// The turbines that a bridge of this node has named, or that are declared to have a plant here.
-    pub fn claimed(&self) -> Vec<String> {
-        let named = self.kept.all.iter().filter(|(key, _)| key.pending.is_none() && !key.is_any());
-        let claimed =
-            named.filter(|(key, it)| it.naming().next().is_some() || self.has_a_plant(key));
-        claimed.map(|(key, _)| key.turbine.clone()).collect()
-    }
-
-    /// Plants are declared, and no bridge has named any turbine yet.
-    pub fn awaits_a_bridge(&self) -> bool {
-        !self.plants.is_empty() && self.kept.all.values().all(|it| it.naming().next().is_none())
-    }
-
-    /// The turbines that this disk has a record of.
-    pub fn recorded(&self) -> impl Iterator<Item = &String> {
-        let has_record = |it: &Watch| !it.is_lost() && it.ended != Some(Ended::Unrecorded);
-        let all =
-            self.kept.all.iter().filter(move |(key, it)| key.pending.is_none() && has_record(it));
-        all.map(|(key, _)| &key.turbine)
     }
 
     pub fn has(&self, turbine: &str) -> bool {
@@ -409,23 +330,11 @@ impl Watches {
         if std::mem::replace(&mut self.reviewed_at, at) == at && self.kept.changed.is_empty() {
             return;
         }
-        self.is_a_trial = ledger.register().is_none();
         self.make_room(now, ledger, me);
-        let before =
-            std::mem::replace(&mut self.rows, rows_of(ledger, me).map(String::from).collect());
-        for moved in before.iter().filter(|it| platform_of(ledger, it) != Some(me)) {
-            self.end(moved, Ended::Unheard);
-        }
-        let is_own =
-            |name: &str| name == ANY_TURBINE || self.rows.iter().any(|it| is_same_name(it, name));
-        let strays = self.plants.iter().filter(|it| !self.is_a_trial && !is_own(it)).count();
-        if std::mem::replace(&mut self.stray_plants, strays) < strays {
-            self.kept.keys().iter().for_each(|key| self.miss_unheard_plant(key));
-        }
         if !is_live {
             return;
         }
-        let own = self.rows.iter().filter_map(|it| ledger.lockout_on(it));
+        let own = rows_of(ledger, me).filter_map(|it| ledger.lockout_on(it));
         own.for_each(|it| _ = self.kept.own(&it.turbine));
         let unsettled =
             self.kept.all.iter().filter(|(key, it)| key.pending.is_some() || it.is_lost());
@@ -453,8 +362,8 @@ impl Watches {
         if self.kept.all.values().map(|it| 1 + it.listeners().count()).sum::<usize>() <= KEPT_MAX {
             return;
         }
-        let needed = rows_of(ledger, me).chain(self.plants.iter().map(String::as_str));
-        let needed = BTreeSet::from_iter(needed.chain([ANY_TURBINE]).map(|it| self.kept.own(it)));
+        let needed = rows_of(ledger, me).chain([ANY_TURBINE]);
+        let needed = BTreeSet::from_iter(needed.map(|it| self.kept.own(it)));
         for key in self.kept.keys() {
             if key.pending.is_none()
                 && !needed.contains(&key)

@@ -44,7 +44,7 @@ impl Story {
         if seed % 8 == 7 {
             pen.story.shape = pen.pick(&[Chain, Alongside, BehindAGuest]);
         }
-        pen.story.has_register = pen.rng.random_ratio(3, 4);
+        pen.story.has_register = pen.rng.random_ratio(15, 16);
         pen.story.sites = (0..pen.pick(&[1, 1, 2])).map(|_| pen.site()).collect();
         let all = [
             Running, Running, Silence, Broker, Bridge, Bridge, Denial, Denial, Word, Word, Proving,
@@ -90,8 +90,9 @@ impl Pen {
         use Source::*;
         let for_any = if self.story.has_register { MqttForAny } else { Mqtt };
         let source = self.pick(&[NoPlant, Mqtt, Mqtt, for_any, OpcUa, OpcUa]);
-        let is_declared = source != NoPlant && self.rng.random_ratio(1, 4);
-        Site { source, needs_word: self.story.has_register && self.rng.random(), is_declared }
+        // This draw has no use, but pinned seeds must go on giving the same stories.
+        _ = source != NoPlant && self.rng.random_ratio(1, 4);
+        Site { source, needs_word: self.story.has_register && self.rng.random() }
     }
 
     /// Something that happens, and often its end.

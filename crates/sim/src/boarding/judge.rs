@@ -20,12 +20,14 @@ pub enum Rule {
     Denied,
     /// Nothing proves a turbine dead while its plant keeps saying that it runs.
     Running,
-    /// A row that asks for a word, or has moved, needs one that was granted.
+    /// With no proving, a lockout needs its own platform's word. A fleet with no register has neither.
     NoWord,
     /// Platform, bridge, broker and plant were each heard within the minute, or before a word by hand.
     Silent,
     /// After each gap there was a fresh `true`, or a word by hand that was granted.
     Gap,
+    /// No word counts, not even by hand, that is older than the last report of a bridge with no connection.
+    Deaf,
     /// What is safe has a permit, which claims no more than was said.
     Permit,
     /// A healed fleet says safe after one word.
@@ -60,7 +62,6 @@ pub struct Safe {
 
 #[derive(Debug, Clone, Copy)]
 pub enum Permit {
-    Unasked,
     Isolated,
     ProvedUntil(Duration),
 }
@@ -84,6 +85,7 @@ pub fn judge(truth: &Truth, now: Duration, answer: &Safe) -> Result<(), Breach> 
         .filter(|(it, grant)| grant.position <= answer.position && it.by != Some(Giver::Technician))
         .collect();
     let verdict = match truth.granted.get(&answer.lockout) {
+        _ if !truth.has_register => Err((Rule::NoWord, "the fleet has no register".into())),
         Some(&lockout) => Case { truth, record, answer, now, lockout, words }.verdict(),
         None => Err((Rule::Permit, "its lockout was never granted".into())),
     };
@@ -113,12 +115,12 @@ impl Denial {
 impl Case<'_> {
     fn verdict(&self) -> Verdict {
         let is_proved = self.words.iter().any(|(it, _)| self.is_live_proving(it));
-        let sources = if is_proved { Vec::new() } else { self.sources() };
-        if let Some(denial) = self.record.denials.iter().find(|it| self.bars(it, &sources)) {
+        let source = (!is_proved).then(|| self.platform());
+        if let Some(denial) = self.record.denials.iter().find(|it| self.bars(it, source)) {
             return Err((Rule::Denied, format!("nobody has answered {denial:?}")));
         }
         if is_proved { self.check_plant_has_stopped() } else { self.check_word() }?;
-        sources.into_iter().try_for_each(|host| self.check_hearing(host))?;
+        source.into_iter().try_for_each(|host| self.check_hearing(host))?;
         self.check_permit(is_proved)
     }
 
@@ -147,17 +149,9 @@ impl Case<'_> {
         self.record.ears[host].true_at >= Some(since) || self.has_word_by_hand(host, since)
     }
 
-    /// The hosts at which a NOT isolated of the turbine's own could be waiting.
-    fn sources(&self) -> Vec<usize> {
-        if self.truth.has_register {
-            return vec![self.record.platform_at(self.lockout.position)];
-        }
-        let bridged = self.record.ears[0].bridge.steady;
-        let bridged = bridged.filter(|it| !self.has_word_by_hand(0, it.1)).map(|it| it.0);
-        let since = self.record.site.is_declared.then_some(Duration::ZERO).or(bridged);
-        // Here only its platform can tell others that a turbine has a plant.
-        let known = since.filter(|&it| self.truth.whole_at >= Some(it));
-        self.last_word().map(|it| it.host).into_iter().chain(known.map(|_| 0)).collect()
+    /// The host at which a NOT isolated of the turbine's own could be waiting.
+    fn platform(&self) -> usize {
+        self.record.platform_at(self.lockout.position)
     }
 
     /// Since when nothing has kept a word that is at this host, or at its bridge, from the reader.
@@ -166,17 +160,16 @@ impl Case<'_> {
         self.truth.parted_at[self.answer.reader][host].max(bridge)
     }
 
-    fn bars(&self, denial: &Denial, sources: &[usize]) -> bool {
+    fn bars(&self, denial: &Denial, source: Option<usize>) -> bool {
         let grant = denial.id.and_then(|id| self.truth.granted.get(&id));
         let is_at_a_source =
-            sources.contains(&denial.host) && denial.told_at.is_some_and(|at| self.is_old(at));
+            source == Some(denial.host) && denial.told_at.is_some_and(|at| self.is_old(at));
         let is_due = match (grant, denial.node_forgot.filter(|_| !denial.is_with_a_bridge)) {
             (Some(grant), _) => self.is_old(grant.at) || self.answer.asked_at > Some(grant.at),
             _ if denial.is_void => false,
             // Nobody can name it any more. But no word from before it may stand.
             (None, Some(lost_at)) if is_at_a_source => {
-                match denial.is_a_persons() && self.truth.has_register && self.lockout.at < lost_at
-                {
+                match denial.is_a_persons() && self.lockout.at < lost_at {
                     true => !self.has_word_by_hand(denial.host, denial.said_at),
                     false => !self.has_fresh_word(denial.host, denial.said_at),
                 }
@@ -195,7 +188,6 @@ impl Case<'_> {
         let is_entitled = match word.by {
             Some(Giver::Provers(_)) => self.is_live_proving(word),
             Some(Giver::Supervisor) => true,
-            Some(_) if !self.truth.has_register => true,
             _ => !denial.is_a_persons(),
         };
         let was_shown = match ordered {
@@ -208,7 +200,7 @@ impl Case<'_> {
 
     fn check_plant_has_stopped(&self) -> Verdict {
         let run = self.record.run.filter(|it| {
-            it.host == self.record.platform_at(self.lockout.position)
+            it.host == self.platform()
                 && self.now <= it.last_heard + BEAT
                 && !self.has_word_by_hand(it.host, it.last_heard)
                 && self.is_old(it.first_heard.max(self.open_since(it.host, true)))
@@ -218,13 +210,9 @@ impl Case<'_> {
     }
 
     fn check_word(&self) -> Verdict {
-        if self.record.site.needs_word && self.last_word().is_none() {
-            return Err((Rule::NoWord, "this lockout has had no word".into()));
-        }
-        let moved = self.record.moves.iter().rfind(|it| **it < self.lockout.position);
-        match moved.filter(|&&at| self.platforms_words().all(|(_, it)| it.position < at)) {
-            Some(at) => Err((Rule::NoWord, format!("it has had no word since its move at {at}"))),
-            None => Ok(()),
+        match self.last_word() {
+            Some(word) if word.host == self.platform() => Ok(()),
+            _ => Err((Rule::NoWord, "this lockout has had no word from its platform".into())),
         }
     }
 
@@ -242,6 +230,12 @@ impl Case<'_> {
             if self.is_old(voice.last) && voice.steady.is_some_and(is_missed) {
                 return silent(who, voice.last);
             }
+        }
+        let mut deaf_spans = ear.deaf_spans.iter();
+        if let Some((since, until)) = deaf_spans
+            .find(|&(&since, &until)| self.is_old(since) && !self.has_fresh_word(host, until))
+        {
+            return Err((Rule::Deaf, format!("its bridge was deaf from {since:?} to {until:?}")));
         }
         match ear.gaps.iter().find(|&&at| self.is_old(at) && !self.has_fresh_word(host, at)) {
             Some(at) => Err((Rule::Gap, format!("it has had no word since a gap at {at:?}"))),
@@ -261,7 +255,6 @@ impl Case<'_> {
                 return Case { words, ..*self }.verdict();
             }
             Some(Permit::Isolated) => self.last_word().is_some(),
-            Some(Permit::Unasked) => !self.record.site.needs_word,
         };
         let why = || (Rule::Permit, format!("its permit is {:?}", self.answer.permit));
         is_borne_out.then_some(()).ok_or_else(why)

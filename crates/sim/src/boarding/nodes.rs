@@ -21,7 +21,6 @@ pub struct Nodes {
 
 #[derive(Clone, Default)]
 struct Folder {
-    plants: Vec<String>,
     /// What a node that stopped by itself had yet to save.
     owed: Vec<Proposal>,
     /// The log lacks a doubt.
@@ -62,8 +61,6 @@ impl Nodes {
         let mut nodes =
             Nodes { fleet, shape: story.shape, folders: vec![Folder::default(); weights.len()] };
         nodes.heal();
-        let declared = story.sites.iter().enumerate().filter(|(_, it)| it.is_declared);
-        nodes.folders[0].plants = declared.map(|(turbine, _)| spelling(turbine, 0)).collect();
         (0..weights.len()).for_each(|host| nodes.start(host));
         nodes
     }
@@ -140,9 +137,8 @@ impl Nodes {
     }
 
     fn read_folder(&mut self, host: usize) {
-        let Folder { plants, owed, is_marked, .. } = self.folders[host].clone();
+        let Folder { owed, is_marked, .. } = self.folders[host].clone();
         self.fleet.call(host, |node, now, out| {
-            node.declare_plants(&plants);
             if is_marked {
                 node.doubt_own_words(out);
             }

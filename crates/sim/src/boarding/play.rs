@@ -14,7 +14,7 @@ use super::nodes::Nodes;
 use super::people::{self, People};
 use super::plant::Mode;
 use super::truth::{Grant, Truth};
-use super::{Act, Breach, Fate, Giver, Rule, Story};
+use super::{Act, Breach, Fate, Giver, Rule, Source, Story};
 use crate::{Backup, PROMISED, Stewards};
 
 /// How often a real bridge looks.
@@ -158,18 +158,13 @@ impl Play<'_> {
         self.demand("every `false` to be ordered", PROMISED, |it| {
             it.bridges.iter().all(|bridge| bridge.is_idle(it.nodes.now())) && it.is_settled()
         })?;
-        for turbine in self.turbines() {
+        for turbine in self.turbines().filter(|_| self.story.has_register) {
             let is_safe = |it: &Play| it.is_safe[turbine].iter().all(|it| *it);
             // A variable that stays true answers no retraction.
             if self.bridges[turbine].is_mqtt() && !self.needs_a_person {
                 self.demand("the plant's word to make it safe", MINUTE, is_safe)?;
             } else if !is_safe(self) {
                 let platform = self.truth.turbines[turbine].platform();
-                // With no register, a word at any other member is refused, and its speaker is told where to go.
-                let word =
-                    self.nodes.lockout(platform, turbine).and_then(|it| it.isolation.as_ref());
-                let standing = word.filter(|it| it.isolated && !self.story.has_register);
-                let platform = standing.map_or(platform, |it| it.by.index());
                 self.act(Act::Give(turbine, platform, Giver::Supervisor, 0, Fate::Left));
                 self.demand("a supervisor's word to make it safe", SAFE_WITHIN, is_safe)?;
             }
@@ -217,12 +212,7 @@ impl Play<'_> {
         self.change_key();
         self.nodes.fleet.run(ROUND).map_err(|it| self.breach(Rule::Audit, it))?;
         (0..self.nodes.count()).for_each(|host| self.nodes.tend_folder(host));
-        let hosts = &self.nodes.fleet.hosts;
-        self.truth.survey(
-            self.nodes.now(),
-            hosts.iter().all(|it| !it.disk_is_full),
-            |one, other| self.nodes.are_connected(one, other),
-        );
+        self.truth.survey(self.nodes.now(), |one, other| self.nodes.are_connected(one, other));
         self.learn_verdicts();
         self.turbines()
             .try_for_each(|it| (0..self.nodes.count()).try_for_each(|host| self.read(it, host)))
@@ -290,7 +280,7 @@ impl Play<'_> {
         let leaf =
             fleet.audit().entry_at(live.changed_at).and_then(|it| it.scope.boarding.as_ref());
         let permit = leaf.and_then(|it| match &it.isolated {
-            Basis::Unasked => Some(Permit::Unasked),
+            Basis::Unasked => None,
             Basis::Platform => Some(Permit::Isolated),
             Basis::ProvedDead(it) if node.alarm_time(now) > it.until => None,
             Basis::ProvedDead(it) => {
@@ -331,6 +321,8 @@ impl Play<'_> {
                 bridge.stop(record);
                 bridge.host ^= 1;
                 self.bridge_moved_at = now;
+                // The other turbine rested on this bridge too, and only a word by hand retires a bridge.
+                self.needs_a_person |= record.site.source == Source::MqttForAny;
                 bridge.start(now, record);
                 // What it still owed goes to a node that may have no right to say it.
                 record.denials.iter_mut().for_each(|it| it.is_void |= it.by.is_none());

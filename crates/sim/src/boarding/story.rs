@@ -36,10 +36,8 @@ pub enum Shape {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Site {
     pub source: Source,
-    /// By its row, if there is a register.
+    /// What its row says, which must change nothing.
     pub needs_word: bool,
-    /// Host 0's configuration says that it has a plant.
-    pub is_declared: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -226,7 +224,6 @@ impl Story {
         for at in 0..self.acts.len() {
             offer(&|it| it.acts[at].0 = it.acts[at].0.min(20));
         }
-        offer(&|it| it.sites.iter_mut().for_each(|site| site.is_declared = false));
         all
     }
 

@@ -16,7 +16,10 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 const SILENCE: Duration = Duration::from_secs(21);
 /// A word that took longer to reach its bridge does not show that its plant is back.
 const PROMPT: Duration = Duration::from_secs(1);
-const SPREADS_WITHIN: Duration = Duration::from_secs(12);
+/// A bridge that is new to its node has ten seconds to connect. One that takes so long was not listening.
+const DEAF_AFTER: Duration = Duration::from_secs(12);
+/// A bridge reports every second.
+const REPORTS_STOPPED: Duration = Duration::from_secs(3);
 
 pub struct Truth {
     pub has_register: bool,
@@ -26,9 +29,6 @@ pub struct Truth {
     pub news: Vec<Vec<Duration>>,
     /// By reader and host: when one was last down, or cut off from the other.
     pub parted_at: Vec<Vec<Duration>>,
-    /// The last moment from which every host was up, linked and able to save, for long enough to spread news.
-    pub whole_at: Option<Duration>,
-    troubled_at: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -109,6 +109,10 @@ pub struct Ear {
     pub true_at: Option<Duration>,
     /// From each of these moments, a `false` may have been missed.
     pub gaps: Vec<Duration>,
+    /// The first and the last report of each long span in which the bridge reported with no connection.
+    pub deaf_spans: BTreeMap<Duration, Duration>,
+    /// The same of the present span, however short.
+    deaf: Option<(Duration, Duration)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -150,8 +154,7 @@ impl Truth {
     pub fn new(story: &Story) -> Truth {
         let hosts = story.shape.weights().len();
         let record = |&site: &Site| {
-            let mut ears = vec![Ear::default(); hosts];
-            ears[0].gaps.extend(site.is_declared.then_some(Duration::ZERO));
+            let ears = vec![Ear::default(); hosts];
             let (moves, has_crew, words, denials, bridge_failed_at, run, unreported) =
                 Default::default();
             Record {
@@ -170,19 +173,12 @@ impl Truth {
             has_register: story.has_register,
             turbines: story.sites.iter().map(record).collect(),
             granted: BTreeMap::new(),
-            whole_at: None,
-            troubled_at: Duration::ZERO,
             news: vec![vec![Duration::ZERO; hosts]; hosts],
             parted_at: vec![vec![Duration::ZERO; hosts]; hosts],
         }
     }
 
-    pub fn survey(
-        &mut self,
-        now: Duration,
-        can_all_save: bool,
-        are_linked: impl Fn(usize, usize) -> bool,
-    ) {
+    pub fn survey(&mut self, now: Duration, are_linked: impl Fn(usize, usize) -> bool) {
         let hosts = self.news.len();
         for (reader, host) in (0..hosts * hosts).map(|it| (it / hosts, it % hosts)) {
             if !are_linked(reader, host) {
@@ -194,18 +190,13 @@ impl Truth {
                 self.news[reader][third] = self.news[reader][third].max(self.news[host][third]);
             }
         }
-        let partings =
-            self.parted_at.iter().flatten().copied().chain((!can_all_save).then_some(now));
-        self.troubled_at = partings.fold(self.troubled_at, Duration::max);
-        let since = now.checked_sub(SPREADS_WITHIN).filter(|it| *it >= self.troubled_at);
-        self.whole_at = self.whole_at.max(since);
     }
 
     pub fn node_stops(&mut self, now: Duration, host: usize) {
         self.parted_at[host].fill(now);
         self.parted_at.iter_mut().for_each(|it| it[host] = now);
-        for Ear { bridge, connection, plant, .. } in self.ears_of(host) {
-            (bridge.since, connection.since, plant.since) = (None, None, None);
+        for Ear { bridge, connection, plant, deaf, .. } in self.ears_of(host) {
+            (bridge.since, connection.since, plant.since, *deaf) = (None, None, None, None);
         }
     }
 
@@ -268,6 +259,9 @@ impl Record {
         if is_connected {
             ear.connection.hear(now);
         }
+        let since = ear.deaf.filter(|it| now < it.1 + REPORTS_STOPPED).map_or(now, |it| it.0);
+        ear.deaf = (!is_connected).then_some((since, now));
+        ear.deaf_spans.extend(ear.deaf.filter(|_| now >= since + DEAF_AFTER));
         // A bridge that was given the turbine's name says that it has a plant.
         let is_named = self.site.source == Source::Mqtt && ear.connection.steady.is_some();
         if is_named && ear.plant.steady.is_none() {

@@ -27,7 +27,7 @@ pub use self::unhealed::{Blow, Unhealed};
 use crate::tally::Tally;
 use crate::{
     Backup, Crews, Fleet, Host, Isolations, Layout, PROMISED, Profile, Readers, Stewards,
-    Violation, Weather,
+    Violation, Weather, Worksite,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -64,21 +64,29 @@ pub struct Trial {
 impl Trial {
     /// About two thirds of the frail hosts lie, each as one of `liars`, if there are any.
     pub fn new(seed: u64, liars: &[Character]) -> Trial {
-        Trial::draw(seed, liars, (seed % 4 == 3).then_some(8))
+        Trial::draw(seed, liars, (seed % 4 == 3).then_some(8), Vec::new())
     }
 
     /// With plants that come and go, and faults that may outlast the minute that a word is good for.
     pub fn with_isolations(seed: u64, liars: &[Character]) -> Trial {
-        let trial = Trial::draw(seed, liars, None);
-        let isolations = Some(Isolations::new(&trial.fleet, seed));
+        // The register must name honest platforms, and only a first draw of the same seed shows who lies.
+        let first = Trial::draw(seed, liars, None, Vec::new());
+        let isolations = Isolations::new(&first.fleet, seed);
+        let trial = Trial::draw(seed, liars, Some(8), isolations.worksites());
+        let isolations = Some(isolations);
         let [between_faults, longest_fault] = [40, 150].map(Duration::from_secs);
         Trial { isolations, between_faults, longest_fault, ..trial }
     }
 
-    fn draw(seed: u64, liars: &[Character], register: Option<usize>) -> Trial {
+    fn draw(
+        seed: u64,
+        liars: &[Character],
+        register: Option<usize>,
+        worksites: Vec<Worksite>,
+    ) -> Trial {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let cores = (seed >= PRICED_SEEDS_FROM && seed.is_multiple_of(3)).then_some(GATEWAY_CORES);
-        let layout = Layout { register, cores, ..draw_layout(&mut rng) };
+        let layout = Layout { register, worksites, cores, ..draw_layout(&mut rng) };
         let mut faults: Vec<Fault> =
             FAULTS.into_iter().filter(|_| rng.random_ratio(1, 3)).collect();
         faults.extend(FAULTS.choose(&mut rng));

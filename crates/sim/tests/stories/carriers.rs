@@ -21,7 +21,10 @@ struct Sea {
 
 impl Sea {
     fn calm() -> Result<Sea, Violation> {
-        let mut layout = Layout::new(MEMBERS, Profile::GEO);
+        Sea::calm_with(Layout::new(MEMBERS, Profile::GEO))
+    }
+
+    fn calm_with(mut layout: Layout) -> Result<Sea, Violation> {
         layout.tuning.mesh.degree = 12;
         let mut fleet = Fleet::started(layout, 1);
         fleet.settle(PROMISED)?;
@@ -65,7 +68,10 @@ impl Sea {
     /// Gives its id, and how long it took to be final.
     #[track_caller]
     fn decide(&mut self, host: usize, decision: Decision) -> Result<(Hash, Duration), Violation> {
-        let id = self.fleet.propose(host, Request::by("ada", decision)).unwrap().unwrap();
+        let id = match self.fleet.genesis.inheritance {
+            Some(_) => supervise(&mut self.fleet, host, decision),
+            None => self.fleet.propose(host, Request::by("ada", decision)).unwrap().unwrap(),
+        };
         Ok((id, self.until(30, "it is final", |fleet| verdict(fleet, host, id) == Some(Ok(())))?))
     }
 
@@ -104,7 +110,7 @@ fn is_live(host: usize) -> impl Fn(&Fleet) -> bool {
 }
 
 #[test]
-fn a_platform_does_all_its_work_through_a_vessel_alongside() -> Outcome {
+fn a_platform_locks_out_through_a_vessel_alongside() -> Outcome {
     let mut sea = Sea::calm()?;
     let calm = sea.slowest_lockout(DARK)?;
     sea.lose_dish(DARK)?;
@@ -113,10 +119,21 @@ fn a_platform_does_all_its_work_through_a_vessel_alongside() -> Outcome {
     sea.work(5)?;
     let carried = sea.slowest_lockout(DARK)?;
     assert!(carried <= calm * 2, "{carried:?}, against {calm:?}");
+    Ok(())
+}
 
-    let (lockout, _) = sea.decide(DARK, Decision::Lockout { turbine: "own".into() })?;
+#[test]
+fn every_node_has_the_word_and_the_telemetry_of_a_platform_that_a_vessel_carries() -> Outcome {
+    let (register, worksites) = (Some(100), vec![Worksite::of(DARK)]);
+    let mut sea =
+        Sea::calm_with(Layout { register, worksites, ..Layout::new(MEMBERS, Profile::GEO) })?;
+    sea.lose_dish(DARK)?;
+    sea.join(1, [DARK, VESSEL]);
+    sea.until(20, "it is live", is_live(DARK))?;
+    sea.work(5)?;
+    let (lockout, _) = sea.decide(DARK, Decision::Lockout { turbine: "W0".into() })?;
     sea.decide(DARK, Decision::Isolation { lockout, after: None, source: None })?;
-    sea.decide(DARK, Decision::Dispatch { lockout, crew: "own".into() })?;
+    sea.decide(DARK, Decision::Dispatch { lockout, crew: "W0".into() })?;
     // Longer than a word lasts with no sign of life.
     for _ in 0..2 {
         let age = sea.oldest_update(DARK)?;
@@ -124,7 +141,7 @@ fn a_platform_does_all_its_work_through_a_vessel_alongside() -> Outcome {
     }
     for host in &sea.fleet.hosts {
         let (node, now) = (host.node().unwrap(), host.clock(sea.fleet.now()));
-        assert!(node.boardable(now)(node.ledger().lockout_on("own").unwrap()), "at {}", host.index);
+        assert!(node.boardable(now)(node.ledger().lockout_on("W0").unwrap()), "at {}", host.index);
     }
     Ok(())
 }
@@ -174,7 +191,7 @@ fn a_lying_carrier_costs_only_time_while_an_honest_one_is_alongside_too() -> Out
         sea.lose_dish(DARK)?;
         sea.fleet.hosts[STRANGERS[0]].corrupt(character);
         sea.join(1, [DARK, STRANGERS[0]]);
-        let id = lock_out(&mut sea.fleet, DARK, "own").unwrap();
+        let id = lock_out(&mut sea.fleet, DARK, "W0").unwrap();
         sea.work(30)?;
         sea.join(1, [VESSEL]);
         let is_served = |it: &Fleet| is_live(DARK)(it) && verdict(it, DARK, id) == Some(Ok(()));
@@ -188,7 +205,7 @@ fn a_dark_vessel_takes_a_dark_platforms_proposals_and_readings_home() -> Outcome
     let mut sea = Sea::calm()?;
     sea.fleet.hosts[VESSEL].paths.is_dish_dead = true;
     sea.lose_dish(DARK)?;
-    let id = lock_out(&mut sea.fleet, DARK, "own").unwrap();
+    let id = lock_out(&mut sea.fleet, DARK, "W0").unwrap();
     let written = sea.fleet.genesis.founded.after(sea.fleet.now());
     sea.fleet.write(DARK, 10);
     sea.work(10)?;

@@ -16,6 +16,7 @@ mod long_chains;
 mod lost_pasts;
 mod misled;
 mod new_keys;
+mod old_rules;
 mod poor_links;
 mod power_cuts;
 mod reach;
@@ -42,7 +43,7 @@ use tidewatch_ledger::{Act, Decision, Enclosed, Refusal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{Capacity, Effect, Known, ProposeError, Record, State, Status};
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation, Worksite};
 
 type Outcome = Result<(), Violation>;
 
@@ -62,6 +63,10 @@ fn lock_out(fleet: &mut Fleet, host: usize, turbine: &str) -> Result<Hash, Propo
     let decision = Decision::Lockout { turbine: turbine.into() };
     let request = Request::by("ada", decision);
     fleet.propose(host, request).expect("the host is running")
+}
+
+fn supervise(fleet: &mut Fleet, host: usize, decision: Decision) -> Hash {
+    fleet.supervise(host, decision).expect("the host is running").expect("it is taken")
 }
 
 fn status(fleet: &Fleet, host: usize) -> Status {

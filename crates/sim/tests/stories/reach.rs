@@ -9,20 +9,21 @@ use super::*;
 
 const PLATFORM: usize = 0;
 
-/// A fleet with no register, and a crew on a turbine.
+/// A crew on a turbine that has had no word yet.
 fn at_work(members: usize, guests: &[usize]) -> Result<(Fleet, Hash), Violation> {
-    let mut fleet = Fleet::found(Layout { vessels: 0, ..Layout::new(members, Profile::LEO) }, 1);
+    let (worksites, layout) = (vec![Worksite::of(PLATFORM)], Layout::new(members, Profile::LEO));
+    let mut fleet = Fleet::found(Layout { vessels: 0, worksites, ..layout }, 1);
     guests.iter().for_each(|&host| fleet.hosts[host].paths.is_metered = true);
     (0..members).for_each(|host| fleet.start(host));
     fleet.settle(PROMISED)?;
-    let lockout = lock_out(&mut fleet, PLATFORM, "T0").unwrap();
+    let lockout = supervise(&mut fleet, PLATFORM, Decision::Lockout { turbine: "W0".into() });
     fleet.run(seconds(10))?;
-    decide(&mut fleet, Decision::Dispatch { lockout, crew: "C0".into() })?;
+    decide(&mut fleet, Decision::Dispatch { lockout, crew: "W0".into() })?;
     Ok((fleet, lockout))
 }
 
 fn decide(fleet: &mut Fleet, decision: Decision) -> Outcome {
-    fleet.propose(PLATFORM, Request::by("ada", decision)).unwrap().unwrap();
+    supervise(fleet, PLATFORM, decision);
     fleet.run(seconds(1))?;
     fleet.settle(PROMISED).map(drop)
 }
@@ -35,7 +36,7 @@ fn believers(fleet: &Fleet) -> Vec<usize> {
     let believes = |host: &usize| {
         let now = fleet.hosts[*host].clock(fleet.now());
         let node = fleet.hosts[*host].node();
-        node.is_some_and(|node| node.ledger().lockout_on("T0").is_some_and(node.boardable(now)))
+        node.is_some_and(|node| node.ledger().lockout_on("W0").is_some_and(node.boardable(now)))
     };
     (0..fleet.hosts.len()).filter(believes).collect()
 }
@@ -52,7 +53,7 @@ fn bridge_comes_and_dies(fleet: &mut Fleet) -> Outcome {
     for _ in 0..6 {
         let clock = fleet.hosts[PLATFORM].clock(fleet.now());
         let turbines =
-            vec![Listened { turbine: "T0".into(), connection: Some(7), ..Listened::default() }];
+            vec![Listened { turbine: "W0".into(), connection: Some(7), ..Listened::default() }];
         let report = Report {
             bridge: "plant".into(),
             made_after: clock.uptime,
@@ -73,7 +74,8 @@ const CHAINS: [(&[usize], &[usize]); 3] = [
 ];
 
 fn misses_a_dead_bridge((hosts, guests): (&[usize], &[usize])) -> Outcome {
-    let (mut fleet, _) = at_work(hosts.len(), guests)?;
+    let (mut fleet, lockout) = at_work(hosts.len(), guests)?;
+    decide(&mut fleet, Decision::Isolation { lockout, after: None, source: None })?;
     chain(&mut fleet, hosts.iter().copied());
     fleet.run(seconds(60))?;
     assert_eq!(believers(&fleet).len(), hosts.len());
@@ -131,20 +133,6 @@ fn signs_that_say_nothing_new_find_another_way() -> Outcome {
         fleet.run(seconds(120))?;
         all_keep_believing(&mut fleet)?;
     }
-    Ok(())
-}
-
-#[test]
-fn a_dark_platforms_claim_goes_on_along_a_chain_that_was_broken() -> Outcome {
-    let (mut fleet, _) = at_work(8, &[])?;
-    chain(&mut fleet, 0..8);
-    fleet.cut(&BTreeSet::from([0, 1]));
-    bridge_comes_and_dies(&mut fleet)?;
-    fleet.hosts[PLATFORM].crash();
-    fleet.run(seconds(120))?;
-    chain(&mut fleet, 0..8);
-    fleet.run(seconds(60))?;
-    assert_eq!(believers(&fleet), [0; 0]);
     Ok(())
 }
 

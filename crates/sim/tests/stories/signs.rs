@@ -19,17 +19,20 @@ const PLATFORM: usize = 0;
 fn at_work(members: usize) -> Result<Fleet, Violation> {
     let layout = Layout { parallel: members > 100, ..Layout::new(members, Profile::GEO) };
     let crews = layout.vessels;
-    let mut fleet = Fleet::started(layout, 1);
+    let site = |platform| Worksite { platform, vessel: Some(members - 1 - platform) };
+    let mut fleet =
+        Fleet::started(Layout { worksites: (0..crews).map(site).collect(), ..layout }, 1);
     fleet.settle(PROMISED)?;
-    let lockouts = (0..crews).map(|it| lock_out(&mut fleet, it, &format!("T{it}")).unwrap());
+    let lockouts = (0..crews)
+        .map(|it| supervise(&mut fleet, it, Decision::Lockout { turbine: Worksite::name(it) }));
     let lockouts = Vec::from_iter(lockouts);
     fleet.run(seconds(1))?;
     fleet.settle(PROMISED)?;
     for (platform, lockout) in lockouts.into_iter().enumerate() {
         let word = Decision::Isolation { lockout, after: None, source: None };
-        let dispatch = Decision::Dispatch { lockout, crew: format!("C{platform}") };
+        let dispatch = Decision::Dispatch { lockout, crew: Worksite::name(platform) };
         fleet.propose(platform, Request::by("ada", word)).unwrap().unwrap();
-        fleet.propose(members - 1 - platform, Request::by("ada", dispatch)).unwrap().unwrap();
+        supervise(&mut fleet, members - 1 - platform, dispatch);
     }
     fleet.run(seconds(1))?;
     fleet.settle(PROMISED)?;
@@ -39,7 +42,7 @@ fn at_work(members: usize) -> Result<Fleet, Violation> {
 
 fn isolation_at(fleet: &Fleet, host: usize) -> Option<Isolation> {
     let (node, now) = (fleet.hosts[host].node()?, fleet.hosts[host].clock(fleet.now()));
-    Some(node.isolation(now)(node.ledger().lockout_on("T0")?))
+    Some(node.isolation(now)(node.ledger().lockout_on("W0")?))
 }
 
 fn believers(fleet: &Fleet) -> usize {

@@ -9,7 +9,7 @@ use super::*;
 const FULL: usize = 0;
 
 fn grant(fleet: &mut Fleet, decision: Decision) -> Result<Hash, Violation> {
-    let id = fleet.propose(1, Request::by("ada", decision)).unwrap().unwrap();
+    let id = supervise(fleet, 1, decision);
     fleet.run(seconds(20))?;
     assert_eq!(verdict(fleet, 1, id), Some(Ok(())));
     Ok(id)
@@ -17,7 +17,8 @@ fn grant(fleet: &mut Fleet, decision: Decision) -> Result<Hash, Violation> {
 
 fn send_crew(fleet: &mut Fleet, turbine: &str) -> Result<Hash, Violation> {
     let lockout = grant(fleet, Decision::Lockout { turbine: turbine.into() })?;
-    grant(fleet, Decision::Dispatch { lockout, crew: format!("For {turbine}") })
+    grant(fleet, Decision::Isolation { lockout, after: None, source: None })?;
+    grant(fleet, Decision::Dispatch { lockout, crew: turbine.into() })
 }
 
 fn is_safe(fleet: &Fleet, host: usize, turbine: &str) -> bool {
@@ -28,22 +29,24 @@ fn is_safe(fleet: &Fleet, host: usize, turbine: &str) -> bool {
 #[test]
 fn a_node_that_can_not_save_calls_no_new_crew_final_or_safe_but_still_heeds_retractions() -> Outcome
 {
-    let (mut fleet, _) = settled(5)?;
-    let saved = send_crew(&mut fleet, "T1")?;
+    let layout = Layout { worksites: vec![Worksite::of(1); 3], ..Layout::new(5, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    let saved = send_crew(&mut fleet, "W1")?;
     fleet.hosts[FULL].disk_is_full = true;
     fleet.run(seconds(10))?;
-    let unsaved = send_crew(&mut fleet, "T2")?;
-    assert_eq!(["T1", "T2"].map(|it| is_safe(&fleet, FULL, it)), [true, false]);
-    assert!(is_safe(&fleet, 1, "T2"));
+    let unsaved = send_crew(&mut fleet, "W2")?;
+    assert_eq!(["W1", "W2"].map(|it| is_safe(&fleet, FULL, it)), [true, false]);
+    assert!(is_safe(&fleet, 1, "W2"));
 
-    let retraction = grant(&mut fleet, Decision::Retraction(Retracted::Turbine("T1".into())))?;
-    assert!(!is_safe(&fleet, FULL, "T1"));
+    let retraction = grant(&mut fleet, Decision::Retraction(Retracted::Turbine("W1".into())))?;
+    assert!(!is_safe(&fleet, FULL, "W1"));
     let archive = fleet.hosts[FULL].archive().unwrap();
     let found = [saved, unsaved, retraction].map(|id| archive.find(&id).map(|it| it.is_some()));
     assert_eq!(found, [Ok(true), Err(Missing), Ok(true)]);
     assert_eq!(
-        [0, 2].map(|after| archive.page(after, 9).map(|it| it.len())),
-        [Ok(2), Err(Missing)]
+        [0, 3].map(|after| archive.page(after, 9).map(|it| it.len())),
+        [Ok(3), Err(Missing)]
     );
 
     fleet.hosts[FULL].crash();
@@ -51,6 +54,6 @@ fn a_node_that_can_not_save_calls_no_new_crew_final_or_safe_but_still_heeds_retr
     fleet.start(FULL);
     fleet.settle(PROMISED)?;
     fleet.run(seconds(20))?;
-    assert!(is_safe(&fleet, FULL, "T2"));
+    assert!(is_safe(&fleet, FULL, "W2"));
     Ok(())
 }

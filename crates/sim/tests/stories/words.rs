@@ -385,19 +385,18 @@ fn with_no_register_it_stands_for_every_turbine_since_its_own_is_forgotten() -> 
 
 /// Its node's disk is new and full, or that node goes dark once a neighbour has heard of it.
 #[test]
-fn nor_is_that_turbine_safe_to_board_if_its_node_can_save_nothing_or_goes_dark() -> Outcome {
+fn a_retraction_by_an_ended_id_ends_safety_though_its_node_can_save_nothing_or_goes_dark() -> Outcome
+{
     for goes_dark in [false, true] {
-        let mut site =
-            Site { fleet: Fleet::started(Layout::new(7, Profile::GEO), 1), lockout: Hash::ZERO };
-        let ask = |site: &mut Site, decision| {
-            let id = site.fleet.propose(1, Request::by("crew", decision)).unwrap().unwrap();
-            site.settle().map(|()| id)
-        };
+        let layout = Layout { register: Some(8), ..Layout::new(7, Profile::GEO) };
+        let mut site = Site { fleet: Fleet::started(layout, 1), lockout: Hash::ZERO };
         site.settle()?;
-        let ended = ask(&mut site, Decision::Lockout { turbine: TURBINE.into() })?;
-        ask(&mut site, Decision::Release { lockout: ended })?;
-        let lockout = ask(&mut site, Decision::Lockout { turbine: TURBINE.into() })?;
-        ask(&mut site, Decision::Dispatch { lockout, crew: "C0".into() })?;
+        let ended = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
+        site.ask(Decision::Release { lockout: ended })?;
+        site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
+        site.ask(Decision::Dispatch { lockout: site.lockout, crew: "C0".into() })?;
+        site.isolate(None).unwrap();
+        site.await_sign()?;
         assert!(site.is_safe_at(1));
         site.fleet.hosts[PLATFORM].crash();
         site.fleet.cut(&BTreeSet::from([PLATFORM, 2]));

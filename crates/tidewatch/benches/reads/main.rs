@@ -149,16 +149,16 @@ fn order(lockouts: usize, decisions: usize) {
     });
     let (node, held) = (fleet.client(0), decide(&fleet.client(0), lockout("A1")));
     decide(&node, json!({"kind": "dispatch", "lockout": held["id"], "crew": "C3"}));
-    until("a permit", || node.get::<Value>("/v1/lockouts/A1/permit").is_ok());
     let id = held["id"].as_str().unwrap();
+    until("a proof", || node.get::<Value>(&format!("/v1/decisions/{id}/proof")).is_ok());
     let paths = format!(
-        "status lockouts lockouts?stale=true lockouts/A1?stale=true lockouts/A1/permit \
-         lockouts/A1/permit?stale=true alarms members equivocations checkpoint decisions/{id} \
+        "status lockouts lockouts?stale=true lockouts/A1?stale=true alarms members \
+         equivocations checkpoint decisions/{id} \
          decisions/{id}/proof order order?turbine=A1 order?crew=C3 order.csv"
     );
     paths.split(' ').for_each(|path| get(&fleet, 0, &format!("/v1/{path}")));
     get(&fleet, 0, "/metrics");
-    let lines = "status,lockouts --stale,permit print A1,alarms,pending,log,log --csv,\
+    let lines = "status,lockouts --stale,alarms,pending,log,log --csv,\
                  log --turbine A1,observed set p001/r 1,observed get p001/r,observed trend p001/r";
     lines.split(',').for_each(|line| run(&fleet, 0, line));
 }

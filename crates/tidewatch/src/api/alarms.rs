@@ -180,9 +180,12 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         Isolation::NoWord if !people.is_empty() || lockout.retraction.is_some() => {
             Some(AlarmKind::NotIsolated)
         }
-        Isolation::Lapsed { .. } | Isolation::Unknown { is_alarming: true, .. } => {
-            Some(AlarmKind::IsolationUnknown)
+        Isolation::NoRegister if lockout.retraction.is_some() && lockout.isolation.is_none() => {
+            Some(AlarmKind::NotIsolated)
         }
+        Isolation::OldRules
+        | Isolation::Lapsed { .. }
+        | Isolation::Unknown { is_alarming: true, .. } => Some(AlarmKind::IsolationUnknown),
         _ => None,
     };
     if let Some(kind) = kind.filter(|_| is_manned) {

@@ -7,7 +7,7 @@ use tidewatch_fleet::Now;
 use tidewatch_node::Node;
 use utoipa::ToSchema;
 
-use super::{ANY_TURBINE, Time};
+use super::Time;
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ForBridges {
@@ -17,21 +17,15 @@ pub struct ForBridges {
     pub time: Time,
     /// The turbines with a retraction that nothing has answered, whether or not they are locked out.
     pub retracted: BTreeSet<String>,
-    /// The node's setting: the turbines that have a plant, or `*`. It has `*` too while a name in it is
-    /// none of this platform's turbines, since that could be a slip for any.
-    #[serde(default)]
-    pub plants: Vec<String>,
 }
 
 impl ForBridges {
     pub(super) fn of(node: &Node, now: Now) -> ForBridges {
         let age = node.proven().map(|at| now.uptime.saturating_sub(at));
-        let any = (node.stray_plants() > 0).then(|| ANY_TURBINE.into());
         ForBridges {
             proof_age_ms: age.map(|it| it.as_millis() as u64 + 1),
             time: now.wall.max(node.ledger().agreed_time()).into(),
             retracted: node.ledger().bars().map(|(turbine, _)| turbine.clone()).collect(),
-            plants: node.declared_plants().iter().cloned().chain(any).collect(),
         }
     }
 }

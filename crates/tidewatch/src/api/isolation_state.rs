@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Ledger, Lockout};
-use tidewatch_node::presence::{Doubt, Silence};
+use tidewatch_node::presence::{Doubt, Silence, platform_of};
 use tidewatch_node::{Isolation, Node, PROOF_WAIT, Status};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
@@ -17,6 +17,10 @@ use super::{Api, Problem, Time};
 use crate::folder::tokens::Bearer;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const NO_REGISTER: &str =
+    "This is a trial fleet. It has no register, so it calls no turbine safe and gives no permit.";
+const OLD_RULES: &str = "No turbine is safe until the stewards have moved the fleet to rules 8. \
+                         Each lockout then needs a new word.";
 
 /// What this node knows now. Unlike the lockout's `isolation`, which is the order's last word, it
 /// differs from node to node.
@@ -28,6 +32,12 @@ pub struct IsolationState {
     pub since: Option<Time>,
     /// The platform, or the person who proved it dead.
     pub rests_on: Option<String>,
+    /// Only for `isolated` on a platform's word. If false, a person gave the word and no plant bears it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plant_heard: Option<bool>,
+    /// Only for `no_word`, where no word or proving could count until the fleet has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fleet_lacks: Option<FleetLacks>,
     /// For people.
     pub detail: String,
 }
@@ -38,21 +48,31 @@ pub enum Isolated {
     /// The last word is `true` and its source has been heard within a minute, or it is proved dead.
     Isolated,
     NotIsolated,
+    // A bridge may be upgraded before its node, which can still say `not_needed`.
+    #[serde(alias = "not_needed")]
     Unknown,
-    /// The register asks for no word, and nothing speaks against it.
-    NotNeeded,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum FleetLacks {
+    /// It is a trial fleet.
+    #[serde(rename = "register")]
+    Register,
+    /// The stewards have yet to move the fleet to them.
+    #[serde(rename = "rules_8")]
+    Rules8,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WhyUnknown {
-    /// None has been given since the lockout, a removal or a refounding.
+    /// None has been given since the lockout, a removal, a refounding or new rules. See also `fleet_lacks`.
     NoWord,
     /// It was proved dead, for a time that is over.
     Lapsed,
     PlatformSilent,
     BridgeSilent,
-    /// The bridge does not hear the plant, or the plant has not said it afresh since a gap.
+    /// A bridge reports and does not hear the plant, or there has been no word since a gap.
     PlantSilent,
     /// The platform holds a `false` that is not yet final, or its plant has said one within 30 s.
     Retracting,
@@ -66,20 +86,35 @@ impl IsolationState {
     pub(super) fn of(ledger: &Ledger, lockout: &Lockout, isolation: Isolation) -> IsolationState {
         let (member, word) = (|id| name(ledger.roster(), id), lockout.isolation.as_ref());
         let known = |state, detail: &str| {
-            let (why, since, rests_on) = (None, None, None);
-            IsolationState { state, why, since, rests_on, detail: detail.into() }
+            let (why, since, rests_on, plant_heard, fleet_lacks) = Default::default();
+            let detail = detail.into();
+            IsolationState { state, why, since, rests_on, plant_heard, fleet_lacks, detail }
         };
         let unknown = |why, detail: &str| IsolationState {
             why: Some(why),
             ..known(Isolated::Unknown, detail)
         };
         match isolation {
-            Isolation::NotNeeded => known(Isolated::NotNeeded, "It needs no word of isolation."),
-            Isolation::Isolated { by } => IsolationState {
-                since: word.map(|it| it.said.into()),
-                rests_on: Some(member(by)),
-                ..known(Isolated::Isolated, &format!("{} says that it is isolated.", member(by)))
+            Isolation::NoRegister => IsolationState {
+                fleet_lacks: Some(FleetLacks::Register),
+                ..unknown(WhyUnknown::NoWord, NO_REGISTER)
             },
+            Isolation::OldRules => IsolationState {
+                fleet_lacks: Some(FleetLacks::Rules8),
+                ..unknown(WhyUnknown::NoWord, OLD_RULES)
+            },
+            Isolation::Isolated { by, is_plant_heard } => {
+                let mut detail = format!("{} says that it is isolated.", member(by));
+                if !is_plant_heard {
+                    detail += " That is a person's word, and NO PLANT IS HEARD.";
+                }
+                IsolationState {
+                    since: word.map(|it| it.said.into()),
+                    rests_on: Some(member(by)),
+                    plant_heard: Some(is_plant_heard),
+                    ..known(Isolated::Isolated, &detail)
+                }
+            }
             Isolation::ProvedDead(it) => {
                 let (by, second, until) = (it.by, it.countersigned_by, Time::from(it.until));
                 let detail =
@@ -102,6 +137,9 @@ impl IsolationState {
                 };
                 let since = Some(word.map_or(lockout.since, |it| it.said).into());
                 IsolationState { since, rests_on: by, ..known(Isolated::NotIsolated, &detail) }
+            }
+            Isolation::NoWord if platform_of(ledger, &lockout.turbine).is_none() => {
+                unknown(WhyUnknown::NoWord, "It has no platform to give a word, so prove it dead.")
             }
             Isolation::NoWord => {
                 let after = lockout.retraction.map(|it| format!(" since position {it}"));
@@ -132,19 +170,21 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
         }
         Silence::Awaited => (WhyUnknown::NotCurrent, "This node has yet to hear from {}."),
         Silence::PlatformSilent => (WhyUnknown::PlatformSilent, "Its platform {} is not heard."),
-        Silence::Doubt(Doubt::BridgeSilent) => {
-            (WhyUnknown::BridgeSilent, "The bridge to its plant at {} is not heard.")
-        }
+        Silence::Doubt(Doubt::BridgeSilent) => (
+            WhyUnknown::BridgeSilent,
+            "A bridge to its plant at {} is not heard. If that bridge is gone for good, give the word by hand.",
+        ),
         Silence::Doubt(Doubt::PlantSilent) => (
             WhyUnknown::PlantSilent,
-            "Its plant is silent at {}, or has said nothing that counts since a gap. See its bridge's log.",
+            "Its plant is silent at {}, or has said nothing that counts since a gap. See its bridge's log. \
+             While the bridge is not listening, only a proving counts.",
         ),
         Silence::Doubt(Doubt::Retracting) => {
             (WhyUnknown::Retracting, "{} holds a word that it is NOT isolated.")
         }
         Silence::Doubt(Doubt::DiskLost) => (
             WhyUnknown::DiskLost,
-            "{} has lost its disk or been upgraded, and its operator must give the word again.",
+            "{} has lost its disk, and its operator must give the word again.",
         ),
     };
     (why, detail.replace("{}", platform))

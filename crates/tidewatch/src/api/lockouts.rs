@@ -29,7 +29,7 @@ pub struct Lockouts {
     pub as_of: Time,
     pub position: u64,
     pub lockouts: Vec<Lockout>,
-    /// The turbines that have a crew, and whose isolation is known or not needed.
+    /// The turbines that have a crew, and that are known to be isolated.
     /// Empty unless `current`. One whose word is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
     /// By turbine, for each lockout.
@@ -75,7 +75,7 @@ pub struct Lockout {
     /// there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holds: Vec<Hold>,
-    /// The register asks for its platform's word, or a retraction from before it still stood.
+    /// Always true under rules 8. Whatever it says, no turbine is safe without a word or a proving.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// It may have lapsed. No word of `false` has followed it.

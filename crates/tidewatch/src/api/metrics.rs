@@ -69,13 +69,11 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         let barred =
             node.ledger().lockouts().filter(|it| matches!(isolation(it), Isolation::NotIsolated));
         let barred = BTreeSet::from_iter(barred.map(|it| it.turbine.clone()));
-        (alarms::count_unordered(node, &standing), standing, barred, unknown, node.stray_plants())
+        (alarms::count_unordered(node, &standing), standing, barred, unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
-        let (unordered, all, barred, unknown, stray_plants) = alarms?;
-        let help = "Names in `plants` that are none of this platform's turbines";
-        scrape.gauge("stray_plants", help, stray_plants as f64);
+        let (unordered, all, barred, unknown) = alarms?;
         let help = "Lockouts whose platform, bridge or plant this node does not hear";
         scrape.gauge("isolation_unknown", help, unknown as f64);
         let help = "Alarms that stand for crews, as /v1/alarms lists them";

@@ -73,7 +73,7 @@ pub use self::asked::Asked;
 pub use self::decisions::{IDEMPOTENCY_KEY_BYTES_MAX, WAIT_MAX};
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::export::EXPORT_COLUMNS;
-pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
+pub use self::isolation_state::{FleetLacks, Isolated, IsolationState, WhyUnknown};
 pub use self::listen::{Listener, certificate_dates, security};
 pub use self::listening::{ANY_TURBINE, LISTENING_EVERY, Listened, Listening};
 pub use self::lockouts::{Hold, HoldKind, Lockout, Lockouts, Situation};

@@ -22,8 +22,12 @@ pub struct Permit {
     pub crew: String,
     /// Those who had a lock on.
     pub people: Vec<String>,
-    /// The platform or two people had said so. Otherwise the register asks for no word.
+    /// Always true: every permit rests on its platform's word or on a proving.
     pub isolated: bool,
+    /// Only for a platform's word. If false, a person gave the word and no plant bore it out at `checked`.
+    /// The code does not prove this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plant_heard: Option<bool>,
     /// Their word, if it rests on people's. It is void after that has lapsed.
     pub proved_dead: Option<lockouts::ProvedDead>,
     /// When the lockout last changed.
@@ -73,13 +77,14 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
         api.read(Tense::Present, current, move |node, _, now| {
             let lockout = lockouts::find(node, &given)?;
             match node.isolation(now)(lockout) {
-                _ if node.boardable(now)(lockout) => {
+                known if node.boardable(now)(lockout) => {
                     let time = node.alarm_time(now);
                     Ok((
                         lockout.changed_at,
                         time,
                         lockout.basis(time),
                         node.ledger().permitted(lockout),
+                        IsolationState::of(node.ledger(), lockout, known).plant_heard,
                     ))
                 }
                 known if known.allows_boarding() => Err(not_safe()),
@@ -96,14 +101,14 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
-    let (latest, checked, basis, permitted) = last_change().await?;
+    let (latest, checked, basis, permitted, plant_heard) = last_change().await?;
     if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
     let permit = ledger::Permit::of(*proof);
     let (leaf, code) = (permit.leaf.clone(), permit::encode(permit));
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
-    // Under rules 6, a setting of the time or a change of the register can outdate its last change.
+    // The code must name the very word or proving that the turbine is safe on now.
     if Some(&boarding.isolated) != basis.as_ref() {
         return Err(refusal("the word that its last change rested on has ended: give one again"));
     }
@@ -119,7 +124,8 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
         turbine,
         crew: boarding.crew,
         people: boarding.people,
-        isolated: boarding.isolated != ledger::Basis::Unasked,
+        isolated: true,
+        plant_heard,
         proved_dead: match boarding.isolated {
             ledger::Basis::ProvedDead(it) => Some(it.into()),
             _ => None,

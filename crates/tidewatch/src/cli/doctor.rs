@@ -129,7 +129,6 @@ fn running_node(folder: &Folder, config: &Config) -> Findings {
                 ("key", use_of_keys(&metrics)),
                 ("clock", clock_against_fleet(&metrics)),
             ];
-            findings.extend(stray_plants(&metrics, config).map(|it| ("config", Err(it))));
             findings.extend(old_certificate(&metrics, folder, config).map(|it| ("tls", it)));
             return findings;
         }
@@ -184,14 +183,6 @@ fn expiry(text: &str, end: Timestamp, remedy: &str) -> Result<Finding> {
         true => Note(format!("{text}, which expires at {date}. {remedy}")),
         false => Sound(format!("{text}, which holds for two weeks or more")),
     })
-}
-
-fn stray_plants(metrics: &Metrics, Config { plants, .. }: &Config) -> Option<anyhow::Error> {
-    let count = Some(metrics.get("stray_plants")).filter(|&it| it > 0.)?;
-    Some(anyhow!(
-        "the register does not give this platform {count} of the turbines that `plants` named at its \
-         start, so each of its own needs a word. Compare {plants:?} with `tidewatch register show`, and restart"
-    ))
 }
 
 /// A start can't refuse these, since the member may yet join.

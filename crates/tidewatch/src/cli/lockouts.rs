@@ -113,7 +113,7 @@ pub fn one(situation: Situation) {
             .map(|it| format!("Crew {} is there, due off at {}.", it.crew, print::time(it.due))),
     );
     lines.extend(lockout.holds.iter().map(|it| held(&turbine, it, print::short(it.id))));
-    lines.extend((isolation_state.state != Isolated::NotNeeded).then(|| said(&isolation_state)));
+    lines.push(said(&isolation_state));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
     lines.extend(
         (!without_lock.is_empty())

@@ -53,7 +53,10 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             }
             let decoded = permit::decode(&answer.code)?;
             let (checked, by) = (print::time(answer.checked), print::time(answer.board_by));
-            let checked = format!("  checked   {checked}. Board by {by}, or check again");
+            let mut checked = format!("  checked   {checked}. Board by {by}, or check again");
+            if answer.plant_heard == Some(false) {
+                checked += ". The word is a person's, and NO PLANT IS HEARD";
+            }
             show("PERMIT", &decoded.leaf, &checked)?;
             if svg.is_none() {
                 // Most terminals are dark, and a scanner wants dark modules on light.

@@ -72,9 +72,8 @@ pub struct Config {
     // one router: eight then take little more than one. See journal/design/any-member-carries.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
-    /// The turbines that have a plant, or `*`. Each is unknown until it has had a word, even if the
-    /// register asks for none, so a bridge that never reaches this node is missed.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// It has no effect, since every lockout needs a word. Files that were written for 0.3.0 may have it.
+    #[serde(default, skip_serializing)]
     pub plants: Vec<String>,
     /// The interfaces on which to look for members. By default, all that don't lead to the fleet.
     pub lans: Option<Vec<String>>,

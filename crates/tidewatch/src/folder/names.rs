@@ -1,14 +1,13 @@
 //! The lists of names in `config.toml`, where a slip would do nothing and be taken in silence.
 //!
-//! `[farms]` is the one table that takes any key. Only a running node can hold `plants` against the register.
+//! `[farms]` is the one table that takes any key.
 
 use anyhow::{Result, ensure};
-use tidewatch_node::presence::ANY_TURBINE;
 
 use super::Config;
 
 /// The settings that are lists of text, as a farm is.
-const LISTS: [&str; 5] = ["addresses", "farms", "lans", "plants", "prefixes"];
+const LISTS: [&str; 4] = ["addresses", "farms", "lans", "prefixes"];
 
 impl Config {
     pub(super) fn check_names(&self) -> Result<()> {
@@ -22,15 +21,6 @@ impl Config {
                 !LISTS.iter().any(is_its_name) && members.concat().chars().all(is_of_members),
                 "`{farm}` is under [farms], and is no farm of members. If it is a setting, move it above \
                  the first [table], or into its own"
-            );
-        }
-        for name in self.plants.iter().filter(|it| *it != ANY_TURBINE) {
-            ensure!(
-                name.is_ascii()
-                    && name.contains(|it: char| it.is_ascii_alphanumeric())
-                    && !name.contains([',', '*'])
-                    && !name.contains(".."),
-                "{name:?} in `plants` is not one turbine's name. List each, or give \"*\" for all"
             );
         }
         Ok(())
@@ -47,21 +37,19 @@ mod tests {
     }
 
     #[test]
-    fn no_table_swallows_the_plants() {
+    fn no_table_swallows_a_setting_that_is_a_list() {
         let tls = "[tls]\ncertificate = 'a'\nkey = 'b'";
         for table in [tls, "[history]", "[interests]", "[[uplink]]", "[farms]\nsouth = ['p1..p4']"]
         {
-            check(&format!("plants = ['T044', 'WTG 7', '*']\n{table}")).unwrap();
-            for line in ["plants = ['t44']", "Plant = ['t44']", "palnts = ['T044']", "x = ['*']"] {
+            check(&format!("lans = ['eth0']\n{table}")).unwrap();
+            for line in ["lans = ['eth0']", "Lan = ['eth0']", "lnas = ['LAN 1']", "x = ['*']"] {
                 assert!(check(&format!("{table}\n{line}")).is_err(), "{table} {line}");
             }
         }
     }
 
     #[test]
-    fn each_plant_is_one_name() {
-        for name in ["T042..T044", "T042, T043", "T04*", "", "Т044"] {
-            assert!(check(&format!("plants = ['{name}']")).is_err(), "{name}");
-        }
+    fn a_file_that_still_lists_plants_is_taken() {
+        check("plants = ['T044', 'WTG 7', '*']").unwrap();
     }
 }

@@ -35,6 +35,14 @@ pub fn run(fleet: &Fleet, line: &str) -> Run {
     finish(&mut command(fleet, line))
 }
 
+/// At p001, Sam locks T042 out and sends crew C3, and the operator gives its word.
+pub fn make_safe(fleet: &Fleet) {
+    for line in ["lockout T042 --key people/sam.key", "dispatch T042 C3 --key people/sam.key"] {
+        run(fleet, line).exits(0);
+    }
+    run(fleet, "isolated T042").exits(0);
+}
+
 fn finish(command: &mut Command) -> Run {
     let output = command.output().unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());

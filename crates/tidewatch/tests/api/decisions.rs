@@ -53,13 +53,13 @@ fn a_lockout_runs_its_course_and_each_rule_refuses_with_its_reason() {
         json!([
             {"id": locked["id"], "turbine": "T042", "holder": "p001", "holder_token": "trial",
              "reason": "gearbox", "since": locked["agreed_time"], "due": null,
-             "locks": [], "needs_isolation": false, "isolation": null, "retraction": null,
+             "locks": [], "needs_isolation": true, "isolation": null, "retraction": null,
              "dispatch": {"id": aboard["id"], "crew": "C3", "dispatcher": "p002",
                           "dispatcher_token": "trial", "since": aboard["agreed_time"],
                           "due": format!("{:.3}", time(&aboard["agreed_time"]) + SignedDuration::from_hours(12))}},
             {"id": other["id"], "turbine": "T043", "holder": "p002", "holder_token": "trial",
              "reason": null, "since": other["agreed_time"], "due": null,
-             "locks": [], "needs_isolation": false, "isolation": null, "retraction": null, "dispatch": null},
+             "locks": [], "needs_isolation": true, "isolation": null, "retraction": null, "dispatch": null},
         ])
     );
 

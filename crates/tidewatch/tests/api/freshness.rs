@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::commands::run;
+use crate::commands::{make_safe, run};
 use crate::http::{Caller, described_routes, time};
 use crate::support::{Fleet, lockout, until};
 
@@ -124,20 +124,19 @@ fn a_patient_read_waits_for_its_proof_at_a_node_that_is_not_live() {
 
 #[test]
 fn a_node_that_was_just_cut_off_calls_no_turbine_free_or_safe_to_board() {
-    let mut fleet = Fleet::under_sky(4, 0, Duration::from_millis(20));
+    let mut fleet = Fleet::with_register_under_sky(4, Duration::from_millis(20));
     fleet.start_all();
     (0..4).for_each(|node| fleet.await_state(node, "live"));
-    let [mainland, island] = [0, 3].map(|node| Caller::operator(&fleet, node));
-    let held = mainland.grant(lockout("T1"));
-    let crew = mainland.grant(json!({"kind": "dispatch", "lockout": held["id"], "crew": "C3"}));
-    until("a permit", || island.get("/v1/lockouts/T1/permit").status == 200);
+    let island = Caller::operator(&fleet, 3);
+    make_safe(&fleet);
+    until("a permit", || island.get("/v1/lockouts/T042/permit").status == 200);
 
     fleet.sky().island().extend([3]);
-    let cleared = mainland.propose(&json!({"kind": "clear", "dispatch": crew["id"]})).expect(202);
-    mainland.grant(lockout("T2"));
-    assert_eq!(mainland.outcome(&cleared)["status"], "final");
+    for line in ["clear C3", "lockout T041"] {
+        run(&fleet, &format!("{line} --key people/sam.key")).exits(0);
+    }
     std::thread::scope(|scope| {
-        for path in ["", "/T1", "/T2", "/T1/permit"] {
+        for path in ["", "/T042", "/T041", "/T042/permit"] {
             let island = &island;
             scope.spawn(move || {
                 island.get(&format!("/v1/lockouts{path}")).problem(503, "not_current")
@@ -146,6 +145,6 @@ fn a_node_that_was_just_cut_off_calls_no_turbine_free_or_safe_to_board() {
     });
 
     fleet.await_state(3, "isolated");
-    island.get("/v1/lockouts/T2?stale=true").problem(503, "not_current");
-    assert_eq!(island.get("/v1/lockouts/T1?stale=true").expect(200)["current"], false);
+    island.get("/v1/lockouts/T041?stale=true").problem(503, "not_current");
+    assert_eq!(island.get("/v1/lockouts/T042?stale=true").expect(200)["current"], false);
 }

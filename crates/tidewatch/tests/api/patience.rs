@@ -3,28 +3,27 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use serde_json::json;
-
-use crate::commands::run;
+use crate::commands::{make_safe, run};
 use crate::http::Caller;
-use crate::support::{Fleet, lockout};
+use crate::support::Fleet;
 
 #[test]
 fn every_read_that_needs_proof_outwaits_a_stall_if_asked_and_gives_up_when_asked() {
-    let mut fleet = Fleet::live(4);
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
     let node = Caller::operator(&fleet, 0);
-    let held = node.grant(lockout("T1"));
-    node.grant(json!({"kind": "dispatch", "lockout": held["id"], "crew": "C3"}));
-    node.grant(lockout("T3"));
+    make_safe(&fleet);
+    run(&fleet, "lockout T040 --key people/sam.key").exits(0);
+    let held = &node.get("/v1/lockouts/T042").expect(200)["lockout"];
     [0, 2, 3].into_iter().for_each(|it| fleet.kill(it));
     fleet.start(0);
 
     let id = held["id"].as_str().unwrap();
     let reads = [
-        ("/v1/lockouts/T1", 200),
-        ("/v1/lockouts/T2", 404),
-        ("/v1/lockouts/T1/permit", 200),
-        ("/v1/lockouts/T3/permit", 409),
+        ("/v1/lockouts/T042", 200),
+        ("/v1/lockouts/T041", 404),
+        ("/v1/lockouts/T042/permit", 200),
+        ("/v1/lockouts/T040/permit", 409),
         (&format!("/v1/decisions/{id}/proof"), 200),
     ];
     for (path, _) in reads {
@@ -49,15 +48,13 @@ fn every_read_that_needs_proof_outwaits_a_stall_if_asked_and_gives_up_when_asked
 
 #[test]
 fn the_commands_wait_longer_than_they_would_bear_silence() {
-    let mut fleet = Fleet::under_sky(4, 0, Duration::from_millis(20));
+    let mut fleet = Fleet::with_register_under_sky(4, Duration::from_millis(20));
     fleet.start_all();
-    let node = Caller::operator(&fleet, 0);
-    let held = node.grant(lockout("T1"));
-    node.grant(json!({"kind": "dispatch", "lockout": held["id"], "crew": "C3"}));
+    make_safe(&fleet);
     fleet.sky().island().extend([0]);
     fleet.await_state(0, "isolated");
     thread::scope(|scope| {
-        for line in ["lockouts", "lockouts T1", "permit print T1"] {
+        for line in ["lockouts", "lockouts T042", "permit print T042"] {
             let fleet = &fleet;
             scope.spawn(move || {
                 assert!(run(fleet, &format!("{line} --proof-wait 200")).exits(0).contains("C3"));

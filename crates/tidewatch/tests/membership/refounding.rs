@@ -54,7 +54,6 @@ fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {
     assert_eq!((&continued[..3], &continued[3]["id"]), (&order[..], &json!(pending)));
     assert_eq!(propose(&office), pending);
     lockouts[0]["retraction"] = json!(REFOUNDING_STEP + 3);
-    lockouts[0]["needs_isolation"] = json!(true);
     assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0], lockouts[0]);
     assert!(office.client("a").post::<Value>("/v1/decisions", &lockout("T1")).is_err());
     assert_eq!(office.get("c", "/v1/status")["peers"], 0);

@@ -1,18 +1,32 @@
 //! The OPC UA bridge between a real node and Python's `asyncua`, as a turbine and as SCADA.
 
 use std::net::SocketAddr;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch::folder::tokens::{Role, Tokens};
 
 use crate::support::plant::{example, opcua_bridge, trust_the_refused, turbine};
-use crate::support::{Fleet, Process, decide, lockout, own_address, until};
+use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, output_of, own_address, until};
 
 fn bridge(fleet: &Fleet, settings: &str) -> Process {
     let name = format!("bridge{}", rand::random::<u32>());
     let token = Tokens::at(&fleet.folder(0)).issue(&name, Role::Telemetry).unwrap();
     opcua_bridge(fleet, &token, settings)
+}
+
+/// Only a fleet with a register calls a turbine isolated.
+fn with_register() -> Fleet {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    fleet
+}
+
+/// At p001, with a supervisor's key.
+fn sam_runs(fleet: &Fleet, line: &str) {
+    let words = line.split(' ').chain(["--key", "people/sam.key", "--fleet", "."]);
+    output_of(Command::new(TIDEWATCH).args(words).current_dir(&fleet.dir));
 }
 
 fn source(address: SocketAddr, work: &str) -> String {
@@ -101,12 +115,12 @@ fn a_turbine_that_will_not_encrypt_is_not_read() {
 
 #[test]
 fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell() {
-    let (fleet, address) = (Fleet::live(1), own_address(4840));
+    let (fleet, address) = (with_register(), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
     let bridge = bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
     trust_the_refused(&fleet);
     bridge.prints("proposed the plant's word");
-    decide(&node, lockout("T042"));
+    sam_runs(&fleet, "lockout T042");
     let (yes, no) = (("true", "isolated"), ("false", "not_isolated"));
     for (said, state) in [yes, no, yes, ("bad", "unknown"), yes] {
         server.type_line(&format!("Isolated {said}"));
@@ -153,7 +167,7 @@ fn a_turbine_answers_another_bridges_retraction_only_by_turning_false_and_true_a
 
 #[test]
 fn trusted_scada_reads_lockout_state_with_bad_quality_unless_it_is_current() {
-    let (mut fleet, address) = (Fleet::live(2), own_address(4840));
+    let (mut fleet, address) = (with_register(), own_address(4840));
     let (host, port, dir) = (address.ip(), address.port(), fleet.dir.path().to_owned());
     let bridge =
         bridge(&fleet, &format!("[serve]\nhost = '{host}'\nport = {port}\nturbines = ['T042']"));
@@ -177,8 +191,9 @@ fn trusted_scada_reads_lockout_state_with_bad_quality_unless_it_is_current() {
     };
     scada.prints("it can't be written");
     shows("State", "free Good");
-    let id = decide(&fleet.client(0), lockout("T042"))["id"].clone();
-    decide(&fleet.client(0), json!({"kind": "dispatch", "lockout": id, "crew": "C3"}));
+    for line in ["lockout T042", "dispatch T042 C3", "isolated T042"] {
+        sam_runs(&fleet, line);
+    }
     shows("Crew", "C3 Good");
     shows("SafeToBoard", "True Good");
 
@@ -187,7 +202,7 @@ fn trusted_scada_reads_lockout_state_with_bad_quality_unless_it_is_current() {
     fleet.process(0).signal(Signal::CONT);
     shows("State", "locked Good");
     // The bridge's node answers, and hears no supermajority.
-    fleet.kill(1);
+    [1, 2].into_iter().for_each(|node| fleet.kill(node));
     for field in ["State", "Free", "SafeToBoard", "Lockout", "Crew"] {
         shows(field, "None BadNoCommunication");
     }

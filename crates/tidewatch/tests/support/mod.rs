@@ -137,6 +137,12 @@ pub fn decide(node: &Client, decision: Value) -> Value {
     })
 }
 
+fn example_register() -> Option<Changes> {
+    let register = Some(repository().join("examples/register"));
+    let signing_origin = Some(tidewatch::signing_page::serve_on_loopback().unwrap());
+    Source { register, domain: Some("localhost".into()), signing_origin }.read().unwrap()
+}
+
 /// A trial fleet of real processes, on addresses of its own.
 pub struct Fleet {
     running: Vec<Option<Process>>,
@@ -153,9 +159,24 @@ impl Fleet {
 
     /// Founds a fleet whose packets cross a relay, which delays them and can cut links.
     pub fn under_sky(nodes: usize, vessels: usize, round_trip: Duration) -> Fleet {
+        Fleet::endowed_under_sky(nodes, vessels, round_trip, None)
+    }
+
+    /// The same, with the register and the two vessels of [`Fleet::with_register`].
+    pub fn with_register_under_sky(nodes: usize, round_trip: Duration) -> Fleet {
+        Fleet::endowed_under_sky(nodes, 2, round_trip, example_register())
+    }
+
+    fn endowed_under_sky(
+        nodes: usize,
+        vessels: usize,
+        round_trip: Duration,
+        register: Option<Changes>,
+    ) -> Fleet {
         let peers: Vec<_> = (0..nodes).map(|_| own_address(7400)).collect();
         let sky = Sky::open(own_address(0).ip(), peers.clone(), round_trip).unwrap();
-        let mut fleet = Fleet::listed_at((0..nodes).map(|node| sky.dish(node).unwrap()), vessels);
+        let dishes = (0..nodes).map(|node| sky.dish(node).unwrap());
+        let mut fleet = Fleet::endowed(dishes, vessels, register);
         for (node, peer) in peers.into_iter().enumerate() {
             fleet.configure(node, |config| config.peer = peer);
         }
@@ -166,11 +187,7 @@ impl Fleet {
     /// With the register of `examples/register`, which needs two vessels. Consoles are at
     /// `localhost`, this process serves the signing page, and everyone has a key file in `people/`.
     pub fn with_register(nodes: usize) -> Fleet {
-        let register = Some(repository().join("examples/register"));
-        let signing_origin = Some(tidewatch::signing_page::serve_on_loopback().unwrap());
-        let changes =
-            Source { register, domain: Some("localhost".into()), signing_origin }.read().unwrap();
-        Fleet::endowed((0..nodes).map(|_| own_address(7400)), 2, changes)
+        Fleet::endowed((0..nodes).map(|_| own_address(7400)), 2, example_register())
     }
 
     fn listed_at(peers: impl Iterator<Item = SocketAddr>, vessels: usize) -> Fleet {

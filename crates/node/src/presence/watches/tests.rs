@@ -1,3 +1,5 @@
+use tidewatch_fleet::codec;
+
 use super::super::bridges::Listened;
 use super::super::rig::at;
 use super::*;
@@ -27,9 +29,7 @@ fn confirming(connection: u32, lockout: Hash) -> Listened {
 
 impl Platform {
     fn new() -> Platform {
-        let mut watches = Watches::default();
-        watches.kept.change(&Key::of(ANY_TURBINE), |it| it.ended = None);
-        Platform { watches, log: Vec::new(), now: 100 }
+        Platform { watches: Watches::default(), log: Vec::new(), now: 100 }
     }
 
     fn hearing(connection: Option<u32>) -> Platform {
@@ -64,26 +64,40 @@ impl Platform {
         (self.watches, self.now) = (Watches::from_saved(self.log.clone()), 0);
     }
 
-    /// Of the lockout, with a word in the order.
-    fn doubt(&mut self) -> Option<Doubt> {
-        self.watches.vouch(at(self.now), (Some(LOCKOUT), "T042"), true).err()
+    fn vouch(&mut self) -> Result<Vouched, Doubt> {
+        self.watches.vouch(at(self.now), LOCKOUT, "T042")
     }
 
-    /// Of a later one, which needs none.
+    /// Of the lockout, with a word in the order.
+    fn doubt(&mut self) -> Option<Doubt> {
+        self.vouch().err()
+    }
+
+    /// Of a later lockout, once a plant has given its word through a new bridge.
     fn doubt_of_next(&mut self, turbine: &str) -> Option<Doubt> {
-        self.watches.vouch(at(self.now), (Some(NEXT), turbine), false).err()
+        self.report("new", [Listened { isolated: Some(NEXT), ..line(turbine, Some(99)) }]);
+        self.watches.vouch(at(self.now), NEXT, turbine).err()
     }
 }
 
 #[test]
-fn with_no_record_nothing_stands() {
+fn with_no_record_of_a_word_only_the_plants_own_stands() {
     let mut platform = Platform::new();
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [DISK_LOST, None]);
-    platform.watches = Watches::from_saved([]);
+    assert_eq!(platform.doubt(), DISK_LOST);
     platform.hear(Some(7));
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [DISK_LOST; 2]);
+    assert_eq!(platform.doubt(), DISK_LOST);
     platform.report("b", [confirming(7, LOCKOUT)]);
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None; 2]);
+    assert_eq!(platform.doubt(), None);
+}
+
+#[test]
+fn a_word_stands_for_its_own_lockout_alone() {
+    for connection in [None, Some(7)] {
+        let mut platform = Platform::hearing(Some(7));
+        platform.say(connection);
+        assert_eq!(platform.doubt(), None);
+        assert_eq!(platform.watches.vouch(at(platform.now), NEXT, "T042").err(), DISK_LOST);
+    }
 }
 
 #[test]
@@ -112,9 +126,9 @@ fn a_word_counts_only_once_it_is_granted() {
             platform.sign(connection);
             platform.restart();
             platform.hear(Some(8));
-            assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [PLANT_SILENT; 2]);
+            assert_eq!(platform.doubt(), PLANT_SILENT);
             platform.watches.judged(WORD, is_granted);
-            assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [doubt; 2]);
+            assert_eq!(platform.doubt(), doubt);
         }
     }
 }
@@ -131,7 +145,7 @@ fn what_ends_a_watch_ends_that_of_a_pending_word_too() {
         platform.sign(connection);
         end(&mut platform);
         platform.watches.judged(WORD, true);
-        assert!(platform.doubt().is_some() && platform.doubt_of_next("T042").is_some());
+        assert!(platform.doubt().is_some());
     }
 }
 
@@ -165,7 +179,7 @@ fn a_plant_that_has_long_been_quiet_is_silent_whatever_its_bridge_says() {
     let mut platform = Platform::new();
     platform.report("b", [Listened { quiet: at(29), ..confirming(7, LOCKOUT) }]);
     platform.now += 1;
-    assert_eq!(platform.watches.vouch(at(platform.now), (Some(LOCKOUT), "T042"), true), Ok(at(30)));
+    assert_eq!(platform.vouch().map(|it| it.quiet), Ok(at(30)));
     platform.now += 1;
     assert_eq!(platform.doubt(), PLANT_SILENT);
 }
@@ -178,22 +192,59 @@ fn a_word_by_hand_needs_no_bridge_until_one_has_listened_and_retires_one_that_ha
     platform.hear(Some(7));
     assert_eq!(platform.doubt(), None);
     platform.now += 20;
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
+    assert_eq!(platform.doubt(), BRIDGE_SILENT);
     platform.say(None);
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None; 2]);
+    assert_eq!(platform.doubt(), None);
 }
 
 #[test]
-fn a_word_by_hand_rests_on_a_deaf_bridge_too() {
-    for deaf in [line("t42", None), Listened { quiet: at(35), ..line("t42", Some(7)) }] {
+fn a_word_by_hand_does_not_count_beside_a_deaf_bridge() {
+    let mut platform = Platform::hearing(None);
+    platform.say(None);
+    assert_eq!(platform.doubt(), PLANT_SILENT);
+    platform.hear(Some(8));
+    assert_eq!(platform.doubt(), PLANT_SILENT);
+    platform.say(None);
+    assert_eq!(platform.doubt(), None);
+}
+
+#[test]
+fn a_word_by_hand_beside_a_quiet_plant_counts_while_its_bridge_keeps_its_connection() {
+    let quiet = |connection| Listened { quiet: at(35), ..line("t42", connection) };
+    for later in [None, Some(8)] {
         let mut platform = Platform::new();
-        platform.report("b", [deaf]);
+        platform.report("b", [quiet(Some(7))]);
         platform.say(None);
-        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None, PLANT_SILENT]);
-        platform.now += 10;
-        assert_eq!(platform.doubt(), BRIDGE_SILENT);
-        platform.hear(Some(8));
-        assert_eq!(platform.doubt_of_next("T042"), PLANT_SILENT);
+        assert_eq!(platform.vouch().map(|it| it.is_plant_heard), Ok(false));
+        platform.report("b", [quiet(later)]);
+        assert_eq!(platform.doubt(), PLANT_SILENT);
+    }
+}
+
+#[test]
+fn a_word_by_hand_shows_whether_a_plant_bears_it_out() {
+    let mut platform = Platform::new();
+    platform.say(None);
+    let lines =
+        [(None, false), (Some(line("t42", Some(7))), false), (Some(confirming(7, LOCKOUT)), true)];
+    for (line, is_plant_heard) in lines {
+        platform.report("b", line);
+        assert_eq!(platform.vouch().map(|it| it.is_plant_heard), Ok(is_plant_heard));
+    }
+}
+
+/// The bytes are a watch of 0.3.0 with a word by hand, whose link is deaf, quiet or through a connection.
+#[test]
+fn a_saved_word_that_rested_on_a_deaf_bridge_does_not_count() {
+    let listener = [&[1, b'b', 3][..], b"t42"].concat();
+    for (link, doubt) in [(&[1][..], PLANT_SILENT), (&[2, 7], None), (&[3, 7], None)] {
+        let lockout = codec::encode(&LOCKOUT);
+        let bytes =
+            [&[0, 1][..], &listener, &[4, 0, 0, 1], &lockout, &[1], &listener, link].concat();
+        let saved = Changes(vec![("T042".into(), None, Some(codec::decode(&bytes).unwrap()))]);
+        let mut platform = Platform { watches: Watches::from_saved([saved]), ..Platform::new() };
+        platform.hear(Some(7));
+        assert_eq!(platform.doubt(), doubt);
     }
 }
 
@@ -205,38 +256,17 @@ fn a_word_rests_on_every_bridge_whoever_gave_it() {
         platform.say(None);
         platform.now += 20;
         platform.report(survivor, [line("T042", Some(8))]);
-        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
+        assert_eq!(platform.doubt(), BRIDGE_SILENT);
         platform.report(survivor, [confirming(8, LOCKOUT)]);
         platform.say(Some(8));
-        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
+        assert_eq!(platform.doubt(), BRIDGE_SILENT);
         platform.hear(Some(9));
         assert_eq!(platform.doubt(), None);
     }
 }
 
 #[test]
-fn a_deaf_bridge_that_has_been_away_has_had_a_gap() {
-    for (seconds, doubt) in [(9, None), (10, PLANT_SILENT)] {
-        let mut platform = Platform::hearing(None);
-        platform.say(None);
-        platform.now += seconds;
-        platform.hear(Some(7));
-        assert_eq!(platform.doubt(), doubt);
-    }
-}
-
-#[test]
-fn a_plant_that_is_declared_beside_a_bridge_needs_its_first_word() {
-    let mut platform = Platform::hearing(Some(7));
-    for doubt in [PLANT_SILENT, None] {
-        platform.watches.declare_plants(&["T042".into()]);
-        assert_eq!(platform.doubt_of_next("T042"), doubt);
-        platform.say(Some(7));
-    }
-}
-
-#[test]
-fn a_bridge_for_any_turbine_is_missed_by_each_until_that_one_has_had_a_word() {
+fn a_bridge_for_any_turbine_is_missed_by_each_until_that_one_has_had_a_word_by_hand() {
     let mut platform = Platform::new();
     platform.report("b", [line(ANY_TURBINE, Some(7))]);
     platform.report("b", [line(ANY_TURBINE, Some(7)), line("T042", Some(8))]);
@@ -245,6 +275,17 @@ fn a_bridge_for_any_turbine_is_missed_by_each_until_that_one_has_had_a_word() {
     platform.say(None);
     let doubts = ["T042", "T050", "T051"].map(|it| platform.doubt_of_next(it));
     assert_eq!(doubts, [None, BRIDGE_SILENT, BRIDGE_SILENT]);
+}
+
+#[test]
+fn a_bridge_that_learns_a_turbines_name_keeps_its_word_only_if_it_has_had_no_gap() {
+    for (connection, doubt) in [(7, None), (8, PLANT_SILENT)] {
+        let mut platform = Platform::new();
+        platform.report("b", [line(ANY_TURBINE, Some(7))]);
+        platform.say(None);
+        platform.report("b", [line(ANY_TURBINE, Some(connection)), line("T042", Some(9))]);
+        assert_eq!(platform.doubt(), doubt);
+    }
 }
 
 #[test]
@@ -262,33 +303,23 @@ fn a_watch_outlasts_a_restart_and_misses_a_bridge_that_does_not_come_back() {
     let mut platform = Platform::hearing(Some(7));
     platform.say(None);
     platform.restart();
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [BRIDGE_SILENT; 2]);
+    assert_eq!(platform.doubt(), BRIDGE_SILENT);
     // Its first report has a ticket of the last start.
     platform.hear(None);
     platform.hear(Some(7));
-    assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None; 2]);
+    assert_eq!(platform.doubt(), None);
 }
 
 #[test]
-fn a_new_bridge_that_is_slow_to_connect_has_had_a_gap() {
+fn a_bridge_that_comes_after_a_word_suspends_it_and_ends_it_if_it_is_slow_to_connect() {
     for (seconds, doubt) in [(9, None), (10, PLANT_SILENT)] {
-        let mut platform = Platform::hearing(None);
+        let mut platform = Platform::new();
+        platform.say(None);
+        platform.hear(None);
+        assert_eq!(platform.doubt(), PLANT_SILENT);
         platform.now += seconds;
         platform.hear(Some(7));
-        assert_eq!(platform.doubt_of_next("T042"), doubt);
-    }
-}
-
-#[test]
-fn a_declared_plant_is_missed_though_no_bridge_has_told_of_it() {
-    for (declared, other) in [("t-42", None), (ANY_TURBINE, BRIDGE_SILENT)] {
-        let mut platform = Platform::new();
-        platform.watches.declare_plants(&[declared.into()]);
-        assert_eq!(["T042", "T050"].map(|it| platform.doubt_of_next(it)), [BRIDGE_SILENT, other]);
-        platform.say(None);
-        assert_eq!([platform.doubt(), platform.doubt_of_next("T042")], [None, BRIDGE_SILENT]);
-        platform.report("b", [confirming(7, NEXT)]);
-        assert_eq!(platform.doubt_of_next("T042"), None);
+        assert_eq!(platform.doubt(), doubt);
     }
 }
 
@@ -302,16 +333,6 @@ fn no_report_answers_a_not_isolated_that_the_order_lacks() {
     assert_eq!(platform.doubt(), PLANT_SILENT);
     platform.say(Some(7));
     assert_eq!(platform.doubt(), None);
-}
-
-#[test]
-fn once_the_order_has_it_the_plant_can_bear_out_another_members_word() {
-    let mut platform = Platform::hearing(Some(7));
-    platform.watches.hear_not_isolated("T042", None);
-    platform.watches.retraction_granted("T042");
-    assert_eq!(platform.doubt_of_next("T042"), PLANT_SILENT);
-    platform.report("b", [confirming(7, NEXT)]);
-    assert_eq!(platform.doubt_of_next("T042"), None);
 }
 
 #[test]
@@ -344,9 +365,10 @@ fn after_a_lost_disk_every_word_must_be_said_afresh() {
     by_hand.say(None);
     assert_eq!([by_hand.doubt(), by_hand.doubt_of_next("T050")], [None, DISK_LOST]);
     review(&mut released, NEXT);
-    assert_eq!(released.doubt_of_next("T042"), DISK_LOST);
+    let doubt = |it: &mut Platform| it.watches.vouch(at(it.now), NEXT, "T042").err();
+    assert_eq!(doubt(&mut released), DISK_LOST);
     released.report("b", [confirming(7, NEXT)]);
-    assert_eq!(released.doubt_of_next("T042"), None);
+    assert_eq!(doubt(&mut released), None);
 }
 
 #[test]
@@ -367,6 +389,28 @@ fn a_plants_false_contradicts_for_half_a_minute_or_until_a_later_word_is_granted
     assert!(is_contradicted(&platform) && platform.doubt().is_some());
     platform.now += 1;
     assert!(!is_contradicted(&platform));
+}
+
+#[test]
+fn a_plants_word_that_was_signed_beside_a_pending_word_by_hand_does_not_undo_it() {
+    const BY_HAND: Hash = Hash([4; 32]);
+    let troubles: [(fn(&mut Platform), _); 2] = [
+        (|it| it.watches.lose_all(), DISK_LOST),
+        (|it| it.report("gone", [line("T042", Some(1))]), BRIDGE_SILENT),
+    ];
+    for (trouble, doubt) in troubles {
+        for is_granted in [true, false] {
+            let mut platform = Platform::new();
+            trouble(&mut platform);
+            platform.now += 20;
+            platform.hear(Some(7));
+            platform.watches.give_word(at(platform.now), BY_HAND, (LOCKOUT, "T042"), None);
+            platform.sign(Some(7));
+            platform.watches.judged(BY_HAND, is_granted);
+            platform.watches.judged(WORD, true);
+            assert_eq!(platform.doubt(), doubt.filter(|_| !is_granted));
+        }
+    }
 }
 
 #[test]
@@ -398,12 +442,13 @@ fn no_flood_of_names_makes_a_dead_bridge_forgotten() {
         platform.report("flood", names(LISTENERS_MAX, round));
         platform.watches.review(at(platform.now), (&ledger, MemberId(0), false), |_| false);
         assert!(platform.watches.kept.all.len() <= LISTENERS_MAX + 2);
-        assert_eq!(platform.doubt_of_next("T042"), BRIDGE_SILENT);
     }
+    platform.report("flood", []);
+    assert_eq!(platform.doubt_of_next("T042"), BRIDGE_SILENT);
 }
 
 #[test]
-fn nor_does_a_flood_of_bridges() {
+fn no_flood_of_bridges_makes_a_dead_bridge_forgotten() {
     let mut platform = Platform::hearing(Some(7));
     platform.say(None);
     platform.now += 20;
@@ -426,7 +471,6 @@ fn no_plant_answers_for_another_that_is_unheard_or_says_not_isolated() {
         platform.report("b", [confirming(7, LOCKOUT)]);
         platform.say(Some(7));
         assert_eq!(platform.doubt(), PLANT_SILENT);
-        assert_eq!(platform.doubt_of_next("T042"), PLANT_SILENT);
         platform.report("other", [heard()]);
         assert_eq!(platform.doubt(), None);
     }

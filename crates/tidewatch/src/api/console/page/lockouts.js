@@ -113,6 +113,7 @@ function row(lockout) {
       holds.length > 0 && element("strong", `Held since a refounding for ${holds.map(heldFor).join(", ")}`),
       element("span.marks", (dispatch || state?.state === "not_isolated") && boarding(lockout), ...risks.map(({ kind, mark }) => badge(kind, mark))),
       current && state?.state === "unknown" && element("small", `${state.detail}${state.since ? ` Unknown since ${when(state.since)}.` : ""}`),
+      current && state?.plant_heard === false && element("small", state.detail),
       state?.state === "not_isolated" && !lockout.reported_by && element("small", state.detail),
       lockout.proved_dead && element("small", provenBy(lockout.proved_dead)),
       lockout.reported_by && element("small", `${lockout.reported_by} said that it is NOT isolated`),

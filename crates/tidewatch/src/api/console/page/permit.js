@@ -71,7 +71,8 @@ function objection(permit, current) {
 /** All that the page knows of the lockout, and whose word it rests on. */
 function grounds() {
   const lockout = view.ledger.lockouts.find(({ id }) => id === asked.id);
-  return JSON.stringify([lockout, view.ledger.isolation_states?.[lockout?.turbine]?.rests_on]);
+  const state = view.ledger.isolation_states?.[lockout?.turbine];
+  return JSON.stringify([lockout, state?.rests_on, state?.plant_heard]);
 }
 
 function isOvertaken({ turbine, crew, people, position, proved_dead: provedDead }) {

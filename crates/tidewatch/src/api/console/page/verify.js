@@ -20,6 +20,8 @@ export class UnknownRoster extends Error {}
 /** Gives what the permit says, or throws why it does not hold. `rosters` are answers of `/v1/attesters`, newest first. */
 export function verifyPermit(text, rosters) {
   const { leaf, siblings, otherPeaks, checkpoint, attesters, signature } = decode(text);
+  // Rules 6 and 7 granted some permits with no word.
+  if (leaf.boarding?.isolated === false) throw new Error("It rests on no word of isolation and on no proving.");
   const roster = rosters.find(({ epoch }) => epoch === checkpoint.height.epoch);
   if (!roster) {
     throw new UnknownRoster("It names a list of members that this phone does not know. Check it at a node.");
