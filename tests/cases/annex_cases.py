@@ -13,7 +13,7 @@ from pathlib import Path
 import rosters
 from rosters import by, cut, heal, holds, shown, until, verdict
 from tools_cases import get
-from yard_cases import is_safe, leave_pending
+from yard_cases import leave_pending
 
 CASES = {}
 
@@ -51,27 +51,6 @@ def revocation_after_a_restart_in_a_cut_spares_a_stolen_key(fleet, restarts):
     holds(code != 0, f"the revocation came after the enrolment, and is {outcome}. The lost key has taken her lock off")
     by(fleet)(p4, "isolated", "T1")
     until("a permit", lambda: p1.call("/v1/lockouts/T1/permit")[0] == 200)
-
-
-@with_control
-def old_platform_retracts_by_an_id_that_nobody_knows(fleet, is_moved):
-    """annex-4. T1 has just left p4, or in the control has not. A NOT isolated at p4 has a slip in its lockout's id."""
-    p1, _, p3, p4 = rosters.found_with_a_register(fleet)
-    platform = p3 if is_moved else p4
-    (fleet.dir / "change").mkdir()
-    row = f"name,latitude,longitude,platform,needs_isolation\nT1,54.3,6.2,{platform.name},true\n"
-    (fleet.dir / "change/turbines.csv").write_text(row)
-    by(fleet, "cat", "cy")(p1, "register", "change", "--register", "change")
-    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
-    get(platform, "/v1/lockouts"), by(fleet)(platform, "isolated", "T1")
-    until("T1 to be safe", lambda: is_safe(p1, "T1"))
-    _, word = p4.call("/v1/decisions", {"kind": "isolation", "isolated": False, "lockout": "ab" * 32})
-    outcome = verdict(p4, word["id"])
-    alarms = lambda: [it["kind"] for it in get(p1, "/v1/alarms")["alarms"]]
-    holds(not is_safe(p1, "T1"), f"the NOT isolated is {outcome}, and T1 is still safe. The alarms are {alarms()}")
-    after = get(platform, "/v1/lockouts/T1")["lockout"]["retraction"]
-    by(fleet, "sam")(platform, "isolated", "T1", "--after", after)
-    until("T1 to be safe again", lambda: is_safe(p1, "T1"))
 
 
 if __name__ == "__main__":

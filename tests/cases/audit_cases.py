@@ -1,27 +1,21 @@
 #!/usr/bin/env python3
 """Stories of alarms and bad disks. It is run as streams.py is, by `python3 tests/cases audit_cases`."""
 
-import os
 import shutil
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 import edges
 import restores
 import streams
-from clocks import SAM, YEAR
+from clocks import SAM
 from edges import ADA
-from restores import set_clocks, start_with_clock
 from streams import until, within
 
 CASES = {}
-MISTYPED_ID = "ab" * 32
 
 
 def with_control(story):
@@ -45,55 +39,9 @@ def unheeded(site, node="p003"):
     return [it["turbine"] for it in seen["alarms"] if it["kind"] == "unheeded"]
 
 
-def mistype_an_id(site):
-    propose(site, kind="isolation", isolated=False, lockout=MISTYPED_ID)
-    return until("the alarm", lambda: unheeded(site))[0]
-
-
 def still_stands(site, alarm, after):
     is_gone = within(20, lambda: alarm not in unheeded(site))
     return not is_gone, f"{after}, the alarm for {alarm} {'is gone' if is_gone else 'stands'}"
-
-
-@with_control
-def node_that_was_away_lacks_an_unheeded_alarm(site, trigger):
-    """audit-1. p004 is down while a NOT isolated is refused and 4,000 decisions follow. In the control it is up."""
-    site.found(4)
-    if trigger:
-        site.end("p004")
-    alarm = mistype_an_id(site)
-    with ThreadPoolExecutor(6) as pool:
-        ids = list(pool.map(lambda n: propose(site, f"p00{1 + n % 3}", kind="lockout", turbine=f"W{n}"), range(4000)))
-    for id in ids[-3:]:
-        await_verdict(site, id)
-    if trigger:
-        site.start("p004")
-    seen = unheeded(site, "p004")
-    return seen == [alarm], f"p003 has the alarm, and p004 calls its alarms current with {seen or 'none'}"
-
-
-@with_control
-def setting_the_time_ends_an_unheeded_alarm(site, trigger):
-    """audit-2. After a blackout of 13 hours the fleet starts on unset clocks. In the control it lasts one hour."""
-    site.write_fleet(4)
-    blackout = 3600 * (13 if trigger else 1)
-    for ahead in 0, -20 * YEAR:
-        site.end(*site.running)
-        set_clocks(site, site.nodes, ahead)
-        start_with_clock(site, *site.nodes)
-        site.await_live(*site.nodes)
-        await_verdict(site, propose(site, kind="lockout", turbine="T2" if ahead else "T1"))
-    alarm = mistype_an_id(site)
-    set_clocks(site, site.nodes, blackout)
-    is_right = lambda node: datetime.fromisoformat(site.status(node)["as_of"]).timestamp() > time.time() + blackout / 2
-    until("every clock to be put right", lambda: all(map(is_right, site.nodes)))
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    with patch.dict(os.environ, LD_PRELOAD=str(library), FAKETIME=f"+{blackout}", FAKETIME_DONT_FAKE_MONOTONIC="1"):
-        until("a draft", lambda: site.command("motion", "draft", "time.json", "set-time", node="p001")[0] == 0)
-        site.approve("motion", "time.json")
-        site.must("motion", "propose", "time.json", "--wait", 100, node="p001")
-    await_verdict(site, propose(site, kind="lockout", turbine="T3"))
-    return still_stands(site, alarm, "once the stewards have set the time")
 
 
 @with_control
@@ -117,16 +65,6 @@ def word_for_another_turbine_ends_an_unheeded_alarm(site, trigger):
         until("her word for T043", lambda: say("T043")[0] == 0)
     until("T042 to be safe to board", lambda: site.get("/v1/lockouts/T042", "p003")["safe_to_board"])
     return still_stands(site, alarm, "T042 is safe to board, and nobody has spoken of it again. Then")
-
-
-@with_control
-def repeats_push_out_an_unheeded_alarm(site, trigger):
-    """audit-4. A plant's script repeats a false under another wrong id sixteen times, or in the control fifteen."""
-    site.found(4)
-    alarm = mistype_an_id(site)
-    for _ in range(15 + trigger):
-        await_verdict(site, propose(site, kind="isolation", isolated=False, lockout="cd" * 32, bridge="script"))
-    return still_stands(site, alarm, "after the plant's repeats")
 
 
 def spoil_flushes(site, name, how):

@@ -239,19 +239,21 @@ def a_persons_word_stands_until_a_supervisor_lifts_it(site):
 
 def a_signature_after_a_reload(site):
     phone = site.open()
-    site.run("lockout T4 @sam")
-    phone.begin("More about T4", "Not isolated T4")
-    with phone.signing("ada", meanwhile=phone.reload):
+    phone.lock_out("T4"), phone.begin()
+    with phone.signing("sue", meanwhile=phone.reload):
         phone.says("#title", "NOT sent")
         phone.check("expected the advice in view", lambda: phone.is_in_view("#note", "radio"), "#note")
     phone.says("#requests", "Not sent")
-    phone.says("#alarms", "Your NOT isolated may not count")
-    phone.begin("More about T4", "Not isolated T4")
-    phone.sign("ada")
+    phone.lock_out("T4"), phone.begin()
+    phone.sign("sue")
     phone.says("#outcome", "Final")
     phone.tap("#dismiss")
+    # No reload can lose a NOT isolated, since it waits for no signature, even of another platform's turbine.
     phone.begin("More about T4", "Not isolated T4")
-    with phone.signing("ada", meanwhile=phone.close_tab):
+    phone.says("#outcome", "Final")
+    phone.tap("#dismiss")
+    phone.lock_out("T3"), phone.begin()
+    with phone.signing("sue", meanwhile=phone.close_tab):
         phone.says("body", "NOT sent", never="TypeError")
 
 
@@ -318,13 +320,13 @@ def a_word_in_a_cut(site):
         phone.evaluate("scrollTo(0, 900)")
         phone.check("expected the alarm to stay in view", lambda: phone.is_in_view("#alarm-summary", "T1"), "#top")
 
-        # This node's register lacks the signer, who may have been enrolled since.
-        phone.begin("More about T4", "Not isolated T4")
-        phone.sign("ada", claims="zed")
+        # This node's register lacks the turbine, which may have been added since.
+        phone.fill("#turbine", "T77")
+        phone.tap("#not-isolated"), phone.begin()
         phone.says("#outcome", "Not saved It may or may not count")
-        phone.says("#outcome", "the enrolled key of zed")
+        phone.says("#outcome", "no turbine T77")
         phone.tap("#dismiss")
-        phone.says("#alarms", "T4 is NOT isolated: Not saved")
+        phone.says("#alarms", "T77 is NOT isolated: Not saved")
     phone.says("#requests", "Refused")
 
 

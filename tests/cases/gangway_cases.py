@@ -250,10 +250,12 @@ def other_platforms_plants_push_out_a_persons_unheeded(site, trigger):
     for it in others:
         site.publish(f"isolated/{it}", FALSE, "-q", "1")
     waiting = lambda: site.get("/v1/pending?stale=true")["pending"]
-    until("the plants' words", lambda: {it["turbine"] for it in waiting()} >= set(others))
+    until("the plants' words", lambda: "keeps the retraction" in site.log("bridge"))
     heal(site)
     outcome = verdict(site, said)
     until("the alarms", lambda: not waiting() and unheeded(site))
+    if barred := [it["turbine"] for it in site.get("/v1/order?after=0")["entries"] if it.get("turbine") in others]:
+        return False, f"the turbines of another platform were retracted: {barred}"
     stands = within(20, lambda: "T044" in unheeded(site)) and not within(20, lambda: "T044" not in unheeded(site))
     return bool(stands), f"the operator's NOT isolated of T044 was {outcome}, and unheeded are {unheeded(site)}"
 

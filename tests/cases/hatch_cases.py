@@ -207,25 +207,6 @@ def serial_number_that_bars_its_turbine_is_called_not_sent(site, trigger):
 
 
 @pair
-def short_id_that_bars_its_turbine_is_called_unheeded(site, trigger):
-    """hatch-7. p004's operator gives the start of the id of a lockout from the cut. The control gives it all."""
-    site.found(4, register=True)
-    change_register(site, turbines=TURBINES + "T054,54.4,6.4,p004,false\n")
-    until("the new row", lambda: "T054" in json.dumps(site.get("/v1/register", "p004")))
-    with fourth_node_cut_off(site):
-        lockout = send_crew(site, "T054")["id"]
-        says_not_isolated_in_the_cut(site, lockout[:12] if trigger else lockout)
-    await_every_verdict(site)
-    until("the retraction", lambda: retractions(site, "T054"))
-    time.sleep(10)
-    if alarms := [it["detail"] for it in site.get("/v1/alarms", "p002")["alarms"] if it["kind"] == "unheeded"]:
-        return False, f"it has barred T054, and yet it is called unheeded: {alarms[0]}"
-    send_crew(site, "T043", "C4")
-    until("a permit", lambda: site.isolation("T043")[2])
-    return True, "it is retracted, with no such alarm"
-
-
-@pair
 def second_revocation_in_a_cut_ends_the_next_key(site, trigger):
     """hatch-8. Two controllers hear of Ada's lost phone. p004 has the first's revocation before its cut, and in the
     control does not."""

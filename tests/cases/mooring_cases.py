@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Old disks in small fleets, changes that wait, withdrawals and the alarm `unheeded`, on real processes.
+"""Old disks in small fleets, changes that wait and withdrawals, on real processes.
 
     python3 mooring_cases.py BIN_DIR CASE
 
@@ -18,7 +18,7 @@ import rosters
 from operator_cases import WORK_ORDER, ask, first_try_comes_late, install
 from rosters import by, cut, heal, holds, poll, shown, until, verdict
 from tools_cases import get, start
-from yard_cases import clocks_off_by, is_safe, leave_pending, plant_makes_safe, put_the_clocks_right
+from yard_cases import is_safe, leave_pending, plant_makes_safe
 
 CASES = {}
 
@@ -59,31 +59,6 @@ def volume_is_mounted_again_in_a_fleet_of_three(fleet, is_small):
         f"p1 is expelled, though only one process ever ran under its key. The order is {rosters.verdicts(p2)}",
     )
     p1.grant(kind="lockout", turbine="T3")
-
-
-def unheeded(node):
-    alarms = until("current alarms", lambda: (it := get(node, "/v1/alarms"))["current"] and it, 120)["alarms"]
-    return [it["turbine"] for it in alarms if it["kind"] == "unheeded"]
-
-
-@with_control
-def unheeded_alarm_after_yesterdays_motion_sets_the_time(fleet, is_yesterdays):
-    """mooring-2. The fleet is five minutes fast. Its stewards take 13 hours to sign, or in the control one."""
-    with clocks_off_by(fleet, 300):
-        p1, *_, p4 = fleet.found(4)
-    put_the_clocks_right(fleet)
-    with clocks_off_by(fleet, -3600 * (13 if is_yesterdays else 1), "earlier"):
-        fleet.run("motion", "draft", *p1.flags(), "time.json", "set-time")
-    fleet.approve("motion", "time.json", fleet.stewards)
-    assert p1.call("/v1/decisions", {"kind": "isolation", "isolated": False, "lockout": "ab" * 32})[0] == 202
-    until("the alarm", lambda: unheeded(p4), 120)
-    fleet.run("motion", "propose", "time.json", *p1.flags())
-    p1.grant(kind="lockout", turbine="T1")
-    get(p4, "/v1/lockouts"), p4.await_certificate()
-    p4.stop(), start(p4)
-    holds(
-        unheeded(p4), f"p1 has {len(unheeded(p1))} unheeded of a minute ago, and p4 calls its alarms current with none"
-    )
 
 
 @with_control
@@ -204,12 +179,15 @@ def repeated_retraction_on_a_lost_disk_in_a_cut(fleet, is_lost):
     """repeats-1. Its first try is final. The control keeps its disk."""
     p1, *_ = fleet.found(4)
     word = {"kind": "isolation", "turbine": "T1", "isolated": False}
-    say = lambda: until("an answer", lambda: (it := ask(p1, "/v1/decisions", word, "word-1"))[0] == 202 and it[1])["id"]
+    say = lambda: until("an answer", lambda: (it := ask(p1, "/v1/decisions", word, "word-1"))[0] == 202 and it[1])
     first = say()
-    verdict(p1, first), cut(p1)
+    holds("may_be_a_repeat" not in first, "a first try at a live node is said to be in doubt")
+    verdict(p1, first["id"]), cut(p1)
     p1.lose_disk() if is_lost else p1.stop()
     p1.start(), await_answers(p1)
-    holds(say() == first, "the repeat of a NOT isolated has another id than its first try")
+    repeat = say()
+    seen = repeat["id"] == first["id"], repeat.get("may_be_a_repeat", False)
+    holds(seen == (not is_lost, is_lost), f"whether it has the first's id, and whether it says that it may not: {seen}")
 
 
 @with_control

@@ -88,7 +88,7 @@ def a_person_says_not_isolated_while_the_platform_is_dead(site):
     site.must("isolated", "T042", "--no-longer", *keys("dag"), node="p002")
     seen = site.get("/v1/lockouts/T042", "p003")
     checks = [
-        ("with no key", (unsigned[0], "not_platform" in unsigned[1]), (3, True)),
+        ("with no key", unsigned[0], 0),
         ("after Dag's word", (seen["safe_to_board"], seen["lockout"]["reported_by"]), (False, "dag")),
         ("a permit", permit(site, "T042"), None),
         ("the alarm", "not_isolated" in alarms(site), True),
@@ -127,20 +127,21 @@ def a_person_says_not_isolated_on_a_lost_disk_in_a_stall(site):
 def a_not_isolated_that_the_order_refuses_is_an_alarm_until_it_is_said_again(site):
     isolated(site)
     bridges.cut(site, "p004")
-    site.must("register", "revoke", "dag", *keys("cat"), node="p002")
-    time.sleep(2)
-    code, _ = site.command("isolated", "T042", "--no-longer", *keys("dag"), "--wait", 0, node="p004")
+    row = boarding_cases.TURBINES + "T044,54.3,6.9,p001,true\n"
+    boarding_cases.change_register(site, "--remove-turbine", "T044", turbines=row.replace("T044", "W044"))
+    code, _ = site.command("isolated", "T044", "--no-longer", *keys("dag"), "--wait", 0, node="p004")
     bridges.heal()
-    is_raised = lambda: bool(within(60, lambda: alarms(site) == ["unheeded"]))
+    is_raised = lambda: bool(within(60, lambda: "unheeded" in alarms(site)))
     checks = [("it is pending", code, 4), ("after the cut, the alarm", is_raised(), True)]
     for node in site.nodes:
         site.end(node)
         site.start(node)
         site.await_live(node)
     checks.append(("after a restart", is_raised(), True))
-    site.must("isolated", "T042", "--no-longer", *keys("ada"), node="p002")
-    within(10, lambda: alarms(site) == ["not_isolated"])
-    return expect(*checks, ("once Ada has said it", alarms(site), ["not_isolated"]))
+    boarding_cases.change_register(site, turbines=row)
+    site.must("isolated", "T044", "--no-longer", *keys("ada"), node="p002")
+    within(30, lambda: "unheeded" not in alarms(site))
+    return expect(*checks, ("once its row is back and Ada has said it", "unheeded" in alarms(site), False))
 
 
 @case
@@ -248,14 +249,14 @@ def passkey(site, person):
     def text(data):
         return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
-    def touch(draft, origin=PAGE, host="sign.localhost", words=None):
+    def touch(draft, origin=PAGE, host="sign.localhost", words=None, spell=str, extensions=b""):
         challenge = bytes.fromhex(draft["id"])
         if origin == PAGE:
             lines = b"".join(hashlib.sha256(line.encode()).digest() for line in words or draft["words"])
             challenge = hashlib.sha256(challenge + lines).digest()
         asked = {"type": "webauthn.get", "challenge": text(challenge), "origin": origin}
-        client = json.dumps(asked, separators=(",", ":")).encode()
-        data = hashlib.sha256(host.encode()).digest() + bytes([0b101, 0, 0, 0, 0])
+        client = spell(json.dumps(asked, separators=(",", ":"))).encode()
+        data = hashlib.sha256(host.encode()).digest() + bytes([0b101 | 128 * bool(extensions), 0, 0, 0, 0]) + extensions
         signature = secret.sign(data + hashlib.sha256(client).digest(), ec.ECDSA(hashes.SHA256()))
         answer = {"authenticatorData": text(data), "clientDataJSON": text(client), "signature": text(signature)}
         return post(site, f"/v1/drafts/{draft['id']}/signatures", {"person": person, "passkey": answer})
@@ -275,9 +276,7 @@ def enact(site, *act):
 def a_passkey_takes_a_lock_off_only_on_the_signing_page(site):
     found(site)
     key, touch = passkey(site, "ada")
-    (site.dir / "rows").mkdir()
-    (site.dir / "rows/people.csv").write_text(f"name,full_name,role,crew,key\nada,Ada Okafor,technician,C3,{key}\n")
-    enact(site, "register", "--register", "rows")
+    enact(site, "register", "--key-of", f"ada={key}")
     lockout = site.crew_sent("T043", "C3")
     site.get("/v1/lockouts", "p002")
     console = "http://localhost:7401", "localhost"

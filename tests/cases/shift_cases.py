@@ -277,7 +277,7 @@ def replace_key(site, key):
 
 @case
 def older_of_two_revoked_keys_says_not_isolated(site):
-    """shift-3. Ada is aboard with her first key. It must count there, and on no other turbine."""
+    """shift-3. Ada is aboard with her first key. It counts there, and on any other turbine."""
     found(site)
     send_crew(site, "T043", "ada")
     replace_key(site, "second.key")
@@ -285,7 +285,7 @@ def older_of_two_revoked_keys_says_not_isolated(site):
     until("it to be safe", lambda: site.is_safe("T043", "p002"))
     codes = [site.command("isolated", it, "--no-longer", *keys("ada"), node="p002")[0] for it in ("T043", "T044")]
     holds, detail = never_safe(site, "T043", f"her NOT isolated of T043 and T044 gave {codes}", 3)
-    return holds and codes == [0, 3], detail
+    return holds and codes == [0, 0], detail
 
 
 @case
@@ -336,7 +336,7 @@ def is_barred_by(fleet, turbine, speaker):
 
 @case
 def console_retracts_its_own_new_turbine_with_no_passkey(_):
-    """shift-9. T5 was given to p001 in its cut. Its operator is asked to sign, and has nothing to sign with."""
+    """shift-9. T5 was given to p001 in its cut. Its operator has nothing to sign with."""
     with console() as (fleet, phone):
         (rows := fleet.folder / "rows").mkdir()
         (rows / "turbines.csv").write_text("name,latitude,longitude,platform\nT5,54,6,p001\n")
@@ -344,33 +344,11 @@ def console_retracts_its_own_new_turbine_with_no_passkey(_):
             fleet.run("register change --register rows @cat @cy", "lockout T5 @sam", at="p002")
             until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
             begin_not_isolated(phone, "T5")
-            phone.shows("#outcome", "To sign")
+            phone.shows("#outcome", "may or may not count")
         return is_barred_by(fleet, "T5", "p001")
 
 
-@case
-def console_in_a_cut_offers_to_sign_for_its_own_turbine(_):
-    """shift-9. For all that p001 knows, T1 has long since gone to another platform."""
-    with console() as (fleet, phone):
-        fleet.make_safe()
-        with first_node_cut_off(fleet):
-            until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
-            begin_not_isolated(phone, "T1")
-            phone.shows("#confirm", "Sign it too")
-            phone.tap("#confirm")
-            phone.sign("ada")
-            phone.shows("#outcome", "Pending")
-
-        def signers():
-            entries = fleet.get("order", "p002")["entries"]
-            return sorted(
-                it.get("signed_by", []) for it in entries if it.get("isolated") is False and it["status"] == "final"
-            )
-
-        return bool(within(60, lambda: signers() == [[], ["ada"]])), f"the retractions are signed by {signers()}"
-
-
-def sign_on_a_lost_disk(*also_lost):
+def retract_on_a_lost_disk(*also_lost):
     with console() as (fleet, phone):
         fleet.motion(f"register --signing-origin {fleet.serve_signing_page()}")
         fleet.run("lockout T4 @sam")
@@ -383,21 +361,20 @@ def sign_on_a_lost_disk(*also_lost):
             fleet.start("p001")
             until("p001 to answer", lambda: fleet.get("status")["state"])
             begin_not_isolated(phone, "T4")
-            phone.sign("ada")
             phone.shows("#outcome", "Pending")
-        return is_barred_by(fleet, "T4", "ada")
+        return is_barred_by(fleet, "T4", "at p001")
 
 
 @case
-def passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
+def console_retracts_on_a_lost_disk_though_its_page_was_pinned_later(_):
     """shift-9. The first register names another signing page, as it may name none."""
-    return sign_on_a_lost_disk()
+    return retract_on_a_lost_disk()
 
 
 @case
-def passkey_retracts_at_a_node_that_was_installed_afresh_in_a_cut(_):
+def console_retracts_at_a_node_that_was_installed_afresh_in_a_cut(_):
     """shift-9. The same, but the node has lost its note of the page too."""
-    return sign_on_a_lost_disk("signing.json")
+    return retract_on_a_lost_disk("signing.json")
 
 
 @case

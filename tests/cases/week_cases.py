@@ -229,7 +229,7 @@ def an_override_that_waits_for_a_signature_is_withdrawn(site, trigger):
 
 @pair
 def the_founding_sheet_is_written_again_after_a_lost_phone(site, trigger):
-    """week-5. A revoked key signs nothing more, or at least the stewards are told that it was revoked."""
+    """week-5. A revoked key signs nothing more."""
     found(site)
     aboard(site, "T043")
     people = site.get("/v1/register")["people"]
@@ -239,14 +239,14 @@ def the_founding_sheet_is_written_again_after_a_lost_phone(site, trigger):
     site.must("register", "enrol", "ada", "fleet/people/new.key.pub", *keys("new", "cat", "cy"), node="p001")
     site.must("lock-on", "T043", *keys("new"), node="p001")
     site.must("new", "person", "fleet/people/eve.key")
-    eve = f"eve,Eve,technician,C4,{(site.dir / 'fleet/people/eve.key.pub').read_text()}"
+    eve = "eve,Eve,technician,C4,\n"
     rows = "".join(f"{it['name']},{it['full_name']},{it['role']},{it['crew'] or ''},{it['key']}\n" for it in people)
     sheets(site, "sheet", {"people.csv": "name,full_name,role,crew,key\n" + rows * trigger + eve})
-    code, shown = enact(site, "register", "--register", "sheet")
-    is_told = bool(re.search("revoked|replaces", shown, re.IGNORECASE))
+    code, shown = enact(site, "register", "--register", "sheet", "--key-of", "eve=fleet/people/eve.key.pub")
+    is_told = bool(re.search("may hold a revoked key", shown))
     thief = site.command("lock-off", "T043", *keys("ada"), node="p001")[0]
     return (
-        thief != 0 or is_told,
+        thief != 0 and is_told == trigger and bool(code) == trigger,
         f"the motion exits {code}, with {'a' if is_told else 'no'} warning. A lock-off by the revoked key exits "
         f"{thief}, and the locks are {locks(site, 'T043')}",
     )
@@ -415,9 +415,11 @@ def two_controllers_with_hardware_tokens_sign_at_one_terminal(site, trigger):
             "--token-label",
             name,
         )
-        rows += f"{name},{name},controller,,{(site.dir / f'fleet/people/{name}.key.pub').read_text()}"
+        rows += f"{name},{name},controller,,\n"
     sheets(site, "sheet", {"people.csv": "name,full_name,role,crew,key\n" + rows})
-    enact(site, "register", "--register", "sheet")
+    enact(
+        site, "register", "--register", "sheet", *(f"--key-of={it}=fleet/people/{it}.key.pub" for it in ("hal", "hana"))
+    )
     aboard(site, "T043", "bo")
     signers = keys("hal", "hana" if trigger else "cat")
     code, printed = site.command(

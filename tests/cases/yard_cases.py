@@ -338,27 +338,6 @@ def put_the_clocks_right(fleet):
 
 
 @with_control
-def unheeded_alarm_when_the_time_is_set(fleet, is_a_day_slow):
-    """yard-5"""
-    with clocks_off_by(fleet, -86400 if is_a_day_slow else -3600):
-        p1, p2, *_ = rosters.found_with_a_register(fleet)
-        by(fleet, "sam")(p1, "lockout", "T9")
-        by(fleet, "sam")(p1, "dispatch", "T9", "C2")
-        get(p2, "/v1/lockouts"), cut(p2)
-        by(fleet, "cat")(p1, "register", "revoke", "ann")
-        time.sleep(3)  # She must sign after her key has ended, and dates are in whole seconds.
-        leave_pending(fleet, p2, "ann", "isolated", "T9", "--no-longer"), heal()
-    is_raised = lambda: any(it["kind"] == "unheeded" for it in get(p1, "/v1/alarms")["alarms"])
-    until("the alarm", is_raised, 120)
-    put_the_clocks_right(fleet)
-    fleet.motion(p1, "set-time")()
-    holds(
-        not poll(lambda: not is_raised() and not rosters.is_barred(p1, "T9"), 90 if is_a_day_slow else 15),
-        "Ann's NOT isolated was refused minutes ago, and was not said again. Its alarm is gone, and T9 has no bar",
-    )
-
-
-@with_control
 def time_is_set_by_a_draft_of_two_hours_ago(fleet, is_slow):
     """yard-6. The fleet is five minutes slow, or as much fast."""
     with clocks_off_by(fleet, -300 if is_slow else 300):

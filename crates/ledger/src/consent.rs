@@ -14,7 +14,7 @@ use tidewatch_fleet::{
 
 use crate::edition::Edition;
 use crate::passkey::host_of;
-use crate::{Assertion, Passkey, Person, Register, Request, Role, words};
+use crate::{Assertion, Decision, Passkey, Person, Register, Request, Role, words};
 
 /// An enrolment has the most: the new key's, and two controllers'.
 pub(crate) const SIGNATURES_MAX: usize = 3;
@@ -114,18 +114,21 @@ impl PersonalSignature {
                 crypto.verify(&Statement { key, purpose: Purpose::Consent, digest, signature })
             }
             (PersonalSignature::Passkey(assertion), PersonalKey::Passkey(key)) => {
-                match register.signing_origin().filter(|it| assertion.was_made_at(it)) {
+                match register.signing_origin().filter(|it| assertion.was_made_at(it, edition)) {
                     Some(origin) => {
                         let holds = |lines: &Vec<String>| {
                             let with_words = words::challenge(digest, lines);
-                            host_of(origin).is_some_and(|it| assertion.holds(key, it, with_words))
+                            host_of(origin)
+                                .is_some_and(|it| assertion.holds(key, it, with_words, edition))
                         };
                         // It may have been signed before these rules came in.
                         let [now, then] =
                             [edition, Edition::Rules6].map(|it| words::by(it, request));
                         holds(&now) || then != now && holds(&then)
                     }
-                    None => register.domain().is_some_and(|it| assertion.holds(key, it, digest)),
+                    None => register
+                        .domain()
+                        .is_some_and(|it| assertion.holds(key, it, digest, edition)),
                 }
             }
             _ => false,
@@ -133,9 +136,9 @@ impl PersonalSignature {
     }
 
     /// Whether it is a passkey's, and was made on any other page than the signing page.
-    pub(crate) fn is_of_a_console(&self, signing_origin: Option<&str>) -> bool {
+    pub(crate) fn is_of_a_console(&self, signing_origin: Option<&str>, edition: Edition) -> bool {
         matches!(self, PersonalSignature::Passkey(it)
-            if !signing_origin.is_some_and(|origin| it.was_made_at(origin)))
+            if !signing_origin.is_some_and(|origin| it.was_made_at(origin, edition)))
     }
 }
 
@@ -159,6 +162,28 @@ pub(crate) struct Signatory<'a> {
 }
 
 impl Signer {
+    /// A signature that holds for nothing, and takes as much room as that of anyone who could give this one.
+    pub(crate) fn placeholder(
+        &self,
+        register: &Register,
+        decision: &Decision,
+    ) -> Option<(String, PersonalSignature)> {
+        let candidates = register.people().filter_map(|person| {
+            let key = match (self, decision) {
+                (Signer::NewKey(name), Decision::Enrol { key, .. }) if *name == person.name => key,
+                _ if self.admits(Signatory { person, has_new_key: false, is_spent: false }) => {
+                    person.key.as_ref()?
+                }
+                _ => return None,
+            };
+            Some((matches!(key, PersonalKey::Passkey(_)), &person.name))
+        });
+        Some(match candidates.max_by_key(|&(is_a_passkey, name)| (is_a_passkey, name.len()))? {
+            (true, name) => (name.clone(), PersonalSignature::Passkey(Assertion::placeholder())),
+            (false, name) => (name.clone(), PersonalSignature::File(Signature([0; 64]))),
+        })
+    }
+
     pub(crate) fn admits(&self, Signatory { person, has_new_key, .. }: Signatory) -> bool {
         match self {
             Signer::NewKey(_) => has_new_key,

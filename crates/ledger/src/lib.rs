@@ -74,3 +74,4 @@ pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};
 pub use work::Offer;
+pub use work::supplement::Unheeded;

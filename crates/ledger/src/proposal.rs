@@ -73,7 +73,9 @@ pub enum Invalid {
     Override,
     #[error("the request must be at most {REQUEST_BYTES_MAX} bytes in all")]
     TooLarge,
-    #[error("a change of the register must be at most {CHANGE_BYTES_MAX} bytes; make it in parts")]
+    #[error(
+        "a change of the register must be at most {CHANGE_BYTES_MAX} bytes with its signatures; make it in parts"
+    )]
     TooManyRows,
     #[error("a turbine can be proved dead for more than no time, and for at most 12 hours")]
     Lasts,

@@ -29,8 +29,6 @@ pub(crate) struct Rules {
     lockouts: Lockouts<Hash, Who>,
     /// The turbines whose last word is that they are not isolated.
     retracted: BTreeSet<String>,
-    /// The ids that were retracted with no register, while no live lockout had them.
-    retracted_ids: Vec<Hash>,
     /// When each lockout was last granted a word of isolation.
     words: BTreeMap<Hash, Timestamp>,
     /// What the entry before this one withdrew.
@@ -66,17 +64,9 @@ impl Rules {
         require(is_withdrawn == withdrawal.is_some(), "a withdrawal refuses the next entry")?;
         let is_own = |(id, by): (Hash, Who)| id == proposal.id() && askers.contains(&by);
         require(withdrawal.is_none_or(is_own), "only one who asked withdraws")?;
-        if let (Decision::Retraction(Retracted::Turbine(_)), Some(refusal)) =
-            (proposal.decision(), &entry.refusal)
-        {
-            let is_not_its_to_say = match refusal {
-                Refusal::NotAMember | Refusal::UnknownTurbine { .. } => true,
-                Refusal::NotPlatform | Refusal::BadSignature { .. } | Refusal::SignatureUsed => {
-                    !was_signed && self.has_register && proposal.author() != MemberId(0)
-                }
-                _ => false,
-            };
-            require(is_not_its_to_say, "a retraction always stands")?;
+        if let (Decision::Retraction(_), Some(refusal)) = (proposal.decision(), &entry.refusal) {
+            let has_cause = matches!(refusal, Refusal::NotAMember | Refusal::UnknownTurbine { .. });
+            require(has_cause, "any member's retraction of a turbine stands")?;
         }
         if let (Decision::Isolation { lockout, .. }, None) = (proposal.decision(), &entry.refusal) {
             self.words.insert(*lockout, self.time);
@@ -96,7 +86,7 @@ impl Rules {
                 );
                 let asked = proposal.request().intended(proposal.made());
                 let live = |id| self.lockouts.iter().find(|it| *it.0 == id).map(|it| it.1);
-                match step(&Entry { proposal, ..entry.clone() }, false, self.time) {
+                match step(&Entry { proposal, ..entry.clone() }, (false, false), self.time) {
                     Some(Step::ProveDead { lockout, .. }) => live(lockout)
                         .and_then(|it| it.proved_dead.as_ref())
                         .is_some_and(|&(_, until)| until > asked.0),
@@ -114,24 +104,16 @@ impl Rules {
         if let Decision::Retraction(retracted) = proposal.decision() {
             let bars = entry.scope.turbine.is_some() || !entry.scope.retracted.is_empty();
             require(bars || entry.refusal.is_some(), "a retraction that is final bars a turbine")?;
-            if let (Retracted::Lockout(id), Some(Refusal::NoSuchLockout)) =
-                (retracted, &entry.refusal)
-            {
-                let mut live = self.lockouts.iter();
-                let bars = live.any(|(it, _)| !self.has_register || id.unpadded().contains(it));
-                require(!bars, "a retraction always stands")?;
-                self.retracted_ids.push(*id);
-            }
+            require(matches!(retracted, Retracted::Turbine(_)), "no node signs an id")?;
         }
         if entry.refusal.is_some() {
             return require(entry.scope.boarding.is_none(), "a refusal is no permit");
         }
         require(!proposal.has_expired(self.time), "an expired proposal is refused")?;
-        // The platform's own needs no signature, whatever stands beside it.
-        let is_platforms = matches!(proposal.decision(), Decision::Retraction(_))
-            && proposal.author() == MemberId(0);
+        // A retraction needs no signature, whatever stands beside it.
+        let is_a_retraction = matches!(proposal.decision(), Decision::Retraction(_));
         require(
-            request.consent.is_none() || was_signed || is_platforms,
+            request.consent.is_none() || was_signed || is_a_retraction,
             "a signature serves once, as it was made",
         )?;
         self.grant(entry, &askers, was_signed)?;
@@ -159,12 +141,6 @@ impl Rules {
 
     fn grant(&mut self, entry: &Entry, askers: &[Who], is_signed: bool) -> Verdict {
         let (proposal, is_person) = (&entry.proposal, matches!(askers[0], Who::Person(_)));
-        let is_a_persons = proposal.request().consent.is_some();
-        if matches!(proposal.decision(), Decision::Lockout { .. })
-            && self.retracted_ids.iter().any(|it| it.unpadded().contains(&proposal.id()))
-        {
-            self.retracted.extend(entry.scope.turbine.clone());
-        }
         match proposal.decision() {
             Decision::Lockout { .. } | Decision::Dispatch { .. } => {
                 require(is_person == self.has_register, "with a register, only people ask")?;
@@ -173,44 +149,16 @@ impl Rules {
                 let signed = |index| askers.contains(&Who::Person(trial::person(index)));
                 require((0..2).all(signed), "two controllers override")?;
             }
-            // By an id that no live lockout has. With no register, it stands for all that are live.
-            Decision::Retraction(Retracted::Lockout(id))
-                if entry.scope.turbine.is_none() && !self.has_register =>
-            {
-                let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
-                let is_about_all =
-                    self.lockouts.iter().all(|(_, it)| entry.scope.retracted.contains(&it.turbine));
-                require(has_ended && is_about_all, "a word is about a turbine")?;
-                self.retracted_ids.push(*id);
-                for turbine in entry.scope.retracted.iter().cloned() {
-                    self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position, is_a_persons };
-                    self.lockouts.grant(proposal.id(), step, askers)?;
-                }
-            }
-            // With one, it stands for all of its platform's turbines.
-            Decision::Retraction(Retracted::Lockout(id)) if entry.scope.turbine.is_none() => {
-                let is_platform = proposal.author() == MemberId(0);
-                require(is_platform, "only its platform speaks for a turbine")?;
-                let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
-                require(has_ended, "a word is about a turbine")?;
-                let live = Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone()));
-                for turbine in live {
-                    self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position, is_a_persons };
-                    self.lockouts.grant(proposal.id(), step, askers)?;
-                }
-            }
             word @ (Decision::Isolation { .. } | Decision::Retraction(_)) => {
                 let turbine = entry.scope.turbine.clone().ok_or("a word is about a turbine")?;
                 match word {
                     Decision::Retraction(_) => self.retracted.insert(turbine),
                     _ => self.retracted.remove(&turbine),
                 };
-                let is_anyones = is_signed && matches!(word, Decision::Retraction(_));
-                let may_speak =
-                    proposal.author() == MemberId(0) || !self.has_register || is_anyones;
-                require(may_speak, "only its platform speaks for a turbine")?;
+                let may_speak = proposal.author() == MemberId(0)
+                    || !self.has_register
+                    || matches!(word, Decision::Retraction(_));
+                require(may_speak, "only its platform calls a turbine isolated")?;
             }
             Decision::Motion(it) if matches!(it.motion.act, Act::SetTime { .. }) => {
                 self.is_being_set = true;
@@ -236,7 +184,10 @@ impl Rules {
             }
         }
         let is_by_hand = matches!(proposal.decision(), Decision::Isolation { source: None, .. });
-        let step = step(entry, is_signed || is_by_hand && !self.has_register, self.time);
+        let answers_people = is_signed || is_by_hand && !self.has_register;
+        // No plant answers a retraction from another member than the platform.
+        let is_anothers = self.has_register && proposal.author() != MemberId(0);
+        let step = step(entry, (answers_people, is_anothers), self.time);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
 }
@@ -249,7 +200,11 @@ fn has_cost_the_platform(entry: &Entry) -> bool {
     (is_removed || is_expelled) && !entry.scope.retracted.is_empty()
 }
 
-fn step(entry: &Entry, answers_people: bool, now: Timestamp) -> Option<Step<Hash, Who>> {
+fn step(
+    entry: &Entry,
+    (answers_people, is_anothers): (bool, bool),
+    now: Timestamp,
+) -> Option<Step<Hash, Who>> {
     let people = |names: Vec<String>| names.into_iter().map(Who::Person).collect();
     Some(match entry.proposal.decision().clone() {
         Decision::Lockout { turbine } => Step::Lockout { turbine, position: entry.position },
@@ -279,7 +234,7 @@ fn step(entry: &Entry, answers_people: bool, now: Timestamp) -> Option<Step<Hash
         Decision::Retraction(_) => Step::Retraction {
             turbine: entry.scope.turbine.clone()?,
             position: entry.position,
-            is_a_persons: entry.proposal.request().consent.is_some(),
+            is_a_persons: entry.proposal.request().consent.is_some() || is_anothers,
         },
         _ => return None,
     })

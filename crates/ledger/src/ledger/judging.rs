@@ -427,7 +427,9 @@ impl Ledger {
         if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
             let all = self.work.readings(it, case).unwrap_or_default();
             let said = self.membership.readiness.said(case.author, case.roster);
-            if Edition::of_rules(said) < case.edition && !case.request.is_by_a_person() {
+            if Edition::of_rules(said) < case.edition.min(Edition::Rules7)
+                && !case.request.is_by_a_person()
+            {
                 self.work.uncheck(&all);
             }
             // Its first reading may be a turbine that its author does not speak for.
@@ -438,10 +440,11 @@ impl Ledger {
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
-        if let (Decision::Retraction(it), Some(Refusal::NoSuchLockout)) =
-            (proposal.decision(), &refusal)
-        {
-            self.work.await_lockout(it, case);
+        if let Decision::Retraction(it) = proposal.decision() {
+            if refusal == Some(Refusal::NoSuchLockout) {
+                self.work.await_lockout(it, case);
+            }
+            self.work.note_retraction(it, refusal.as_ref(), position, case);
         }
         scope.signed_by = self.work.spend_signatures(case);
         match verdict {

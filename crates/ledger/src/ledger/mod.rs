@@ -22,7 +22,7 @@ use crate::once::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
     Checkpoint, Decision, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register,
-    Request, Revisions, Stray, Vouches, words,
+    Request, Revisions, Stray, Unheeded, Vouches, words,
 };
 
 /// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
@@ -176,6 +176,18 @@ impl Ledger {
     /// Each turbine that has a bar, with the person whose that is.
     pub fn bars(&self) -> impl Iterator<Item = (&String, Option<String>)> {
         self.work.lockouts.bars()
+    }
+
+    /// Each member that has barred over 16 turbines of other platforms with no enrolled person's signature,
+    /// and those turbines. A turbine leaves the list when its bar is answered.
+    pub fn mass_bars(&self) -> impl Iterator<Item = (MemberId, Vec<&String>)> {
+        let all = self.work.supplement.iter().flat_map(|it| it.mass_bars());
+        all.filter(|(member, _)| self.roster().active(*member).is_some())
+    }
+
+    /// Each NOT isolated that the order has refused and nobody has made good, with the member that brought it.
+    pub fn unheeded(&self) -> impl Iterator<Item = (MemberId, &Unheeded)> {
+        self.work.supplement.iter().flat_map(|it| it.unheeded(self.agreed_time))
     }
 
     /// The locks that are not where their owners were sent, by turbine.

@@ -11,8 +11,8 @@ use crate::edition::Edition;
 use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
-    Consent, Decision, Lockout, Origin, Proposal, Refusal, Request, Restore, Scope, Signer,
-    is_same_name,
+    Consent, Decision, Invalid, Lockout, Origin, Proposal, Refusal, Request, Restore, Scope,
+    Signer, is_same_name,
 };
 
 impl Ledger {
@@ -63,6 +63,16 @@ impl Ledger {
             unsigned.is_empty().then_some(refusal)
         });
         conflict.map_or(Ok(signers), Err)
+    }
+
+    /// Whether a draft will still be small enough once these people have signed it too.
+    pub fn ensure_room_to_sign(&self, draft: &Request, signers: &[Signer]) -> Result<(), Invalid> {
+        let mut signed = draft.clone();
+        if let Some((consent, register)) = signed.consent.as_mut().zip(self.register()) {
+            let room = signers.iter().filter_map(|it| it.placeholder(register, &draft.decision));
+            consent.signatures.extend(room);
+        }
+        signed.validate()
     }
 
     /// What a request that is not yet ordered is about, as things stand.
@@ -228,7 +238,13 @@ impl Ledger {
             is_restored,
         };
         let signers = self.work.still_to_sign(&case)?;
-        // What a retraction does turns on who signs it.
+        if let Decision::Retraction(it) = &request.decision
+            && edition >= Edition::Rules8
+            && self.work.is_a_strangers_plant(it, &case)
+        {
+            return Err(Refusal::NotPlatform);
+        }
+        // Before rules 8, what a retraction did turned on who signed it.
         let is_unsigned =
             matches!(request.decision, Decision::Retraction(_)) && !signers.is_empty();
         match is_unsigned {

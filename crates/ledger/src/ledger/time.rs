@@ -97,6 +97,7 @@ impl Ledger {
     /// A later time is left to the next head to bring.
     pub(super) fn set_time(&mut self, Setting { to, now }: Setting, edition: Edition) {
         let by = self.agreed_time.since(if edition >= Edition::Rules7 { now } else { to });
+        self.work.supplement.iter_mut().for_each(|it| it.redate(self.agreed_time, now));
         let to = to.min(self.agreed_time);
         let fall = Fall { to, by, edition };
         self.agreed_time = to;

@@ -16,7 +16,7 @@ use crate::once::spent::Reports;
 use crate::vouches::Shares;
 use crate::{Consent, Doubt, PersonalKey, Register, Revisions, is_same_name, skeleton};
 
-/// Ten times the longest cut that we plan for. So long may a retraction be on its way.
+/// Ten times the longest cut that we plan for.
 pub(super) const RETRACTS_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,8 +128,8 @@ fn shelf(name: &str) -> String {
 
 /// For each platform, the turbines that have lately left it, and when.
 ///
-/// Their plants may go on speaking to it, or it may be dark and hold a retraction yet. So it can still
-/// retract them, but not for ever: it may have been captured since.
+/// Their plants may go on speaking to it, so its node still takes their retractions. Under rules 7 this
+/// also decided the verdict.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Moves(BTreeMap<String, BTreeMap<String, Timestamp>>);
 

@@ -218,7 +218,8 @@ impl Work {
                 return Err(if is_used { Refusal::SignatureUsed } else { Refusal::TooOld });
             }
             let origin = self.register()?.signing_origin();
-            if self.needs_signing_page(decision, case.edition) && signature.is_of_a_console(origin)
+            if self.needs_signing_page(decision, case.edition)
+                && signature.is_of_a_console(origin, case.edition)
             {
                 return Err(Refusal::SigningPageNeeded { origin: origin.map(String::from) });
             }
@@ -457,15 +458,7 @@ impl Work {
     /// Says whose they were.
     pub fn spend_signatures(&mut self, case: &Case) -> Vec<String> {
         if let Decision::Retraction(it) = &case.request.decision {
-            let reporter = self.reporter(it, case).map(|it| (it.name.to_owned(), it.key.clone()));
-            let signed = self.challenge(case).1;
-            if let Some((name, key)) = &reporter {
-                self.spent.insert(name, key, signed, case.time);
-                if case.edition >= Rules7 {
-                    self.annex.reports.insert(key, signed, case.time);
-                }
-            }
-            return reporter.into_iter().map(|(name, _)| name).collect();
+            return Vec::from_iter(self.spend_report(it, case));
         }
         let mut spent = Vec::new();
         let unspent = self.enrolled_signatories(case).into_iter().filter(|it| !it.is_spent);

@@ -1,6 +1,6 @@
 //! People's keys that were revoked or replaced, or whose owners were removed.
 //!
-//! For a while, each may still have signed a retraction that is on its way. And none
+//! Each may still have signed a retraction that is on its way. And none
 //! comes back by a row of the register: only an enrolment, which its holder signs before two
 //! controllers, can do that.
 
@@ -57,7 +57,7 @@ impl EndedKeys {
         now: Timestamp,
         edition: Edition,
     ) -> Vec<&(PersonalKey, Timestamp)> {
-        let counts = |ended| edition == Edition::Rules6 || now.since(ended) <= RETRACTS_FOR;
+        let counts = |ended| edition != Edition::Rules7 || now.since(ended) <= RETRACTS_FOR;
         let own = self.by_owner().filter(|&(owner, it)| owner == person && counts(it.1));
         let mut own = Vec::from_iter(own.map(|it| it.1));
         own.sort_by_key(|(_, ended)| Reverse(*ended));

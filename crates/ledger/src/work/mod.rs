@@ -8,6 +8,7 @@ pub(crate) mod annex;
 mod authority;
 mod ended_keys;
 mod retracting;
+mod rules7;
 pub(crate) mod supplement;
 
 use std::collections::BTreeSet;
@@ -208,6 +209,9 @@ impl Work {
                     change.lifts().inspect(|it| self.annex.unchecked.remove(it));
                     self.annex.locks_off.note(&change, &self.lockouts, position);
                 }
+                if let Some((supplement, turbine)) = self.supplement.as_mut().zip(change.lifts()) {
+                    supplement.forget_bar(turbine);
+                }
                 return self.lockouts.make(change, position, edition);
             }
             Change::Doubt(doubt, word) => {
@@ -234,7 +238,8 @@ impl Work {
                     self.note_new_keys(&register, time);
                     self.annex.revisions.note(self.register.as_deref(), &register, position);
                 }
-                if edition >= Edition::Rules8 {
+                if let Some(supplement) = &mut self.supplement {
+                    supplement.forget_former_rows(&register);
                     self.doubt_words_from_before_their_rows(&register, position);
                 }
                 self.register = Some(Arc::new(register));
@@ -290,6 +295,7 @@ impl Work {
         position: u64,
     ) -> Vec<String> {
         self.lost = self.lost.iter().filter(|&id| after.active(id).is_none()).collect();
+        self.supplement.iter_mut().for_each(|it| it.forget_former_keys(before, after));
         let Some(register) = &self.register else { return Vec::new() };
         let has_left = |id| before.active(id).is_some() && after.active(id).is_none();
         let platform =

@@ -1,137 +1,176 @@
-//! Who may say that a turbine is not isolated, and which turbines they then mean.
+//! Which turbines a NOT isolated bars, and whose bar that is.
 //!
-//! Its platform may, and so may any enrolled person, at any node. A node alone may not speak for
-//! another's turbine, or one that was captured could keep every crew in the fleet from its work.
+//! **The order grants every NOT isolated that names a turbine, whichever member brings it.** An honest word
+//! from a node that was behind has the same bytes as a liar's, and to refuse the honest one can kill. So a
+//! captured node can bar every turbine, as anyone can press an emergency stop. That frees nothing, and
+//! [`Supplement`](super::supplement::Supplement) keeps count so that every node can name the member.
 //!
-//! A retraction only protects. So all that is asked of a person's signature is that it is theirs
-//! and has not served before: not its age, nor the page that it was made on, nor that their key has
-//! outlasted its wait in a cut. Nobody in a cut can know that their key has ended, so even one that
-//! had counts, but only on a turbine where its owner is at work: a thief can't stop all the others.
+//! A signature never decides the verdict. It only says who spoke.
 //!
-//! A node that does not know whose a key is names the signature by the key's fingerprint.
-//!
-//! One that would bar no turbine is refused, so `final` always means that some turbine is barred.
-
-use tidewatch_fleet::Hash;
+//! A plant may answer its own platform's bar by itself. Every other bar counts as a person's, which only a
+//! supervisor can answer.
 
 use super::{Case, Work};
 use crate::edition::Edition;
-use crate::lockouts::{Change, RetractedId};
-use crate::{
-    Isolation, PersonalKey, Refusal, Register, Retracted, Role, Signer, has_same_readings,
-    is_same_name,
-};
+use crate::lockouts::Change;
+use crate::{Isolation, PersonalKey, Refusal, Retracted, Signer};
 
-/// Someone whose signature on a retraction holds.
-pub(super) struct Reporter<'a> {
-    pub name: &'a str,
-    pub key: &'a PersonalKey,
-    /// That key had ended when they signed.
-    is_late: bool,
+/// Someone whose signature on a retraction verifies, and has not served before.
+struct Reporter {
+    name: String,
+    key: PersonalKey,
+    /// A key that has ended still shows who spoke, but a thief may hold it.
+    is_enrolled: bool,
 }
 
 impl Work {
+    pub(super) fn retract(
+        &self,
+        retracted: &Retracted,
+        word: Isolation,
+        case: &Case,
+    ) -> Result<Change, Refusal> {
+        if case.edition < Edition::Rules8 {
+            return self.retract_by_rules_7(retracted, word, case);
+        }
+        let turbines = self.readings(retracted, case)?;
+        let is_own_plants = !case.request.is_by_a_person()
+            && turbines.iter().all(|turbine| self.is_authors(turbine, case));
+        let person = self.name_of_speaker(case).filter(|_| !is_own_plants);
+        self.lockouts.retract(turbines, word, person)
+    }
+
+    /// The turbines that a retraction bars: all that it could mean, and at least one.
+    pub fn readings(&self, retracted: &Retracted, case: &Case) -> Result<Vec<String>, Refusal> {
+        if case.edition < Edition::Rules8 {
+            return self.readings_by_rules_7(retracted, case);
+        }
+        let first = self.retracted(retracted, case.edition);
+        let mut meant = Vec::from_iter(first.clone());
+        match retracted {
+            Retracted::Turbine(name) => {
+                meant.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
+                meant.extend(self.register.is_none().then_some(name));
+                let rows = self.register.iter().flat_map(|it| it.turbines_in_doubt(name));
+                meant.extend(rows.map(|row| &row.name));
+            }
+            // Only older programs sign one of these.
+            Retracted::Lockout(id) => {
+                meant.extend(self.lockouts.all_like(*id, case.edition).map(|it| &it.turbine))
+            }
+        }
+        meant.extend(self.signed_for(case));
+        // A plant that spells its own turbine's name loosely does not mean another platform's.
+        if !case.request.is_by_a_person() && meant.iter().any(|it| self.is_authors(it, case)) {
+            meant.retain(|it| self.is_authors(it, case));
+        }
+        let mut turbines = Vec::new();
+        for turbine in meant {
+            turbines.extend((!turbines.contains(turbine)).then(|| turbine.clone()));
+        }
+        if turbines.is_empty() { first.map(|_| turbines) } else { Ok(turbines) }
+    }
+
+    /// As [`Work::still_to_sign`]. Nobody has to.
+    pub(super) fn still_to_report(
+        &self,
+        retracted: &Retracted,
+        case: &Case,
+    ) -> Result<Vec<Signer>, Refusal> {
+        if case.edition < Edition::Rules8 {
+            return self.still_to_report_by_rules_7(retracted, case);
+        }
+        self.readings(retracted, case).map(|_| Vec::new())
+    }
+
+    /// Says whose the signature was.
+    pub(super) fn spend_report(&mut self, retracted: &Retracted, case: &Case) -> Option<String> {
+        if case.edition < Edition::Rules8 {
+            return self.spend_report_by_rules_7(retracted, case);
+        }
+        let (Reporter { name, key, is_enrolled }, signed) =
+            (self.who_signed(case)?, self.challenge(case).1);
+        self.annex.reports.insert(&key, signed, case.time);
+        if is_enrolled {
+            self.spent.insert(&name, &key, signed, case.time);
+        }
+        Some(name)
+    }
+
+    /// Keeps what the alarms need of a retraction's verdict. Call it before the signature is spent.
+    pub fn note_retraction(
+        &mut self,
+        retracted: &Retracted,
+        refusal: Option<&Refusal>,
+        position: u64,
+        case: &Case,
+    ) {
+        let Some(mut supplement) = self.supplement.take() else { return };
+        let turbines = self.readings(retracted, case).unwrap_or_default();
+        let signer = self.who_signed(case);
+        if let Some(refusal) = refusal {
+            let speaker = signer.map_or(case.request.operator.clone(), |it| it.name);
+            let turbine = turbines.into_iter().next().unwrap_or_else(|| match retracted {
+                Retracted::Turbine(name) => name.clone(),
+                Retracted::Lockout(id) => format!("the turbine of {:.12}", id.to_string()),
+            });
+            supplement.note_unheeded(turbine, speaker, (refusal, position), case);
+        } else {
+            supplement.heed(&turbines, case.request.is_by_a_person());
+            if !signer.is_some_and(|it| it.is_enrolled) {
+                let others = turbines.iter().filter(|it| !self.is_authors(it, case));
+                others.for_each(|it| supplement.note_unsigned_bar(it, case.author));
+            }
+        }
+        self.supplement = Some(supplement);
+    }
+
+    /// Whether this is a plant's retraction at a node that has no reason to hear that plant, as happens on a
+    /// broker that platforms share. The order would grant it, so the node must not sign it. A turbine that
+    /// has lately left the node's platform is no stranger, since its plant may still speak there.
+    pub fn is_a_strangers_plant(&self, retracted: &Retracted, case: &Case) -> bool {
+        let author = case.roster.get(case.author);
+        let is_heard_here = |turbine: &String| {
+            self.is_authors(turbine, case)
+                || author.is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, case.time))
+        };
+        !case.request.is_by_a_person()
+            && self.readings(retracted, case).is_ok_and(|all| !all.iter().any(is_heard_here))
+    }
+
+    /// Whether the proposal's author is the turbine's platform. A turbine with no row is every member's.
+    fn is_authors(&self, turbine: &str, case: &Case) -> bool {
+        let Ok(row) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
+        row.platform.as_ref().and_then(|it| case.roster.by_name(it)) == Some(case.author)
+    }
+
+    /// Whoever signed it, or else the token that asked and its node.
+    fn name_of_speaker(&self, case: &Case) -> Option<String> {
+        self.who_signed(case).map(|it| it.name).or_else(|| case.token())
+    }
+
+    /// A node that does not know whose a key is names the signature by the key's fingerprint.
+    fn who_signed(&self, case: &Case) -> Option<Reporter> {
+        let (name, signature) = case.request.signatures().first()?;
+        let is_a_key = PersonalKey::is_a_fingerprint(name);
+        let name = is_a_key.then(|| self.owner_of(name)).flatten().unwrap_or(name);
+        let person = self.register().ok()?.person(name).ok();
+        let (name, enrolled) = person.map_or((name, None), |it| (&it.name, it.key.as_ref()));
+        let ended = self.ended_keys.of(name, case.time, case.edition).into_iter().map(|it| &it.0);
+        let key = enrolled.into_iter().chain(ended).find(|key| self.holds(case, signature, key))?;
+        let signed = self.challenge(case).1;
+        let has_served =
+            self.spent.remembers(key, signed) || self.annex.reports.contains(key, signed);
+        let is_enrolled = Some(key) == enrolled;
+        (!has_served).then(|| Reporter { name: name.into(), key: key.clone(), is_enrolled })
+    }
+
     /// Whose key it is, or was.
     pub fn owner_of(&self, fingerprint: &str) -> Option<&str> {
         let people = self.register.as_deref()?.people();
         let enrolled = people.filter_map(|it| Some((it.name.as_str(), it.key.as_ref()?)));
         let mut all = enrolled.chain(self.ended_keys.by_owner().map(|(owner, it)| (owner, &it.0)));
         all.find(|(_, key)| key.fingerprint() == fingerprint).map(|(owner, _)| owner)
-    }
-
-    /// Whoever signed it, and whether that signature has served before.
-    fn signer<'a>(&'a self, case: &Case<'a>) -> Option<(Reporter<'a>, bool)> {
-        let (register, (name, signature)) =
-            (self.register.as_deref()?, case.request.signatures().first()?);
-        let may_be_a_key = case.edition >= Edition::Rules7 && PersonalKey::is_a_fingerprint(name);
-        let name = may_be_a_key.then(|| self.owner_of(name)).flatten().unwrap_or(name);
-        let person = register.person(name).ok();
-        let name = person.map_or(name, |it| &it.name);
-        let ended = self.ended_keys.of(name, case.time, case.edition).into_iter();
-        // A date from before the time was set can't be compared with any.
-        let names = |setting| case.request.consent.iter().any(|it| it.after.contains(&setting));
-        let is_dated = case.edition == Edition::Rules6 || self.settings.receipt.is_none_or(names);
-        let ended =
-            ended.map(|(key, ended)| (key, is_dated && case.request.intended(case.made) > *ended));
-        let ended = ended.filter(|&(_, is_late)| !is_late || case.edition >= Edition::Rules7);
-        let mut keys =
-            person.and_then(|it| Some((it.key.as_ref()?, false))).into_iter().chain(ended);
-        let (key, is_late) = keys.find(|(key, _)| self.holds(case, signature, key))?;
-        let signed = self.challenge(case).1;
-        let has_served =
-            self.spent.remembers(key, signed) || self.annex.reports.contains(key, signed);
-        Some((Reporter { name, key, is_late }, has_served))
-    }
-
-    /// The person whose signature counts, for some turbine that it could mean.
-    pub(super) fn reporter<'a>(&'a self, it: &Retracted, case: &Case<'a>) -> Option<Reporter<'a>> {
-        let is_at_work = |name| {
-            self.meanings(it, case).is_ok_and(|all| all.iter().any(|it| self.works_on(name, it)))
-        };
-        let (signer, has_served) = self.signer(case)?;
-        (!has_served && (!signer.is_late || is_at_work(signer.name))).then_some(signer)
-    }
-
-    /// They have a grant on it, or their crew has.
-    fn works_on(&self, person: &str, turbine: &str) -> bool {
-        self.lockouts.on(turbine).into_iter().flat_map(|it| it.as_holds()).any(|grant| {
-            grant.owner.person().is_some_and(|it| it == person)
-                || grant.crew().is_some_and(|crew| self.is_of_crew(person, crew))
-        })
-    }
-
-    /// Whose it is, unless it is a plant's. With no signature that counts, that is a token at a node.
-    fn speaker(&self, it: &Retracted, case: &Case) -> Option<String> {
-        self.reporter(it, case).map(|it| it.name.to_owned()).or_else(|| {
-            case.token()
-                .filter(|_| case.request.is_by_a_person() && case.edition >= Edition::Rules7)
-        })
-    }
-
-    pub(super) fn retract(
-        &self,
-        it: &Retracted,
-        word: Isolation,
-        case: &Case,
-    ) -> Result<Change, Refusal> {
-        let (turbines, person) = (self.readings(it, case)?, self.speaker(it, case));
-        match self.id_to_remember(it, case) {
-            Some(id) => Ok(Change::RetractId { turbines, word, named: RetractedId { id, person } }),
-            None => self.lockouts.retract(turbines, word, person),
-        }
-    }
-
-    /// For one that was refused since no live grant has its id. That may be a lockout's which is on
-    /// its way, and which then begins barred all the same.
-    pub fn await_lockout(&mut self, it: &Retracted, case: &Case) {
-        if let Some(id) = self.id_to_remember(it, case)
-            && case.edition >= Edition::Rules7
-        {
-            let person = self.speaker(it, case);
-            self.lockouts.remember_id(case.author, RetractedId { id, person });
-        }
-    }
-
-    /// As [`Work::still_to_sign`].
-    pub(super) fn still_to_report(
-        &self,
-        it: &Retracted,
-        case: &Case,
-    ) -> Result<Vec<Signer>, Refusal> {
-        let verdict = self.readings(it, case).map(|_| Vec::new());
-        match (verdict, case.request.consent.as_ref().map(|it| &it.signatures[..])) {
-            (verdict, _) if case.request.is_by_hand() && case.edition >= Edition::Rules7 => verdict,
-            (Err(Refusal::NotPlatform), Some([])) => Ok(vec![Signer::Role(Role::Technician)]),
-            (Err(Refusal::NotPlatform), Some([(person, _), ..])) => {
-                let has_served =
-                    case.edition >= Edition::Rules7 && self.signer(case).is_some_and(|it| it.1);
-                Err(match has_served || self.has_spent_signature(case) {
-                    true => Refusal::SignatureUsed,
-                    false => Refusal::BadSignature { person: person.clone() },
-                })
-            }
-            (verdict, _) => verdict,
-        }
     }
 
     /// The turbine that a retraction is about. A lockout may be older than the register.
@@ -154,104 +193,8 @@ impl Work {
     }
 
     /// The row whose name its signer read, whatever their node put in the request.
-    fn signed_for(&self, case: &Case) -> Option<&String> {
+    pub(super) fn signed_for(&self, case: &Case) -> Option<&String> {
         let name = case.request.consent.as_ref()?.turbine.as_ref()?;
         Some(&self.register().ok()?.turbine(name).ok()?.name)
-    }
-
-    /// All that it could mean. In doubt, none is isolated.
-    fn meanings<'a>(
-        &'a self,
-        retracted: &'a Retracted,
-        case: &Case,
-    ) -> Result<Vec<&'a String>, Refusal> {
-        let edition = case.edition;
-        let mut all = match (self.retracted(retracted, edition), &self.register) {
-            (Err(Refusal::NoSuchLockout), _) if let Some(row) = self.signed_for(case) => vec![row],
-            // Its node knew only the id. Which turbine that was is forgotten, so it is all of its own.
-            (Err(Refusal::NoSuchLockout), Some(register)) => self.spoken_for(register, case),
-            // With no register it speaks for every turbine.
-            (Err(Refusal::NoSuchLockout), None) => {
-                self.lockouts.iter().map(|lockout| &lockout.turbine).collect()
-            }
-            // It could be several rows, which are added below.
-            (Err(Refusal::UnknownTurbine { name }), Some(register))
-                if register.turbines_in_doubt(&name).next().is_some() =>
-            {
-                Vec::new()
-            }
-            (first, _) => vec![first?],
-        };
-        match retracted {
-            Retracted::Turbine(name) => {
-                all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
-                all.extend(self.register.is_none().then_some(name));
-                let rows = self.register.iter().flat_map(|it| it.turbines_in_doubt(name));
-                all.extend(rows.map(|row| &row.name));
-            }
-            Retracted::Lockout(id) => {
-                all.extend(self.lockouts.all_like(*id, edition).skip(1).map(|it| &it.turbine))
-            }
-        }
-        Ok(all)
-    }
-
-    /// Those of them that its author or its signer may speak for.
-    pub fn readings(&self, retracted: &Retracted, case: &Case) -> Result<Vec<String>, Refusal> {
-        let mut all = self.meanings(retracted, case)?;
-        match self.reporter(retracted, case) {
-            None => all.retain(|it| self.speaks_for(case, it)),
-            Some(Reporter { name, is_late: true, .. }) => {
-                all.retain(|it| self.speaks_for(case, it) || self.works_on(name, it))
-            }
-            Some(_) => {
-                let is_new = |row: &&String| !all.iter().any(|it| is_same_name(it, row));
-                all.extend(self.signed_for(case).filter(is_new));
-            }
-        }
-        if all.is_empty() {
-            self.id_to_remember(retracted, case).ok_or(Refusal::NotPlatform)?;
-            if case.edition >= Edition::Rules7 {
-                return Err(Refusal::NoSuchLockout);
-            }
-        }
-        Ok(all.into_iter().cloned().collect())
-    }
-
-    /// The id that a retraction names, if its author may speak for whichever turbine that turns out
-    /// to be. A platform's own turbines are covered by their names.
-    pub(super) fn id_to_remember(&self, retracted: &Retracted, case: &Case) -> Option<Hash> {
-        let Retracted::Lockout(id) = retracted else { return None };
-        (self.register.is_none() || self.reporter(retracted, case).is_some()).then_some(*id)
-    }
-
-    /// Every turbine that [`Work::speaks_for`] allows. Rules 6 took only its author's present rows.
-    fn spoken_for<'a>(&'a self, register: &'a Register, case: &Case) -> Vec<&'a String> {
-        let name = case.roster.get(case.author).map(|member| &member.name);
-        let own = register.turbines().filter(|it| it.platform.as_ref() == name);
-        let mut all = Vec::from_iter(own.map(|row| &row.name));
-        if case.edition >= Edition::Rules7 {
-            let left = name.into_iter().flat_map(|it| self.annex.moves.left(it, case.time));
-            let left = left.filter_map(|it| Some(&register.turbine(it).ok()?.name));
-            let live = self.lockouts.iter().map(|lockout| &lockout.turbine);
-            for turbine in left.chain(live.filter(|it| self.speaks_for(case, it))) {
-                if !all.iter().any(|it| has_same_readings(it, turbine)) {
-                    all.push(turbine);
-                }
-            }
-        }
-        all
-    }
-
-    /// Its platform may, and so may one that it has lately left, or whoever gave the word before there
-    /// was a register to name one.
-    fn speaks_for(&self, &Case { roster, author, time, .. }: &Case, turbine: &str) -> bool {
-        let Ok(listed) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
-        let word = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation.as_ref());
-        listed.platform.as_ref().and_then(|it| roster.by_name(it)) == Some(author)
-            || word.is_some_and(|word| word.isolated && word.by == author)
-            || roster
-                .get(author)
-                .is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, time))
     }
 }

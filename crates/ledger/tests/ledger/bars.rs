@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId};
-use tidewatch_ledger::{Amendment, Decision, Person, Refusal, Request, Retracted, Role, Turbine};
+use tidewatch_ledger::{Amendment, Decision, Refusal, Request, Retracted, Turbine};
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
 use crate::proving_dead::proving;
-use crate::site::{PLATFORM, founding, person, turbine};
+use crate::site::{PLATFORM, founding, turbine};
 
 const VESSEL: u16 = 3;
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn by_id(id: Hash) -> Decision {
+pub fn by_id(id: Hash) -> Decision {
     Decision::Retraction(Retracted::Lockout(id))
 }
 
-fn rows(turbines: Vec<Turbine>, removed: &[&str]) -> Amendment {
+pub fn rows(turbines: Vec<Turbine>, removed: &[&str]) -> Amendment {
     let remove_turbines = removed.iter().map(|it| it.to_string()).collect();
     Amendment { turbines, remove_turbines, ..Amendment::default() }
 }
@@ -49,7 +49,7 @@ impl Fleet {
 
     /// Only a supervisor lifts it, and it is then gone for good.
     #[track_caller]
-    fn assert_a_person_bars(&mut self, turbine: &str) {
+    pub fn assert_a_person_bars(&mut self, turbine: &str) {
         self.send_crew(turbine);
         assert!(self.live().is_barred());
         assert_eq!(self.plant_answers(), Err("reported_live"));
@@ -77,18 +77,6 @@ fn it_is_a_persons_with_no_signature_or_a_bad_one() {
     assert_eq!(fleet.plant_answers(), Err("reported_live"));
     fleet.end_work();
     fleet.assert_a_person_bars("T002");
-}
-
-#[test]
-fn the_mark_of_a_person_gives_a_node_no_say_over_anothers_turbine() {
-    let (mut fleet, id, crew) = Fleet::safe_at_work();
-    for decision in [retraction("T002"), by_id(id), by_id(crew), by_id(Hash([7; 32]))] {
-        let request = Request::by("desk", decision.clone()).by_hand();
-        let screened = fleet.ledger.screen_draft(MemberId(VESSEL), &request, fleet.time, [].iter());
-        assert_eq!(screened, Err(Refusal::NotPlatform));
-        assert_eq!(fleet.say_by_hand(VESSEL, decision), Err(Refusal::NotPlatform));
-    }
-    assert!(fleet.live().is_safe_to_board());
 }
 
 #[test]
@@ -219,25 +207,15 @@ fn its_record_names_no_turbine_that_it_did_not_bar() {
 }
 
 #[test]
-fn a_key_that_had_ended_bars_only_where_its_owner_is_at_work_and_only_for_a_month() {
-    for (name, turbine, waits, counts) in [
-        ("ada", "T002", DAY, true),
-        ("bo", "T002", DAY, true),
-        ("sam", "T002", DAY, true),
-        ("sue", "T002", DAY, false),
-        ("ada", "T001", DAY, false),
-        ("ada", "T002", DAY * 31, false),
-    ] {
-        let (mut fleet, id, _) = Fleet::at_work();
-        let ada = Person { crew: Some("C1".into()), key: None, ..person("ada", Role::Technician) };
-        fleet.change(Amendment { people: vec![ada], ..Amendment::default() }).unwrap();
-        fleet.lock_on(id, "bo");
-        fleet.ask(0, &["cat"], Decision::Revoke { person: name.into() }).unwrap();
+fn a_key_that_has_ended_bars_any_turbine_however_long_ago_and_names_its_owner() {
+    for (turbine, waits) in [("T002", DAY), ("T001", DAY), ("T002", DAY * 31)] {
+        let (mut fleet, ..) = Fleet::at_work();
+        fleet.ask(0, &["cat"], Decision::Revoke { person: "sue".into() }).unwrap();
         fleet.wait(waits);
-        let report = fleet.signed(VESSEL, &[name], retraction(turbine));
-        assert_eq!(fleet.submit(VESSEL, report.clone()).is_ok(), counts, "{name} on {turbine}");
-        assert_eq!(fleet.ledger.is_retracted(turbine), counts);
-        assert!(fleet.submit(VESSEL, report).is_err());
+        fleet.ask(VESSEL, &["sue"], retraction(turbine)).unwrap();
+        let bars = Vec::from_iter(fleet.ledger.bars());
+        assert_eq!(bars, [(&turbine.to_string(), Some("sue".into()))]);
+        assert_eq!(fleet.ledger.last_signed("sue"), None, "a thief may have signed it");
     }
 }
 
@@ -274,48 +252,33 @@ fn with_no_register_no_word_hides_another_members() {
 }
 
 #[test]
-fn the_platform_that_a_turbine_has_left_can_retract_it_for_a_month_and_give_no_word() {
-    for (waits, counts) in [(DAY * 29, true), (DAY * 31, false)] {
+fn a_retraction_that_waits_at_the_platform_that_its_turbine_has_left_bars_after_any_cut() {
+    for waits in [DAY, DAY * 31, DAY * 400] {
         let mut fleet = Fleet::with(&founding());
+        let pending = fleet.sign(PLATFORM, retraction("t-2"));
         let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
         fleet.change(rows(vec![moved], &[])).unwrap();
         fleet.wait(waits);
         fleet.send_crew("T002");
         assert_eq!(fleet.plant_answers(), Err("not_platform"));
         fleet.decide(1, fleet.word(None)).unwrap();
-        assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
-        assert_eq!(fleet.decide(PLATFORM, retraction("t-2")).is_ok(), counts);
-        assert_eq!(fleet.live().is_safe_to_board(), !counts);
+        assert_eq!(fleet.order(&[&pending]), [Ok(pending.id())]);
+        assert!(!fleet.live().is_safe_to_board());
+        assert_eq!(fleet.decide(1, fleet.word(Some("mqtt"))).unwrap_err().code(), "reported_live");
     }
 }
 
+/// The order would grant it, and platforms may share a broker.
 #[test]
-fn so_it_can_by_an_id_that_nobody_knows() {
-    for (waits, counts) in [(DAY * 29, true), (DAY * 31, false)] {
-        let mut fleet = Fleet::with(&founding());
-        let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
-        fleet.change(rows(vec![moved], &[])).unwrap();
-        fleet.wait(waits);
-        fleet.send_crew("T002");
-        fleet.decide(1, fleet.word(None)).unwrap();
-        let by_a_slip = by_id(Hash([0xab; 32]));
-        assert!(fleet.decide(VESSEL, by_a_slip.clone()).is_err());
-        assert!(fleet.live().is_safe_to_board());
-        _ = fleet.decide(PLATFORM, by_a_slip);
-        assert_eq!(fleet.live().is_safe_to_board(), !counts);
-    }
-}
-
-#[test]
-#[should_panic(expected = "it is still safe to board")] // Open: moves-1
-fn nor_is_its_retraction_lost_to_a_longer_cut() {
+fn a_node_screens_out_a_plants_retraction_of_a_turbine_that_is_not_or_was_not_lately_its_own() {
     let mut fleet = Fleet::with(&founding());
-    let pending = fleet.sign(PLATFORM, retraction("T002"));
     let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };
     fleet.change(rows(vec![moved], &[])).unwrap();
+    let takes =
+        |fleet: &Fleet| [0, 1, 2].map(|it| fleet.screen(it, retraction("T002"), &[]).is_ok());
+    assert_eq!(takes(&fleet), [true, true, false]);
     fleet.wait(DAY * 31);
-    fleet.send_crew("T002");
-    fleet.decide(1, fleet.word(None)).unwrap();
-    assert_eq!(fleet.order(&[&pending]).len(), 1);
-    assert!(!fleet.live().is_safe_to_board(), "it is still safe to board");
+    assert_eq!(takes(&fleet), [false, true, false]);
+    let by_hand = Request::by("desk", retraction("T002")).by_hand();
+    assert_eq!(fleet.ledger.screen(MemberId(2), &by_hand, fleet.time, [].iter()), Ok(()));
 }

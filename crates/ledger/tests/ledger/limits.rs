@@ -2,12 +2,13 @@
 
 use tidewatch_fleet::{StartId, codec, trial};
 use tidewatch_ledger::Decision::{LockOn, Release};
+use tidewatch_ledger::trial::Phone;
 use tidewatch_ledger::{
-    Act, Amendment, Crew, Decision, Flaw, Memory, Person, Refusal, Register, Role,
+    Act, Amendment, Crew, Decision, Flaw, Memory, Person, Refusal, Register, Role, Signer,
 };
 
 use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
-use crate::site::{person, turbine};
+use crate::site::{founding, person, turbine};
 
 /// docs/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
 #[test]
@@ -160,4 +161,38 @@ fn a_fresh_release_is_granted_once_fast_clocks_are_put_right() {
     let fresh = fleet.sign(0, Release { lockout: held });
     fleet.time = true_time;
     fleet.order(&[&fresh]).remove(0).unwrap();
+}
+
+#[test]
+fn a_change_of_the_register_that_may_be_drafted_fits_once_it_is_signed() {
+    for has_passkeys in [false, true] {
+        let mut people = founding();
+        let controllers = people.people.iter_mut().filter(|it| it.role == Role::Controller);
+        for controller in controllers.filter(|_| has_passkeys) {
+            controller.key = Some(Phone::of(&controller.name).key());
+        }
+        let (mut fleet, mut largest) = (Fleet::with(&people), None);
+        for count in 1..200 {
+            let crew = |number| Crew { name: format!("Crew{number}"), vessel: None };
+            let rows = Amendment { crews: (0..count).map(crew).collect(), ..Amendment::default() };
+            let (draft, challenge) = fleet.draft(0, Decision::Register(rows.into()));
+            let signers = [const { Signer::Role(Role::Controller) }; 2];
+            if fleet.ledger.ensure_room_to_sign(&draft, &signers).is_ok() {
+                largest = Some((count, draft, challenge));
+            }
+        }
+        let (count, mut draft, challenge) = largest.unwrap();
+        assert!(count >= if has_passkeys { 30 } else { 100 }, "only {count} rows fit");
+        for name in ["cat", "cy"] {
+            if has_passkeys {
+                let origin = format!("https://{}.example", "x".repeat(260));
+                let answer = Phone::of(name).answer_at(&origin, "example", challenge);
+                let signatures = &mut draft.consent.as_mut().unwrap().signatures;
+                signatures.push((name.into(), Phone::pack(challenge, answer)));
+            } else {
+                fleet.sign_as_person(0, name, &mut draft);
+            }
+        }
+        assert_eq!(draft.validate(), Ok(()));
+    }
 }

@@ -1,8 +1,8 @@
-//! Any enrolled person says NOT isolated, at any node.
+//! Anyone says NOT isolated, at any node.
 
 use tidewatch_fleet::{Crypto, MemberId};
 use tidewatch_ledger::{
-    Amendment, Decision, PersonalSignature, Refusal, Retracted, Role, Signer, Turbine, words,
+    Amendment, Decision, PersonalSignature, Refusal, Request, Retracted, Turbine, words,
 };
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
@@ -12,16 +12,8 @@ use crate::site::{PLATFORM, founding, key, turbine};
 const VESSEL: u16 = 3;
 
 #[test]
-fn a_technician_may_at_any_node_and_that_node_alone_may_not() {
+fn a_technicians_retraction_at_any_node_bars_in_her_name() {
     let (mut fleet, ..) = Fleet::safe_at_work();
-    assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
-    let forged = fleet.ask(VESSEL, &["ada:thief"], retraction("T002"));
-    assert_eq!(forged, Err(Refusal::BadSignature { person: "ada".into() }));
-    let (draft, _) = fleet.draft(VESSEL, retraction("T002"));
-    let needs = fleet.ledger.screen_draft(MemberId(VESSEL), &draft, fleet.time, [].into_iter());
-    assert_eq!(needs, Ok(vec![Signer::Role(Role::Technician)]));
-    assert!(fleet.live().is_safe_to_board());
-
     let report = fleet.signed(VESSEL, &["ada"], retraction("T002"));
     let report = fleet.sign_request(VESSEL, report);
     assert_eq!(fleet.ledger.would_retract(&report).first(), Some(&fleet.live()));
@@ -29,8 +21,26 @@ fn a_technician_may_at_any_node_and_that_node_alone_may_not() {
     assert!(!fleet.live().is_safe_to_board());
     assert_eq!(fleet.live().reported_by.as_deref(), Some("ada"));
     assert_eq!(fleet.entries.last().unwrap().scope.signed_by, ["ada"]);
-    // Its node has not thereby come to speak for the turbine.
-    assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
+}
+
+#[test]
+fn any_members_retraction_with_no_signature_that_holds_is_a_persons_bar_in_its_tokens_name() {
+    let ways: [fn(&mut Fleet) -> _; 4] = [
+        |fleet| fleet.submit(VESSEL, Request::by("desk", retraction("T002"))),
+        |fleet| fleet.say_by_hand(VESSEL, retraction("t-2")),
+        |fleet| fleet.ask(VESSEL, &["ada:thief"], retraction("T002")),
+        |fleet| fleet.ask(VESSEL, &["nobody:ada"], retraction("T002")),
+    ];
+    for say in ways {
+        let (mut fleet, ..) = Fleet::safe_at_work();
+        say(&mut fleet).unwrap();
+        assert!(!fleet.live().is_safe_to_board());
+        assert_eq!(fleet.live().reported_by.as_deref(), Some("desk at p004"));
+        assert!(fleet.entries.last().unwrap().scope.signed_by.is_empty());
+        assert_eq!(fleet.ask(VESSEL, &["sam"], fleet.word(None)), Err(Refusal::NotPlatform));
+        fleet.end_work();
+        fleet.assert_a_person_bars("T002");
+    }
 }
 
 #[test]
@@ -54,7 +64,7 @@ fn it_stands_whatever_has_happened_while_it_waited() {
 }
 
 #[test]
-fn nor_is_it_refused_for_how_it_was_written() {
+fn a_retraction_is_not_refused_for_how_it_was_written() {
     let (mut fleet, ..) = Fleet::at_work();
     fleet.ask(VESSEL, &["ADA:ada", "bo:thief"], retraction("t-2")).unwrap();
     assert_eq!(fleet.live().reported_by.as_deref(), Some("ada"));
@@ -63,15 +73,16 @@ fn nor_is_it_refused_for_how_it_was_written() {
 }
 
 #[test]
-fn a_signature_serves_once_and_a_revoked_key_signs_no_new_one() {
+fn a_signature_that_is_played_again_bars_but_not_in_its_signers_name() {
     let (mut fleet, ..) = Fleet::at_work();
     let report = fleet.signed(VESSEL, &["ada"], retraction("T002"));
     fleet.submit(VESSEL, report.clone()).unwrap();
-    assert_eq!(fleet.submit(VESSEL, report.clone()), Err(Refusal::SignatureUsed));
-    fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
-    assert_eq!(fleet.submit(VESSEL, report), Err(Refusal::SignatureUsed));
-    let refusal = Err(Refusal::BadSignature { person: "ada".into() });
-    assert_eq!(fleet.ask(VESSEL, &["ada"], retraction("T002")), refusal);
+    for is_revoked in [false, true] {
+        let revocation = Decision::Revoke { person: "ada".into() };
+        is_revoked.then(|| fleet.ask(0, &["cat"], revocation).unwrap());
+        fleet.submit(VESSEL, report.clone()).unwrap();
+        assert_eq!(fleet.live().reported_by.as_deref(), Some("desk at p004"));
+    }
 }
 
 #[test]
@@ -148,14 +159,16 @@ fn it_is_of_the_turbine_that_its_words_name() {
 }
 
 #[test]
-fn its_node_can_not_play_it_again_however_much_its_signer_has_signed_since() {
+fn its_node_can_not_play_it_again_in_its_signers_name_however_much_its_signer_has_signed_since() {
     for (later, count) in [(lockout("T002"), 5), (retraction("T001"), 300)] {
         let (mut fleet, ..) = Fleet::at_work();
         let report = fleet.signed(VESSEL, &["sue"], retraction("T002"));
         fleet.submit(VESSEL, report.clone()).unwrap();
         fleet.wait(DAY * 2);
         (0..count).for_each(|_| _ = fleet.ask(1, &["sue"], later.clone()));
-        assert_eq!(fleet.submit(VESSEL, report), Err(Refusal::SignatureUsed));
+        fleet.submit(VESSEL, report).unwrap();
+        assert!(fleet.entries.last().unwrap().scope.signed_by.is_empty());
         fleet.ask(VESSEL, &["sue"], retraction("T002")).unwrap();
+        assert_eq!(fleet.entries.last().unwrap().scope.signed_by, ["sue"]);
     }
 }

@@ -62,10 +62,10 @@ fn of_a_motion() {
 
 #[test]
 fn of_a_permit_or_a_chain_of_rosters() {
-    let (mut fleet, ..) = Fleet::at_work();
+    let (mut fleet, ..) = Fleet::safe_at_work();
     fleet.enact(admit(4, 1)).unwrap();
     let (crypto, first) = (&fleet.crypto, || fleet.genesis.roster());
-    let Proof::Finality(proof) = finality(&fleet, 2) else { unreachable!() };
+    let Proof::Finality(proof) = finality(&fleet, 3) else { unreachable!() };
     assert_covered(&Permit::of(*proof), |it| {
         it.verify(crypto, first()).ok().map(|_| it.leaf.clone())
     });

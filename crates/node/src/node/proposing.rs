@@ -37,6 +37,7 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
+        self.name_its_turbine(&mut request);
         self.hear_not_isolated(now, &request, out);
         request.after = self.ledger().receipt(self.me, &request.decision);
         request.validate()?;
@@ -96,6 +97,7 @@ impl Node {
         let after = self.ledger().receipt(self.me, &request.decision);
         let request = &Request { after, ..request.clone() };
         let signers = self.screen_as_member(request, made).map_err(|it| self.refusing(it))?;
+        self.ledger().ensure_room_to_sign(request, &signers)?;
         let is_unsigned = request.signatures().is_empty() && !signers.is_empty();
         match is_unsigned && request.decision.is_guard() && self.has_no_date(now) {
             true => Err(ProposeError::NoDate),
@@ -400,9 +402,7 @@ impl Node {
     /// Logs the proposals of others that have come, and forwards those whose authors can't see them through.
     pub(super) fn keep_for_others(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.check_inherited_lockouts(now, out);
-        let pooled = self.pool.proposals().map(|(it, _)| it.as_ref());
-        let (is_stalled, ledger) = (self.rounds.progress.is_stalled(now), &self.agreement.ledger);
-        self.pool.early = self.proposals.early.review(now.uptime, is_stalled, ledger, pooled);
+        self.review_strangers(now, out);
         self.push_own(now);
         let mut arrivals = self.pool.take_arrivals();
         arrivals.retain(|it| self.proposals.must_hold(it) && self.log.failure.is_none());

@@ -5,6 +5,12 @@
 //! acknowledged only once it is flushed. One that is ordered twice costs only a further word, and no
 //! later start can sign another proposal under its origin, since each draws its own.
 //!
+//! **It names a turbine.** The node turns an id into a name, or refuses with nothing signed.
+//!
+//! The order grants any member's, so a node does not sign a plant's for another platform's turbine: on a
+//! broker that platforms share, it would bar its neighbours. While its register may be old, it keeps that
+//! *stranger's* word unsigned, in case the turbine has become its own.
+//!
 //! No repeat is dropped, nor answered with a retraction that has been sent: that one may be final
 //! elsewhere, and a later word or a proving have named it. But a plant may repeat itself for all of a
 //! cut. So past a few, one is *held* here until there is room. It has never left this process, so it
@@ -32,6 +38,9 @@ const SENT_MAX: usize = 4;
 /// Past this many in all, a turbine must be one that the node knows of. A token can make up others.
 const CROWDED: usize = NOTES_PER_AUTHOR_MAX / 2;
 
+/// More turbines than a broker serves.
+const STRANGERS_MAX: usize = 1024;
+
 /// A start has only a window of sequence numbers past its oldest pending proposal. Once so many are
 /// used, every repeat is held,
 const SPARING_FROM: u64 = SEQUENCE_WINDOW / 8;
@@ -48,11 +57,53 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        let objection = self.screen_retraction(now, &request)?.map(ProposeError::SentUnsaved);
-        match objection.or(self.log.failure.clone().map(ProposeError::Disk)) {
+        let objection = self.screen_retraction(now, &request)?;
+        if objection == Some(Refusal::NotPlatform) && self.keep_stranger(&request) {
+            return Err(ProposeError::SentUnsaved(Refusal::NotPlatform));
+        }
+        match objection.map(ProposeError::SentUnsaved).or(self
+            .log
+            .failure
+            .clone()
+            .map(ProposeError::Disk))
+        {
             None => self.owe(now, request, idempotency, SENT_MAX, out),
             // Its client will ask again, and may do so for days.
             Some(unacknowledged) => self.owe(now, request, None, 1, out).and(Err(unacknowledged)),
+        }
+    }
+
+    /// Puts the turbine's name in place of the id of a grant that is live, or pending here.
+    pub(super) fn name_its_turbine(&self, request: &mut Request) {
+        let Decision::Retraction(Retracted::Lockout(id)) = request.decision else { return };
+        let (ledger, ids) = (self.ledger(), id.unpadded());
+        let live = ledger.lockouts().filter(|it| it.grants().any(|grant| ids.contains(&grant)));
+        let pending = self.pending().filter(|it| ids.contains(&it.id()));
+        let pending = pending.filter_map(|it| ledger.scope(it.request()).turbine);
+        let mut named = BTreeSet::from_iter(live.map(|it| it.turbine.clone()).chain(pending));
+        // A signature covers the id, and also the name that its signer read.
+        if named.len() == 1 && request.signatures().is_empty() {
+            let turbine = named.pop_first().unwrap_or_default();
+            request.decision = Decision::Retraction(Retracted::Turbine(turbine));
+        }
+    }
+
+    /// Says whether it is kept. A person's is signed at once, and so is one that finds no room.
+    fn keep_stranger(&mut self, request: &Request) -> bool {
+        let kept = &mut self.proposals.strangers;
+        let is_kept = |kept: &[Request]| kept.iter().any(|it| it.decision == request.decision);
+        if !request.is_by_a_person() && !is_kept(kept) && kept.len() < STRANGERS_MAX {
+            kept.push(request.clone());
+        }
+        !request.is_by_a_person() && is_kept(kept)
+    }
+
+    /// Once the node is live, it signs those whose turbines are its own after all, and refuses the rest.
+    pub(super) fn review_strangers(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if !self.proposals.strangers.is_empty() && self.state(now) == State::Live {
+            for request in std::mem::take(&mut self.proposals.strangers) {
+                let _ = self.propose(now, request, None, out);
+            }
         }
     }
 
@@ -64,6 +115,10 @@ impl Node {
         request: &Request,
     ) -> Result<Option<Refusal>, ProposeError> {
         request.validate()?;
+        let signed_for = request.consent.as_ref().and_then(|it| it.turbine.as_ref());
+        if request.decision.cites().is_some() && signed_for.is_none() {
+            return Err(ProposeError::UnknownId);
+        }
         let made = self.date_for(now, &request.decision);
         if self.latest_roster().active(self.me).is_none() {
             // Nobody tells it of a readmission. It signs the retraction again once it has found out.
@@ -72,11 +127,8 @@ impl Node {
         if self.is_on_a_suspect_disk() || !self.has_been_live() && self.is_ledger_behind_roster() {
             return Ok(None);
         }
-        let is_by_id = matches!(request.decision, Decision::Retraction(Retracted::Lockout(_)));
         match self.screen_as_member(request, made) {
             Ok(_) => Ok(None),
-            // It may have ended, and lie in a part of the order that this node has yet to fetch.
-            Err(Refusal::NoSuchLockout | Refusal::LockoutNotFinal { .. }) if is_by_id => Ok(None),
             Err(refusal) if self.state(now) == State::Live => Err(refusal.into()),
             Err(refusal) => Ok(Some(refusal)),
         }

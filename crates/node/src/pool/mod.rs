@@ -92,8 +92,6 @@ pub(crate) struct Pool {
     arrivals: Vec<Arc<Proposal>>,
     /// For each withdrawal here that would be granted, what it withdraws.
     withdrawing: BTreeMap<Origin, (Origin, Hash)>,
-    /// Retractions that spread, but are not to be ordered yet (`proposals::early`).
-    pub early: BTreeSet<Origin>,
     /// For each word of isolation here, a retraction by its author that takes it back.
     retracted: BTreeMap<Origin, Origin>,
     /// Oldest first, with the time at which each is dropped.

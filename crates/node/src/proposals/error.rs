@@ -13,10 +13,15 @@ pub enum ProposeError {
     #[error("this node has yet to catch up, and by what it has so far, {0}. Ask again")]
     NotCurrent(Refusal),
     #[error(
-        "this node is not current, and by what it has, {0}. In case that has changed, it sends the \
+        "this node is not current, and by what it has, {0}. In case that has changed, it keeps the \
          retraction, which may count for nothing. Put that right, and say it again"
     )]
     SentUnsaved(Refusal),
+    #[error(
+        "this node can't tell which turbine that id is of, so NOTHING was barred. Say it again with the \
+         turbine's name"
+    )]
+    UnknownId,
     #[error(
         "this node's disk was lost or restored, and it has yet to catch up. Until then it takes only \
          NOT isolated. Ask another node, or ask again"

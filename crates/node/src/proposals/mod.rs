@@ -4,7 +4,6 @@
 //! A proposal is acknowledged, and sent, only once it is flushed. Whether to sign one is for the node
 //! to say, which knows how current it is.
 
-mod early;
 mod error;
 mod forwarding;
 mod pace;
@@ -18,7 +17,6 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 use tidewatch_ledger::{Decision, Ledger, Memory, Origin, Proposal, Request, SEQUENCE_WINDOW};
 
-use self::early::Early;
 pub use self::error::ProposeError;
 use self::forwarding::Forwarding;
 pub(crate) use self::forwarding::forward_of;
@@ -57,7 +55,8 @@ pub(crate) struct Proposals {
     repeats: Vec<Own>,
     look_at: Duration,
     pub forwarding: Forwarding,
-    pub early: Early,
+    /// Plants' retractions of turbines that an old register gives to other platforms. None is signed yet.
+    pub strangers: Vec<Request>,
     /// Lockouts that rules 5 left pending, until there is a ledger to show whether they may be repeats.
     pub unchecked: Vec<Arc<Proposal>>,
 }
@@ -85,7 +84,7 @@ impl Proposals {
             repeats: Vec::new(),
             look_at: Duration::ZERO,
             forwarding: Forwarding::default(),
-            early: Early::default(),
+            strangers: Vec::new(),
             unchecked: Vec::new(),
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, SecretKey, trial};
 use tidewatch_ledger::{
-    Amendment, Consent, Crew, Decision, Enclosed, Entry, Person, PersonalKey, PersonalSignature,
-    Request, Retracted, Role, Turbine,
+    Amendment, Consent, Crew, Decision, Enclosed, Person, PersonalKey, PersonalSignature, Request,
+    Retracted, Role, Turbine,
 };
 use tidewatch_node::ProposeError;
 
@@ -36,9 +36,6 @@ pub struct People {
     regrets: Vec<(usize, Hash, &'static [usize])>,
     /// Each NOT isolated that awaits its node's answer.
     calls: Vec<Call>,
-    /// Those that a full disk took, whose speakers were given no id: by turbine, and place in its record.
-    unsaved: Vec<(usize, usize, Request)>,
-    revocations: Vec<Hash>,
 }
 
 /// A word that is signed, and is to be given at its `given_at`.
@@ -99,7 +96,7 @@ pub fn ask(nodes: &mut Nodes, host: usize, by: &[usize], decision: Decision) -> 
 impl People {
     pub fn revoke_key(&mut self, nodes: &mut Nodes) {
         let decision = Decision::Revoke { person: STAFF[TECHNICIAN].0.into() };
-        self.revocations.extend(ask(nodes, nodes.count() - 1, &CONTROLLERS[..1], decision));
+        ask(nodes, nodes.count() - 1, &CONTROLLERS[..1], decision);
     }
 
     pub fn deny(
@@ -126,12 +123,7 @@ impl People {
                 .filter(|it| it.consent.as_ref().is_some_and(|it| it.turbine.is_some()))?,
         };
         let record = &mut truth.turbines[turbine];
-        // A node that can tell must refuse it. This one may take itself for the platform, or have lost its register.
-        let can_not_tell = !record.moves.is_empty() && host < 2
-            || nodes.fleet.hosts[host].disks_lost > 0 && !nodes.running(host)?.0.has_been_live()
-            || !matches!(naming, Naming::Spelt(_));
-        let has_right = by == Denier::Signer || !truth.has_register || host == record.platform();
-        let id = match nodes.ask(host, request.clone())? {
+        let id = match nodes.ask(host, request)? {
             Ok(call) => {
                 self.calls.push(call);
                 Some(call.id)
@@ -139,12 +131,8 @@ impl People {
             Err(ProposeError::Disk(_)) => None,
             Err(_) => return None,
         };
-        let (is_void, request) = (!has_right && can_not_tell, Some(request));
-        let denial = Denial::new(Some(by), host, nodes.now());
-        record.denials.push(Denial { id, is_void, ..denial });
-        self.unsaved.extend(
-            request.filter(|_| id.is_none()).map(|it| (turbine, record.denials.len() - 1, it)),
-        );
+        // Whichever node has taken it, and whoever said it, the order owes it a bar.
+        record.denials.push(Denial { id, ..Denial::new(Some(by), host, nodes.now()) });
         Some(())
     }
 
@@ -202,32 +190,6 @@ impl People {
             if let Some(Ok(Call { id, .. })) = nodes.ask(word.host, request) {
                 truth.turbines[turbine].words.push(Word { id, ..word });
                 self.regrets.extend((fate == Fate::Withdrawn).then_some((word.host, id, signers)));
-            }
-        }
-    }
-
-    /// Takes the two verdicts on a NOT isolated that are left to the `unheeded` alarm: a revoked key's
-    /// where its owner is not at work, and an id's that no live lockout has. No other refusal ends one.
-    pub fn learn(&self, entry: &Entry, truth: &mut Truth) {
-        let is_revoked = self.revocations.iter().any(|id| truth.granted.contains_key(id));
-        let is_of_no_turbine =
-            entry.scope.turbine.is_none() && entry.proposal.decision().cites().is_some();
-        for (turbine, at, request) in &self.unsaved {
-            let denial = &mut truth.turbines[*turbine].denials[*at];
-            let is_it = entry.proposal.author().index() == denial.host
-                && entry.proposal.request() == request;
-            denial.is_void |= is_it && is_of_no_turbine;
-            denial.id = denial
-                .id
-                .or((is_it && denial.by == Some(Denier::Signer)).then(|| entry.proposal.id()));
-        }
-        for (turbine, record) in truth.turbines.iter_mut().enumerate() {
-            let is_a_strangers = is_revoked && (turbine != 0 || !record.has_crew);
-            for denial in record.denials.iter_mut().filter(|it| it.id == Some(entry.proposal.id()))
-            {
-                denial.is_void |=
-                    is_of_no_turbine || is_a_strangers && denial.by == Some(Denier::Signer);
-                denial.id.take_if(|_| is_of_no_turbine && denial.by != Some(Denier::Signer));
             }
         }
     }

@@ -242,7 +242,6 @@ impl Play<'_> {
                 let grant = Grant { position: entry.position, at: self.nodes.now() };
                 self.truth.granted.insert(entry.proposal.id(), grant);
             }
-            self.people.learn(&entry, &mut self.truth);
             for (foreman, record) in self.foremen.iter_mut().zip(&mut self.truth.turbines) {
                 foreman.learn(&entry, record);
             }

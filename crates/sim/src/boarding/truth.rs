@@ -94,7 +94,7 @@ pub struct Denial {
     /// When its node lost all that it had of it. That matters only until it is granted, like the next two.
     pub node_forgot: Option<Duration>,
     pub is_with_a_bridge: bool,
-    /// Its speaker had no answer, or no right to say it there. An alarm is all that it is promised.
+    /// Its speaker had no answer, or it is a plant's at a node that is not its platform.
     pub is_void: bool,
 }
 
@@ -229,10 +229,8 @@ impl Record {
         self.platform_at(u64::MAX)
     }
 
-    /// What its former platform has yet to bring is no longer that one's to say.
     pub fn moves_at(&mut self, position: u64) {
         self.moves.push(position);
-        self.denials.iter_mut().for_each(|it| it.is_void |= it.by != Some(Denier::Signer));
     }
 
     pub fn bridge_hears(&mut self, now: Duration, host: usize, word: (bool, Duration)) {

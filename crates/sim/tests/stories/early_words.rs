@@ -4,25 +4,20 @@ use tidewatch_ledger::Retracted;
 
 use super::*;
 
-fn retract(fleet: &mut Fleet, host: usize, lockout: Hash) -> Hash {
-    let request = Request::by("ada", Decision::Retraction(Retracted::Lockout(lockout)));
-    fleet.propose(host, request).unwrap().unwrap()
-}
-
 #[test]
-fn a_retraction_that_is_seconds_ahead_of_its_lockout_is_final_and_a_slip_is_refused() -> Outcome {
+fn a_retraction_by_an_id_is_refused_unsigned_until_its_node_knows_the_turbine() -> Outcome {
     let (mut fleet, _) = settled(7)?;
-    let slip = retract(&mut fleet, 1, Hash::of("a slip", &0));
-    fleet.run(seconds(40))?;
-    assert_eq!(verdict(&fleet, 1, slip), Some(Err(Refusal::NoSuchLockout)));
-
     fleet.cut(&BTreeSet::from([0]));
     let lockout = lock_out(&mut fleet, 0, "T1").unwrap();
-    let word = retract(&mut fleet, 1, lockout);
+    let by_id = Request::by("ada", Decision::Retraction(Retracted::Lockout(lockout)));
+    assert_eq!(fleet.propose(1, by_id.clone()), Some(Err(ProposeError::UnknownId)));
+    let word = fleet.propose(0, by_id).unwrap().unwrap();
     fleet.run(seconds(6))?;
     fleet.heal();
     fleet.run(seconds(40))?;
     assert_eq!([lockout, word].map(|it| verdict(&fleet, 1, it)), [Some(Ok(())), Some(Ok(()))]);
+    let ledger = fleet.hosts[1].node().unwrap().ledger();
+    assert_eq!((ledger.position(), ledger.is_retracted("T1")), (2, true));
     Ok(())
 }
 

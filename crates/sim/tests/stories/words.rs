@@ -3,8 +3,8 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_ledger::Retracted;
 use tidewatch_ledger::trial::person;
+use tidewatch_ledger::{Amendment, Retracted, Turbine};
 use tidewatch_sim::PROMISED;
 
 use super::*;
@@ -37,12 +37,6 @@ impl Site {
         let request = self.fleet.signed(1, &[person(2)], Request::by("crew", decision)).unwrap();
         let id = self.fleet.propose(1, request).unwrap().unwrap();
         self.settle().map(|()| id)
-    }
-
-    fn ask_in_a_cut(&mut self, decision: Decision) -> Outcome {
-        let request = self.fleet.signed(1, &[person(2)], Request::by("crew", decision)).unwrap();
-        self.fleet.propose(1, request).unwrap().unwrap();
-        self.fleet.run(seconds(20))
     }
 
     fn settle(&mut self) -> Outcome {
@@ -322,7 +316,7 @@ fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk()
     site.cut();
     site.restart(Some(Backup::default()));
     assert_eq!(site.isolate(None), Err(ProposeError::LostDisk));
-    site.say(Decision::Retraction(Retracted::Lockout(site.lockout))).unwrap();
+    site.retract()?;
     site.fleet.heal();
     site.settle()?;
     assert!(!site.is_safe_at(1));
@@ -330,62 +324,58 @@ fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk()
 }
 
 #[test]
-fn a_retraction_by_the_id_of_a_lockout_that_has_ended_stands_for_the_next() -> Outcome {
+fn an_id_that_its_node_does_not_know_is_refused_and_ends_that_platforms_words() -> Outcome {
     let mut site = Site::at_work(1)?;
-    site.cut();
-    site.restart(Some(Backup::default()));
-    site.say(Decision::Retraction(Retracted::Lockout(site.lockout))).unwrap();
-    for _ in 0..2 {
-        let live = site.fleet.hosts[1].node().unwrap().ledger().lockout_on(TURBINE).unwrap();
-        let decision = match &live.dispatch {
-            Some(dispatch) => Decision::Clear { dispatch: dispatch.id },
-            None => Decision::Release { lockout: live.id },
-        };
-        site.ask_in_a_cut(decision)?;
-    }
-    site.ask_in_a_cut(Decision::Lockout { turbine: TURBINE.into() })?;
-    site.fleet.heal();
-    site.settle()?;
-    assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
+    site.isolate(None).unwrap();
+    site.await_sign()?;
+    site.fleet.run(seconds(10))?;
+    assert!(site.is_safe_at(1));
+    let slip = site.say(Decision::Retraction(Retracted::Lockout(Hash([7; 32]))));
+    assert_eq!(slip, Err(ProposeError::UnknownId));
+    site.fleet.run(seconds(60))?;
+    assert_eq!((site.is_safe_at(1), site.retraction_at(1)), (false, None));
     Ok(())
 }
 
+/// Host 3 shares the broker of the platform, which is host 0 until the turbine moves.
 #[test]
-fn with_no_register_it_stands_for_every_turbine_since_its_own_is_forgotten() -> Outcome {
-    let mut site =
-        Site { fleet: Fleet::started(Layout::new(4, Profile::GEO), 1), lockout: Hash::ZERO };
-    let ask = |site: &mut Site, decision| {
-        let id = site.fleet.propose(1, Request::by("crew", decision)).unwrap().unwrap();
-        site.fleet.run(seconds(20)).map(|()| id)
-    };
-    let lock_out = |turbine: &str| Decision::Lockout { turbine: turbine.into() };
-    site.settle()?;
-    let ended = ask(&mut site, lock_out(TURBINE))?;
-    site.cut();
-    site.restart(Some(Backup::default()));
-    let by_id = site.say(Decision::Retraction(Retracted::Lockout(ended))).unwrap();
-    for decision in [Decision::Release { lockout: ended }, lock_out(TURBINE), lock_out("T1")] {
-        ask(&mut site, decision)?;
+fn a_plants_retraction_at_a_cut_off_node_bars_only_a_turbine_that_has_become_its_own() -> Outcome {
+    for moves in [false, true] {
+        let mut site = Site::at_work(1)?;
+        let by_a_plant =
+            Request::by("plant", Decision::Retraction(Retracted::Turbine("T1".into())));
+        let refusal = Refusal::NotPlatform;
+        assert_eq!(site.fleet.propose(3, by_a_plant.clone()), Some(Err(refusal.clone().into())));
+        site.fleet.cut(&BTreeSet::from([3]));
+        site.fleet.run(seconds(40))?;
+        if moves {
+            let mut rows = tidewatch_ledger::trial::register(2, 1, 0);
+            let row = Turbine { platform: Some("p004".into()), ..rows.turbines.remove(1) };
+            let rows = Amendment { turbines: vec![row], ..Amendment::default() };
+            let change = Request::by("desk", Decision::Register(rows.into()));
+            let change = site.fleet.signed(1, &[person(0), person(1)], change).unwrap();
+            site.fleet.propose(1, change).unwrap().unwrap();
+        }
+        assert_eq!(
+            site.fleet.propose(3, by_a_plant),
+            Some(Err(ProposeError::SentUnsaved(refusal)))
+        );
+        site.fleet.run(seconds(20))?;
+        site.fleet.heal();
+        site.settle()?;
+        site.fleet.run(seconds(20))?;
+        let order = site.fleet.audit().order();
+        let retractions =
+            order.filter(|it| matches!(it.proposal.decision(), Decision::Retraction(_)));
+        let verdicts = Vec::from_iter(retractions.map(|it| it.refusal.clone()));
+        assert_eq!(verdicts, Vec::from_iter(moves.then_some(None)));
     }
-    site.fleet.heal();
-    site.settle()?;
-    assert_eq!(verdict(&site.fleet, 1, by_id), Some(Ok(())));
-    assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
-    let other = site.fleet.hosts[1].node().unwrap().ledger().lockout_on("T1").unwrap();
-    assert_eq!(other.retraction, site.retraction_at(1));
-
-    // The ledger can't tell a mistyped id from one that it has forgotten.
-    let before = site.retraction_at(1);
-    let slip = site.say(Decision::Retraction(Retracted::Lockout(Hash([7; 32])))).unwrap();
-    site.settle()?;
-    assert_eq!(verdict(&site.fleet, 1, slip), Some(Ok(())));
-    assert!(site.retraction_at(1) > before);
     Ok(())
 }
 
 /// Its node's disk is new and full, or that node goes dark once a neighbour has heard of it.
 #[test]
-fn a_retraction_by_an_ended_id_ends_safety_though_its_node_can_save_nothing_or_goes_dark() -> Outcome
+fn a_retraction_on_a_new_disk_ends_safety_though_its_node_can_save_nothing_or_goes_dark() -> Outcome
 {
     for goes_dark in [false, true] {
         let layout = Layout { register: Some(8), ..Layout::new(7, Profile::GEO) };
@@ -402,7 +392,7 @@ fn a_retraction_by_an_ended_id_ends_safety_though_its_node_can_save_nothing_or_g
         site.fleet.cut(&BTreeSet::from([PLATFORM, 2]));
         site.restart(Some(Backup::default()));
         site.fleet.hosts[PLATFORM].disk_is_full = !goes_dark;
-        let _ = site.say(Decision::Retraction(Retracted::Lockout(ended)));
+        let _ = site.say(Decision::Retraction(Retracted::Turbine(TURBINE.into())));
         while site.fleet.hosts[2].node().unwrap().pending().next().is_none() {
             site.fleet.step()?;
         }

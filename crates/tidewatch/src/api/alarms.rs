@@ -1,6 +1,6 @@
 //! What someone should look at: people on a turbine whose vessel is dark, work that is overdue,
-//! people on a turbine that is not known to be isolated, locks where nobody was sent, and a NOT
-//! isolated that did not count.
+//! people on a turbine that is not known to be isolated, locks where nobody was sent, a NOT
+//! isolated that did not count, and a member that bars many turbines of other platforms.
 //!
 //! An alarm is worked out from the order and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Now};
-use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Stray};
+use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Stray, Unheeded};
 use tidewatch_node::presence::vessels_of;
 use tidewatch_node::{Isolation, Node};
 use utoipa::ToSchema;
@@ -18,7 +18,6 @@ use utoipa::ToSchema;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
-use super::unheeded::Unheeded;
 use super::{Api, IsolationState, Problem, Time};
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
@@ -59,23 +58,30 @@ pub enum AlarmKind {
     Overdue,
     /// The fleet before a refounding had a lockout or people on it, which nobody has accounted for.
     Held,
-    /// Someone said NOT isolated, and the order refused it or could not tell of which turbine. It
-    /// stands until that is said again and counts, or for twelve hours.
+    /// Someone said NOT isolated, and the order refused it: it named no turbine, or its node was out of
+    /// the fleet. It stands until that is said again and counts, or for twelve hours.
     Unheeded,
+    /// One member has barred over 16 turbines of other platforms with no enrolled person's signature. It
+    /// may be captured.
+    MassBar,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     pub kind: AlarmKind,
-    /// For `unheeded` it may be just what was given: an id, or a name that no register has.
+    /// For `unheeded` it may be just what was given: an id, or a name that no register has. For `mass_bar` it is
+    /// the first of the turbines.
     pub turbine: String,
-    /// Only `unheeded` may have none.
+    /// Only `unheeded` and `mass_bar` may have none.
     #[schema(value_type = Option<String>)]
     pub lockout: Option<Hash>,
     pub crew: Option<String>,
     /// Those with a lock on.
     pub people: Vec<String>,
     pub vessel: Option<String>,
+    /// For `unheeded` and `mass_bar`: the member at which NOT isolated was said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
     pub since: Option<Time>,
     /// For people.
     pub detail: String,
@@ -90,18 +96,11 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
-    let read = api.read(Tense::Past, staleness, |node, status, _| {
-        Ok((status.state == tidewatch_node::State::Live, status.as_of, node.ledger().position()))
+    let read = api.read(Tense::Past, staleness, |node, status, now| {
+        let current = status.state == tidewatch_node::State::Live && !is_unsure(node, now);
+        Ok(Alarms { current, as_of: status.as_of.into(), alarms: standing(node, now) })
     });
-    let (was_live, as_of, position) = read.await?;
-    let unheeded =
-        if was_live { api.unheeded.up_to(position).await } else { api.unheeded.latest() };
-    let answer = api.node.with(move |node, now, _| {
-        let is_whole = was_live && unheeded.position >= Some(position);
-        let alarms = standing(node, now, &unheeded);
-        Alarms { current: is_whole && !is_unsure(node, now), as_of: as_of.into(), alarms }
-    });
-    Ok(Json(answer.await?))
+    Ok(Json(read.await?))
 }
 
 /// Whether it is too soon after a start, a pause or a cut to tell who is silent.
@@ -113,11 +112,58 @@ fn is_unsure(node: &Node, now: Now) -> bool {
             .any(|vessel| node.contact(now, vessel).is_unsure)
 }
 
-pub(super) fn standing(node: &Node, now: Now, unheeded: &Unheeded) -> Vec<Alarm> {
+pub(super) fn standing(node: &Node, now: Now) -> Vec<Alarm> {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let strays = ledger.strays(node.alarm_time(now)).into_iter().map(stray_lock);
     let of_lockouts = ledger.lockouts().flat_map(|it| raised(node, now, it, isolation(it)));
-    of_lockouts.chain(strays).chain(unheeded.alarms(ledger)).collect()
+    let refused = ledger.unheeded().map(|(member, it)| unheeded(ledger, member, it));
+    let mass_bars =
+        ledger.mass_bars().map(|(member, turbines)| mass_bar(ledger, member, &turbines));
+    of_lockouts.chain(strays).chain(refused).chain(mass_bars).collect()
+}
+
+fn unheeded(ledger: &Ledger, member: MemberId, unheeded: &Unheeded) -> Alarm {
+    let Unheeded { turbine, speaker, refusal, position, since, .. } = unheeded;
+    let (member, lockout) = (name(ledger.roster(), member), ledger.lockout_on(turbine));
+    let more = match unheeded.stands_for_more {
+        true => " That node has more of these than can be listed. Look for them in the record.",
+        false => "",
+    };
+    let detail = format!(
+        "{speaker} at {member} said that {turbine} is NOT isolated, but it was refused as {}, at position \
+         {position}. Call them, and say it again by the turbine's name.{more}",
+        refusal.code()
+    );
+    Alarm {
+        kind: AlarmKind::Unheeded,
+        turbine: turbine.clone(),
+        lockout: lockout.map(|it| it.id),
+        crew: lockout.and_then(|it| it.aboard().crew),
+        people: lockout.map_or(Vec::new(), |it| it.aboard().people),
+        vessel: None,
+        member: Some(member),
+        since: Some((*since).into()),
+        detail,
+    }
+}
+
+fn mass_bar(ledger: &Ledger, member: MemberId, turbines: &[&String]) -> Alarm {
+    let (member, count) = (name(ledger.roster(), member), turbines.len());
+    let detail = format!(
+        "{member} has said with no person's signature that {count} turbines of other platforms are NOT \
+         isolated. Treat them so, and call its people. If the node is captured, the stewards must remove it."
+    );
+    Alarm {
+        kind: AlarmKind::MassBar,
+        turbine: turbines.first().map_or(String::new(), |it| it.to_string()),
+        lockout: None,
+        crew: None,
+        people: Vec::new(),
+        vessel: None,
+        member: Some(member),
+        since: None,
+        detail,
+    }
 }
 
 fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
@@ -135,6 +181,7 @@ fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
         crew: lockout.dispatch.as_ref().map(|it| it.crew.clone()),
         people: vec![person.clone()],
         vessel: None,
+        member: None,
         since: Some(lock.since.into()),
         detail,
     }
@@ -163,6 +210,7 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
             crew: None,
             people,
             vessel,
+            member: None,
             since,
             detail,
         }

@@ -250,6 +250,10 @@ pub struct Record {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub renewal: Option<Hash>,
+    /// Only in the answer to an `isolated: false` with an idempotency key: this node has yet to learn all
+    /// that it was asked before its start, so an earlier try under that key may have another id. Both count.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_a_repeat: bool,
     /// For a pending `isolated: false`: no other node is known to have it, so they may still call the
     /// turbine safe. Warn the crew, and say it again at another node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

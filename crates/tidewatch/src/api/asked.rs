@@ -330,7 +330,7 @@ impl Asked {
             &mut self.kind
             && id.any(api).await.is_err()
         {
-            // Even a live node may have missed it. The order will tell, as it does of a whole id.
+            // The node must hear of it all the same, to stop standing by its own turbines.
             *id = id.padded();
         }
         let cited = match &self.kind {
@@ -553,7 +553,7 @@ fn retraction(node: &Node, given: String) -> Decision {
     Decision::Retraction(Retracted::Turbine(name.unwrap_or(given)))
 }
 
-/// As far as the node can tell without its archive. The order will tell the rest.
+/// As far as the node can tell without its archive.
 fn retraction_by_id(node: &Node, id: &ShortId) -> Decision {
     let id = id.live(node).unwrap_or(*id.range().start());
     let pending = node.undecided(&id).cloned().map(Known::Pending);

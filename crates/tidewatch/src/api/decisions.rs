@@ -6,10 +6,10 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Decision, Proposal, Request};
+use tidewatch_ledger::{Decision, KeyHash, Proposal, Request};
 use tidewatch_node::archive::Missing;
 use tidewatch_node::{Known, Node, ProposeError};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
 use super::access::Proposer;
@@ -20,7 +20,7 @@ use super::register::explain;
 use super::retracting::retract;
 use super::short_id::ShortId;
 use super::{Api, Asked, Outcome, PAGE_RECORDS_MAX, PendingPage, Problem, RECHECK, Record};
-use crate::runtime::WriteError;
+use crate::runtime::{LOOKUP_WAIT, WriteError};
 
 pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
@@ -79,6 +79,7 @@ pub(super) async fn submit(
 ) -> Result<(StatusCode, Json<Record>), Problem> {
     let key = asked.key(headers)?;
     let may_repeat = key.is_some() && !asked.retracts();
+    let retractions_key = key.as_deref().filter(|_| asked.retracts()).map(KeyHash::of);
     let proposing = async {
         let request = asked.resolve(api, operator, key.clone()).await?;
         Ok(save(api, request, key).await?)
@@ -87,7 +88,25 @@ pub(super) async fn submit(
     let record = record(api, id).await?.ok().flatten().ok_or_else(|| {
         Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
     })?;
-    Ok((StatusCode::ACCEPTED, Json(Record { renewal, ..record })))
+    let may_be_a_repeat = match retractions_key {
+        Some(key) if renewal.is_none() && record.status == Outcome::Pending => {
+            may_not_know(api, key).await
+        }
+        _ => false,
+    };
+    Ok((StatusCode::ACCEPTED, Json(Record { renewal, may_be_a_repeat, ..record })))
+}
+
+/// Whether an earlier try under this key may have been made on a disk that is lost or has been put back.
+async fn may_not_know(api: &Api, key: KeyHash) -> bool {
+    let look = async {
+        let is_unsure = api.node.with(move |node, _, _| {
+            !node.has_been_live() || node.ledger().position_under(node.me(), key).is_some()
+        });
+        Ok::<_, Problem>(is_unsure.await? || may_lack_keys(api).await?)
+    };
+    // The archive's disk may hang.
+    !matches!(timeout(LOOKUP_WAIT, look).await, Ok(Ok(false)))
 }
 
 /// A refusal is no answer to what may repeat a decision that this node has yet to fetch.
@@ -141,6 +160,9 @@ impl From<WriteError> for Problem {
             ) => Problem::unavailable("not_current", error),
             WriteError::Refused(ProposeError::SentUnsaved(_)) => {
                 Problem::unavailable("sent_unsaved", error)
+            }
+            WriteError::Refused(ProposeError::UnknownId) => {
+                Problem::new(StatusCode::CONFLICT, "no_such_lockout", error)
             }
             WriteError::Refused(ProposeError::KeyReused(id)) => Problem {
                 conflicts_with: Some(id),

@@ -159,11 +159,6 @@ pub struct Draft {
     /// For a repeat of `isolated: false`: the decision that says it again. That is the one to follow.
     #[schema(value_type = Option<String>)]
     pub renewal: Option<Hash>,
-    /// For `isolated: false` of a turbine that this node does not know: the decision that has said it with
-    /// no signature. That counts only if the turbine is this platform's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub sent_ahead: Option<Hash>,
     /// In the answer to its withdrawal, if someone had signed it. Their tries at other nodes stand until
     /// they have withdrawn this id too, here, as they would a pending decision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -236,8 +231,9 @@ impl Signing {
             (None, Some(PasskeyAnswer { authenticator_data, client_data, signature })) => {
                 let parts = (bytes(authenticator_data)?, bytes(client_data)?, bytes(signature)?);
                 let pack = |challenge| Assertion::pack(challenge, &parts.0, &parts.1, &parts.2);
-                let assertion =
-                    pack(words::challenge(draft.id, &draft.words)).or_else(|| pack(draft.id));
+                let assertion = pack(words::challenge(draft.id, &draft.words))
+                    .or_else(|| pack(draft.id))
+                    .or_else(|| Assertion::whole(&parts.0, &parts.1, &parts.2));
                 let misfit =
                     || explain(Refusal::BadSignature { person: self.person.clone() }, None);
                 assertion.map(PersonalSignature::Passkey).ok_or_else(misfit)
@@ -347,7 +343,6 @@ async fn begin(
         signed_by: Vec::new(),
         decision: None,
         renewal: None,
-        sent_ahead: None,
         to_withdraw: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
         signing_origin,
@@ -424,17 +419,13 @@ async fn advance(
     let (copy, key) = (request.clone(), held.idempotency_key.clone());
     let needs = match request.decision {
         Decision::Retraction(_) if !request.signatures().is_empty() => Vec::new(),
+        // Nobody signs for an id, whose turbine they can't read. The node names the turbine, or refuses.
+        Decision::Retraction(Retracted::Lockout(_)) => Vec::new(),
         Decision::Retraction(_) => {
             let is_a_persons = held.is_a_persons;
-            let needs =
-                api.node.with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons));
-            match needs.await? {
-                Err(Refusal::UnknownTurbine { .. }) => {
-                    draft.sent_ahead = send_ahead(api, held, &request).await?;
-                    vec![Signer::Role(Role::Technician)]
-                }
-                needs => needs.unwrap_or_default(),
-            }
+            api.node
+                .with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons))
+                .await?
         }
         _ => {
             let needs = api.node.recalling(key, move |node, now, earlier| {
@@ -458,10 +449,6 @@ async fn advance(
     };
     if needs.is_empty() {
         return propose(api, held, draft, request).await;
-    }
-    if let Decision::Retraction(Retracted::Lockout(_)) = request.decision {
-        let detail = "this node can't tell which turbine that id is of. Give the turbine's name";
-        return Err(Problem::unprocessable("unknown_turbine", detail));
     }
     draft.take(request, &needs);
     Ok(())
@@ -511,35 +498,12 @@ impl Draft {
 
 /// Who is to sign a retraction. Whether it breaks a rule is left to the node, which takes one in
 /// every state. On a lost disk it may not know that there is a register.
-fn reporters(
-    node: &Node,
-    now: Timestamp,
-    request: &Request,
-    is_a_persons: bool,
-) -> Result<Vec<Signer>, Refusal> {
+fn reporters(node: &Node, now: Timestamp, request: &Request, is_a_persons: bool) -> Vec<Signer> {
     let ledger = node.ledger();
     match is_a_persons && (ledger.register().is_some() || !node.has_been_live()) {
-        true => Ok(vec![Signer::Role(Role::Technician)]),
-        false => ledger.screen_newcomer(node.me(), request, now),
-    }
-}
-
-/// For a turbine that may have been added since this node last heard. It could be this platform's, so the
-/// retraction goes at once with no signature. It could be another's, so it needs one all the same.
-async fn send_ahead(api: &Api, held: &Held, request: &Request) -> Result<Option<Hash>, Problem> {
-    let unsigned = Request { consent: None, ..request.clone() };
-    match save(api, if held.is_by_hand { unsigned.by_hand() } else { unsigned }, None).await {
-        Err(refusal @ WriteError::Refused(ProposeError::Refused(_))) => Err(refusal.into()),
-        Ok((decision, _)) => Ok(Some(decision)),
-        // It is sent all the same, though no id is promised for it.
-        Err(_) => {
-            let said = request.decision.clone();
-            let sent = api.node.with(move |node, _, _| {
-                let own = node.pending().filter(|it| it.author() == node.me());
-                own.filter(|it| *it.decision() == said).map(Proposal::id).last()
-            });
-            Ok(sent.await?)
-        }
+        true => vec![Signer::Role(Role::Technician)],
+        // Rules 6 and 7 ask for a signature at any node but the platform.
+        false => ledger.screen_newcomer(node.me(), request, now).unwrap_or_default(),
     }
 }
 
@@ -604,7 +568,13 @@ async fn add_signature(
         }
         (_, Err(refusal)) => return Err(explain(refusal, register)),
     };
-    let signed = (person, signing.signature(draft)?);
+    let signed = match signing.signature(draft) {
+        // A NOT isolated counts without one.
+        Err(_) if held.retracts && draft.decision.is_none() => {
+            return propose(api, held, draft, request).await;
+        }
+        signature => (person, signature?),
+    };
     if draft.decision.is_some() || request.signatures().contains(&signed) {
         return Ok(());
     }
@@ -617,7 +587,7 @@ async fn add_signature(
     held.ensure_not_overtaken(&request.decision, register)?;
     let unsigned = request.clone();
     request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
-    // A signature that can be given no name is worth nothing, but what it says may yet be.
+    // Its signature has no name or is too long, and a NOT isolated counts without one.
     if held.retracts && request.validate().is_err() {
         return propose(api, held, draft, unsigned).await;
     }

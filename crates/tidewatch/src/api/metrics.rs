@@ -59,10 +59,9 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
-    let unheeded = api.unheeded.latest();
     scrape.gauge("rules", "The rules that the fleet judges by", vitals.rules.into());
     let alarms = api.node.with(move |node, now, _| {
-        let standing = alarms::standing(node, now, &unheeded);
+        let standing = alarms::standing(node, now);
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
@@ -191,6 +190,7 @@ impl Scrape {
                 // A first word that is still to come must not hide a NOT isolated.
                 AlarmKind::NotIsolated => json!(barred.contains(&alarm.turbine)),
                 AlarmKind::Unheeded => json!([alarm.turbine, alarm.since]),
+                AlarmKind::MassBar => json!(alarm.member),
                 AlarmKind::StrayLock => json!(alarm.people),
                 _ => json!(alarm.vessel),
             };

@@ -47,7 +47,6 @@ mod time;
 mod traces;
 mod traffic;
 mod trend;
-mod unheeded;
 mod unions;
 mod values;
 mod vitals;
@@ -115,7 +114,6 @@ pub struct Api {
     drafts: Arc<drafts::Drafts>,
     late: Arc<late::Notes>,
     traffic: tokio::sync::watch::Sender<Traffic>,
-    unheeded: Arc<unheeded::Follower>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
     /// As they were at the start.
@@ -153,12 +151,10 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         limits: Arc::default(),
         drafts: Arc::default(),
         traffic: Default::default(),
-        unheeded: Default::default(),
         uplinks: config.uplinks().into(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
-    tokio::spawn(unheeded::follow(api.clone()));
     tokio::spawn(signing_origin::keep(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));

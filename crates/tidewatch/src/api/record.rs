@@ -2,8 +2,7 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Retracted, Scope,
-    words,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope, words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -56,6 +55,7 @@ impl Record {
             detail: None,
             conflicts_with: None,
             renewal: None,
+            may_be_a_repeat: false,
             only_here: false,
             late: false,
         }
@@ -69,22 +69,10 @@ impl Record {
             position: Some(entry.position),
             agreed_time: Some(entry.agreed_time.into()),
             code: refusal.map(|refusal| refusal.code().into()),
-            detail: refusal.map(|it| explained(it, entry.proposal.decision())),
+            detail: refusal.map(Refusal::to_string),
             conflicts_with: refusal.and_then(Refusal::conflicts_with),
             ..Record::of(&entry.proposal, entry.scope.clone(), roster)
         }
-    }
-}
-
-fn explained(refusal: &Refusal, decision: &Decision) -> String {
-    match (refusal, decision) {
-        (Refusal::NoSuchLockout, Decision::Retraction(Retracted::Lockout(_))) => {
-            format!(
-                "{refusal}, so it barred no turbine, though it will bar a lockout with that id which comes \
-                 later. Say it again by the turbine's name"
-            )
-        }
-        _ => refusal.to_string(),
     }
 }
 

@@ -32,7 +32,9 @@ pub async fn retract(
     };
     let mut outcome = attempt().await?;
     // A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
-    if let (_, Err(WriteError::Refused(ProposeError::Refused(_)))) = outcome {
+    if let (_, Err(WriteError::Refused(ProposeError::Refused(_) | ProposeError::UnknownId))) =
+        outcome
+    {
         let _ = api.prove_latest().await;
         outcome = attempt().await?;
     }

@@ -57,7 +57,7 @@ pub struct Enrolment {
     terms: Terms,
 }
 
-fn public_key(given: &str) -> Result<PersonalKey> {
+pub(super) fn public_key(given: &str) -> Result<PersonalKey> {
     let text = if given.ends_with(".pub") { files::read(Path::new(given))? } else { given.into() };
     text.trim().parse().context("give a .pub file, or a public key")
 }

@@ -516,7 +516,7 @@ fn a_retraction_is_taken_whatever_its_key_was_used_for() {
 }
 
 #[test]
-fn an_empty_disk_takes_a_retraction_by_the_first_digits_of_an_id() {
+fn an_empty_disk_refuses_a_retraction_by_an_id_and_takes_it_by_name() {
     let mut registered = Fleet::with_register(4);
     registered.start_all();
     for (mut fleet, signer) in [(Fleet::live(4), ""), (registered, " --key people/sam.key")] {
@@ -529,6 +529,8 @@ fn an_empty_disk_takes_a_retraction_by_the_first_digits_of_an_id() {
         fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
         fleet.start(0);
         let word = json!({"kind": "isolation", "isolated": false, "lockout": digits});
+        assert_eq!(node.propose(&word).expect(409)["code"], "no_such_lockout");
+        let word = json!({"kind": "isolation", "isolated": false, "turbine": "T042"});
         let saved = node.propose(&word).expect(202);
         (1..4).for_each(|node| fleet.start(node));
         fleet.await_state(0, "live");

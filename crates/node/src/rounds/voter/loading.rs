@@ -73,9 +73,7 @@ impl Loading<'_> {
             self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
         };
         let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
-        own.retain(|(it, _)| {
-            it.decision().is_crew_work() && !self.pool.early.contains(&it.origin())
-        });
+        own.retain(|(it, _)| it.decision().is_crew_work());
         if !own.iter().any(|(it, _)| is_new(it)) || has_burst(self.me, self.pool) {
             return None;
         }
@@ -209,7 +207,6 @@ fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Ve
     let may_go = |(it, _): &Pending| {
         !expulsions::is_one(it)
             && !withheld.contains(&it.origin())
-            && !pool.early.contains(&it.origin())
             && (Some(it.author()) == me
                 || view.forkers().len() < 2
                 || !lapses_with(view.forkers(), it))

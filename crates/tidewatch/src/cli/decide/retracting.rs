@@ -71,14 +71,22 @@ impl Terms {
             Meaning::Id => attempt("lockout", key),
             Meaning::LikelyId => {
                 match (attempt("lockout", key), attempt("turbine", &fresh_key())) {
-                    (Err(_), by_name @ (Ok(_) | Err(Failure::Unknown(_)))) => by_name,
+                    (Err(_), by_name @ (Ok(_) | Err(Failure::Unknown(_)))) => {
+                        as_a_name(given, by_name)
+                    }
                     (by_id, _) => by_id,
                 }
             }
             Meaning::Either => {
                 let other_key = fresh_key();
                 match (attempt("turbine", &other_key), attempt("lockout", key)) {
-                    (by_name, Err(Failure::Refused(_) | Failure::NotTaken(_))) => by_name,
+                    // Only a live node can tell that it is no lockout's id.
+                    (by_name, Err(refusal @ Failure::Refused(_))) if !is_live(client) => {
+                        as_a_name(given, by_name).and(Err(refusal))
+                    }
+                    (by_name, Err(Failure::Refused(_) | Failure::NotTaken(_))) => {
+                        as_a_name(given, by_name)
+                    }
                     (_, by_id) => by_id,
                 }
             }
@@ -87,20 +95,25 @@ impl Terms {
         match sent {
             Ok(Sent::As(id)) => self.waiter.follow_id(client, id, signers),
             Ok(Sent::Record(record)) => self.waiter.follow(client, *record, signers),
-            Err(Failure::Refused(problem)) => {
-                if signer.is_some() && matches!(&*problem.code, "not_platform" | "bad_signature") {
-                    eprintln!(
-                        "NOTE: the signature did NOT count. If this node is behind and does not know your key, give --person."
-                    );
-                }
-                Ok(self.waiter.refused(&problem))
-            }
+            Err(Failure::Refused(problem)) => Ok(self.waiter.refused(&problem)),
             Err(Failure::NotTaken(problem)) => Err(anyhow!(problem).context("it was NOT sent")),
             Err(Failure::Unknown(trouble)) => {
                 Err(anyhow!(trouble).context("it may or may not have been proposed. Say it again"))
             }
         }
     }
+}
+
+fn is_live(client: &Client) -> bool {
+    client.get::<Value>("/v1/status").is_ok_and(|it| it["state"] == "live")
+}
+
+fn as_a_name<T>(given: &str, outcome: T) -> T {
+    eprintln!(
+        "NOTE: this node knows no lockout {given}, and has taken that for a turbine's name. If it is an id, \
+         say it again with the turbine's name."
+    );
+    outcome
 }
 
 enum Sent {
@@ -164,9 +177,7 @@ fn hand_in(client: &Client, draft: &Draft, signing: &Signing) -> Result<Draft, C
 fn or_unsigned<T>(outcome: Result<T>) -> Option<T> {
     let note = |trouble: &anyhow::Error| {
         eprintln!("{}", print::plain(&format!("{trouble:#}")));
-        eprintln!(
-            "NOTE: saying it with no signature, which counts only at the turbine's platform."
-        );
+        eprintln!("NOTE: saying it with no signature, in the name of this token.");
     };
     outcome.inspect_err(note).ok()
 }
@@ -213,7 +224,7 @@ pub(super) fn warn_if_only_here(record: &Record) -> bool {
     record.only_here
 }
 
-/// One that named an id can be final, and yet have touched no turbine.
+/// Under rules 6, one that named an id could be final, and yet have touched no turbine.
 pub(super) fn conclude(Record { subject, status, .. }: &Record) -> Result<()> {
     let is_of_none = subject.turbine.is_none() && subject.retracted.is_empty();
     ensure!(

@@ -10,11 +10,13 @@ use serde_json::json;
 use tidewatch_fleet::{
     Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature, Statement,
 };
-use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Lockout, Motion, Request, words};
+use tidewatch_ledger::{
+    Act, Approval, Approved, Decision, Grant, Lockout, Motion, PersonalKey, Request, words,
+};
 
 use super::founding::{Panel, member_keys, read_card};
 use super::rows;
-use crate::api::{HoldKind, Lockouts, Situation, Status, Time};
+use crate::api::{Changes, HoldKind, Lockouts, Situation, Status, Time};
 use crate::cli::decide::Terms;
 use crate::cli::print;
 use crate::client::Connection;
@@ -116,8 +118,15 @@ pub enum Drafted {
         /// Its id, which the node that commands go to looks up.
         grant: String,
     },
-    /// Add to the register or replace rows of it, people's keys included.
-    Register(Source),
+    /// Add to the register or replace rows of it, or give people keys.
+    Register {
+        #[command(flatten)]
+        source: Source,
+        /// Give a person the key that they have just sent you, such as ada=ada.key.pub. Once there is a
+        /// register, no key is taken from people.csv.
+        #[arg(long, value_name = "PERSON=FILE", value_parser = rows::owners_key)]
+        key_of: Vec<(String, PersonalKey)>,
+    },
     /// Set the fleet's time, once its members' clocks have been put right. What is pending and would
     /// free a turbine is void, and a turbine that was proved dead must be proved so again.
     SetTime {
@@ -324,9 +333,12 @@ impl Drafted {
                 let premise = arrivals.filter(|_| !grant.is_hold).map(Lockout::premise);
                 return Ok((Act::Override { grant }, premise));
             }
-            Drafted::Register(ref source) => {
-                let changes = source.read()?.context("give --register")?;
-                let (rows, premise) = rows::draft(changes, (!is_offline).then_some(connection))?;
+            Drafted::Register { ref source, ref key_of } => {
+                let keys_alone = (!key_of.is_empty()).then(Changes::default);
+                let changes =
+                    source.read()?.or(keys_alone).context("give --register or --key-of")?;
+                let (rows, premise) =
+                    rows::draft(changes, key_of, (!is_offline).then_some(connection))?;
                 return Ok((Act::Register(rows.into()), premise));
             }
         };

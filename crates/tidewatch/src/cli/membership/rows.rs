@@ -1,24 +1,34 @@
 //! The stewards' change of the register.
 //!
-//! They approve offline, with nothing to compare it with, and an old sheet holds keys that have
-//! been revoked since. So a motion has only what differs from the register, and says of each key
-//! in it that it replaces one.
+//! They approve offline, with nothing to compare it with. So a motion has only what differs from the
+//! register, and says of each key in it that it replaces one.
+//!
+//! An old sheet holds keys that have been revoked since, and the ledger does not remember them all. So once
+//! there is a register, a key comes only from its owner's file.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Amendment, Replaced, Revisions, canonical, words};
+use tidewatch_ledger::{
+    Amendment, PersonalKey, Replaced, Revisions, canonical, is_same_name, words,
+};
 
 use crate::api::{Changes, Register};
 use crate::cli::print;
+use crate::cli::register::public_key;
 use crate::client::{ClientError, Connection};
 
 /// Gives the rows and their premise. With no live `node` to compare them with there is none, and every row
 /// must be whole.
-pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<(Amendment, Option<Hash>)> {
+pub fn draft(
+    changes: Changes,
+    keys: &[(String, PersonalKey)],
+    node: Option<&Connection>,
+) -> Result<(Amendment, Option<Hash>)> {
     let held = node.map(rows_at).transpose()?.flatten();
-    let whole = changes.amendment(held.as_ref().map(|(rows, _)| rows))?;
+    let rows = held.as_ref().map(|(rows, _)| rows);
+    let whole = with_keys(changes.amendment(rows)?, keys, rows)?;
     ensure_one_row_each(whole.turbines.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.crews.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.people.iter().map(|it| &it.name))?;
@@ -39,6 +49,44 @@ pub fn draft(changes: Changes, node: Option<&Connection>) -> Result<(Amendment, 
         print::line(print::plain(&format!("It REPLACES: {row}")));
     }
     Ok((news, Some(premise)))
+}
+
+/// Reads `PERSON=FILE`.
+pub fn owners_key(given: &str) -> Result<(String, PersonalKey)> {
+    let (person, file) = given.split_once('=').context("give a name, `=` and a .pub file")?;
+    Ok((person.into(), public_key(file)?))
+}
+
+/// `held` is None if no live node could say whether there is a register.
+fn with_keys(
+    mut rows: Amendment,
+    keys: &[(String, PersonalKey)],
+    held: Option<&Amendment>,
+) -> Result<Amendment> {
+    ensure_one_row_each(keys.iter().map(|(name, _)| name))?;
+    let is_the_first_register = held == Some(&Amendment::default());
+    let held_row = |name: &str| held?.people.iter().find(|it| is_same_name(&it.name, name));
+    for row in rows.people.iter().filter(|it| it.key.is_some() && !is_the_first_register) {
+        let is_given = |(name, key): &(String, _)| {
+            is_same_name(name, &row.name) && row.key.as_ref() == Some(key)
+        };
+        ensure!(
+            held_row(&row.name).is_some_and(|it| it.key == row.key) || keys.iter().any(is_given),
+            "nothing was written: people.csv has a key for {0} that no live node's register has, and an old \
+             sheet may hold a revoked key. Empty that cell. To give {0} a key, ask them for their .pub file and \
+             add --key-of {0}=FILE",
+            row.name
+        );
+    }
+    for (name, key) in keys {
+        if !rows.people.iter().any(|it| is_same_name(&it.name, name)) {
+            rows.people.extend(held_row(name).cloned());
+        }
+        let row = rows.people.iter_mut().find(|it| is_same_name(&it.name, name));
+        let unknown = || format!("neither people.csv nor a live node's register has {name}");
+        row.with_context(unknown)?.key = Some(key.clone());
+    }
+    Ok(rows)
 }
 
 /// The order would refuse two, but not once that which the register has already is left out.
@@ -107,21 +155,46 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_old_sheet_comes_down_to_the_keys_that_it_would_change() {
-        let rows = |people: &[(&str, u8)]| {
-            let person = |&(name, seed): &(&str, u8)| Person {
-                name: name.into(),
-                full_name: name.into(),
-                role: Role::Technician,
-                crew: None,
-                key: SecretKey::from_seed([seed; 32]).public().to_string().parse().ok(),
-            };
-            Amendment { people: people.iter().map(person).collect(), ..Amendment::default() }
+    fn key(seed: u8) -> PersonalKey {
+        PersonalKey::File(SecretKey::from_seed([seed; 32]).public())
+    }
+
+    /// A seed of 0 is an empty cell.
+    fn rows(people: &[(&str, u8)]) -> Amendment {
+        let person = |&(name, seed): &(&str, u8)| Person {
+            name: name.into(),
+            full_name: name.into(),
+            role: Role::Technician,
+            crew: None,
+            key: (seed > 0).then(|| key(seed)),
         };
+        Amendment { people: people.iter().map(person).collect(), ..Amendment::default() }
+    }
+
+    #[test]
+    fn a_motion_comes_down_to_the_keys_that_it_would_change() {
         let motion =
             news(rows(&[("ada", 1), ("bo", 2), ("eve", 4)]), &rows(&[("ada", 3), ("bo", 2)]));
         assert_eq!(motion, rows(&[("ada", 1), ("eve", 4)]));
         assert!(in_words(&motion).contains("REPLACES any key of ada, eve,"));
+    }
+
+    #[test]
+    fn only_the_first_register_takes_a_new_key_from_a_sheet() {
+        let held = rows(&[("ada", 0), ("bo", 2)]);
+        for sheet in [rows(&[("ada", 1)]), rows(&[("bo", 1)]), rows(&[("eve", 1)])] {
+            assert!(with_keys(sheet.clone(), &[], Some(&held)).is_err());
+            assert!(with_keys(sheet.clone(), &[], None).is_err());
+            assert_eq!(with_keys(sheet.clone(), &[], Some(&Amendment::default())).unwrap(), sheet);
+        }
+        assert_eq!(with_keys(held.clone(), &[], Some(&held)).unwrap(), held);
+    }
+
+    #[test]
+    fn a_key_from_its_owners_file_goes_to_a_row_of_the_sheet_or_of_the_register() {
+        let (held, keys) = (rows(&[("ada", 3)]), [("eve".into(), key(4)), ("ADA".into(), key(1))]);
+        let motion = with_keys(rows(&[("eve", 0)]), &keys, Some(&held)).unwrap();
+        assert_eq!(motion, rows(&[("eve", 4), ("ada", 1)]));
+        assert!(with_keys(Amendment::default(), &keys, Some(&held)).is_err(), "eve has no row");
     }
 }

@@ -26,6 +26,7 @@ const RISKS = {
   not_isolated: { kind: "danger", mark: "Not isolated", several: "People may be on turbines that are not known to be isolated." },
   isolation_unknown: { kind: "danger", mark: "Isolation unknown", several: "People may be on turbines whose isolation is unknown." },
   unheeded: { kind: "danger", mark: "Said to be NOT isolated", several: "Turbines were said to be NOT isolated, and that did not count." },
+  mass_bar: { kind: "danger", mark: "Barred by one node", several: "Some nodes have each barred many turbines of other platforms." },
   stray_lock: { kind: "danger", mark: "Stray lock", several: "People have locks on turbines that they were not sent to." },
   held: { kind: "danger", mark: "Held", several: "People may be on turbines since before a refounding." },
   vessel_dark: { kind: "warning", mark: "Vessel not heard", several: "People are recorded on turbines, and their vessels are not heard." },

@@ -178,19 +178,9 @@ async function send(self, request, isInDoubt = false) {
     if (!isInDoubt) return self.tell("warning", "Not taken", named(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, so it may or may not be saved. Sending again is safe.");
   }
-  if (self.isRetraction && (draft.signing_origin || view.register?.domain)) self.signToo = () => signToo(self.words, request);
   if (draft.decision) return follow(self, draft.renewal ?? draft.decision);
   note(self.key, { draft: draft.id, isUnsigned: true });
   if (self.isShowing()) gather(self, draft);
-}
-
-/** A node that is behind may be wrong that a NOT isolated needs no signature: the turbine may have left its platform. */
-function signToo(words, request) {
-  const self = Object.assign(open([]), { words, key: freshKey(), isRetraction: true });
-  byId("answers").disabled = true;
-  setText("dismiss", "Close");
-  note(self.key, { words, isRetraction: true });
-  send(self, { ...request, signed: true });
 }
 
 function conclude(self, outcome) {
@@ -323,7 +313,6 @@ async function follow(self, id) {
     self.tell(...(answer ? outcomeOf(record) : unknown("It was saved, and may be final by now. The node does not say.")));
     const mayWithdraw = wait > 0 && record.kind !== "withdraw" && !self.isRetraction;
     if (mayWithdraw) self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
-    if (self.signToo && answer?.only_here && !answer.signed_by?.length) self.offer("Sign it too…", self.signToo);
     await paused;
   }
 }

@@ -70,8 +70,7 @@ const find = (path, query) => read(path, query, LEASE_MS).catch((error) => (erro
 /** @type {(key: string, noted: Note) => Promise<Partial<Note>>} */
 async function lookUp(key, noted) {
   const draft = !noted.id && noted.draft ? await find(`drafts/${noted.draft}`) : null;
-  const unsigned = noted.isUnsigned ? draft?.sent_ahead : undefined;
-  const id = noted.id ?? (draft ? draft.renewal ?? draft.decision ?? unsigned : (await find("decisions", { key }))?.id);
+  const id = noted.id ?? (draft ? draft.renewal ?? draft.decision : (await find("decisions", { key }))?.id);
   const record = id && (pending().find((it) => it.id === id) ?? await find(`decisions/${id}`, { late: true }));
   if (record?.status === "pending") return { id, outcome: null };
   // A refusal is worded from the view, which may be a moment behind.

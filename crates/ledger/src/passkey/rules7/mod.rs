@@ -1,22 +1,16 @@
-//! A phone's signature, as WebAuthn has it made, in a form that every node can check for ever.
+//! How rules 6 and 7 checked a passkey's signature. It is kept only to judge their proposals again.
 //!
-//! An authenticator signs its own data and the hash of the browser's. Most of both is known to
-//! whoever checks: the domain's hash, and the challenge. So only the rest travels. The answer is
-//! put together again and judged by `webauthn-rs`, which is given our challenge and no stored
-//! counter, and reads no clock, so every node reaches the same verdict.
-//!
-//! Those verdicts are part of the rules. The tests pin them, and an upgrade of the library that
-//! changes one needs a new version of the rules.
+//! They took one layout of bytes, and had `webauthn-rs` judge it with our challenge and no stored counter.
+//! The tests pin those verdicts, which no upgrade of the library may change.
 
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use p256::ecdsa::{self, VerifyingKey};
-use serde::{Deserialize, Serialize};
+use p256::ecdsa;
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use tidewatch_fleet::{Hash, Signature};
+use tidewatch_fleet::Hash;
 use url::Url;
 use webauthn_rs_core::WebauthnCore;
 use webauthn_rs_core::internals::AuthenticatorData;
@@ -25,28 +19,12 @@ use webauthn_rs_core::proto::{
     COSEKey, CollectedClientData, Credential, PublicKeyCredential, UserVerificationPolicy,
 };
 
+use super::{Assertion, Passkey, REST_BYTES_USUAL, opening};
+
 #[cfg(test)]
 mod tests;
 
-/// An origin, and the filler that some browsers add now and then.
-const REST_BYTES_MAX: usize = 300;
-
-/// A P-256 public key, compressed.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Passkey(bool, [u8; 32]);
-
 impl Passkey {
-    /// From a SEC 1 point, compressed or not.
-    pub fn from_point(point: &[u8]) -> Option<Passkey> {
-        let compressed = VerifyingKey::from_sec1_bytes(point).ok()?.to_sec1_point(true);
-        let (sign, x) = compressed.as_bytes().split_first()?;
-        Some(Passkey(sign & 1 == 1, x.try_into().ok()?))
-    }
-
-    pub fn point(&self) -> Vec<u8> {
-        [&[2 + u8::from(self.0)], &self.1[..]].concat()
-    }
-
     /// As if just registered: the ledger keeps nothing of a passkey but its key.
     fn credential(&self, backup_eligible: bool) -> Option<Credential> {
         let key = p256::PublicKey::from_sec1_bytes(&self.point()).ok()?;
@@ -66,40 +44,14 @@ impl Passkey {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Assertion {
-    /// The authenticator's data after the domain's hash: its flags and its counter.
-    flags_and_counter: [u8; 5],
-    /// The browser's data from the origin on.
-    rest: String,
-    signature: Signature,
-}
-
 impl Assertion {
-    /// From the three fields that `navigator.credentials.get` answers with.
-    pub fn pack(
-        challenge: Hash,
-        authenticator_data: &[u8],
-        client_data: &[u8],
-        signature: &[u8],
-    ) -> Option<Assertion> {
-        let rest = str::from_utf8(client_data).ok()?.strip_prefix(&opening(challenge))?;
-        let signature = ecdsa::Signature::from_der(signature).ok()?.to_bytes();
-        Some(Assertion {
-            flags_and_counter: authenticator_data.get(32..)?.try_into().ok()?,
-            rest: rest.into(),
-            signature: Signature(signature[..].try_into().ok()?),
-        })
-    }
-
     /// The browser writes the origin, so no page can claim another's.
-    pub(crate) fn was_made_at(&self, origin: &str) -> bool {
+    pub(super) fn begins_with_origin(&self, origin: &str) -> bool {
         self.rest.strip_prefix(origin).is_some_and(|after| after.starts_with('"'))
     }
 
-    pub(crate) fn holds(&self, key: &Passkey, domain: &str, challenge: Hash) -> bool {
-        self.rest.len() <= REST_BYTES_MAX && self.verify(key, domain, challenge).is_some()
+    pub(super) fn holds_by_rules_7(&self, key: &Passkey, domain: &str, challenge: Hash) -> bool {
+        self.rest.len() <= REST_BYTES_USUAL && self.verify(key, domain, challenge).is_some()
     }
 
     fn verify(&self, key: &Passkey, domain: &str, challenge: Hash) -> Option<()> {
@@ -138,35 +90,9 @@ impl Assertion {
     /// releases, so a key's owner could sign something on which two nodes would differ.
     fn spells_plainly(&self, origin: &Url, domain: &str) -> bool {
         let origin = origin.origin().ascii_serialization();
-        self.was_made_at(&origin)
+        self.begins_with_origin(&origin)
             && origin.matches("xn--").count() == domain.matches("xn--").count()
     }
-}
-
-/// Of an origin that is secure, and written as a browser writes it. It is read without `Url`, which
-/// would tie a verdict to Unicode's tables.
-pub(crate) fn host_of(origin: &str) -> Option<&str> {
-    let (scheme, rest) = origin.split_once("://")?;
-    let (host, port) = rest.split_once(':').map_or((rest, None), |(host, it)| (host, Some(it)));
-    let usual_port = match scheme {
-        "https" => 443,
-        "http" if host.ends_with(".localhost") => 80,
-        _ => return None,
-    };
-    let is_port =
-        |it: &str| it.parse::<u16>().is_ok_and(|n| n != usual_port && n.to_string() == it);
-    let is_allowed = |c: u8| c.is_ascii_lowercase() || c.is_ascii_digit() || c == b'-';
-    let is_label = |it: &str| !it.is_empty() && it.bytes().all(is_allowed);
-    // An address is no name that a passkey can be made for.
-    let is_name = host.rsplit_once('.')?.1.starts_with(|c: char| c.is_ascii_lowercase());
-    (is_name && host.split('.').all(is_label) && port.is_none_or(is_port)).then_some(host)
-}
-
-/// Whether no page under `domain` can use the passkeys of `host`, and no certificate for the one
-/// covers the other. Nobody holds a certificate for `localhost`.
-pub(crate) fn is_apart(host: &str, domain: &str) -> bool {
-    let is_under = |name: &str, parent: &str| format!(".{name}").ends_with(&format!(".{parent}"));
-    !is_under(domain, host) && (!is_under(host, domain) || domain == "localhost")
 }
 
 /// Admits secure pages at or under `domain`, on any port. To a browser, `localhost` is secure.
@@ -192,10 +118,4 @@ fn ceremony(challenge: Hash) -> Option<AuthenticationState> {
         "allow_backup_eligible_upgrade": false,
     });
     serde_json::from_value(saved).ok()
-}
-
-/// The standard fixes these bytes, so they need not travel.
-pub(crate) fn opening(challenge: Hash) -> String {
-    let challenge = BASE64_URL_SAFE_NO_PAD.encode(challenge.0);
-    format!(r#"{{"type":"webauthn.get","challenge":"{challenge}","origin":""#)
 }
