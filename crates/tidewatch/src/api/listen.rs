@@ -1,6 +1,7 @@
 //! The API's socket. A token is a password, so it leaves this machine only under TLS, unless the
 //! operator has said otherwise.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
@@ -14,7 +15,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, header};
 use axum::response::IntoResponse;
-use futures_util::TryFutureExt;
+use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -33,6 +34,7 @@ use tower::ServiceExt;
 use webpki::{EndEntityCert, KeyUsage};
 
 use super::Problem;
+use super::client_socket::ClientSocket;
 use super::connections::{Connection, Connections};
 use crate::files;
 use crate::folder::{Config, Folder, Tls};
@@ -128,13 +130,15 @@ impl Listener {
             let connection = Arc::new(connections.accept(from.ip()));
             let (tls, router, is_parting) =
                 (self.tls.clone(), router.clone(), is_parting.subscribe());
+            let client = ClientSocket::new(stream);
             tokio::spawn(async move {
                 let answering = async {
+                    let stream = client.clone();
                     let Some(tls) = tls else {
-                        return answer(stream, &connection, router, is_parting).await;
+                        return answer(stream, &client, &connection, router, is_parting).await;
                     };
                     if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
-                        answer(stream, &connection, router, is_parting).await;
+                        answer(stream, &client, &connection, router, is_parting).await;
                     }
                 };
                 tokio::select! {
@@ -155,6 +159,7 @@ impl Listener {
 /// Returns when the connection ends, whoever ended it and why.
 async fn answer(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    client: &ClientSocket,
     connection: &Arc<Connection>,
     router: Router,
     is_parting: watch::Receiver<bool>,
@@ -162,26 +167,30 @@ async fn answer(
     let is_last = is_parting.clone();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        let answer = router.clone().oneshot(request);
+        let is_read = request.method().is_safe();
+        let answer = router.clone().oneshot(request).map(IntoResponse::into_response);
+        let answer = match is_read {
+            true => client.clone().serve_read(answer).left_future(),
+            false => answer.right_future(),
+        };
         let too_late = parted(is_last.clone(), LAST_ANSWERS);
-        let answer = async {
-            tokio::select! {
+        async {
+            let mut response = tokio::select! {
                 biased;
                 answer = answer => answer,
-                () = too_late => Ok(Problem::from(Stopped).into_response()),
-            }
-        };
-        answer.map_ok(|mut response| {
+                () = too_late => Problem::from(Stopped).into_response(),
+            };
             if *is_last.borrow() {
                 response
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            response
-        })
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut answering = pin!(
         http1::Builder::new()
+            .half_close(true)
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME_MAX)
             .max_buf_size(BUFFER_BYTES_MAX)

@@ -9,6 +9,7 @@ mod answers;
 mod asked;
 mod body;
 mod carriers;
+mod client_socket;
 mod connections;
 mod console;
 mod csv;

@@ -40,7 +40,7 @@ impl Caller {
         CALLER.scope(self, work)
     }
 
-    /// As `run`, in a task that goes on though the client hangs up.
+    /// As `run`, in a task that goes on though the client's connection is evicted.
     pub fn spawn<F: Future<Output: Send> + Send + 'static>(self, work: F) -> JoinHandle<F::Output> {
         tokio::spawn(self.run(work))
     }

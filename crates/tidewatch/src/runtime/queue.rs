@@ -32,7 +32,7 @@ struct Line {
     waiting: BTreeMap<u64, (Instant, Duration)>,
 }
 
-/// Leaves the line when dropped, as it is if its client hangs up.
+/// Leaves the line when dropped.
 struct Waiter<'a>(&'a Queue, u64);
 
 impl Default for Queue {

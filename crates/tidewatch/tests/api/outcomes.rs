@@ -1,6 +1,6 @@
 //! Nobody is told that nothing happened, unless that is certain.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 use std::process::Command;
 use std::sync::Arc;
@@ -76,10 +76,7 @@ fn a_draft_names_its_decision_though_its_last_signer_hung_up_during_the_flush() 
     until("the proposal to be signed", || {
         executor().block_on(handle.recalling("K".into(), |_, _, id| id)).unwrap().is_some()
     });
-    // The node closes its end once it has seen the signer go.
-    link.shutdown(std::net::Shutdown::Write).unwrap();
-    link.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert_eq!(link.read(&mut [0]).unwrap(), 0);
+    drop(link);
     is_stuck.store(false, Ordering::SeqCst);
 
     until("the lockout", || client.get::<Value>("/v1/lockouts/T042").is_ok());
