@@ -123,6 +123,38 @@ tests:
       - { expr: *pages, eval_time: 18m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: *pages, eval_time: 25m, exp_samples: [] }
 
+  - name: an alarm that was over before any scrape pages at once, and then resolves
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_state{instance="a",state="live"}', values: 1x10 }
+      - { series: 'tidewatch_alarms{instance="a"}', values: 0x10 }
+      - { series: 'tidewatch_alarm_new{instance="a",kind="not_isolated",id="1"}', values: _x3 1 stale }
+      - { series: 'tidewatch_alarm_new{instance="a",kind="vessel_dark",id="2"}', values: _x3 1 stale }
+    promql_expr_test:
+      - { expr: *pages, eval_time: 3m, exp_samples: [{ labels: "{}", value: 2 }] }
+      - { expr: *pages, eval_time: 4m, exp_samples: [] }
+
+  - name: a node that is cut off pages for no silence in its last seconds as live
+    interval: 15s
+    input_series:
+      - { series: 'tidewatch_state{instance="a",state="live"}', values: 1x4 0x10 }
+      - { series: 'tidewatch_alarms{instance="a"}', values: 0x3 1x11 }
+      - { series: 'tidewatch_alarm{instance="a",kind="vessel_dark",id="1"}', values: _x4 1x10 }
+    promql_expr_test:
+      - { expr: *pages, eval_time: 1m, exp_samples: [] }
+      - { expr: *pages, eval_time: 3m, exp_samples: [] }
+
+  - name: a page for a silence stands while its node restarts and is unsure of its alarms
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_state{instance="a",state="live"}', values: 1x2 0 1x5 }
+      - { series: 'tidewatch_alarms{instance="a"}', values: 1x2 0 stale 1 0x3 }
+      - { series: 'tidewatch_alarm{instance="a",kind="isolation_unknown",id="1"}', values: 1x2 stale _ 1 stale }
+    promql_expr_test:
+      - { expr: *pages, eval_time: 4m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: *pages, eval_time: 5m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: *pages, eval_time: 6m, exp_samples: [] }
+
   - name: a certificate is told of two weeks before its end
     interval: 1m
     input_series:

@@ -45,23 +45,33 @@ groups:
 
       - alert: TidewatchCrewAlarm
         # One alert for each alarm, so that none hides behind another. In the order of the clauses:
-        # 1. A live node has it.
-        # 2. A node with the longest order has it. To one that is cut off, all others are silent.
-        # 3. Only a cut-off node knows that someone has said NOT isolated there.
-        # 4. It is firing, and no node is live to say that it has ended.
-        # 5. A node of 0.2.0, which only counts its alarms, has one.
+        # 1. It began at a live node in the last 90 s. It may have ended between two scrapes.
+        # 2. A live node has had it for 30 s. One that was just cut off takes all others for silent.
+        # 3. It does not come from a silence, and a live node has it.
+        # 4. It does not come from a silence, and a node with the longest order has had it for 30 s.
+        # 5. Only a cut-off node knows that someone has said NOT isolated there.
+        # 6. It is firing, and a live node has it.
+        # 7. It is firing, and no live node is sure enough of its alarms to say that it has ended.
+        # 8. A node of 0.2.0, which only counts its alarms, has had one for 30 s.
         expr: |
           max by (kind, id) (
-            (tidewatch_alarm > 0 and on (instance) tidewatch_state{state="live"} == 1)
+            tidewatch_alarm_new > 0
+            or (tidewatch_alarm > 0 and tidewatch_alarm offset 30s
+              and on (instance) tidewatch_state{state="live"} offset 30s == 1
+              and on (instance) tidewatch_state{state="live"} == 1)
             or (tidewatch_alarm{kind!~"vessel_dark|isolation_unknown"} > 0
+              and on (instance) tidewatch_state{state="live"} == 1)
+            or (tidewatch_alarm{kind!~"vessel_dark|isolation_unknown"} > 0 and tidewatch_alarm offset 30s
               and on (instance) tidewatch_position == scalar(max(tidewatch_position)))
             or (tidewatch_alarm{kind="not_isolated"} and on (instance) tidewatch_alarms_unordered > 0)
             or (ALERTS{alertname="TidewatchCrewAlarm", alertstate="firing"}
+              and on (kind, id) (tidewatch_alarm and on (instance) tidewatch_state{state="live"} == 1))
+            or (ALERTS{alertname="TidewatchCrewAlarm", alertstate="firing"}
               unless on () (tidewatch_alarms and on (instance) tidewatch_state{state="live"} == 1))
-            or (((tidewatch_alarms and on (instance) tidewatch_state{state="live"} == 1)
+            or (((tidewatch_alarms and tidewatch_alarms offset 30s > 0
+                and on (instance) tidewatch_state{state="live"} == 1)
               or tidewatch_alarms_unordered) > 0 unless on (instance) tidewatch_alarm)
           )
-        for: 30s
         labels: { severity: critical }
         annotations:
           summary: "People on a turbine may be in danger: {{ $labels.kind }}."

@@ -121,6 +121,12 @@ impl Node {
         }
     }
 
+    /// How long this node has been live with no break. A pause of the process is a break.
+    pub fn live_for(&self, now: Now) -> Option<Duration> {
+        let since = self.presence.live_since.filter(|_| self.state(now) == State::Live)?;
+        Some(now.uptime.saturating_sub(since))
+    }
+
     /// Those who are known to be there at this moment. No liar's route makes anyone so.
     pub fn heard(&self, now: Now) -> MemberSet {
         self.presence.heard(&self.world(now))

@@ -115,7 +115,7 @@ pub(crate) struct Presence {
     looked_at: Duration,
     /// The watches may have changed since.
     has_news: bool,
-    live_since: Option<Duration>,
+    pub live_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
     silent_since: BTreeMap<Hash, Duration>,
     /// When each lockout's word was agreed, and when this node first saw that.

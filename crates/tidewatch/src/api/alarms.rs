@@ -6,12 +6,13 @@
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Now};
 use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Stray, Unheeded};
-use tidewatch_node::presence::vessels_of;
+use tidewatch_node::presence::{DARK_AFTER, vessels_of};
 use tidewatch_node::{Isolation, Node};
 use utoipa::ToSchema;
 
@@ -19,6 +20,9 @@ use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
 use super::{Api, IsolationState, Problem, Time};
+
+/// Time for what a node heard as it caught up to lapse, and then for a silence to become an alarm.
+const SETTLES_AFTER: Duration = DARK_AFTER.saturating_mul(2);
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -45,7 +49,7 @@ pub struct Alarms {
     pub alarms: Vec<Alarm>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmKind {
     /// People are recorded aboard, and their platform has taken back, or never gave, its word.
@@ -97,19 +101,35 @@ pub async fn alarms(
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
     let read = api.read(Tense::Past, staleness, |node, status, now| {
-        let current = status.state == tidewatch_node::State::Live && !is_unsure(node, now);
+        let current = !is_unsure(node, now);
         Ok(Alarms { current, as_of: status.as_of.into(), alarms: standing(node, now) })
     });
     Ok(Json(read.await?))
 }
 
-/// Whether it is too soon after a start, a pause or a cut to tell who is silent.
-fn is_unsure(node: &Node, now: Now) -> bool {
-    let (ledger, isolation) = (node.ledger(), node.isolation(now));
-    let is_manned = |it: &&Lockout| it.dispatch.is_some() || !it.locks.is_empty();
-    ledger.lockouts().filter(is_manned).any(|it| isolation(it).is_awaited())
-        || (ledger.lockouts().flat_map(|it| vessels_of(ledger, it)))
-            .any(|vessel| node.contact(now, vessel).is_unsure)
+/// Whether an alarm may stand that this node has not watched for long enough to raise.
+///
+/// A silence is an alarm only once it has lasted. After a start, a pause or a cut, the node can't
+/// tell how long ago a silence began, so any silence that is not yet an alarm makes it unsure.
+pub(super) fn is_unsure(node: &Node, now: Now) -> bool {
+    let Some(live_for) = node.live_for(now) else { return true };
+    let (ledger, isolation, heard) = (node.ledger(), node.isolation(now), node.heard(now));
+    let is_newly_live = live_for < SETTLES_AFTER;
+    let is_word_unsure = |it: Isolation| {
+        it.is_awaited()
+            || is_newly_live && matches!(it, Isolation::Unknown { is_alarming: false, .. })
+    };
+    let is_vessel_unsure = |vessel| {
+        let contact = node.contact(now, vessel);
+        contact.is_unsure || is_newly_live && !contact.is_dark && !heard.contains(vessel)
+    };
+    ledger.lockouts().filter(|it| is_manned(it)).any(|it| is_word_unsure(isolation(it)))
+        || ledger.lockouts().flat_map(|it| vessels_of(ledger, it)).any(is_vessel_unsure)
+}
+
+/// Those for whom it is held may be aboard too.
+fn is_manned(lockout: &Lockout) -> bool {
+    lockout.as_holds().any(|it| it.crew().is_some() || it.person().is_some())
 }
 
 pub(super) fn standing(node: &Node, now: Now) -> Vec<Alarm> {
@@ -197,7 +217,6 @@ pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
 fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec<Alarm> {
     let (ledger, time, turbine) = (node.ledger(), node.alarm_time(now), &lockout.turbine);
-    // Those for whom it is held may be aboard too.
     let grants = Vec::from_iter(lockout.as_holds());
     let crews = Vec::from_iter(grants.iter().filter(|it| it.crew().is_some()));
     let people = Vec::from_iter(grants.iter().filter_map(Hold::person).cloned());
@@ -221,7 +240,6 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         Vec::from_iter(crews.iter().copied().filter(|it| !has_cause || is_cause(it)))
     };
     let mut alarms = Vec::new();
-    let is_manned = !crews.is_empty() || !people.is_empty();
     let kind = match isolation {
         Isolation::NotIsolated => Some(AlarmKind::NotIsolated),
         // A crew may wait alongside for a first word. A removal or a refounding takes one back.
@@ -236,7 +254,7 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         | Isolation::Unknown { is_alarming: true, .. } => Some(AlarmKind::IsolationUnknown),
         _ => None,
     };
-    if let Some(kind) = kind.filter(|_| is_manned) {
+    if let Some(kind) = kind.filter(|_| is_manned(lockout)) {
         let IsolationState { since, detail, .. } = IsolationState::of(ledger, lockout, isolation);
         let detail =
             format!("People may be on {turbine}, and it is not known to be isolated. {detail}");

@@ -3,7 +3,6 @@
 //! It takes no token, so it holds only counts: no turbine, crew or member is named. No label but an
 //! alarm's id varies with the fleet, so a node has as many series among 1,000 members as among four.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
@@ -16,14 +15,14 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde_json::json;
-use tidewatch_fleet::{Hash, Standing};
+use tidewatch_fleet::Standing;
 use tidewatch_mesh::{Class, Direction, Reading};
 use tidewatch_node::Isolation;
 use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
-use super::alarms::{Alarm, AlarmKind};
+use super::paging::{self, Labels};
 use super::vitals::{self, Vitals};
 use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms};
 use crate::meters::Meters;
@@ -60,27 +59,34 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
     scrape.gauge("rules", "The rules that the fleet judges by", vitals.rules.into());
+    let is_live = vitals.status.state == tidewatch_node::State::Live;
     let alarms = api.node.with(move |node, now, _| {
-        let standing = alarms::standing(node, now);
+        let all = alarms::standing(node, now);
+        let is_current = is_live && !alarms::is_unsure(node, now);
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
-        let barred =
-            node.ledger().lockouts().filter(|it| matches!(isolation(it), Isolation::NotIsolated));
-        let barred = BTreeSet::from_iter(barred.map(|it| it.turbine.clone()));
-        (alarms::count_unordered(node, &standing), standing, barred, unknown)
+        let unordered = alarms::count_unordered(node, &all);
+        (is_current, all.len(), paging::labels(node, now, &all), unordered, unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
-        let (unordered, all, barred, unknown) = alarms?;
+        let (is_current, count, labels, unordered, unknown) = alarms?;
         let help = "Lockouts whose platform, bridge or plant this node does not hear";
         scrape.gauge("isolation_unknown", help, unknown as f64);
-        let help = "Alarms that stand for crews, as /v1/alarms lists them";
-        scrape.gauge("alarms", help, all.len() as f64);
-        scrape.add_alarms(&all, &barred);
+        let help = "1 while no alarm can be missing, as `current` in /v1/alarms";
+        scrape.gauge("alarms_current", help, is_current.into());
+        // The alert rules take a live node's count as its word that other alarms have ended.
+        if is_current || !is_live {
+            let help = "Alarms that stand for crews, as /v1/alarms lists them";
+            scrape.gauge("alarms", help, count as f64);
+        }
+        scrape.add_alarms("alarm", "1 for each alarm that stands", labels.iter());
         let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);
     }
+    let help = "1 for each alarm that began in the last 90 s, even if it has ended";
+    scrape.add_alarms("alarm_new", help, api.new_alarms.borrow().exported());
     let help = "Members under whose retired keys updates have lately come in, long after";
     scrape.gauge("observed_late_authors", help, late_arrivals.len() as f64);
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
@@ -177,27 +183,16 @@ impl Scrape {
         scrape
     }
 
-    /// Alertmanager pages once for each set of labels. So an alarm has an id that is the same at
-    /// every node while it stands, and that no other has.
-    fn add_alarms(&mut self, alarms: &[Alarm], barred: &BTreeSet<String>) {
+    fn add_alarms<'a>(&mut self, name: &str, help: &str, all: impl Iterator<Item = &'a Labels>) {
         let family = Family::<_, Gauge<u64, AtomicU64>>::default();
         let set = |kind: &str, id: &str, value| {
             family.get_or_create(&[("kind", kind.to_owned()), ("id", id.to_owned())]).set(value)
         };
         set("", "", 0);
-        for alarm in alarms {
-            let cause = match alarm.kind {
-                // A first word that is still to come must not hide a NOT isolated.
-                AlarmKind::NotIsolated => json!(barred.contains(&alarm.turbine)),
-                AlarmKind::Unheeded => json!([alarm.turbine, alarm.since]),
-                AlarmKind::MassBar => json!(alarm.member),
-                AlarmKind::StrayLock => json!(alarm.people),
-                _ => json!(alarm.vessel),
-            };
-            let id = Hash::of("alarm", &json!([alarm.lockout, cause]).to_string()).to_string();
-            set(json!(alarm.kind).as_str().unwrap_or_default(), &id[..12], 1);
+        for Labels { kind, id } in all {
+            set(json!(kind).as_str().unwrap_or_default(), id, 1);
         }
-        self.0.register("alarm", "1 for each alarm that stands", family);
+        self.0.register(name, help, family);
     }
 
     fn add_link(&mut self, link: &Reading) {

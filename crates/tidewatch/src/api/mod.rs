@@ -32,6 +32,7 @@ mod lockouts;
 mod metrics;
 mod observed;
 mod order;
+mod paging;
 mod paths;
 mod permits;
 mod problem;
@@ -114,6 +115,7 @@ pub struct Api {
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     late: Arc<late::Notes>,
+    new_alarms: tokio::sync::watch::Sender<paging::NewAlarms>,
     traffic: tokio::sync::watch::Sender<Traffic>,
     uplinks: Arc<[crate::folder::UplinkConfig]>,
     start: u32,
@@ -151,11 +153,13 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         history: Arc::default(),
         limits: Arc::default(),
         drafts: Arc::default(),
+        new_alarms: Default::default(),
         traffic: Default::default(),
         uplinks: config.uplinks().into(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
+    tokio::spawn(paging::follow(api.clone()));
     tokio::spawn(signing_origin::keep(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));
