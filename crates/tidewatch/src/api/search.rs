@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewatch_ledger::{Person, is_same_name};
+use tidewatch_ledger::{Person, Register, is_same_name};
 use utoipa::IntoParams;
 
 use super::access::authenticate;
@@ -21,9 +21,11 @@ use super::order::whole_page;
 use super::traces::{Traced, trace};
 use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time, csv};
 use crate::cli::print;
+use crate::folder::as_typed;
 use crate::folder::tokens::Bearer;
 
-/// How much of the order one answer reads: about an hour of it.
+/// How much of the order one answer reads, about an hour of it, unless it has yet to meet a name
+/// that the register lacks.
 const PAGES_READ_MAX: usize = 64;
 
 /// Of a file that is made before it is sent: some 50,000 rows, and a quarter of the API's memory.
@@ -66,7 +68,7 @@ impl Filter {
             &record.subject;
         let rows = rows.clone().unwrap_or_default();
         let token = record.signed_by.is_empty().then_some(&record.operator);
-        let mut people = people.iter().chain(&record.signed_by).chain(&rows.people);
+        let people = people.iter().chain(&record.signed_by).chain(&rows.people).chain(token);
         let Subject { person, remove, own_crews, .. } = &record.subject;
         let owner = person.iter().filter(|_| matches!(&*record.kind, "lock_on" | "lock_off"));
         let is_a_members_lock = match own_crews {
@@ -78,8 +80,8 @@ impl Filter {
                 &self.crew,
                 crew.iter().chain(relieved).chain(aboard).chain(&rows.crews).chain(crews),
             ) || is_a_members_lock)
-            && (has(&self.person, people.clone().chain(token))
-                || people.any(|it| namesakes.contains(it)))
+            && (has(&self.person, people.clone())
+                || namesakes.iter().any(|name| people.clone().any(|it| is_same_name(it, name))))
             && record.agreed_time >= self.from
             && !self.is_past(record)
     }
@@ -88,22 +90,60 @@ impl Filter {
         self.to.is_some() && record.agreed_time >= self.to
     }
 
+    /// Each name that the register lacks, as a filter of its own, with the refusal that it gets if
+    /// no decision names it either. The order also has removed rows, and tokens' names.
+    fn unlisted(&self, register: &Register, namesakes: &[String]) -> Vec<(Filter, Problem)> {
+        fn lacking<'a>(
+            given: &Option<String>,
+            mut rows: impl Iterator<Item = &'a String>,
+        ) -> Option<String> {
+            given.clone().filter(|given| !rows.any(|row| is_same_name(row, given)))
+        }
+        let refusal = |what: &str, name: &str, advice: &str| {
+            let detail = format!(
+                "the register has no {what} {name:?}, and no decision that was searched names one. {advice}"
+            );
+            let code = format!("unknown_{what}");
+            Problem::unprocessable(&code, detail)
+        };
+        let mut all = Vec::new();
+        if let Some(name) = lacking(&self.turbine, register.turbines().map(|it| &it.name)) {
+            let refusal = refusal("turbine", &name, "Check its spelling");
+            all.push((Filter { turbine: Some(name), ..Filter::default() }, refusal));
+        }
+        if let Some(name) = lacking(&self.crew, register.crews().map(|it| &it.name)) {
+            let refusal = refusal("crew", &name, "Check its spelling");
+            all.push((Filter { crew: Some(name), ..Filter::default() }, refusal));
+        }
+        let person = lacking(&self.person, register.people().map(|it| &it.name));
+        if let Some(name) = person.filter(|_| namesakes.is_empty()) {
+            let advice = "Give their short name, or their whole name as the register has it now";
+            let refusal = refusal("person", &name, advice);
+            all.push((Filter { person: Some(name), ..Filter::default() }, refusal));
+        }
+        all
+    }
+
+    /// A search that can find nothing by its very terms is refused, since an empty answer would
+    /// say that nothing happened.
     pub(super) async fn page(
         &self,
         api: &Api,
         after: u64,
         staleness: Staleness,
     ) -> Result<OrderPage, Problem> {
+        if self.to.is_some() && self.from > self.to {
+            return Err(Problem::invalid("the span that was given begins after it ends"));
+        }
+        let is_first_page = after == 0;
         let known = api
             .node
             .with(|node, _, _| (node.ledger().register().cloned(), node.ledger().times_set() == 0));
         let (register, is_by_time) = known.await?;
         let after = if is_by_time { self.skip(api, after, staleness).await? } else { after };
-        let is_meant = |it: &&Person| {
-            self.person
-                .as_ref()
-                .is_some_and(|given| given.trim().to_lowercase() == it.full_name.to_lowercase())
-        };
+        let typed = |name: &str| as_typed(name).to_lowercase();
+        let given = self.person.as_deref().map(typed);
+        let is_meant = |it: &&Person| given == Some(typed(&it.full_name));
         let people = || register.iter().flat_map(|it| it.people());
         let namesakes: Vec<_> = people().filter(is_meant).map(|it| it.name.clone()).collect();
         let is_of_it = |it: &&Person| {
@@ -113,9 +153,12 @@ impl Filter {
                 .is_some_and(|(own, given)| is_same_name(own, given))
         };
         let members: Vec<_> = people().filter(is_of_it).map(|it| it.name.clone()).collect();
+        let register = register.as_ref().filter(|_| is_first_page);
+        let mut unlisted = register.map_or(Vec::new(), |it| self.unlisted(it, &namesakes));
         let mut found = OrderPage { entries: Vec::new(), next: Some(after) };
-        for _ in 0..PAGES_READ_MAX {
-            let Some(after) = found.next.filter(|_| found.entries.len() < PAGE_RECORDS_MAX) else {
+        for pages_read in 0.. {
+            let has_room = pages_read < PAGES_READ_MAX && found.entries.len() < PAGE_RECORDS_MAX;
+            let Some(after) = found.next.filter(|_| has_room || !unlisted.is_empty()) else {
                 break;
             };
             let OrderPage { entries, next } = whole_page(api, after, staleness).await?;
@@ -124,10 +167,11 @@ impl Filter {
             if self.turbine.is_some() || self.crew.is_some() {
                 entries = trace(api, entries, self.crew.is_some()).await?;
             }
+            unlisted.retain(|(name, _)| !entries.iter().any(|it| name.admits(it, &[], &members)));
             entries.retain(|it| self.admits(it, &namesakes, &members));
             found.entries.extend(entries.into_iter().map(|it| it.record));
         }
-        Ok(found)
+        unlisted.pop().map_or(Ok(found), |(_, refusal)| Err(refusal))
     }
 
     /// The last position, from `after` on, that was agreed before `from`.

@@ -42,6 +42,7 @@ pub use self::interests::{Farms, Interests, names_in_range};
 pub use self::lock::Lock;
 pub use self::networks::UplinkConfig;
 pub use self::owner::become_owner;
+pub use self::sheet::as_typed;
 use crate::disk::{DECISION_LOG, DiskNote, Log, Retention, Room};
 use crate::files::{self, flush_folder_of};
 

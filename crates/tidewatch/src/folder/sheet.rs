@@ -197,7 +197,7 @@ fn spelt(column: &str) -> String {
 }
 
 /// As someone who searches for it would type it: with composed accents, and one plain space between words.
-fn as_typed(text: &str) -> String {
+pub fn as_typed(text: &str) -> String {
     let words = text.split(|it: char| it.is_whitespace() || it == '\0').filter(|it| !it.is_empty());
     ComposingNormalizer::new_nfc().normalize(&Vec::from_iter(words).join(" ")).into()
 }

@@ -7,8 +7,8 @@ import { now, trust } from "./view.js";
 import { clock, count } from "./words.js";
 
 const FOUND_ENOUGH = 200;
-/** The node reads the whole order from its disk. */
-const CSV_MS_MAX = 120_000;
+/** The node may read the whole order from its disk. */
+const ANSWER_MS_MAX = 120_000;
 
 /** The search in hand, so that an earlier one stops. */
 let asked = null;
@@ -35,7 +35,7 @@ function clear() {
 
 async function save() {
   const wasCurrent = trust().current;
-  const text = await readText("order.csv", filter(), CSV_MS_MAX);
+  const text = await readText("order.csv", filter(), ANSWER_MS_MAX);
   download(wasCurrent && trust().current ? "order.csv" : "order-INCOMPLETE-node-not-current.csv", text);
 }
 
@@ -51,7 +51,7 @@ async function search() {
   showRows("found", [], entry);
   let after = 0;
   while (after != null && found.length < FOUND_ENOUGH) {
-    const { entries, next } = await read("order", { ...query, after });
+    const { entries, next } = await read("order", { ...query, after }, ANSWER_MS_MAX);
     if (asked !== query) return;
     found.push(...entries);
     after = next;
