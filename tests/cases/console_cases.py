@@ -13,6 +13,7 @@ import http.server
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -304,6 +305,82 @@ def an_open_permit_follows_its_lockout(site):
     phone.says("#permit", "its time to board has passed", never="Print")
 
 
+def a_permit_that_is_ahead_of_the_page_waits_and_is_not_called_changed(site):
+    phone = site.open()
+    site.make_safe()
+    site.run("prove-dead T1 --for 600 @sam @cat")
+    phone.shows("#lockouts", "countersigned by cat")
+    # The page's view stays as it is now, as it does for a second or so after every decision.
+    phone.evaluate("window.before = arguments[0]", site.get("lockouts?stale=true"))
+    phone.rewrite("lockouts", "(window.before ? Response.json(window.before) : answer)")
+    phone.evaluate(
+        """const body = document.getElementById('permit-body');
+        new MutationObserver(() => (window.said += body.innerText)).observe(body, { childList: true })"""
+    )
+    site.run("prove-dead T1 --for 30 @sam @cy")
+    until("a permit", lambda: site.get("lockouts/T1/permit")["code"])
+    phone.press("Permit T1")
+    time.sleep(5)
+    phone.says("#permit", "Waiting", never="Print")
+    phone.evaluate("window.before = null")
+    phone.says("#permit-body", "countersigned by cy")
+    said = phone.evaluate("return window.said")
+    phone.check(f"it must never say that it has changed ({said[:200]})", lambda: "changed" not in said, "#permit", 1)
+    site.run("isolated T1 --no-longer")
+    phone.check("a permit that was shown is taken back", lambda: "changed" in phone.evaluate("return window.said"))
+    phone.says("#permit", "Do NOT board", never="Print")
+
+
+def the_checker_goes_by_the_time_to_board_and_not_by_the_grant(site):
+    phone = site.open()
+    until("the roster", lambda: phone.evaluate("return localStorage.rosters"))
+    site.make_safe()
+    first = until("a permit", lambda: (it := site.get("lockouts/T1/permit"))["code"] and it)
+    time.sleep(60)
+    second = site.get("lockouts/T1/permit")
+    phone.visit("/console/check.html")
+    # The first permit's time to board has just passed, and so have five minutes since the grant that both share.
+    now = datetime.fromisoformat(first["board_by"]).timestamp() * 1000 + 1000
+    phone.evaluate("const [now] = arguments; Date.now = () => now", now)
+    for code, words, never in (
+        (second["code"], "Nobody signed that time, so it does not prove that the permit is fresh", "Too old"),
+        (first["code"], "Too old to board on", None),
+        (":".join(first["code"].split(":")[:2]), "does not say when a node last checked it", "to board by"),
+    ):
+        phone.fill("#code", code)
+        phone.tap("#check")
+        phone.says("#outcome", words, never)
+        phone.says("#outcome", "does NOT prove that it still stands", never="text around the code")
+
+
+def a_search_that_can_find_nothing_is_refused(site):
+    phone = site.open()
+    site.run("lockout T1 @sam")
+    phone.tap("#open-record")
+    for person, words in ("Berg", 'no person "Berg"'), ("Ada Berg", "0 decisions in all"), ("Sam", "1 decision in all"):
+        phone.fill("#record [name=person]", person)
+        phone.tap("#record-search")
+        phone.says("#record-note", words)
+    phone.fill("#record [name=from]", "2030-01-02T00:00")
+    phone.fill("#record [name=to]", "2030-01-01T00:00")
+    phone.tap("#record-search")
+    phone.says("#record-note", "begins after it ends")
+
+
+def an_alarm_that_a_living_platform_causes_is_never_hidden_after_a_restart(site):
+    """The platform has lost its disk, so it signs that it does not stand by its word."""
+    phone = site.open()
+    site.run("lockout T4 @sam", "dispatch T4 C3 @sam")
+    site.run("isolated T4", at="p002")
+    phone.shows("#lockouts", "Safe to board")
+    site.kill("p002")
+    shutil.rmtree(site.folder / "p002/data")
+    site.start("p002")
+    site.wait_live("p002")
+    until("the alarm", lambda: "People may be on T4" in phone.text("#alarms"), 120)
+    restart_and_expect_no_calm(site, phone)
+
+
 def a_word_in_a_cut(site):
     phone = site.open()
     site.make_safe()
@@ -336,6 +413,10 @@ def alarms_after_a_restart(site):
     site.run("isolated T4", at="p002")
     phone.shows("#lockouts", "Safe to board")
     site.kill("p002")
+    restart_and_expect_no_calm(site, phone)
+
+
+def restart_and_expect_no_calm(site, phone):
     site.kill("p001")
     phone.shows("#state", "No contact")
     phone.evaluate(
@@ -611,6 +692,10 @@ CASES = [
     a_signature_after_a_reload,
     the_checker_says_only_what_it_checked,
     an_open_permit_follows_its_lockout,
+    a_permit_that_is_ahead_of_the_page_waits_and_is_not_called_changed,
+    the_checker_goes_by_the_time_to_board_and_not_by_the_grant,
+    a_search_that_can_find_nothing_is_refused,
+    an_alarm_that_a_living_platform_causes_is_never_hidden_after_a_restart,
     a_word_in_a_cut,
     alarms_after_a_restart,
     sixty_crews_are_all_shown,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use qrcode::{EcLevel, QrCode};
-use tidewatch_fleet::codec;
+use tidewatch_fleet::{Timestamp, codec};
 use tidewatch_ledger::Permit;
 
 /// With base 32 it is all of the characters that a QR code packs most tightly.
@@ -21,11 +21,13 @@ pub const BOARD_WITHIN: Duration = Duration::from_secs(5 * 60);
 pub const NOTICE: &str = "This proves that it was granted at that time. It does NOT prove that it \
                           still stands: check at a live node before boarding.";
 
-pub fn encode(mut permit: Permit) -> String {
+/// The time to board by follows the signed part. Nobody signs that time, so a checker may use it only
+/// to turn a permit down.
+pub fn encode(mut permit: Permit, board_by: Timestamp) -> String {
     while codec::encoded_len(&permit) > BYTES_USUAL_MAX && !permit.successions.is_empty() {
         permit.successions.remove(0);
     }
-    format!("{PREFIX}{}", BASE32_NOPAD.encode(&codec::encode(&permit)))
+    format!("{PREFIX}{}:{}", BASE32_NOPAD.encode(&codec::encode(&permit)), board_by.0)
 }
 
 /// From any text that has a permit's code in it, such as a scanner's output or a printed permit.

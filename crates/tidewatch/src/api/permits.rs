@@ -106,7 +106,7 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
     let permit = ledger::Permit::of(*proof);
-    let (leaf, code) = (permit.leaf.clone(), permit::encode(permit));
+    let leaf = permit.leaf.clone();
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
     // The code must name the very word or proving that the turbine is safe on now.
     if Some(&boarding.isolated) != basis.as_ref() {
@@ -119,6 +119,7 @@ async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json
     }
     let board_by = checked.after(permit::BOARD_WITHIN);
     let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
+    let code = permit::encode(permit, board_by);
     let qr = permit::qr(&code).map_err(|it| Problem::unprocessable("too_large", it))?;
     Ok(Json(Permit {
         turbine,

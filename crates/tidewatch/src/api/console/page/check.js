@@ -9,8 +9,6 @@ import { clock, permitTerms, span } from "./words.js";
 const NOTICE = "This proves that it was granted at that time. It does NOT prove that it still stands: "
   + "check at a live node before boarding.";
 const CHECKED = "Only the fleet's signature was checked. The turbine may have been released since, or be NOT isolated.";
-/** As a node allows. The code does not say when a node last checked it, so here this runs from the grant. */
-const BOARD_WITHIN_MS = 5 * 60_000;
 /** Of a photograph's longer side, in pixels. A smaller copy has less of a screen's moiré. */
 const SIZES = [2400, 1600, 1100];
 
@@ -34,11 +32,15 @@ function judge(permit) {
   } catch (error) {
     return reject(error);
   }
-  const age = Date.now() - permit.time;
-  const granted = `The fleet granted this ${span(age)} ago`;
-  const heading = age > BOARD_WITHIN_MS ? ["refused", "Too old to board on", `${granted}. Only a live node can say more.`] : ["warning", granted];
+  const granted = `The fleet granted this ${span(Date.now() - permit.time)} ago`;
+  // The grant is the lockout's last change, which may be hours before a fresh permit. So it does not date the permit.
+  const isTooOld = permit.boardBy !== null && Date.now() > permit.boardBy;
+  const heading = isTooOld ? ["refused", "Too old to board on", `${granted}. Get a new permit at a live node.`] : ["warning", granted];
+  const age = permit.boardBy === null
+    ? "The code does not say when a node last checked it."
+    : `The code says to board by ${clock(permit.boardBy, 0)}. Nobody signed that time, so it does not prove that the permit is fresh.`;
   const rest = permit.hasOtherText ? ["The text around the code was NOT checked. Go only by what is shown here."] : [];
-  tell(...heading, CHECKED, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
+  tell(...heading, CHECKED, age, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
 }
 
 function check(code) {

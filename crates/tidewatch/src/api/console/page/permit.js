@@ -14,13 +14,13 @@ const AGAIN_MS = 2000;
 let asked = null;
 
 export function openPermit({ id, turbine }) {
-  asked = { id, permit: null, againAt: Infinity };
+  asked = { id, permit: null, isShown: false, againAt: Infinity };
   setText("permit-title", `Permit for ${turbine}`);
-  byId("permit-body").replaceChildren(element("p.hint", "Waiting for the fleet's signature…"));
+  showWaiting();
   byId("permit-print").hidden = true;
   byId("permit-print").onclick = () => {
     showPermit(trust());
-    if (asked.permit) print();
+    if (asked.isShown) print();
   };
   byId("permit-close").onclick = () => byId("permit").close();
   byId("permit").showModal();
@@ -33,38 +33,57 @@ async function ask(self) {
   try {
     const permit = await read(`lockouts/${self.id}/permit`, { stale: false }, ANSWER_MS_MAX);
     if (asked !== self) return;
-    byId("permit-body").replaceChildren(
-      element("p", element("strong", `Board by ${clock(permit.board_by, 0)}, or check again.`),
-        ` Checked ${clock(permit.checked, 0)} at ${view.status.name}.`),
-      // As an image, an SVG document can run nothing.
-      element("img", { src: `data:image/svg+xml,${encodeURIComponent(permit.svg)}`, alt: "The permit's QR code" }),
-      ...permitTerms(permit).map((line) => element("p", line)),
-      element("p.notice", permit.notice));
-    byId("permit-print").hidden = false;
     self.permit = permit;
     showPermit(trust());
   } catch (error) {
     const why = error instanceof Problem ? error.message : "the node does not answer";
     if (!(error instanceof Problem) || error.status === 503) self.againAt = performance.now() + AGAIN_MS;
-    if (asked === self) byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why.replace(/\.$/, "")}. Do NOT board.`));
+    if (asked !== self) return;
+    if (error.code === "not_certified") showWaiting();
+    else byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why.replace(/\.$/, "")}. Do NOT board.`));
   }
 }
 
-/** A permit stays on the screen only while the page knows that it stands. */
+function showWaiting() {
+  byId("permit-body").replaceChildren(element("p.hint", "Waiting for the fleet's signature… Do not board yet."));
+}
+
+function draw(permit) {
+  byId("permit-body").replaceChildren(
+    element("p", element("strong", `Board by ${clock(permit.board_by, 0)}, or check again.`),
+      ` Checked ${clock(permit.checked, 0)} at ${view.status.name}.`),
+    // As an image, an SVG document can run nothing.
+    element("img", { src: `data:image/svg+xml,${encodeURIComponent(permit.svg)}`, alt: "The permit's QR code" }),
+    ...permitTerms(permit).map((line) => element("p", line)),
+    element("p.notice", permit.notice));
+  byId("permit-print").hidden = false;
+}
+
+/** A permit is on the screen only while the page knows that it stands. */
 export function showPermit({ current }) {
   if (!byId("permit").open) return;
   if (current && performance.now() > asked.againAt) ask(asked);
-  const { permit } = asked;
-  const why = permit && objection(permit, current);
-  if (!why) return;
-  Object.assign(asked, { permit: null, againAt: performance.now() + AGAIN_MS });
+  const { permit, isShown } = asked;
+  // The node may answer before the page has read the change that the permit is for.
+  if (!permit || (current && !isShown && view.ledger.position < permit.position)) return;
+  const why = objection(permit, current);
+  if (!why) {
+    if (!isShown) draw(permit);
+    asked.isShown = true;
+    return;
+  }
+  Object.assign(asked, { permit: null, isShown: false, againAt: performance.now() + AGAIN_MS });
   byId("permit-print").hidden = true;
-  byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
+  // Nobody has seen this permit, so there is nothing to take back. The next one is on its way.
+  if (current && !isShown && hasChanged(permit)) showWaiting();
+  else byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
 }
+
+const hasChanged = (permit) => asked.grounds !== grounds() || isOvertaken(permit);
 
 function objection(permit, current) {
   if (!current) return "this view is old";
-  if (asked.grounds !== grounds() || isOvertaken(permit)) return `${permit.turbine} has changed since this permit was given`;
+  if (hasChanged(permit)) return `${permit.turbine} has changed since this permit was given`;
   return msSince(asked.at) > Date.parse(permit.board_by) - Date.parse(permit.checked) && "its time to board has passed";
 }
 

@@ -10,7 +10,8 @@ import { clock } from "./words.js";
 const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** Its place among the purposes that a signature can have. */
 const ATTESTATION = 4;
-const CODE = /TIDEWATCH-PERMIT:(\w+)/g;
+/** The signed part, and then the time to board by in milliseconds, which nobody signs and 0.3.0 did not write. */
+const CODE = /TIDEWATCH-PERMIT:(\w+)(?::(\d{13}))?/g;
 const MEMBERS_MAX = 4096;
 const CLOCK_ERROR_MAX_MS = 60_000;
 
@@ -37,7 +38,9 @@ export function verifyPermit(text, rosters) {
     throw new UnknownRoster("It rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node.");
   }
   const hasOtherText = text.replace(CODE, "").trim() !== "";
-  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, hasOtherText };
+  const [{ 2: boardBy }] = text.matchAll(CODE);
+  const unsigned = { boardBy: boardBy ? Number(boardBy) : null, hasOtherText };
+  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, ...unsigned };
 }
 
 /** The part of the verdict that turns on the time. */
