@@ -25,6 +25,13 @@ pub fn read_text(mut source: impl Read) -> io::Result<String> {
     }
 }
 
+/// For a file that people write. What is not text becomes U+FFFD, so that the file's reader can pass
+/// over it in a comment, and name its line in a value.
+pub fn read_lossy(path: &Path) -> Result<String> {
+    let bytes = fs::read(path).with_context(|| format!("can't read {}", path.display()))?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into())
+}
+
 /// `what` ends the sentence "FILE is not ...".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     serde_json::from_str(&read(path)?).with_context(|| format!("{} is not {what}", path.display()))

@@ -27,8 +27,7 @@ pub struct Turbine {
     /// The member that can say whether it is isolated. In a change, null keeps it and `none` clears it.
     #[serde(default)]
     pub platform: Option<String>,
-    /// It is not safe to board until its platform has said so. The default is that it has to, if
-    /// there is one. A change to a turbine that needs no word must give this.
+    /// It has no effect from rules 8 on, since every turbine needs a word or a proving.
     #[serde(default)]
     pub needs_isolation: Option<bool>,
 }

@@ -25,6 +25,7 @@ pub mod register;
 mod sheet;
 pub mod tokens;
 pub mod trial;
+mod typed_toml;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -266,19 +267,12 @@ impl Folder {
 
     pub fn config(&self) -> Result<Config> {
         let path = self.config_path();
-        let text = files::read(&path).map_err(|error| match path.exists() {
+        let text = files::read_lossy(&path).map_err(|error| match path.exists() {
             true => error,
             false => error.context("give a node's folder, as `tidewatch fleet init` writes them"),
         })?;
-        let config: Config = toml::from_str(&text).map_err(|error| {
-            let before = &text[..error.span().map_or(0, |span| span.start)];
-            let line = before.matches('\n').count() + 1;
-            anyhow!(
-                "{}, line {line}: {}. Correct it and try again",
-                path.display(),
-                error.message()
-            )
-        })?;
+        let config: Config =
+            typed_toml::parse(&text).map_err(|error| anyhow!("{}, {error}", path.display()))?;
         config.check_networks().with_context(|| path.display().to_string())?;
         config.check_names().with_context(|| path.display().to_string())?;
         ensure!(

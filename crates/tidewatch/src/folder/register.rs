@@ -8,25 +8,25 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::Genesis;
-use tidewatch_ledger::{Ledger, Register};
+use tidewatch_ledger::{Ledger, Register, is_same_name};
 
 use super::sheet::{Cell, Columns, Sheet};
-use crate::api::{Changes, Turbine};
+use crate::api::{Changes, Person, Turbine};
 
 const FILES: [&str; 3] = ["turbines.csv", "crews.csv", "people.csv"];
 
 const TURBINES: Columns = &[
-    ("name", Cell::Text),
+    ("name", Cell::Name),
     ("turbine", Cell::Instead("name")),
     ("unit_id", Cell::Instead("name")),
     ("latitude", Cell::Degrees),
     ("longitude", Cell::Degrees),
-    ("platform", Cell::Text),
-    ("needs_isolation", Cell::YesOrNo),
+    ("platform", Cell::Word),
+    ("needs_isolation", Cell::Flag),
 ];
-const CREWS: Columns = &[("name", Cell::Text), ("vessel", Cell::Text)];
+const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
 const PEOPLE: Columns = &[
-    ("name", Cell::Text),
+    ("name", Cell::Name),
     ("full_name", Cell::Text),
     ("role", Cell::Word),
     ("crew", Cell::Text),
@@ -54,13 +54,17 @@ impl Source {
             return Ok(self.signing_origin.as_ref().map(|_| pinned));
         };
         let [turbines, crews, people] = files_in(dir)?;
-        let changes = Changes {
-            turbines: turbines.as_deref().map_or(Ok(Vec::new()), turbines_in)?,
-            crews: rows(crews, CREWS, &["vessel"])?,
-            people: rows(people, PEOPLE, &["crew", "key"])?,
-            domain: self.domain.clone(),
-            ..pinned
-        };
+        let people: Vec<Person> = rows(people, PEOPLE, &["crew", "key"], |_| false)?;
+        let has_people =
+            |crew: &str| people.iter().flat_map(|it| &it.crew).any(|it| is_same_name(it, crew));
+        let crews = rows(crews, CREWS, &["vessel"], has_people)?;
+        let mut turbines: Vec<Turbine> = rows(turbines, TURBINES, &["platform"], |_| false)?;
+        // Every turbine needs a word. Only beside a blank platform does an old sheet's `false` still
+        // say something: that the blank is meant.
+        for row in &mut turbines {
+            row.needs_isolation.take_if(|needs| *needs || row.platform.is_some());
+        }
+        let changes = Changes { turbines, crews, people, domain: self.domain.clone(), ..pinned };
         let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
         ensure!(rows > 0, "{} has no rows in turbines.csv, crews.csv or people.csv", dir.display());
         Ok(Some(changes))
@@ -98,29 +102,16 @@ fn files_in(dir: &Path) -> Result<[Option<PathBuf>; 3]> {
     Ok(found)
 }
 
-fn turbines_in(path: &Path) -> Result<Vec<Turbine>> {
-    let sheet = Sheet::read(path, TURBINES)?;
-    let mut rows: Vec<Turbine> = sheet.rows()?;
-    // With no `needs_isolation`, a row that has a platform needs its word or is refused.
-    sheet.rule_out_misspelling(match rows.iter().all(Turbine::names_a_platform) {
-        true => &["platform"],
-        false => &["platform", "needs_isolation"],
-    })?;
-    for row in rows.iter_mut().filter(|it| it.names_a_platform() && sheet.has("needs_isolation")) {
-        row.needs_isolation.get_or_insert(true);
-    }
-    Ok(rows)
-}
-
 /// The `optional` columns may be left out only if no column is unknown.
 fn rows<T: DeserializeOwned>(
     path: Option<PathBuf>,
     known: Columns,
     optional: &[&str],
+    is_referred_to: impl Fn(&str) -> bool,
 ) -> Result<Vec<T>> {
     let Some(path) = path else { return Ok(Vec::new()) };
     let sheet = Sheet::read(&path, known)?;
-    let rows = sheet.rows()?;
+    let rows = sheet.rows(is_referred_to)?;
     sheet.rule_out_misspelling(optional)?;
     Ok(rows)
 }

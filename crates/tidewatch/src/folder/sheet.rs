@@ -1,6 +1,8 @@
 //! A table as a spreadsheet saves it: with commas, semicolons or tabs, perhaps under a title, with
 //! blank and short rows, and with its columns' names in any case. A row is read or the sheet
-//! is refused: none is lost in a title or in another row's cell.
+//! is refused: none is lost in a title or in another row's cell, and no footer becomes a row.
+
+mod footers;
 
 use std::path::{Path, PathBuf};
 
@@ -17,11 +19,14 @@ const DELIMITERS: [u8; 3] = *b",;\t";
 #[derive(Clone, Copy)]
 pub enum Cell {
     Text,
-    /// One of a few words, in any case.
+    /// The row's own name.
+    Name,
+    /// A keyword or a member's name, which are in lower case however they were typed.
     Word,
     /// Below a thousand, so a comma in it can only be a decimal one.
     Degrees,
-    YesOrNo,
+    /// Any value is taken. It is false only if it plainly says so.
+    Flag,
     /// It stands for that column in a sheet that lacks it, and is otherwise ignored.
     Instead(&'static str),
 }
@@ -40,7 +45,7 @@ pub struct Sheet {
 impl Sheet {
     /// The header is the first row that has most of the `known` columns.
     pub fn read(path: &Path, known: Columns) -> Result<Sheet> {
-        let (name, text) = (path.display(), files::read(path)?);
+        let (name, text) = (path.display(), files::read_lossy(path)?);
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let known_in = |row: &StringRecord| {
             row.iter().filter(|cell| known.iter().any(|(it, _)| *it == spelt(cell))).count()
@@ -94,8 +99,11 @@ impl Sheet {
         Ok(())
     }
 
-    /// Unknown columns are ignored.
-    pub fn rows<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
+    /// Unknown columns are ignored. A name that `is_referred_to` elsewhere is surely a row's.
+    pub fn rows<T: DeserializeOwned>(
+        &self,
+        is_referred_to: impl Fn(&str) -> bool,
+    ) -> Result<Vec<T>> {
         let place = |row| format!("line {} of {}", line_of(row), self.path.display());
         for row in self.heading.iter().chain(&self.rows) {
             self.rule_out_open_quote::<T>(row).with_context(|| place(row))?;
@@ -107,7 +115,59 @@ impl Sheet {
                 place(row)
             );
         }
-        self.rows.iter().map(|row| self.parse(row).with_context(|| place(row))).collect()
+        let is_bare = |row: &StringRecord| self.is_bare(row) && !is_referred_to(&self.name(row));
+        let mut rows = Vec::new();
+        for row in self.rows.iter().filter(|row| !self.is_part_of_heading(row)) {
+            let label = row.iter().map(as_typed).find(|cell| cell.contains(char::is_alphabetic));
+            match label.filter(|it| footers::is_a_summary(it)) {
+                Some(label) if is_bare(row) => {
+                    eprintln!("NOTE: {} is passed over, since {label:?} is no name.", place(row));
+                }
+                _ => rows.push(row),
+            }
+        }
+        let last_sure = rows.iter().rposition(|row| !is_bare(row)).unwrap_or(0);
+        for (at, row) in rows.iter().enumerate().skip(last_sure + 1) {
+            let name = self.name(row);
+            ensure!(
+                rows[..at].iter().any(|above| footers::are_alike(&self.name(above), &name)),
+                "{}: {name:?} may be a footer, since it is unlike the names above it and has nothing \
+                 beside it. Delete that line, or fill in its row, with `none` for no vessel or platform",
+                place(row)
+            );
+        }
+        rows.into_iter().map(|row| self.parse(row).with_context(|| place(row))).collect()
+    }
+
+    /// Each cell of a known column, with what that column holds.
+    fn cells<'a>(&'a self, row: &'a StringRecord) -> impl Iterator<Item = (Cell, String)> {
+        let cells = self.header.iter().zip(row);
+        cells.filter_map(|(column, text)| Some((self.cell(column)?, as_typed(text))))
+    }
+
+    fn name(&self, row: &StringRecord) -> String {
+        self.cells(row).find(|(cell, _)| matches!(cell, Cell::Name)).unzip().1.unwrap_or_default()
+    }
+
+    /// Whether it has only what a footer could have: a label, and numbers.
+    fn is_bare(&self, row: &StringRecord) -> bool {
+        self.cells(row).all(|(cell, text)| {
+            matches!(cell, Cell::Name | Cell::Instead(_))
+                || !text.contains(char::is_alphabetic)
+                || footers::is_a_summary(&text)
+        })
+    }
+
+    /// A row of units, a rule of dashes, or the header again at the top of a report's next page.
+    fn is_part_of_heading(&self, row: &StringRecord) -> bool {
+        let is_unit = |(cell, text): (Cell, String)| match cell {
+            Cell::Degrees => footers::is_a_unit(&text),
+            _ => !text.contains(char::is_alphanumeric) || text.starts_with(['(', '[']),
+        };
+        let is_first = self.rows.first().is_some_and(|it| it.position() == row.position());
+        is_first && self.rows.len() > 1 && self.cells(row).all(is_unit)
+            || !row.as_slice().contains(char::is_alphanumeric)
+            || self.heading.last() == Some(row)
     }
 
     /// As after a sort that took in the header. Any title would pass for a name alone.
@@ -161,21 +221,24 @@ impl Sheet {
 
 impl Cell {
     fn plain(self, text: &str) -> Result<String> {
+        ensure!(
+            !text.contains(char::REPLACEMENT_CHARACTER),
+            "{text:?} is not UTF-8. Save the sheet as \"CSV UTF-8\""
+        );
         Ok(match self {
-            Cell::Text | Cell::Instead(_) => as_typed(text),
-            Cell::Word => text.to_lowercase(),
+            Cell::Name if text.is_empty() => bail!("it is empty. Fill it in, or delete the line"),
+            Cell::Name | Cell::Text | Cell::Instead(_) => as_typed(text),
+            Cell::Word => as_typed(text).to_lowercase(),
             Cell::Degrees => {
-                let plain = text.replace(',', ".").replace('\u{2212}', "-");
+                let plain = text.trim_end_matches('°').replace(',', ".").replace('\u{2212}', "-");
                 let is_a_number = plain.parse().is_ok_and(f64::is_finite);
-                ensure!(is_a_number, "{text:?} is not in degrees, such as 54.18");
+                ensure!(is_a_number, "{text:?} is not in degrees. Write a number, such as 54.18");
                 plain
             }
-            Cell::YesOrNo => match text.to_lowercase().as_str() {
-                "" => String::new(),
-                "true" | "yes" | "1" => true.to_string(),
-                "false" | "no" | "0" => false.to_string(),
-                _ => bail!("{text:?} is neither true nor false"),
-            },
+            Cell::Flag => {
+                let no = ["false", "no", "n", "f", "0", "0.0", "falsch"];
+                (!no.contains(&text.to_lowercase().as_str())).to_string()
+            }
         })
     }
 }

@@ -38,7 +38,7 @@ fn a_bad_config() {
     let fleet = Fleet::found(1);
     let path = fleet.folder(0).join("config.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("vessel", "vesel")).unwrap();
-    assert_refuses_to_start(&fleet, "config.toml, line 3: unknown field `vesel`");
+    assert_refuses_to_start(&fleet, "config.toml, line 3: `vesel = false`: unknown field `vesel`");
 }
 
 #[test]

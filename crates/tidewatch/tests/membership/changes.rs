@@ -192,19 +192,6 @@ fn a_turbine_does_not_lose_its_platform_to_the_spelling_of_a_column() {
 }
 
 #[test]
-fn a_turbine_with_no_platform_does_not_lose_its_need_of_a_word_to_the_spelling_of_a_column() {
-    let office = Office::empty();
-    let draft = |columns, cells| {
-        let csv = format!("name,latitude,longitude,platform,{columns}\nT1,54,6,none,{cells}\n");
-        draft_of_turbines(&office, &csv)
-    };
-    let (code, printed) = draft("needs_isolaton", "true");
-    assert!(code == 1 && printed.contains("needs_isolaton"), "{printed}");
-    let (_, printed) = draft("needs_isolation,serviced", "false,true");
-    assert!(printed.contains("does NOT need"), "{printed}");
-}
-
-#[test]
 fn a_motion_that_is_too_large_to_propose_is_not_signed() {
     let office = Office::found(&["a"]);
     let draft = |turbines: usize| {

@@ -4,8 +4,8 @@
 //! or a narrower export. So **a blank never takes anything away**:
 //!
 //! - A blank platform, vessel or crew stays as the register has it. Only `none` clears one.
-//! - A turbine needs no word only by a row that says `false`, or by a new one whose platform is
-//!   `none`. That is never filled in, so no old or false view of the register can bring it about.
+//! - A new turbine has no platform only by a row that says `none`, or `false` for `needs_isolation`.
+//!   That column has no other effect, since every turbine needs a word.
 //! - A row that could mean two things is refused.
 
 use std::collections::HashMap;
@@ -21,26 +21,15 @@ pub enum Unclear {
     #[error(transparent)]
     Key(#[from] MalformedKey),
     #[error(
-        "the row of {0} gives no platform, so it would be safe to board with no word. Name its \
+        "the row of {0} gives no platform, so no plant could speak for it. Name its \
          platform in that very row (merged cells fill only the first), or write `none`"
     )]
     NoPlatform(String),
-    #[error(
-        "{0} would need no word, and its row does not say that it should not. Give its \
-         needs_isolation, true or false"
-    )]
-    NoNeed(String),
     #[error(
         "the row of {name} gives no {column}, and what it has now is not known here. Fill it in, \
          with `none` if it has none, or name a live node"
     )]
     NotKnown { name: String, column: &'static str },
-}
-
-impl Turbine {
-    pub fn names_a_platform(&self) -> bool {
-        self.platform.as_ref().is_some_and(|it| !it.eq_ignore_ascii_case(NONE))
-    }
 }
 
 impl Changes {
@@ -61,17 +50,11 @@ impl Changes {
             let is_given = platform.is_some();
             let platform =
                 fill(&name, "platform", platform, was.and_then(|it| it.platform.as_ref()))?;
-            let needs_isolation = match (needs_isolation, was) {
-                (Some(given), _) => given,
-                (None, None) if !is_given => return Err(Unclear::NoPlatform(name)),
-                (None, None) if platform.is_some() || held.is_some() => platform.is_some(),
-                (None, Some(was))
-                    if platform.is_some() && (was.needs_isolation || was.platform.is_none()) =>
-                {
-                    true
-                }
-                (None, _) => return Err(Unclear::NoNeed(name)),
-            };
+            if was.is_none() && !is_given && needs_isolation != Some(false) {
+                return Err(Unclear::NoPlatform(name));
+            }
+            // The ledger's rows still have this field, for the rules before 8.
+            let needs_isolation = platform.is_some() && needs_isolation != Some(false);
             let position = (millionths(latitude), millionths(longitude));
             Ok(ledger::Turbine { name, position, platform, needs_isolation })
         };
@@ -166,8 +149,7 @@ mod tests {
                     let asked = turbine((platform, needs));
                     let Ok(whole) = asked.clone().amendment(held) else { continue };
                     let (was, is) = (held.and_then(|it| it.turbines.first()), &whole.turbines[0]);
-                    let is_said =
-                        needs == Some(false) || held == Some(&new) && platform == Some("None");
+                    let is_said = needs == Some(false) || is.platform.is_none();
                     assert!(is.needs_isolation || is_said, "{was:?} became {is:?}");
                     let kept = was.and_then(|it| it.platform.clone());
                     assert!(platform.is_some() || held.is_some() && is.platform == kept);
@@ -176,8 +158,10 @@ mod tests {
             }
         }
         assert_eq!(turbine((None, None)).amendment(Some(&held[0])).unwrap(), held[0]);
+        assert!(!turbine((None, None)).could_mean(&held[1]));
+        assert!(turbine((None, None)).amendment(Some(&new)).is_err());
+        assert!(turbine((None, Some(true))).amendment(Some(&new)).is_err());
         for lesser in &held[1..] {
-            assert!(!turbine((None, None)).could_mean(lesser));
             assert!(!turbine((Some("p1"), None)).could_mean(lesser));
         }
     }

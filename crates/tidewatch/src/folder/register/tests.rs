@@ -21,12 +21,23 @@ fn refusal(text: &str) -> String {
 #[test]
 fn turbines_are_the_same_however_a_spreadsheet_saved_them() {
     let plain = read(&[("turbines.csv", PLAIN.as_bytes())]).unwrap().turbines;
-    assert_eq!((plain[0].longitude, plain[0].needs_isolation), (-5.5, Some(false)));
+    assert_eq!((plain[0].longitude, plain[0].platform.as_deref()), (-5.5, Some("p001")));
     let utf_16 = format!("\u{feff}{}", PLAIN.replace(',', "\t"));
     let utf_16 = utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect();
     let texts = [
         PLAIN.replace("false", "FALSE"),
-        PLAIN.replace("false", "No"),
+        PLAIN.replace("false", "WAHR").replace("p002,", "p002,1.0"),
+        PLAIN.replace("false", "Y").replace("p002,", "p002,t"),
+        PLAIN.replace("p00", "P00"),
+        PLAIN.replace("54.18", "54.18°").replace("p001", "p001\u{a0}"),
+        PLAIN.replace("\nT1", "\n,-,-,,\nT1"),
+        PLAIN.replace("\nT1", "\n[text],deg N,°E,,(yes/no)\nT1"),
+        PLAIN.replace(
+            "\nT2",
+            "\n-----\nSubtotal,54.18,-5.5\nname,latitude,longitude,platform,needs_isolation\nT2",
+        ),
+        format!("{PLAIN}Total,108.38,0.5,,\nAverage,54.19,0.25,2,2\n(2 rows)\n"),
+        format!("```csv\n{PLAIN}```\n"),
         PLAIN.replace(',', ";").replace('.', ","),
         PLAIN.replace("54.18", "\"54,18\""),
         PLAIN.replace("p002,", "p002"),
@@ -54,16 +65,16 @@ fn a_file_that_might_be_meant_for_a_missing_one_is_named() {
 #[test]
 fn an_export_is_told_all_the_columns_that_it_lacks_at_once() {
     let refusal = refusal("unit_id,latitude,longitude,model\nSEE9001,54.18,5.56,M 5.0\n");
-    assert!(
-        refusal.contains(r#"["model"], and lacks ["platform", "needs_isolation"]"#),
-        "{refusal}"
-    );
+    assert!(refusal.contains(r#"["model"], and lacks ["platform"]"#), "{refusal}");
+    let refusal = read(&[("people.csv", b"name,full_name,role,team\nj,J,technician,C3\n")]);
+    assert!(refusal.unwrap_err().contains(r#"["team"], and lacks ["crew", "key"]"#));
 }
 
 #[test]
 fn a_cell_that_can_not_be_read_is_named_with_its_line() {
     for (was, now, cause) in [
-        ("false", "maybe", "its needs_isolation: \"maybe\" is neither"),
+        ("T1", "", "its name: it is empty"),
+        ("54.18,-5.5,p001,false", "TBD,TBD", "its latitude: \"TBD\" is not in degrees"),
         ("54.18", "54°11'", "its latitude: \"54°11'\" is not in degrees"),
         ("54.18", "54,18", "\"false\" is under no column"),
     ] {
@@ -72,8 +83,84 @@ fn a_cell_that_can_not_be_read_is_named_with_its_line() {
     }
     assert!(refusal("").contains("has no row that names its columns"));
     assert!(refusal(&PLAIN.replace("longitude", "Platform")).contains("2 columns named"));
-    let refusal = read(&[("people.csv", b"name,full_name,role\nj,J\xf6rg,technician\n")]);
-    assert!(refusal.unwrap_err().contains("is not UTF-8"));
+}
+
+#[test]
+fn windows_1252_is_refused_by_its_line_in_a_cell_that_is_read_and_is_harmless_elsewhere() {
+    let refusal =
+        read(&[("people.csv", b"name,full_name,role\nj,J\xf6rg,technician\n")]).unwrap_err();
+    assert!(refusal.starts_with("line 2 of"), "{refusal}");
+    assert!(
+        refusal.ends_with("\"J\u{fffd}rg\" is not UTF-8. Save the sheet as \"CSV UTF-8\""),
+        "{refusal}"
+    );
+    let noted = b"S\xfcdfeld\nname,vessel,note\nC3,v001,\xdcbergabe\n";
+    assert_eq!(read(&[("crews.csv", noted)]).unwrap().crews[0].name, "C3");
+}
+
+fn crews(text: &str) -> Result<Vec<String>, String> {
+    let people = b"name,full_name,role,crew\nj,J,technician,Night shift\n";
+    let changes = read(&[("crews.csv", text.as_bytes()), ("people.csv", people)])?;
+    Ok(changes.crews.into_iter().map(|it| it.name).collect())
+}
+
+#[test]
+fn a_total_or_a_count_becomes_no_crew_turbine_or_person() {
+    for footer in [
+        "Total",
+        "TOTAL,2",
+        "Grand Total,",
+        "(2 rows)",
+        "(1 row)",
+        "(2 row(s) affected)",
+        "2 rows selected.",
+        "Count: 2",
+        ",Total: 2",
+        "Gesamtergebnis",
+        "\n\nSumme,\n(2 rows)",
+    ] {
+        assert_eq!(crews(&format!("name,vessel\nC3,v001\nC4,\n{footer}\n")).unwrap(), ["C3", "C4"]);
+        let [turbines, people] =
+            [PLAIN, "name,full_name,role\nj,J,technician\n"].map(|it| format!("{it}{footer}\n"));
+        let changes =
+            read(&[("turbines.csv", turbines.as_bytes()), ("people.csv", people.as_bytes())]);
+        assert_eq!(changes.map(|it| (it.turbines.len(), it.people.len())), Ok((2, 1)), "{footer}");
+    }
+}
+
+#[test]
+fn a_last_line_that_is_unlike_the_rows_is_refused_by_its_line() {
+    for footer in
+        ["Exported 2027-01-10", "Page 1 of 1", "End of report,", "Yhteensä", "Total 2", "2"]
+    {
+        for rows in ["name,vessel\nC3,v001\nC4,v002", "name,vessel\nC3,\nC4,"] {
+            let refusal = crews(&format!("{rows}\n{footer}\n")).unwrap_err();
+            let name = format!("{:?} may be a footer", footer.trim_end_matches(','));
+            assert!(refusal.starts_with("line 4 of") && refusal.contains(&name), "{refusal}");
+        }
+    }
+    assert!(refusal(&format!("{PLAIN}Centre,54.19,0.25,,\n")).contains("may be a footer"));
+}
+
+#[test]
+fn a_crew_is_not_taken_for_a_footer_if_it_is_like_the_others_or_has_a_vessel_or_people() {
+    for (rows, last) in [
+        ("C3,v001\nD12,", "D12"),
+        ("Row 1\nRow 2", "Row 2"),
+        ("Standby", "Standby"),
+        ("C3,\nTotal,v001", "Total"),
+        ("C3,\nStandby,none", "Standby"),
+        ("C3,\nNight shift,", "Night shift"),
+    ] {
+        let names = crews(&format!("name,vessel\n{rows}\n")).unwrap();
+        assert_eq!((names.len(), names.last().unwrap().as_str()), (rows.lines().count(), last));
+    }
+}
+
+#[test]
+fn an_old_sheet_whose_turbine_has_no_platform_and_needed_no_word_still_opens() {
+    let old = read(&[("turbines.csv", PLAIN.replace("p001", "").as_bytes())]).unwrap();
+    assert_eq!(old.amendment_of(None).unwrap().turbines[0].platform, None);
 }
 
 #[test]
