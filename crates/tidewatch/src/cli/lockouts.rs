@@ -112,6 +112,8 @@ pub fn one(situation: Situation) {
         dispatch
             .map(|it| format!("Crew {} is there, due off at {}.", it.crew, print::time(it.due))),
     );
+    let locks = lockout.locks.iter();
+    lines.extend(locks.map(|it| format!("{} has the lock {}.", it.person, print::short(it.id))));
     lines.extend(lockout.holds.iter().map(|it| held(&turbine, it, print::short(it.id))));
     lines.push(said(&isolation_state));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());

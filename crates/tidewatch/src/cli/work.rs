@@ -238,6 +238,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let person = person.context("only its owner can withdraw it here: give --key")?;
             let all = [(Cited::LockOf(person), &what.lock_off), (Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
             let (cited, given) = all.into_iter().find_map(|(cited, it)| Some((cited, it.as_ref()?))).context("say what to withdraw")?;
+            cited.ensure_is_present(lookup, given)?;
             cited.ask(lookup, given, |id| json!({"kind": "withdraw", "decision": id, "its_end": true}))
         }),
         Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
@@ -274,6 +275,16 @@ impl Cited<'_> {
             self.ensure_one_row(lookup, given)?;
         }
         Ok(Ask { body: body(id), named })
+    }
+
+    /// To withdraw the end of a grant that is long over would leave the present grant's end standing.
+    fn ensure_is_present(self, lookup: &Lookup, given: &str) -> Result<()> {
+        let Lockouts { current, .. } = lookup.client.get("/v1/lockouts?stale=true")?;
+        ensure!(
+            current || print::is_start_of(given, self.find(lookup, given)?),
+            "this node is not current, so it can't be sure what {given} means now. Give an id"
+        );
+        Ok(())
     }
 
     /// That only one of two rows has a live grant does not show that it was the one meant.
@@ -323,21 +334,45 @@ impl Cited<'_> {
         (print::is_start_of(given, id) || is_same_name(name?, given)).then_some(id)
     }
 
-    fn among(self, Lockouts { current, lockouts, .. }: Lockouts, given: &str) -> Result<Hash> {
-        // An id means one thing for ever. A name in an old view may mean something long ended.
+    /// In an old view a name may mean a grant that has ended. The fleet then refuses the request, so
+    /// the request never acts on any grant but the one that a current view would have given.
+    fn among(
+        self,
+        Lockouts { current, as_of, lockouts, .. }: Lockouts,
+        given: &str,
+    ) -> Result<Hash> {
         let live = lockouts.iter().filter_map(|lockout| self.id_and_name(lockout));
-        let mut found = live.filter(|&(id, name)| {
-            print::is_start_of(given, id) || (current && is_same_name(name, given))
-        });
+        let mut found =
+            live.filter(|&(id, name)| print::is_start_of(given, id) || is_same_name(name, given));
+        let (what, as_of) = (self.noun(), print::time(as_of));
         match (found.next(), found.next(), self) {
-            (Some((id, _)), None, _) => Ok(id),
+            (Some((id, name)), None, _) => {
+                if !current && !print::is_start_of(given, id) {
+                    eprintln!(
+                        "NOTE: this node is not current. {} means the {what} {}, as of {as_of}. If that \
+                         has ended since, the fleet will refuse this.",
+                        print::plain(name),
+                        print::short(id)
+                    );
+                }
+                Ok(id)
+            }
             (Some(_), Some(_), _) => Err(anyhow!("{given} could mean two things. Give a whole id")),
             _ if !current => Err(anyhow!(
-                "this node is not current, so it can't be sure what {given} means now. Give an id"
+                "this node is not current, and as of {as_of} it knew of no such {what} for {given}. \
+                 Give a whole id, or use a live node"
             )),
             (.., Cited::Lockout) => Err(anyhow!("{given} has no final, live lockout")),
             (.., Cited::Dispatch) => Err(anyhow!("{given} is not a crew that is aboard a turbine")),
             (.., Cited::LockOf(person)) => Err(anyhow!("{person} has no lock on {given}")),
+        }
+    }
+
+    fn noun(self) -> &'static str {
+        match self {
+            Cited::Lockout => "lockout",
+            Cited::Dispatch => "dispatch",
+            Cited::LockOf(_) => "lock",
         }
     }
 
