@@ -174,6 +174,10 @@ class Machine(fleet.Fleet):
             return "{" + ", ".join(self.peers[name].replace(":", " . ") for name in names) + "}"
 
         rules = [f"ip saddr . udp sport {ends(a)} ip daddr . udp dport {ends(b)} drop" for a, b in blocked]
+        # A node whose dials go unanswered tries a fresh port, which must not lead it round the cut.
+        for senders, receivers in blocked:
+            hosts = ", ".join(sorted({self.peers[name].split(":")[0] for name in senders}))
+            rules.append(f"ip saddr {{{hosts}}} udp sport > {API_PORT} ip daddr . udp dport {ends(receivers)} drop")
         with self.cutting:
             self.cuts[name] = "".join(f"add rule ip outside cuts {rule}\n" for rule in rules)
             fleet.shell("nft", "-f", "-", input="flush chain ip outside cuts\n" + "".join(self.cuts.values()))

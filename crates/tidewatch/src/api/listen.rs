@@ -20,7 +20,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::net::{Shutdown, sockopt};
+use rustix::net::{AddressFamily, Shutdown, SocketFlags, SocketType, sockopt};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -39,6 +39,7 @@ use super::connections::{Connection, Connections};
 use crate::files;
 use crate::folder::{Config, Folder, Tls};
 use crate::runtime::Stopped;
+use crate::transport::is_ours;
 
 /// Far more than a control room, its waits and its streams need.
 const CONNECTIONS_MAX: u64 = 4096;
@@ -79,7 +80,7 @@ impl Listener {
                 "clients will refuse the API's certificate for its dates. Run `tidewatch doctor`"
             );
         }
-        let socket = inherited(config.api).map_or_else(|| TcpListener::bind(config.api), Ok);
+        let socket = inherited(config.api).map_or_else(|| bind(config.api), Ok);
         let socket = socket.with_context(|| {
             let path = folder.config_path();
             format!(
@@ -88,6 +89,13 @@ impl Listener {
                 path.display()
             )
         })?;
+        if !is_ours(config.api) {
+            tracing::warn!(
+                "this machine does not have the address in `api`, {}. The node runs, and clients \
+                 can reach it once the machine has that address",
+                config.api.ip()
+            );
+        }
         // Accepted sockets inherit these. With no delay, a streamed entry leaves at once.
         sockopt::set_tcp_nodelay(&socket, true)?;
         sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
@@ -207,6 +215,18 @@ async fn answer(
 async fn parted(mut is_parting: watch::Receiver<bool>, since: Duration) {
     let _ = is_parting.wait_for(|&it| it).await;
     sleep(since).await;
+}
+
+/// The address need not be the machine's yet: the clients' LAN may come up later, and the fleet needs
+/// this node's vote meanwhile.
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    sockopt::set_ip_freebind(&socket, true)?;
+    rustix::net::bind(&socket, &address)?;
+    rustix::net::listen(&socket, 0)?;
+    Ok(socket.into())
 }
 
 /// The socket that the start before this one listened on, if the API's address is still the same.

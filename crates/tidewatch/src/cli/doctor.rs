@@ -25,7 +25,7 @@ use super::print;
 use crate::disk::{Limit, Outlook, Segments};
 use crate::folder::tokens::Tokens;
 use crate::folder::{Config, Folder, read_key};
-use crate::transport::Surveyor;
+use crate::transport::{Surveyor, is_ours};
 use crate::{api, clock, cryptography, disk, release};
 
 /// The shipped alert rules have these five limits too.
@@ -119,6 +119,15 @@ fn outcome<T>(work: &Receiver<T>, patience_s: &mut u64) -> Result<T> {
 }
 
 fn running_node(folder: &Folder, config: &Config) -> Findings {
+    if !is_ours(config.api) {
+        let absence = anyhow!(
+            "this machine does not have the address {}. The node can run and vote, but no client can \
+             reach it. Bring that interface up, or change `api` in {}",
+            config.api.ip(),
+            folder.config_path().display()
+        );
+        return vec![("node", Err(absence)), ("clock", clock_against_genesis(folder))];
+    }
     let absence = match Metrics::scrape(config) {
         Ok(metrics) if metrics.may_be_of(folder) => {
             let mut findings = vec![

@@ -15,7 +15,7 @@ use tidewatch_node::TICK;
 use super::lanes::Lanes;
 use super::pieces::{self, SMALL_BYTES_MAX};
 use super::settings::{ACK_DELAY_MAX, NoWindow};
-use super::socket::bytes_on_link;
+use super::socket::{Socket, bytes_on_link};
 use super::sockets::Sockets;
 use crate::release::{self, Format};
 
@@ -57,6 +57,12 @@ pub struct Link {
     pub since: Instant,
     /// It dialed us, and never proved to be a member.
     pub stranger: bool,
+    /// The key that our dial expects.
+    pub dialed_key: Option<PublicKey>,
+    /// The fresh port from which this dial, while unanswered, has sent a probe.
+    pub probe_port: Option<Socket>,
+    /// The fresh port that this link uses in place of the node's usual one.
+    pub own_port: Option<Socket>,
     /// The key that answered our dial in place of the one that we expected.
     pub other_key: Arc<OnceLock<PublicKey>>,
     /// How many more of its messages are delivered.
@@ -85,6 +91,9 @@ impl Link {
             has_lost: false,
             wire: &release::running().wire[0],
             since: now,
+            dialed_key: None,
+            probe_port: None,
+            own_port: None,
             other_key: Arc::default(),
             messages_left: u64::MAX,
             stirred: true,
@@ -99,6 +108,10 @@ impl Link {
         self.connection.side().is_client()
     }
 
+    pub fn is_unanswered_dial(&self) -> bool {
+        matches!(self.stage, Stage::Dialing(_)) && self.connection.stats().udp_rx.datagrams == 0
+    }
+
     pub fn handshake_is_overdue(&self, now: Instant) -> bool {
         matches!(self.stage, Stage::Dialing(_) | Stage::Answering)
             && now > self.since + HANDSHAKE_MAX
@@ -110,7 +123,7 @@ impl Link {
         // When a peer moves, QUIC's loss timer is the old path's until we send on the new one.
         let settled = self.timer.is_some() && self.connection.remote_address() == address;
         self.timer = self.connection.poll_timeout().filter(|_| settled);
-        self.stirred = true;
+        (self.stirred, self.probe_port) = (true, None);
         self.unacknowledged_packets += 1;
 
         let lost_packets = self.connection.stats().path.lost_packets;
@@ -199,7 +212,7 @@ impl Link {
         if self.send_by.take_if(|time| *time <= now).is_none() {
             return;
         }
-        let (socket, mut left_at) = (sockets.on(self.path), now);
+        let mut left_at = now;
         // The first packet has the acknowledgements, and datagrams are packed ahead of streams.
         loop {
             buffer.clear();
@@ -218,6 +231,7 @@ impl Link {
             let may_be_lost = packet.len() > SMALL_BYTES_MAX && !is_probe;
             let is_unanswered = matches!(self.stage, Stage::Dialing(_))
                 && CUT_DIAL_AT.contains(&(now - self.since));
+            let socket = self.own_port.as_ref().or_else(|| sockets.on(self.path));
             let send = |bytes: &[u8]| _ = socket.inspect(|socket| socket.send(&transmit, bytes));
             if !may_be_lost || self.probe_at.is_none() {
                 send(packet);

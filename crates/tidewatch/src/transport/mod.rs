@@ -10,6 +10,7 @@
 //! for a [visitor](is_visitor).
 
 mod black_hole;
+mod fresh_port;
 pub mod lanes;
 mod link;
 mod mdns;
@@ -44,10 +45,10 @@ use tracing::debug;
 use self::lanes::{Lanes, Violation};
 use self::link::{Link, Stage};
 pub use self::network::Network;
-use self::socket::{Packet, bytes_on_link};
+use self::socket::{Packet, Socket, bytes_on_link};
 pub use self::sockets::Plan;
 use self::sockets::Sockets;
-pub use self::survey::{Survey, Surveyor};
+pub use self::survey::{Survey, Surveyor, is_ours};
 use self::tls::Tls;
 use self::wire::Agreed;
 use crate::meters::Meters;
@@ -150,6 +151,7 @@ impl Transport {
         admits: impl Fn(&PublicKey) -> Option<MemberId>,
     ) -> Vec<Input> {
         (0..self.sockets.open.len()).for_each(|at| self.read_socket(now, at));
+        self.read_fresh_ports(now);
         let mut stirred = Vec::new();
         for (&handle, link) in &mut self.links {
             link.run_timer(now);
@@ -185,13 +187,25 @@ impl Transport {
             debug!("no socket leads to {peer} at {address}");
             return self.report_if_alone(peer);
         }
-        let other_key = Arc::new(OnceLock::new());
+        self.connect(now, (peer, key), path, None);
+    }
+
+    /// With no `own_port`, it dials from the node's usual port.
+    fn connect(
+        &mut self,
+        now: Instant,
+        (peer, key): (MemberId, Option<PublicKey>),
+        path: Path,
+        own_port: Option<Socket>,
+    ) {
+        let (address, other_key) = (path.address, Arc::new(OnceLock::new()));
         let mut client = ClientConfig::new(self.tls.client(key, other_key.clone()));
         client.transport_config(self.settings.clone());
         match self.endpoint.connect(now, client, address, "tidewatch") {
             Ok((handle, connection)) => {
                 self.links.insert(handle, Link::new(now, connection, path, Stage::Dialing(peer)));
-                self.link(handle).other_key = other_key;
+                let link = self.link(handle);
+                (link.dialed_key, link.other_key, link.own_port) = (key, other_key, own_port);
             }
             Err(error) => {
                 debug!("can't dial {peer} at {address}: {error}");
@@ -275,31 +289,42 @@ impl Transport {
         for _ in 0..PACKETS_A_TICK_MAX {
             let (_, socket) = &mut self.sockets.open[at];
             let Some(packet) = socket.receive(uptime + reading.elapsed()) else { return };
-            let Packet { from, to, bytes, arrived_at } = packet;
-            let was_cut = pieces::is_piece(&bytes);
-            let whole = if was_cut { self.joiner.take(from, &bytes) } else { Some(bytes) };
-            let Some(bytes) = whole else { continue };
-            let (payload, size) = (bytes.len(), bytes_on_link(from, bytes.len()));
-            self.buffer.clear();
-            let event = self.endpoint.handle(now, from, to, None, bytes, &mut self.buffer);
-            if let Some(DatagramEvent::ConnectionEvent(handle, packet)) = event {
-                let link = self.links.get_mut(&handle).expect("handles are those of links");
-                self.shapers.of(link.path.via).arrived(arrived_at, link.peer(), size);
-                self.sockets.note_packet(link.path.via, payload);
-                link.receive(now, packet);
-                link.note_handshake(was_cut);
-                self.read_datagrams(arrived_at, handle);
-                continue;
+            self.take_packet(now, packet, Some(at), &mut handshakes);
+        }
+    }
+
+    /// `at` is the socket that it came to, if that takes calls.
+    fn take_packet(
+        &mut self,
+        now: Instant,
+        packet: Packet,
+        at: Option<usize>,
+        handshakes: &mut usize,
+    ) {
+        let Packet { from, to, bytes, arrived_at } = packet;
+        let was_cut = pieces::is_piece(&bytes);
+        let whole = if was_cut { self.joiner.take(from, &bytes) } else { Some(bytes) };
+        let Some(bytes) = whole else { return };
+        let (payload, size) = (bytes.len(), bytes_on_link(from, bytes.len()));
+        self.buffer.clear();
+        let event = self.endpoint.handle(now, from, to, None, bytes, &mut self.buffer);
+        if let Some(DatagramEvent::ConnectionEvent(handle, packet)) = event {
+            let link = self.links.get_mut(&handle).expect("handles are those of links");
+            self.shapers.of(link.path.via).arrived(arrived_at, link.peer(), size);
+            self.sockets.note_packet(link.path.via, payload);
+            link.receive(now, packet);
+            link.note_handshake(was_cut);
+            return self.read_datagrams(arrived_at, handle);
+        }
+        let path = at.map(|at| self.sockets.path(at, from));
+        path.inspect(|path| self.shapers.of(path.via).arrived(arrived_at, None, size));
+        match (event, path) {
+            (Some(DatagramEvent::NewConnection(caller)), Some(path)) => {
+                self.answer(now, (caller, path, was_cut), handshakes);
             }
-            let path = self.sockets.path(at, from);
-            self.shapers.of(path.via).arrived(arrived_at, None, size);
-            match event {
-                Some(DatagramEvent::NewConnection(caller)) => {
-                    self.answer(now, (caller, path, was_cut), &mut handshakes);
-                }
-                Some(DatagramEvent::Response(reply)) => self.reply(now, path, &reply),
-                _ => {}
-            }
+            (Some(DatagramEvent::NewConnection(caller)), None) => self.endpoint.ignore(caller),
+            (Some(DatagramEvent::Response(reply)), Some(path)) => self.reply(now, path, &reply),
+            _ => {}
         }
     }
 
@@ -506,8 +531,10 @@ impl Transport {
             }
         }
         for handle in overdue {
+            self.redial_if_probe_was_answered(now, handle);
             self.end(now, handle, "the handshake took too long");
         }
+        self.probe_unanswered_dials(now);
     }
 
     fn uptime(&self, now: Instant) -> Duration {

@@ -102,6 +102,13 @@ impl Sockets {
         self.open.iter().find(leads_there).map(|(_, socket)| socket)
     }
 
+    /// A new socket that differs from the path's usual one only in its port.
+    pub fn fresh_port(&self, path: Path) -> Option<Socket> {
+        let mut binding = self.on(path)?.binding.clone();
+        binding.address.set_port(0);
+        Socket::bind(binding, self.meters.clone()).ok()
+    }
+
     /// No data plan pays for what a LAN carries.
     pub fn note_packet(&self, via: Via, bytes: usize) {
         if via == Via::Lan {

@@ -171,7 +171,15 @@ fn source(to: &SocketAddr) -> io::Result<SocketAddr> {
     socket.connect(to).and_then(|()| socket.local_addr())
 }
 
-fn is_ours(mut address: SocketAddr) -> bool {
+/// Whether the machine has this address and can use it. A bind alone does not tell, since a host may
+/// let programs bind any address. The list of interfaces alone has IPv6 addresses that are still on trial.
+pub fn is_ours(mut address: SocketAddr) -> bool {
     address.set_port(0);
-    !UdpSocket::bind(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+    let ip = address.ip().to_canonical();
+    let is_missing = |all: Vec<Interface>| all.iter().all(|it| it.ip() != ip);
+    let is_absent = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
+    ip.is_unspecified()
+        || ip.is_loopback()
+        || !if_addrs::get_if_addrs().is_ok_and(is_missing)
+            && !UdpSocket::bind(address).is_err_and(is_absent)
 }

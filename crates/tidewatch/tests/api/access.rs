@@ -8,7 +8,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::commands::{Run, run};
+use crate::commands::{Run, command, run};
 use crate::http::{Caller, described_routes};
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
 
@@ -203,7 +203,9 @@ fn beyond_loopback_the_api_needs_tls_or_a_waiver() {
     configure(&fleet, |config| config.replace(&fleet.nodes[0].api.to_string(), "192.0.2.1:7401"));
     assert!(run(&fleet, "run --dir p001").exits(1).contains("no TLS"));
     configure(&fleet, |config| config.replace("plain_http = false", "plain_http = true"));
-    assert!(run(&fleet, "run --dir p001").exits(1).contains("can't serve the API on 192.0.2.1"));
+    let node = Process::start(&mut command(&fleet, "run --dir p001"));
+    node.prints("does not have the address in `api`, 192.0.2.1");
+    node.prints("started, with peers on");
 }
 
 #[test]
