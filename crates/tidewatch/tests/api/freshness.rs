@@ -78,7 +78,7 @@ fn an_isolated_node_keeps_its_history_but_calls_no_turbine_free() {
     assert!(run(&fleet, "status").exits(0).contains("ISOLATED"));
     assert!(run(&fleet, "lockouts").exits(1).contains("--stale"));
     assert!(run(&fleet, "lockouts --stale").exits(0).starts_with("NOT CURRENT"));
-    assert!(run(&fleet, "dispatch T1 C3").exits(1).contains("nothing was proposed"));
+    assert!(run(&fleet, "dispatch T9 C3").exits(1).contains("nothing was proposed"));
     assert!(run(&fleet, "doctor --dir p001").exits(1).contains("supermajority"));
     let waiting: serde_json::Value =
         run(&fleet, "lockout T2 --wait 1 --json").exits(4).parse().unwrap();
