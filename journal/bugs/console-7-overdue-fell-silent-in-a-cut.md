@@ -13,3 +13,5 @@ A start adds what that clock has run since. Only alarms go by this. The store wa
 
 **Cost.** A new key in the store, and a flush every 10 s while the node is not current. A slow clock that is put right while the node is down makes alarms early until it sees the fleet go on. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.
 `nor_does_a_clock_that_goes_back_while_the_node_is_down` shows that, and is expected to fail.
+
+**Since 0.4.0** what was left is mended: see [the time after a reboot](../design/time-after-a-reboot.md).

@@ -13,7 +13,7 @@ from pathlib import Path
 import rosters
 from rosters import by, cut, heal, holds, shown, until, verdict
 from tools_cases import get
-from yard_cases import leave_pending
+from yard_cases import PENDING, leave_pending
 
 CASES = {}
 
@@ -27,7 +27,7 @@ def with_control(story):
 @with_control
 def revocation_after_a_restart_in_a_cut_spares_a_stolen_key(fleet, restarts):
     """annex-1. While p4 has no power, Ann enrols a new key and loses it. p4 starts with no link, and a controller
-    revokes her key there. In the control p4 is cut off but keeps running."""
+    revokes her key there, and is sent to a live node. In the control p4 is cut off but keeps running."""
     p1, p2, _, p4 = rosters.found_with_a_register(fleet)
     by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
     get(p4, "/v1/lockouts"), cut(p4)
@@ -43,9 +43,16 @@ def revocation_after_a_restart_in_a_cut_spares_a_stolen_key(fleet, restarts):
     if restarts:
         p4.start()
     until("p4 to answer", lambda: p4.status().get("name"))
-    revocation = leave_pending(fleet, p4, "cat", "register", "revoke", "ann")
-    heal()
-    outcome = verdict(p4, revocation)
+    if restarts:
+        code, said = shown(fleet, "register", "revoke", "ann", "--key", "cat", "--wait", 1, *p4.flags())
+        holds(code not in (0, PENDING) and "at a live node" in said, f"the revocation gave {code}: {said}")
+        holds(p4.status()["pending"] == 0, "the revocation was refused, and yet is pending")
+        outcome = by(fleet, "cat")(p1, "register", "revoke", "ann")
+        heal()
+    else:
+        revocation = leave_pending(fleet, p4, "cat", "register", "revoke", "ann")
+        heal()
+        outcome = verdict(p4, revocation)
     get(p1, "/v1/lockouts")
     code, _ = shown(fleet, "lock-off", "T1", "--key", "fresh", *p1.flags())
     holds(code != 0, f"the revocation came after the enrolment, and is {outcome}. The lost key has taken her lock off")

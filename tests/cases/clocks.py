@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Stories in which every clock of a fleet goes wrong at once. It is run as streams.py is, and needs libfaketime."""
 
+import subprocess
 import sys
 import time
+import uuid
 from datetime import datetime
 
 import restores
@@ -101,6 +103,41 @@ def doctor_blames_one_clock_or_the_source_that_all_share(site):
     own, shared = "Repair its time service", "time source that they share"
     expected = "ok ", own, own, shared, shared, shared, "ok ", "ok ", "none"
     return all(part in line for part, line in zip(expected, said, strict=True)), f"doctor and status said {said}"
+
+
+def pretend_a_reboot(site):
+    """Processes that start from now on, in this case's mount namespace, read another boot id."""
+    (site.dir / "boot_id").write_text(f"{uuid.uuid4()}\n")
+    subprocess.run(["mount", "--bind", site.dir / "boot_id", "/proc/sys/kernel/random/boot_id"], check=True)
+
+
+def release_across_a_stop_of_the_fleet(site, is_a_reboot):
+    """Every clock is right, but after a reboot nothing shows that. Gives the verdicts on it and on a fresh one."""
+    site.found(4)
+    old, other = site.grant("p004", kind="lockout", turbine="T1"), site.grant(kind="lockout", turbine="T2")
+    site.cut(["p004"])
+    streams.until("the cut", lambda: site.status("p004")["state"] != "live")
+    release = site.propose("p004", kind="release", lockout=old, expires_in_s=600)
+    site.end(*site.nodes)
+    if is_a_reboot:
+        pretend_a_reboot(site)
+    site.heal()
+    site.start(*site.nodes)
+    site.await_live(*site.nodes)
+    fresh = site.propose(kind="release", lockout=other)
+    return [it["code"] or it["status"] for it in (site.verdict(release, "p004"), site.verdict(fresh))]
+
+
+@case
+def pending_release_is_refused_when_the_whole_fleet_reboots(site):
+    verdicts = release_across_a_stop_of_the_fleet(site, is_a_reboot=True)
+    return verdicts == ["time_was_set", "final"], f"the pending release and a fresh one are {verdicts}"
+
+
+@case
+def pending_release_outlasts_a_restart_of_every_process(site):
+    verdicts = release_across_a_stop_of_the_fleet(site, is_a_reboot=False)
+    return verdicts == ["final", "final"], f"the pending release and a fresh one are {verdicts}"
 
 
 if __name__ == "__main__":

@@ -912,9 +912,9 @@ def old_repeat_is_granted_again_after_a_snapshot(fleet, trigger):
 
 
 @on_a_fleet
-def snapshot_in_a_stall_has_an_honest_member_expelled(fleet, trigger):
-    """leads-27, K51. Only p003 has p004's last votes, and is dark when p004 is put back to a snapshot. The control's
-    disk is a copy."""
+def snapshot_in_a_stall_harms_no_order_and_its_operator_is_told(fleet, trigger):
+    """leads-27, K51. Only p003 has p004's last votes, and is dark when p004 is put back to a snapshot. So p004
+    may sign twice, which is a limit. The control's disk is a copy, and must not be expelled."""
     p1, p2, p3, p4 = fleet.found(4, clocks=False)
     for turn in range(4 if trigger else 1):
         p1.decide(kind="lockout", turbine=f"A{turn}")
@@ -937,8 +937,13 @@ def snapshot_in_a_stall_has_an_honest_member_expelled(fleet, trigger):
         islands(fleet)
         if within(45, lambda: p1.status()["epoch"] > 0):
             break
-    standing = {it["name"]: it["status"] for it in ask(p1, "/v1/members")["members"]}["p004"]
-    return standing == "active", f"after {turn + 1} such, p004 is {standing}"
+    p3.decide(kind="lockout", turbine="Afterwards")
+    until("one order", lambda: len({it.status()["order_hash"] for it in (p1, p2, p3)}) == 1)
+    out = [it["name"] for it in ask(p1, "/v1/members")["members"] if it["status"] != "active"]
+    if out != ["p004"] or not trigger:
+        return not out, f"after {turn + 1} such, these members are out: {out}"
+    is_told = within(60, lambda: "have the stewards readmit it" in fleet.command("status", at=p4).stdout)
+    return bool(is_told), f"p004 is expelled, and its status says {fleet.command('status', at=p4).stdout!r}"
 
 
 @on_a_fleet

@@ -192,7 +192,8 @@ def repeated_retraction_on_a_lost_disk_in_a_cut(fleet, is_lost):
 
 @with_control
 def late_release_is_read_on_a_new_disk(fleet, is_lost):
-    """late-1. A release waits across a restart of its node, and so is marked. The control keeps its disk."""
+    """late-1. A release waits across a restart of its node, and so is marked. A new disk says that it can't
+    tell. The control keeps its disk."""
     p1, *_ = fleet.found(4)
     lockout = p1.grant(kind="lockout", turbine="T1")
     cut(p1), until("p1 to lose its links", lambda: p1.status().get("peers") == 0)
@@ -202,7 +203,11 @@ def late_release_is_read_on_a_new_disk(fleet, is_lost):
     until("the mark", lambda: is_late() and (p1.dir / "data/late.json").exists())
     p1.lose_disk() if is_lost else p1.stop()
     start(p1)
-    holds(is_late(), "the release is no longer marked late")
+    verdict(p1, release)
+    mark = get(p1, f"/v1/decisions/{release}?late=true").get("late", "in time")
+    holds(mark is (None if is_lost else True), f"the release's `late` is {mark}")
+    _, said = rosters.shown(fleet, "wait", release, *p1.flags())
+    holds(("can't tell whether" if is_lost else "LATE") in said, f"`wait` says: {said}")
 
 
 @with_control

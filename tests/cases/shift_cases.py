@@ -122,7 +122,9 @@ def enrol_behind_a_revocation(site, is_pending, restarts=False):
             site.start("p004")
             until("p004 to answer", lambda: site.get("/v1/status", "p004"))
         if is_pending:
-            site.command("register", "revoke", "ada", *keys("cat"), "--wait", 0, node="p004")
+            _, printed = site.command("register", "revoke", "ada", *keys("cat"), "--wait", 0, node="p004")
+            if restarts != ("at a live node" in printed):
+                return False, f"the first try says: {last(printed)}"
         site.must("register", "revoke", "ada", *keys("cat"), node="p001")
         site.must("register", "offer", "ada", "new.key.pub", node="p001")
         site.must("register", "enrol", "ada", "new.key.pub", "--key", "new.key", *keys("cat", "cy"), node="p002")
@@ -142,7 +144,7 @@ def pending_revocation_ends_the_next_key(site, trigger):
 
 @pair
 def revocation_from_a_restart_in_a_cut_ends_the_next_key(site, trigger):
-    """shift-6. The same, but the cut-off node has restarted in its cut."""
+    """shift-6. The same, but the cut-off node has restarted in its cut, and so refuses the first try."""
     return enrol_behind_a_revocation(site, trigger, restarts=True)
 
 

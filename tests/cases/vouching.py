@@ -194,8 +194,6 @@ def lost_disk_whose_successor_has_written_nothing(site):
     for node in site.nodes:
         await_value(site, "p001/gas", 1, node)
     until("p001 to be in reach", lambda: "absent" not in site.get("/v1/observed/history?key=p001/gas", "p002"))
-    # The gap has to be flushed and to spread.
-    within(20, lambda: all(gaps(site, "p001/gas", node) for node in ("p001", "p002")))
     listed = [gaps(site, "p001/gas", node) for node in ("p001", "p002")]
     return all(listed), f"90 was lost with its disk, and the gaps at p001 and p002 are {listed}"
 

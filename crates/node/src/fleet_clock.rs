@@ -34,6 +34,8 @@ pub(crate) struct FleetClock {
     pub steady: SteadyClock,
     /// How often the time had been set, when it last looked.
     times_set: u32,
+    /// The agreed time just after the last setting.
+    set_to: Timestamp,
     /// The agreed time that the last setting fell far below, until the fleet's nears it again.
     abandoned: Option<Timestamp>,
     was_current: bool,
@@ -49,7 +51,9 @@ impl FleetClock {
             let goes_on = is_unset && self.was_current && is_current;
             let (times_set, unknown_at) = (ledger.times_set(), self.unknown_at);
             let abandoned = Some(self.agreed).filter(|&it| is_far_after(it, ledger.agreed_time()));
-            *self = FleetClock { times_set, unknown_at, abandoned, ..FleetClock::default() };
+            let set_to = ledger.agreed_time();
+            *self =
+                FleetClock { times_set, set_to, unknown_at, abandoned, ..FleetClock::default() };
             if goes_on {
                 self.see_round((ledger.agreed_time(), ledger.agreed_time()));
             }
@@ -101,6 +105,14 @@ impl FleetClock {
         // Slow rounds keep agreed time far behind the latest, and the first may have been of wrong clocks.
         let earliest = *self.awaited.insert(self.awaited.map_or(median, |it| it.min(median)));
         earliest >= Timestamp::UNKNOWN || earliest <= self.read(now).max(agreed).after(LAG_MAX)
+    }
+
+    /// Whether the heads of a fleet that has rebooted may still be of unknown time, each of which voids what frees a
+    /// turbine. They end once the voters go by their clocks again, unless those are unset.
+    pub fn awaits_a_known_time(&self, median: Timestamp, ledger: &Ledger) -> bool {
+        let has_gone_on =
+            self.times_set == ledger.times_set() && ledger.agreed_time() > self.set_to;
+        !self.steady.is_unset() && (median >= Timestamp::UNKNOWN || !has_gone_on)
     }
 
     /// The most that the fleet's time can be, if the evidence of the last proof is of this age.

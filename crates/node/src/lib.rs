@@ -40,7 +40,7 @@ pub use io::{
 };
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
-    ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status,
+    Boot, ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status,
 };
 pub use proposals::ProposeError;
 pub use provenance::LastDisks;

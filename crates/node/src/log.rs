@@ -72,6 +72,8 @@ pub struct Recovered {
     pub last_disks: Option<LastDisks>,
     /// Nothing outside `data/` shows that a node has ever run in this folder.
     pub is_first_start: bool,
+    /// The machine's, at the moment of this start.
+    pub boot: crate::Boot,
 }
 
 #[derive(Debug, thiserror::Error)]

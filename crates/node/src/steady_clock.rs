@@ -25,7 +25,7 @@ const NEAR: Duration = Duration::from_secs(1);
 /// The proof of a current node is no older than this.
 pub(crate) const LAG_MAX: Duration = Duration::from_secs(25);
 /// Agreed time can be this far ahead of an honest clock, by rounding and to meet a proposal's date.
-const LEAD_MAX: Duration = tidewatch_ledger::LEAD_MAX.saturating_add(NEAR);
+pub(crate) const LEAD_MAX: Duration = tidewatch_ledger::LEAD_MAX.saturating_add(NEAR);
 /// Any less may be a clock that was put right, and was too near the fleet's time for that to show.
 const STEP_TOLD: Duration = Duration::from_secs(35);
 

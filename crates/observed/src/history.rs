@@ -18,7 +18,7 @@
 mod carried;
 mod forks;
 pub(crate) mod lost_disks;
-mod outages;
+pub(crate) mod outages;
 mod pager;
 mod scan;
 pub(crate) mod setbacks;

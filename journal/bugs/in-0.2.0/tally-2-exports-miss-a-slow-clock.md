@@ -22,3 +22,5 @@
 
 **What is left.** A clock that is slow and never falls behind its own last date, or by under 30 s, signs nothing. The span is then not over by that clock, which `last_writes` shows.
 It signs the very bytes of a right clock whose batch was held up, so only the time of arrival could tell. `so_it_has_if_that_clock_never_fell_behind_its_last_write` is expected to fail.
+
+**Since 0.4.0** what was left is mended: see [history guesses no coverage](../../design/history-guesses-no-coverage.md).

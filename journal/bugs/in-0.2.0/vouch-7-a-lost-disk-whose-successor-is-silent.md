@@ -14,3 +14,5 @@ We had feared that a backup which is merely started would claim to follow its or
 **Cost.** One batch for each lost disk. The gap is listed only once that has been flushed and has spread, some seconds after the node is live.
 
 **What is left.** In one of three runs of the whole CI, the case found the gap at its author and not yet at p002, which no longer listed the author as absent. By reading, the batch had yet to spread. That moment is open. The case now waits up to 20 s for the gap, which is weaker than it was, and nobody else has checked the change.
+
+**Since 0.4.0** what was left is mended: see [history guesses no coverage](../../design/history-guesses-no-coverage.md).

@@ -97,17 +97,6 @@ impl Ledger {
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
     }
 
-    /// The same, where `at` may be far too early. A revocation then names no key, lest it seem to be from
-    /// before the enrolment of the one that it means.
-    pub fn consent_with_an_unsure_date(&self, request: &Request, at: Timestamp) -> Consent {
-        let mut consent = self.consent(request, at);
-        if let Decision::Revoke { person } = &request.decision {
-            let named = self.work.key_premise(person);
-            consent.after.retain(|it| Some(*it) != named);
-        }
-        consent
-    }
-
     /// What `author` is to put in [`Request::after`]. For a lockout it is the id of a refounded
     /// fleet, which none that is made again can name. Otherwise it is the receipt of its own tokens'
     /// last withdrawal of the like, or else of the last setting of the time.

@@ -86,14 +86,24 @@ impl Work {
         Some(self.register().ok()?.person(person).ok()?.key.as_ref()?.hash())
     }
 
-    /// Whether a revocation names a key that has ended, and is from before the present one was enrolled.
-    /// The key alone would not show that, since its node may be behind. One that names no key ends any.
-    pub(super) fn is_for_an_earlier_key(&self, person: &str, consent: &Consent) -> bool {
+    /// Whether a revocation is from before the present key was enrolled, and so was not meant for that key.
+    /// The key that it names would not show that alone, since its node may be behind. Under rules 7, a
+    /// revocation that names no key ends any.
+    pub(super) fn is_for_an_earlier_key(
+        &self,
+        person: &str,
+        consent: &Consent,
+        edition: Edition,
+    ) -> bool {
         let Ok(row) = self.register().and_then(|it| it.person(person)) else { return false };
         let names = |key: &PersonalKey| consent.after.contains(&key.hash());
         self.annex.keyed.get(&row.name).is_some_and(|enrolled| consent.at < *enrolled)
             && !row.key.as_ref().is_some_and(names)
-            && self.ended_keys.by_owner().any(|(owner, (key, _))| owner == row.name && names(key))
+            && (edition >= Edition::Rules8
+                || self
+                    .ended_keys
+                    .by_owner()
+                    .any(|(owner, (key, _))| owner == row.name && names(key)))
     }
 }
 

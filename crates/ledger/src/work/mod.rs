@@ -398,7 +398,10 @@ impl Work {
             }
             Decision::Enrol { person, key } => return self.enrol(person, key, case),
             Decision::Revoke { person }
-                if request.consent.iter().any(|it| self.is_for_an_earlier_key(person, it)) =>
+                if request
+                    .consent
+                    .iter()
+                    .any(|it| self.is_for_an_earlier_key(person, it, case.edition)) =>
             {
                 Err(Refusal::Overtaken)
             }

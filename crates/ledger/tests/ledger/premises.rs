@@ -131,15 +131,24 @@ fn a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed() {
 }
 
 #[test]
-fn one_whose_date_is_unsure_ends_any_key() {
-    let mut fleet = Fleet::with(&founding());
-    let (mut revocation, _) = fleet.draft(3, Decision::Revoke { person: "ada".into() });
-    let consent = fleet.ledger.consent_with_an_unsure_date(&revocation, fleet.time);
-    revocation.consent = Some(consent.into());
-    let (person, key) = ("ada".to_string(), public("new"));
-    fleet.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
-    fleet.ask(0, &["ada:new", "cat", "cy"], Decision::Enrol { person, key }).unwrap();
-    fleet.sign_as_person(3, "cat", &mut revocation);
-    fleet.submit(3, revocation).unwrap();
-    assert_eq!(fleet.ledger.register().unwrap().person("ada").unwrap().key, None);
+fn a_revocation_that_names_no_key_spares_a_later_key_under_rules_8_but_not_under_rules_7() {
+    for is_under_rules_7 in [true, false] {
+        let mut fleet = Fleet::with(&founding());
+        if is_under_rules_7 {
+            fleet = Fleet::on_rules_6(&founding());
+            fleet.bring_in_rules_7();
+        }
+        fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+        let (mut revocation, _) = fleet.draft(3, Decision::Revoke { person: "ada".into() });
+        let (person, key) = ("ada".to_string(), public("new"));
+        fleet.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
+        fleet.ask(0, &["ada:new", "cat", "cy"], Decision::Enrol { person, key }).unwrap();
+        fleet.sign_as_person(3, "cat", &mut revocation);
+        assert_eq!(
+            fleet.submit(3, revocation).err(),
+            (!is_under_rules_7).then_some(Refusal::Overtaken)
+        );
+        let key = &fleet.ledger.register().unwrap().person("ada").unwrap().key;
+        assert_eq!(key.is_none(), is_under_rules_7);
+    }
 }

@@ -53,10 +53,8 @@ pub enum Key<'a> {
     /// Which of those came in this turn.
     StraysTurn(u64),
     StraysExtent,
-    /// The time of alarms, and what the wall clock said then.
-    AlarmClock,
-    /// A time that the fleet's had reached, and how often it had been set by then.
-    TimeReached,
+    /// The times that one start leaves for the next.
+    Times,
 }
 
 impl Key<'_> {
@@ -85,9 +83,8 @@ impl Key<'_> {
             Key::StraysTurn(turn) => [&[SIGNED_EXTENT, b't'][..], &turn.to_be_bytes()].concat(),
             Key::StraysExtent => vec![SIGNED_EXTENT, b'e'],
             Key::Searched => b"g".into(),
-            Key::AlarmClock => b"t".into(),
-            Key::TimeReached => b"tr".into(),
-            // Archives up to disk 10 may have a value under `l`, which nothing reads.
+            Key::Times => b"tk".into(),
+            // Archives up to disk 10 may have values under `l`, `t` and `tr`, which nothing reads.
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

@@ -1,46 +1,81 @@
-//! The time by which work is overdue, across a restart in a cut.
+//! What a node knows of the time between its last start and this one.
 //!
-//! A wall clock that is slow still measures how long the node was down. So the time is kept beside
-//! what that clock said. One that is put right meanwhile makes alarms early until the node sees
-//! the fleet go on, which is why nothing is dated by this.
+//! The node keeps its times on disk, beside the machine's [`Boot`]. Within one boot, the kernel's
+//! boot clock measures exactly how long the process was down. Across a reboot nothing does: a wall
+//! clock may have stopped, or been restored to the time of the shutdown, and would look right.
 //!
-//! Requests are dated by the uptime that earlier starts had counted, which is kept beside it.
+//! So after a reboot the time is unknown until the node has been live. The node calls `overdue`
+//! unknown, and its first votes say that it does not know the time. If the fleet kept running, no such
+//! vote is ever cast. If most of the fleet rebooted, the ledger voids whatever the outage may have
+//! outlasted, as it does for unset clocks.
+//!
+//! Alarms also count what the wall clock ran during a reboot, since an early alarm is better than a
+//! late one. Requests are never dated by that guess.
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Now, Timestamp};
 
 use super::Node;
 use crate::Effect;
 use crate::archive::{Archive, Key, Task};
 use crate::fleet_clock::counted_on;
+use crate::steady_clock::LAG_MAX;
 
-/// As much is lost at a start, if the wall clock has gone back.
+/// A reboot loses as much of the time that was counted.
 const KEEP_EVERY: Duration = Duration::from_secs(10);
 /// A node whose link is outrun is not live. Neighbours that are cut off too can bring it one later agreed time, so
 /// it takes this many different ones, its own included, to show that the fleet goes on.
 const TIMES_TO_SEE: u8 = 3;
 
+/// One run of a machine's kernel.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boot {
+    pub id: u128,
+    /// How long the kernel has run, suspends included.
+    pub age: Duration,
+}
+
+/// What one start leaves for the next.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Kept {
+    boot: Boot,
+    wall: Timestamp,
+    alarm_time: Timestamp,
+    /// [`Node::time_reached`], and how often the fleet's time had been set.
+    reached: (Timestamp, u32),
+    /// The machine had rebooted since the node was last live.
+    has_rebooted: bool,
+}
+
 pub(super) struct AlarmClock {
-    /// The time at this start, and the uptime then.
-    started: (Timestamp, Duration),
+    /// The boot as it was at this start, and the node's uptime then.
+    started: (Boot, Duration),
+    /// What the last start left, moved on to this start.
+    kept: Option<Kept>,
+    /// How often the fleet's time had been set, by the ledger that this start found on its disk.
+    pub times_set: u32,
     keep_at: Duration,
-    /// The wall clock said less at this start than before it, so it has not measured the time between.
-    has_gone_back: bool,
     /// The latest agreed time, and how many have been seen since the start.
     seen: (Timestamp, u8),
-    /// The last start's [`Node::time_reached`], and how often the time had been set.
-    reached: Option<(Timestamp, u32)>,
 }
 
 impl AlarmClock {
-    pub fn load(archive: &Archive, now: Now) -> AlarmClock {
-        let kept: Option<(Timestamp, Timestamp)> = archive.kept(Key::AlarmClock);
-        let time = kept.map(|(time, wall)| time.after(now.wall.since(wall))).unwrap_or_default();
-        let (keep_at, seen) = (now.uptime + KEEP_EVERY, Default::default());
-        let has_gone_back = kept.is_some_and(|(_, wall)| now.wall < wall);
-        let reached = archive.kept(Key::TimeReached);
-        AlarmClock { started: (time, now.uptime), keep_at, has_gone_back, seen, reached }
+    pub fn load(archive: &Archive, boot: Boot, now: Now) -> AlarmClock {
+        let kept = archive.kept(Key::Times).map(|kept: Kept| {
+            let measured = boot.age.checked_sub(kept.boot.age).filter(|_| boot.id == kept.boot.id);
+            let (reached, times_set) = kept.reached;
+            let reached = counted_on((reached, Duration::ZERO), measured.unwrap_or_default());
+            Kept {
+                alarm_time: kept.alarm_time.after(measured.unwrap_or(now.wall.since(kept.wall))),
+                reached: (reached, times_set),
+                has_rebooted: kept.has_rebooted || measured.is_none(),
+                ..kept
+            }
+        });
+        let (started, keep_at) = ((boot, now.uptime), now.uptime);
+        AlarmClock { started, kept, times_set: 0, keep_at, seen: Default::default() }
     }
 }
 
@@ -51,12 +86,24 @@ impl Node {
 
     /// Whether [`Node::alarm_time`] may be behind by any length of time.
     pub fn is_alarm_time_unknown(&self) -> bool {
-        self.alarm_clock.has_gone_back && !self.has_seen_the_fleet_go_on()
+        self.alarm_clock.kept.is_none_or(|it| it.has_rebooted) && !self.has_seen_the_fleet_go_on()
+    }
+
+    /// Whether the machine has rebooted since this node was last live.
+    pub(super) fn has_rebooted(&self) -> bool {
+        self.alarm_clock.kept.is_some_and(|it| it.has_rebooted) && !self.has_been_live()
+    }
+
+    /// Whether the wall clock may have missed an outage, which the ledger has yet to take account of.
+    pub(super) fn may_have_missed_an_outage(&self, now: Now) -> bool {
+        let is_behind = |reached| now.wall.after(LAG_MAX) < reached;
+        self.has_rebooted() && self.alarm_clock.times_set == self.ledger().times_set()
+            || self.time_reached_across_starts(now).is_some_and(is_behind)
     }
 
     /// As [`Node::time_reached`], by what earlier starts had counted in a cut that still lasts.
     pub(super) fn time_reached_across_starts(&self, now: Now) -> Option<Timestamp> {
-        let (time, times_set) = self.alarm_clock.reached?;
+        let (time, times_set) = self.alarm_clock.kept?.reached;
         let holds = !self.has_seen_the_fleet_go_on() && times_set == self.ledger().times_set();
         holds.then(|| counted_on((time, self.alarm_clock.started.1), now.uptime))
     }
@@ -67,11 +114,10 @@ impl Node {
 
     /// It owes nothing to what the wall clock says now, so a fast one is not remembered.
     fn time_counted(&self, now: Now) -> Timestamp {
-        let (time, at) = self.alarm_clock.started;
-        match self.has_seen_the_fleet_go_on() {
-            true => self.time_reached(now),
-            false => self.time_reached(now).max(time.after(now.uptime.saturating_sub(at))),
-        }
+        let since_start = now.uptime.saturating_sub(self.alarm_clock.started.1);
+        let kept = self.alarm_clock.kept.filter(|_| !self.has_seen_the_fleet_go_on());
+        let counted = kept.map(|it| it.alarm_time.after(since_start));
+        self.time_reached(now).max(counted.unwrap_or_default())
     }
 
     pub(super) fn keep_alarm_time(&mut self, now: Now, out: &mut Vec<Effect>) {
@@ -79,10 +125,15 @@ impl Node {
             self.alarm_clock.keep_at = now.uptime + KEEP_EVERY;
             let (agreed, (last, count)) = (self.ledger().agreed_time(), self.alarm_clock.seen);
             self.alarm_clock.seen = (agreed, count.saturating_add((agreed > last).into()));
-            let times = (self.time_counted(now), now.wall);
-            out.push(Effect::Archive(Task::keep(Key::AlarmClock, &times)));
-            let reached = (self.time_reached(now), self.ledger().times_set());
-            out.push(Effect::Archive(Task::keep(Key::TimeReached, &reached)));
+            let (boot, started_at) = self.alarm_clock.started;
+            let kept = Kept {
+                boot: Boot { age: boot.age + now.uptime.saturating_sub(started_at), ..boot },
+                wall: now.wall,
+                alarm_time: self.time_counted(now),
+                reached: (self.time_reached(now), self.ledger().times_set()),
+                has_rebooted: self.has_rebooted(),
+            };
+            out.push(Effect::Archive(Task::keep(Key::Times, &kept)));
             // The store is flushed when the log is rewritten, which in a cut may be never.
             if !self.freshness.is_current(now.uptime) {
                 out.push(Effect::Archive(Task::Flush));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_mesh::RELAY_BITS_S;
-use tidewatch_observed::{Config, Report, Routes};
+use tidewatch_observed::{Config, FleetTime, Report, Routes};
 
 use super::Node;
 use crate::wire::Message;
@@ -29,7 +29,8 @@ impl Node {
     pub(super) fn tick_observed(&mut self, now: Now, out: &mut Vec<Effect>) {
         if self.port.is_due(now.uptime) {
             let fleet = (self.latest_roster().clone(), self.ledger().vouches().snapshots().clone());
-            let routes = self.routes(now);
+            let time = self.time_for_batches(now);
+            let routes = self.routes(now, time);
             self.port.notices = self.notices(now);
             out.push(Effect::Brief(self.port.brief(now.uptime, fleet, routes).into()));
         }
@@ -58,7 +59,7 @@ impl Node {
         self.mesh.informed()
     }
 
-    fn routes(&self, now: Now) -> Routes {
+    fn routes(&self, now: Now, time: FleetTime) -> Routes {
         let (mesh, neighbours) = (&self.mesh, self.neighbours.members());
         let authors = (0..self.latest_roster().members.len() as u16).map(MemberId);
         let down_bits_s = |peer| Some((peer, mesh.capacity(peer)?.down_bits_s));
@@ -75,6 +76,7 @@ impl Node {
             local: mesh.local(),
             round_trip: self.neighbours.typical().round_trip,
             link: self.budget.reading().clone(),
+            time,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, Now, Timestamp, codec};
+use tidewatch_fleet::{Hash, MemberId, Now, StartId, Timestamp, codec};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Enclosed, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request,
     Signer,
@@ -99,9 +99,11 @@ impl Node {
         let signers = self.screen_as_member(request, made).map_err(|it| self.refusing(it))?;
         self.ledger().ensure_room_to_sign(request, &signers)?;
         let is_unsigned = request.signatures().is_empty() && !signers.is_empty();
-        match is_unsigned && request.decision.is_guard() && self.has_no_date(now) {
-            true => Err(ProposeError::NoDate),
-            false => Ok(signers),
+        match &request.decision {
+            _ if !is_unsigned => Ok(signers),
+            Decision::Revoke { .. } if !self.is_date_sure(now) => Err(ProposeError::UnsureDate),
+            guard if guard.is_guard() && self.has_no_date(now) => Err(ProposeError::NoDate),
+            _ => Ok(signers),
         }
     }
 
@@ -161,6 +163,11 @@ impl Node {
     /// A newcomer's ledger has then yet to reach its own admission.
     pub(super) fn is_ledger_behind_roster(&self) -> bool {
         self.ledger().roster().epoch < self.sync.trust.roster().epoch
+    }
+
+    /// Names this start in the origins of what it signs, whatever their [`Memory`](tidewatch_ledger::Memory).
+    pub fn start_id(&self) -> StartId {
+        self.proposals.drawn()
     }
 
     /// Until then its disk may be old or empty.

@@ -88,6 +88,7 @@ impl Node {
         if let Some(as_of) = found.proofs.reached_by(order)
             && let Some(clocks @ (median, _)) = self.agreement.last_clocks()
             // A node that is live must not date a release so early that it has expired already.
+            && !(self.has_rebooted() && self.clock.awaits_a_known_time(median, ledger))
             && (self.has_been_live() || self.clock.has_caught_up(now.uptime, median, ledger))
         {
             self.freshness.prove(as_of);

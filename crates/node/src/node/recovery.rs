@@ -36,7 +36,7 @@ impl Node {
         now: Now,
     ) -> Result<(Node, Archive), StartError> {
         let Config { genesis, successions, key, crypto, rules, tuning, seed } = config;
-        let bytes = recovered.records.iter().map(Vec::len).sum();
+        let (bytes, boot) = (recovered.records.iter().map(Vec::len).sum(), recovered.boot);
         let mut chain = Chain::found(&genesis);
         chain.extend(&crypto, successions)?;
         let roster = chain.roster().clone();
@@ -80,7 +80,8 @@ impl Node {
             freshness: Freshness::new(now.uptime),
             looked: Default::default(),
             clock: Default::default(),
-            alarm_clock: AlarmClock::load(&archive, now),
+            alarm_clock: AlarmClock::load(&archive, boot, now),
+            is_time_confirmed: false,
             roll_call: RollCall::new(me, rng.random(), first_serial(now.wall, &mut rng)),
             mesh: Mesh::new(me, roster, tuning.mesh, rng.random()).with_key(crypto, key.clone()),
             budget: Budget::default(),
@@ -99,6 +100,7 @@ impl Node {
         node.mesh.set_roster(now, node.linking_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
         node.log.position = node.ledger().position();
+        node.alarm_clock.times_set = node.ledger().times_set();
         Ok((node, archive))
     }
 

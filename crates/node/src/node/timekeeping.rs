@@ -4,9 +4,11 @@ use std::fmt;
 
 use tidewatch_fleet::{Now, Timestamp};
 use tidewatch_ledger::{CLOCK_ERROR_MAX, Consent, Decision, Request};
+use tidewatch_observed::FleetTime;
 
 use super::Node;
 use crate::Skew;
+use crate::steady_clock::LEAD_MAX;
 
 /// A wall clock that is far from the time which the fleet keeps.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,13 +46,15 @@ impl Node {
         if decision.goes_stale() { self.time_reached(now) } else { self.fleet_time(now) }
     }
 
-    /// What people are to sign along with a request. Its date leaves out a time down or a suspend in a cut.
+    /// What people are to sign along with a request.
     pub fn consent(&self, now: Now, request: &Request) -> Consent {
-        let at = self.date_for(now, &request.decision);
-        match self.has_been_live() && now.wall <= at.after(CLOCK_ERROR_MAX) {
-            true => self.ledger().consent(request, at),
-            false => self.ledger().consent_with_an_unsure_date(request, at),
-        }
+        self.ledger().consent(request, self.date_for(now, &request.decision))
+    }
+
+    /// Whether [`Node::time_reached`] is near the true time. It leaves out a reboot or a freeze in a cut.
+    pub(super) fn is_date_sure(&self, now: Now) -> bool {
+        self.freshness.is_current(now.uptime)
+            || self.has_been_live() && now.wall <= self.time_reached(now).after(CLOCK_ERROR_MAX)
     }
 
     /// A time that the fleet's has surely reached.
@@ -66,7 +70,7 @@ impl Node {
 
     /// With the time that this node signs into its events in place of its wall clock's.
     pub(super) fn voting_time(&self, now: Now) -> Now {
-        let is_unset = self.clock.steady.is_unset();
+        let is_unset = self.clock.steady.is_unset() || self.may_have_missed_an_outage(now);
         if is_unset { Now { wall: Timestamp::UNKNOWN, ..now } } else { self.steadied(now) }
     }
 
@@ -78,11 +82,15 @@ impl Node {
     /// What the wall clock is held against. The steady clock may have begun at one that was up to a minute
     /// fast, which only the voters' clocks can show.
     fn yardstick(&self, now: Now) -> Timestamp {
-        let proven = self.freshness.proven().filter(|_| self.freshness.is_current(now.uptime));
-        let most = proven.and_then(|at| self.clock.at_most(now.uptime.saturating_sub(at)));
-        let steady = self.steadied(now).wall;
+        let (most, steady) = (self.time_at_most(now), self.steadied(now).wall);
         let is_blind = Skew::of(now.wall, steady) == Skew::None;
         most.filter(|&most| is_blind && most < steady).unwrap_or(steady)
+    }
+
+    /// Only a current node knows the most that the fleet's time can be.
+    fn time_at_most(&self, now: Now) -> Option<Timestamp> {
+        let proven = self.freshness.proven().filter(|_| self.freshness.is_current(now.uptime))?;
+        self.clock.at_most(now.uptime.saturating_sub(proven))
     }
 
     pub(super) fn skew(&self, now: Now) -> Skew {
@@ -98,6 +106,26 @@ impl Node {
             // A lone member is the whole fleet.
             is_shared: alike * 2 > neighbours.len() || self.latest_roster().members.len() == 1,
         })
+    }
+
+    /// A time that true clocks have surely reached. Agreed time can lead them, and is counted in whole seconds.
+    pub fn true_time_reached(&self, now: Now) -> Timestamp {
+        self.time_reached(now).before(LEAD_MAX)
+    }
+
+    /// What this node's batches of observed state are dated no earlier than. The steady clock follows no step back.
+    pub(super) fn time_for_batches(&mut self, now: Now) -> FleetTime {
+        let skews = Vec::from_iter(self.neighbours.responsive(&self.mesh).map(|it| it.1.skew));
+        if self.freshness.is_current(now.uptime) && !skews.is_empty() {
+            let agreeing = skews.iter().filter(|&&it| it == Skew::None).count();
+            self.is_time_confirmed = agreeing * 2 > skews.len();
+        }
+        let steady = self.clock.steady.is_held().then(|| self.steadied(now).wall);
+        let steady = steady.map(|it| it.min(self.time_at_most(now).unwrap_or(it)));
+        FleetTime {
+            reached: self.true_time_reached(now).max(steady.unwrap_or_default()),
+            is_confirmed: self.is_time_confirmed,
+        }
     }
 
     pub(super) fn keep_time(&mut self, now: Now) {

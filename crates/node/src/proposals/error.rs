@@ -29,6 +29,12 @@ pub enum ProposeError {
     LostDisk,
     #[error("this node has yet to catch up, and its clock is not set. Set it, and ask again")]
     NoDate,
+    /// A revocation ends the key that was in force at its date, so an early date would spare a stolen key.
+    #[error(
+        "this node is not live and is unsure of the time, so it can't tell which key a revocation \
+         would end. Nothing was revoked. Revoke the key at a live node"
+    )]
+    UnsureDate,
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
     #[error(

@@ -8,10 +8,35 @@ use tidewatch_fleet::Timestamp;
 
 use super::Query;
 use super::updates::Tie;
-use crate::View;
-use crate::sessions::listed;
+use crate::sessions::{SESSIONS_KEY, listed, listers};
 use crate::state::contribution::Contribution;
+use crate::state::dictionary::SHARED;
 use crate::state::entry::Body;
+use crate::{Action, Update, Value, View};
+
+/// The keys whose outage these `updates` end, if a client with no session writes them at the member called `name`.
+/// Its batch must remark on that, since the keys will no longer show whose they were.
+pub(crate) fn ended_by_hand<'a>(
+    own: &Contribution,
+    name: &str,
+    updates: &'a [Update],
+) -> BTreeSet<&'a str> {
+    let Some(sessions) = listed_in(own, name) else { return BTreeSet::new() };
+    let is_unheard = |key: &&str| matches!(Tie::before(own, key), Some(Tie::Heard(id, _)) if !sessions.contains(&id));
+    let writes = updates.iter().filter(|it| !matches!(it.action, Action::Mark(_)));
+    writes.map(|it| it.key.as_str()).filter(is_unheard).collect()
+}
+
+/// None if that member has never had a bridge.
+fn listed_in(own: &Contribution, name: &str) -> Option<BTreeSet<u32>> {
+    own.entries_of(&format!("{name}{SESSIONS_KEY}")).iter().find_map(|entry| match &entry.body {
+        Body::Value(measured) => match &measured.value {
+            Value::Text(list) => Some(list.split(' ').filter_map(|it| it.parse().ok()).collect()),
+            _ => None,
+        },
+        _ => None,
+    })
+}
 
 impl Query {
     /// The gaps of the outages that have yet to end: for each author, from the last reading of the key that has
@@ -45,11 +70,6 @@ impl Query {
         outages.collect()
     }
 
-    /// Whether a bridge wrote last any key that it names.
-    pub(super) fn names_a_tie_in(&self, held: &Contribution) -> bool {
-        self.keys_in(held).into_iter().any(|key| Tie::before(held, key).is_some())
-    }
-
     fn keys_in<'a>(&self, held: &'a Contribution) -> Vec<&'a str> {
         let keys = held.keys.keys_from(&self.key).take_while(|it| it.starts_with(&self.key));
         keys.filter(|it| self.names(it)).collect()
@@ -57,34 +77,44 @@ impl Query {
 
     /// The queries whose first updates end any outage that this one's span ends in. An outage takes all of a session's
     /// keys, or all of a device's, which has folders of its own. So there is one for the oldest key in each folder that a
-    /// session has written since. The first of each session's come first.
+    /// session has written since. A key that was last written by hand, or is gone, may have been a bridge's before.
     pub fn sequels(&self, view: &View) -> Vec<Query> {
-        let mut oldest = BTreeMap::new();
+        let (mut oldest, has_bridges) = (BTreeMap::new(), LazyCell::new(|| listers(view)));
         let later = view.snapshots().iter().filter(|it| it.contribution.time > self.to);
+        let (mut keys, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
         for snapshot in later.filter(|it| self.wants(it.author)) {
-            let held = &snapshot.contribution;
+            let (author, held) = (snapshot.author, &snapshot.contribution);
+            let is_bridged = has_bridges.contains(author);
             for key in self.keys_in(held) {
                 for entry in held.entries_of(key).into_iter().filter(|it| it.time > self.to) {
                     let session = match entry.body {
                         Body::Value(it) => it.session,
                         Body::Set(session) => session,
-                        _ => None,
+                        Body::Deleted => None,
+                        _ => continue,
                     };
-                    let Some(session) = session else { continue };
-                    let this = (held.keys.slot(key), key);
-                    let folder = key.rsplit_once('/').map(|it| it.0);
-                    let first = oldest.entry(((snapshot.author, session), folder)).or_insert(this);
-                    *first = this.min(*first);
+                    if session.is_some() || is_bridged {
+                        let this = (held.keys.slot(key), key);
+                        let folder = key.rsplit_once('/').map(|it| it.0);
+                        let first = oldest.entry((author, session, folder)).or_insert(this);
+                        *first = this.min(*first);
+                        prefixes.extend(self.is_prefix.then_some(author));
+                    }
                 }
             }
+            // Most authors never wrote a shared key.
+            if is_bridged && !self.key.starts_with(SHARED) {
+                prefixes.extend(self.is_prefix.then_some(author));
+                let is_gone = !self.is_prefix && held.entries_of(&self.key).is_empty();
+                keys.extend(is_gone.then_some((author, &*self.key)));
+            }
         }
-        let mut oldest = Vec::from_iter(oldest.into_iter().map(|((session, _), it)| (session, it)));
-        oldest.sort_unstable();
-        let mut ranked =
-            Vec::from_iter(oldest.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.iter().enumerate()));
-        ranked.sort_by_key(|it| it.0);
+        keys.extend(oldest.into_iter().map(|(group, (_, key))| (group.0, key)));
         let from = self.to.after(Duration::from_millis(1));
-        let sequel = |(_, &((author, _), (_, key)))| Query { from, ..Query::of(key, Some(author)) };
-        ranked.into_iter().map(sequel).collect()
+        let sequel = |(author, key)| Query { from, ..Query::of(key, Some(author)) };
+        // One reading of all that follows does for every device that spoke soon, so that comes first.
+        let of_all =
+            prefixes.into_iter().map(|it| Query { is_prefix: true, ..sequel((it, &self.key)) });
+        of_all.chain(keys.into_iter().map(sequel)).collect()
     }
 }

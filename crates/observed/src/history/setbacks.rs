@@ -1,10 +1,10 @@
-//! The gaps that an author's clock leaves by going back.
+//! The gaps that an author's wrong clock leaves.
 //!
-//! What it writes from then on is dated before what it wrote last, until the clock is put right or has caught up. A query
-//! of the true time does not find that. So the author signs each such *setback*, and it is a gap in any span that begins
-//! after those dates. A bridge's outage may have ended among them, so in its keys it is one in any span.
+//! An author dates its batches no earlier than the fleet's time, nor than its last batch. But its clock may go far back
+//! while it can't tell the fleet's time, or may be the cure of a clock that was fast. A query of the true time does not
+//! find what it writes then, nor an outage of a bridge's source that ended among those writes. So the author signs each
+//! such *setback*, and the true time that the setback may have lasted is a gap, in every key.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{StartId, Timestamp};
@@ -25,7 +25,8 @@ const SETBACKS_MAX: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Setback {
-    /// The date of the batch before it, and of its own first.
+    /// The latest date that had been given, and the date of its own first batch. They are equal if the clock was behind
+    /// the fleet's time, but not behind the last batch.
     pub from: Timestamp,
     pub back_to: Timestamp,
     /// What the clock said when it had leapt past `from` again, or just that if it crept there.
@@ -33,6 +34,10 @@ pub(crate) struct Setback {
 }
 
 impl Setback {
+    fn ends_by(&self, time: Timestamp) -> bool {
+        self.until.is_none() && self.from <= time
+    }
+
     /// The true span, if the clock was put right.
     pub fn leap(&self) -> Option<(Timestamp, Timestamp)> {
         Some((self.from, self.until.filter(|&it| it > self.from)?))
@@ -60,25 +65,27 @@ pub(crate) fn of(branches: &[&Contribution]) -> BTreeSet<Setback> {
 
 /// Whether a batch of that `time` would end one.
 pub(crate) fn is_one_over(tip: &Contribution, time: Timestamp) -> bool {
-    of(&[tip]).iter().any(|it| it.until.is_none() && it.from <= time)
+    of(&[tip]).iter().any(|it| it.ends_by(time))
 }
 
-/// Adds what a batch that follows `tip`, and one of the date `last`, must say of them. The clock said `before` when it
-/// was last read.
+/// Adds what a batch that follows `tip`, and one of the date `last`, must say of them. The date was `before` when the
+/// clock was last read. While the author `is_unsure` of its dates, a setback goes on.
 pub(crate) fn sign(
     tip: &Contribution,
     (last, before): (Timestamp, Timestamp),
+    is_unsure: bool,
     composer: &mut Composer,
 ) {
     let time = composer.time();
-    let new = Setback { from: last, back_to: time, until: None };
-    let new = is_behind(time, last).then_some(new);
-    if new.is_none() && !is_one_over(tip, time) {
+    let mut all = Vec::from_iter(of(&[tip]));
+    let is_new = time < last || is_unsure && all.iter().all(|it| it.until.is_some());
+    let is_over = |it: &Setback| !is_unsure && it.ends_by(time);
+    if !is_new && !all.iter().any(is_over) {
         return;
     }
-    let mut all = Vec::from_iter(of(&[tip]).into_iter().chain(new));
+    all.extend(is_new.then_some(Setback { from: last.max(time), back_to: time, until: None }));
     // A node may start several times before its clock is set, and only the first says when that was.
-    let over = all.extract_if(.., |it| it.until.is_none() && it.from <= time);
+    let over = all.extract_if(.., |it| is_over(it));
     let over = over.reduce(|a, b| Setback { back_to: a.back_to.min(b.back_to), ..b });
     let until = |it: Setback| Some(if is_behind(before, time) { time } else { it.from });
     all.extend(over.map(|it| Setback { until: until(it), ..it }));
@@ -108,16 +115,17 @@ pub(crate) fn gaps(view: &View, query: &Query, now: Timestamp) -> Vec<Query> {
     let authors = view.snapshots().chunk_by(|a, b| a.author == b.author);
     for own in authors.filter(|it| query.wants(it[0].author)) {
         let branches = Vec::from_iter(own.iter().map(|it| &it.contribution));
-        let is_bridged = LazyCell::new(|| branches.iter().any(|it| query.names_a_tie_in(it)));
         for it in of(&branches) {
-            let goes_on = it.from <= now && branches.iter().all(|branch| branch.time <= it.from);
-            let Some(until) = it.until.or(goes_on.then_some(Timestamp(u64::MAX))) else { continue };
-            if query.from > it.back_to || until > it.from && *is_bridged {
+            let is_in = |branch| of(&[branch]).contains(&it);
+            let goes_on = || branches.iter().all(|&branch| branch.time <= it.from || is_in(branch));
+            let until = match it.until {
+                Some(until) if until > it.from => until,
                 // A clock that has crept there took as long as it had gone back.
-                let crept = it.from.after(it.from.since(it.back_to));
-                let until = if until > it.from { until } else { crept };
-                gaps.extend(query.gap(own[0].author, (it.from, until)));
-            }
+                Some(_) if it.back_to < it.from => it.from.after(it.from.since(it.back_to)),
+                None if it.from <= now && goes_on() => Timestamp(u64::MAX),
+                _ => continue,
+            };
+            gaps.extend(query.gap(own[0].author, (it.from, until)));
         }
     }
     gaps

@@ -63,10 +63,21 @@ impl Tie {
         op: &Op,
         (place, time, session): (Place, Timestamp, Option<u32>),
     ) -> Option<Timestamp> {
-        if let (Op::Mark(Quality::Stale, _), Some(Tie::Heard(_, heard))) = (op, *last) {
+        if let Some(Tie::Heard(_, heard)) = *last
+            && (matches!(op, Op::Mark(Quality::Stale, _))
+                || Remark::of(op) == Some(Remark::Unheard))
+        {
             *last = Some(Tie::Lost(place, heard));
         }
-        matches!(op, Op::Set(..) | Op::Insert(_) | Op::Remove(..)).then_some(())?;
+        let is_write = matches!(op, Op::Set(..) | Op::Insert(_) | Op::Remove(..));
+        // The outage's open gap ends at a write by hand or a deletion, and must stay listed.
+        if let Some(Tie::Lost(at, since)) = *last
+            && (is_write && session.is_none() || matches!(op, Op::Delete(_)))
+        {
+            *last = Some(Tie::Lost(at, time));
+            return Some(since);
+        }
+        is_write.then_some(())?;
         match last.replace(Tie::Heard(session?, time))? {
             Tie::Heard(earlier, since) => (session != Some(earlier)).then_some(since),
             Tie::Lost(at, since) => (at != place).then_some(since),
@@ -131,7 +142,7 @@ pub fn of(
                 }
                 Some(Remark::ByHand) => session = None,
                 Some(Remark::AsKept) => _ = proven.insert(slot, None),
-                None => {}
+                Some(Remark::Unheard) | None => {}
             }
             let unheard_since = Tie::step(tie, &op, (place, time, session));
             let mut is_inherited = false;

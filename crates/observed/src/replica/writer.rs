@@ -5,6 +5,7 @@
 //! nobody is told of them: not the client, not a reader here, not a neighbour.
 
 mod absorbing;
+mod dating;
 mod forgetting;
 mod meeting;
 mod rate;
@@ -22,10 +23,12 @@ use tidewatch_fleet::{
 };
 
 use self::absorbing::Overlap;
+use self::dating::Dating;
 use self::meeting::Folders;
 use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
+use crate::history::outages;
 use crate::idempotency::Entry;
 use crate::record;
 use crate::shares::{Change, Shares};
@@ -35,6 +38,7 @@ use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
 use crate::state::facts::{Buckets, Facts, Request, Ring};
 use crate::state::holding::BRANCHES_MAX;
+use crate::state::remark::Remark;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::usage::{QUOTA, Usage};
@@ -78,8 +82,7 @@ pub struct Writer {
     heard: Vec<StartId>,
     /// When other disks' starts last wrote, for its first batch to note.
     ends: BTreeMap<StartId, Timestamp>,
-    /// What the clock said when it was last read.
-    clock: Option<Timestamp>,
+    pub dating: Dating,
     /// The last date of a branch that is left apart, if the next batch may have to say that it is behind that.
     last_apart: Timestamp,
     folders: Folders,
@@ -138,7 +141,7 @@ impl Writer {
             folders: Folders::new(start, &earlier, copied),
             heard: earlier,
             ends: BTreeMap::new(),
-            clock: None,
+            dating: Dating::default(),
             last_apart: Timestamp(0),
             forgotten: Buckets::default(),
             turns: BTreeMap::new(),
@@ -195,11 +198,15 @@ impl Writer {
         let entry = client.and_then(|client| client.key).map(|it| Entry::new(it, updates, place));
         let receipt = entry.map(|it| self.receipt(it, updates, store));
 
-        let mut composer = Composer::new(&self.tip, now.wall);
-        client.and_then(|it| it.session).inspect(|&session| composer.tie(session));
+        let mut composer = self.composer(now.wall);
+        let name = &*roster.members[self.me.index()].name;
+        match client.and_then(|it| it.session) {
+            Some(session) => composer.tie(session),
+            None => (outages::ended_by_hand(&self.tip, name, updates).into_iter())
+                .for_each(|key| composer.push(key, Remark::Unheard.op())),
+        }
         let mut unpacked = mem::take(&mut self.unpacked);
-        let author =
-            (&self.author(&others, now.wall, store), &*roster.members[self.me.index()].name);
+        let author = (&self.author(&others, now.wall, store), name);
         let written =
             composer.write(author, updates, |key| sharers(self.me, store, key), &mut unpacked);
         self.unpacked = unpacked;
@@ -263,6 +270,11 @@ impl Writer {
 
     pub fn is_overloaded(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.batches.len() > OPEN_BYTES_MAX)
+    }
+
+    /// Begins the next batch, at a time when the wall clock says `wall`.
+    fn composer<'a>(&self, wall: Timestamp) -> Composer<'a> {
+        Composer::new(&self.tip, self.dating.date(wall, self.tip.time))
     }
 
     /// Whether this start has signed anything, or is about to.

@@ -11,6 +11,7 @@ const UNIT: u32 = 0;
 const AGE_LIMIT: u32 = 1;
 const BY_HAND: u32 = 2;
 const AS_KEPT: u32 = 3;
+const UNHEARD: u32 = 4;
 
 /// It holds for its key, in the rest of its batch.
 #[derive(Debug, Clone, PartialEq)]
@@ -22,6 +23,8 @@ pub enum Remark {
     ByHand,
     /// But for what else is remarked, the writer's own unit and age limit stand. Version 0.2.0 said nothing either way.
     AsKept,
+    /// A client with no session writes or deletes a bridge's key, whose session has ended.
+    Unheard,
 }
 
 impl Remark {
@@ -31,6 +34,7 @@ impl Remark {
             Remark::AgeLimit(seconds) => (AGE_LIMIT, Vec::from_iter(seconds)),
             Remark::ByHand => (BY_HAND, Vec::new()),
             Remark::AsKept => (AS_KEPT, Vec::new()),
+            Remark::Unheard => (UNHEARD, Vec::new()),
         };
         Op::Prune([vec![NOWHERE, code], rest].concat())
     }
@@ -44,6 +48,7 @@ impl Remark {
             [NOWHERE, AGE_LIMIT, rest @ ..] => Some(Remark::AgeLimit(rest.first().copied())),
             [NOWHERE, BY_HAND] => Some(Remark::ByHand),
             [NOWHERE, AS_KEPT] => Some(Remark::AsKept),
+            [NOWHERE, UNHEARD] => Some(Remark::Unheard),
             _ => None,
         }
     }

@@ -1022,7 +1022,12 @@ fn drawn_history(seed: u64, has_more: bool) {
             _ => {
                 // A bit of its own, so that the counter shows which adds have survived.
                 let amount = 1 << added.len();
-                added.push((amount, network.now().wall.after(network.nodes[0].clock_ahead)));
+                let wall = network.now().wall.after(network.nodes[0].clock_ahead);
+                // Dates stand still through a step back of up to 30 s.
+                let last = network.nodes[0].replica.view().last_writes().find(|it| it.0 == id(0));
+                let held =
+                    last.map(|it| it.1).filter(|it| it.since(wall) <= Duration::from_secs(30));
+                added.push((amount, wall.max(held.unwrap_or_default())));
                 network.write(0, &Vec::from_iter(counters.iter().map(|key| add(key, amount))));
             }
         }

@@ -695,7 +695,8 @@ fn two_snapshots_that_each_reach_the_place_of_the_other_both_spread() {
     }
     network.link(vec![(1, 2)]);
     network.settle(|node| node != 0, 20);
-    assert_eq!(network.nodes[1].replica.view().roots().count(), 2);
+    let view = network.nodes[1].replica.view();
+    assert_eq!(view.snapshots().iter().filter(|it| it.author == id(0)).count(), 2);
 }
 
 #[test]

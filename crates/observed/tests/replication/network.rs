@@ -16,9 +16,9 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Done, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port,
-    Receipt, Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched,
-    WriteError,
+    Chore, Config, Content, Done, Envelope, Errand, FleetTime, IdempotencyKey, Message, Output,
+    Parcel, Port, Receipt, Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value,
+    Vouched, WriteError,
 };
 
 /// As in a node.
@@ -97,6 +97,8 @@ pub struct Node {
     pub clock_behind: Duration,
     /// Those two are for its writes. At its turns its clock is so far behind.
     pub unset_by: Duration,
+    /// Its replica is told the true time as the fleet's, and whether its neighbours' clocks bear that out.
+    pub is_time_confirmed: Option<bool>,
     /// Real time spent in the replica, in all and in its longest tick. Only benchmarks look.
     pub busy: Duration,
     pub longest_tick: Duration,
@@ -443,7 +445,9 @@ impl Network {
         let down_bits_s =
             node.paths.neighbours.iter().map(|it| (it, self.capacity(it.index()).down_bits_s));
         let is_wide = |it: &MemberId| self.capacity(it.index()).up_bits_s >= RELAY_BITS_S;
+        let time = |is_confirmed| FleetTime { reached: self.now().wall, is_confirmed };
         Routes {
+            time: node.is_time_confirmed.map(time).unwrap_or_default(),
             is_live: !node.is_isolated,
             link,
             down_bits_s: down_bits_s.collect(),
@@ -550,6 +554,7 @@ impl Network {
             clock_ahead: Duration::ZERO,
             clock_behind: Duration::ZERO,
             unset_by: Duration::ZERO,
+            is_time_confirmed: None,
             busy: Duration::ZERO,
             longest_tick: Duration::ZERO,
             paths: Routes::default(),

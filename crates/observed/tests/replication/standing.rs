@@ -205,11 +205,11 @@ fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none(
         let last = network.now().wall;
         spread(&mut network, (0, None), &[set("p001/r", 1)]);
         is_lost.then(|| network.restart_on(0, Disk::default()));
-        // Or the gap would end sooner, as it caught up.
-        network.nodes[0].is_isolated = true;
+        // The new disk signs in its first turn.
+        network.tick();
+        let first = network.now().wall;
         network.run(20.0);
         restarts.then(|| network.restart(0));
-        let first = network.now().wall;
         (2..6).for_each(|it| spread(&mut network, (0, None), &[set("p001/r", it)]));
         let coverage = coverage(&network, None);
         assert_eq!(spans(&coverage), Vec::from_iter(is_lost.then_some((last, first))));
@@ -238,8 +238,7 @@ fn so_does_one_whose_successor_writes_nothing_and_one_that_nobody_heard() {
 }
 
 #[test]
-fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set_after_a_lost_disk_or_in_a_bridges_keys()
-{
+fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set() {
     for (is_lost, session) in [(true, None), (false, Some(7)), (false, None)] {
         let mut network = Network::ring(3, &[1]);
         let last = network.now().wall;
@@ -257,7 +256,7 @@ fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set_after_a_lost_disk_or
         let spans = Vec::from_iter(
             spans(&coverage(&network, None)).iter().map(|it| (it.0, it.1.since(set_at).as_secs())),
         );
-        assert_eq!(spans, Vec::from_iter((is_lost || session.is_some()).then_some((last, 0))));
+        assert_eq!(spans, vec![(last, 0); 1 + usize::from(is_lost)]);
     }
 }
 
@@ -282,22 +281,75 @@ fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_
         lost.push(from);
     }
     assert!(lost.into_iter().all(|from| gaps(&network, from).iter().any(|it| it.from == from)));
-    assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&network, it).len()), [0, 0]);
+    assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&network, it).len()), [64, 0]);
+}
+
+/// The updates and the gaps of p001's key from a time on, at the other node.
+fn found_from(network: &Network, from: Timestamp) -> (usize, usize) {
+    let query = Query { from, ..Query::of("p001/r", Some(id(0))) };
+    let coverage =
+        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default());
+    (local(network, 1, &query).len(), coverage.gaps().len())
+}
+
+fn set_slow(network: &mut Network, by_s: u64) {
+    let node = &mut network.nodes[0];
+    (node.unset_by, node.clock_behind) = (Duration::from_secs(by_s), Duration::from_secs(by_s));
 }
 
 #[test]
-#[should_panic(expected = "neither the update nor a gap")] // Open: tally-2
-fn so_it_has_if_that_clock_never_fell_behind_its_last_write() {
+fn what_a_slow_clock_wrote_is_in_its_true_span_or_a_gap_though_it_never_fell_behind_its_last_write()
+{
+    for (slow_s, is_confirmed, found) in
+        [(3600, true, (1, 0)), (20, true, (1, 0)), (20, false, (1, 0)), (3600, false, (0, 1))]
+    {
+        let mut network = Network::ring(2, &[1]);
+        set_slow(&mut network, slow_s);
+        network.nodes[0].is_time_confirmed = Some(is_confirmed);
+        network.run(1.0);
+        let from = network.now().wall;
+        for _ in 0..2 {
+            network.write(0, &[set("p001/other", 2)]);
+            network.run(10.0);
+        }
+        network.write(0, &[set("p001/r", 2)]);
+        network.run(3.0);
+        let from = from.after(Duration::from_secs(19));
+        assert_eq!(found_from(&network, from), found, "{slow_s} s slow");
+        set_slow(&mut network, 0);
+        network.run(5.0);
+        assert_eq!(found_from(&network, from), found, "{slow_s} s slow, and put right");
+        assert_eq!(found_from(&network, network.now().wall), (0, 0));
+    }
+}
+
+#[test]
+fn a_small_step_back_dates_no_batch_before_the_last() {
     let mut network = Network::ring(2, &[1]);
-    network.nodes[0].clock_behind = Duration::from_secs(3600);
-    network.nodes[0].unset_by = network.nodes[0].clock_behind;
-    let query = Query { from: network.now().wall, ..Query::of("p001/r", Some(id(0))) };
+    let from = network.now().wall;
+    network.write(0, &[set("p001/r", 1)]);
+    set_slow(&mut network, 25);
     network.write(0, &[set("p001/r", 2)]);
     network.run(20.0);
-    let coverage =
-        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default());
-    let found = local(&network, 1, &query).len() + coverage.gaps().len();
-    assert!(found > 0, "the true span has neither the update nor a gap");
+    assert_eq!(found_from(&network, from), (2, 0));
+}
+
+#[test]
+fn a_lost_disks_gap_is_listed_by_when_its_member_is_no_longer_absent() {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    spread(&mut network, (0, None), &[set("p001/r", 1)]);
+    network.cut_off(|node| node == 0);
+    spread(&mut network, (0, None), &[set("p001/r", 90)]);
+    network.restart_on(0, Disk::default());
+    // It catches up only once it is live, which may be long after it is in reach.
+    network.nodes[0].is_isolated = true;
+    network.link(links);
+    for _ in 0..300 {
+        network.run(0.1);
+        assert!(!spans(&coverage(&network, None)).is_empty(), "90 is neither listed nor in a gap");
+    }
+    assert!(coverage(&network, None).absent.is_empty());
 }
 
 #[test]

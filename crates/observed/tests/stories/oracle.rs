@@ -134,7 +134,8 @@ impl Oracle {
         let firm = among(&standing, |it| !loose.contains(it));
         let over = among(&left, |old| enders(*old).next().is_some());
         let may_lag = !self.is_whole(key, held);
-        verdict(Verdict::Lagging)
+        // Such a reader may show a shared entry that is over, so it needs no other cause to doubt that entry.
+        (if key.starts_with("fleet/") { Some(Verdict::Lagging) } else { verdict(Verdict::Lagging) })
             .filter(|_| may_lag && fits(Standing { firm: &firm, loose: &loose, over: &over }))
     }
 

@@ -169,23 +169,37 @@ fn a_rollback_that_the_disk_does_not_show_is_harmless_while_the_fleet_runs() -> 
     fleet.settle(seconds(60)).map(drop)
 }
 
-/// Only host 3 has heard the last event of host 0, and is dark when that is needed to end the stall.
+/// Only host 3 has heard the last event of host 0, and is dark when that is needed to end the stall. So host 0 signs
+/// that round twice (docs/limits.md). The audit holds the other hosts to one order and to every promise.
 #[test]
-#[should_panic(expected = "SignedTwice { host: 0")] // A limit: docs/limits.md
-fn so_is_one_in_a_stall() {
+fn a_rollback_that_signs_twice_in_a_stall_harms_no_order_and_convicts_nobody_else() -> Outcome {
+    let mut expulsions = 0;
     for seed in 0..8 {
-        let (mut fleet, mut crews) = settled(4).unwrap();
-        crews.work(&mut fleet, seconds(10) + Duration::from_millis(130 * seed)).unwrap();
+        let (mut fleet, mut crews) = settled(4)?;
+        crews.work(&mut fleet, seconds(10) + Duration::from_millis(130 * seed))?;
         let mut snapshot = fleet.hosts[0].back_up();
         snapshot.is_undetectable = true;
         fleet.hosts[1..3].iter_mut().for_each(|host| host.deaf_to.extend([0, 3]));
-        crews.work(&mut fleet, seconds(20)).unwrap();
+        crews.work(&mut fleet, seconds(20))?;
         fleet.replace_disk(0, snapshot);
+        fleet.hosts[0].is_captured = true;
         fleet.heal();
         fleet.cut(&BTreeSet::from([3]));
         fleet.start(0);
-        crews.work(&mut fleet, seconds(60)).unwrap();
+        crews.work(&mut fleet, seconds(60))?;
+        fleet.heal();
+        crews.work(&mut fleet, seconds(60))?;
+        let lockout = lock_out(&mut fleet, 3, "Afterwards").unwrap();
+        fleet.run(seconds(1))?;
+        fleet.settle(seconds(120))?;
+        assert_eq!(verdict(&fleet, 1, lockout), Some(Ok(())), "seed {seed}");
+        let roster = fleet.hosts[1].node().unwrap().ledger().roster();
+        let is_active = |host: usize| roster.active(fleet.hosts[host].member).is_some();
+        assert!((1..4).all(is_active), "seed {seed}");
+        expulsions += usize::from(!is_active(0));
     }
+    assert!(expulsions > 0, "no story came to a second signature");
+    Ok(())
 }
 
 /// It may not sign that round again, and the fleet can't go on without it.

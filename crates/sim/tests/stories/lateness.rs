@@ -3,7 +3,8 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_ledger::trial::person;
-use tidewatch_sim::PROMISED;
+use tidewatch_node::ProposeError;
+use tidewatch_sim::{Host, PROMISED};
 
 use super::*;
 
@@ -121,70 +122,177 @@ fn nor_does_a_restart_in_that_cut() -> Outcome {
     Ok(())
 }
 
+/// The clock is right, far back, or back by just as long as the machine was down.
 #[test]
-fn a_clock_that_is_seen_to_have_gone_back_leaves_the_time_unknown_until_the_cut_ends() -> Outcome {
-    for (skew_ms, is_unknown) in [(0, false), (-3_600_000, true)] {
+fn a_reboot_in_a_cut_leaves_the_time_of_alarms_unknown_until_the_cut_ends() -> Outcome {
+    for skew_ms in [0, -3_600_000, -300_000] {
         let (mut fleet, _) = at_work(1)?;
+        let is_unknown = |fleet: &Fleet| fleet.hosts[HERE].node().unwrap().is_alarm_time_unknown();
         fleet.cut(&BTreeSet::from([HERE]));
         fleet.run(seconds(60))?;
-        fleet.hosts[HERE].crash();
+        fleet.hosts[HERE].lose_power();
+        fleet.run(seconds(300))?;
         fleet.hosts[HERE].clock_skew_ms = skew_ms;
         fleet.start(HERE);
         fleet.run(seconds(30))?;
-        assert_eq!(fleet.hosts[HERE].node().unwrap().is_alarm_time_unknown(), is_unknown);
+        assert!(is_unknown(&fleet), "{skew_ms}");
+        restart(&mut fleet, HERE);
+        assert!(is_unknown(&fleet), "a restart of the process has hidden the reboot");
         fleet.heal();
         fleet.settle(seconds(120))?;
-        assert!(!fleet.hosts[HERE].node().unwrap().is_alarm_time_unknown());
+        assert!(!is_unknown(&fleet));
     }
     Ok(())
 }
 
-/// The clock goes back by as long as the node was down, so it seems that no time has passed.
 #[test]
-#[should_panic(expected = "its alarms are late")] // docs/known-issues.md
-fn nor_does_a_clock_that_goes_back_while_the_node_is_down() {
-    let (mut fleet, _) = at_work(1).unwrap();
-    fleet.cut(&BTreeSet::from([HERE]));
-    fleet.run(seconds(60)).unwrap();
+fn alarms_are_on_time_after_a_restart_in_a_cut_though_the_clock_went_back_meanwhile() -> Outcome {
+    for skew_ms in [-300_000, -3_600_000] {
+        let (mut fleet, _) = at_work(1)?;
+        fleet.cut(&BTreeSet::from([HERE]));
+        fleet.run(seconds(60))?;
+        fleet.hosts[HERE].crash();
+        fleet.run(seconds(300))?;
+        fleet.hosts[HERE].clock_skew_ms = skew_ms;
+        fleet.start(HERE);
+        let host = &fleet.hosts[HERE];
+        let node = host.node().unwrap();
+        let time = node.alarm_time(host.clock(fleet.now()));
+        let late = fleet.genesis.founded.after(fleet.now()).since(time);
+        assert!(late < seconds(30), "its alarms are late by {late:.0?}");
+        assert!(!node.is_alarm_time_unknown());
+    }
+    Ok(())
+}
+
+fn down_for_ten_minutes(fleet: &mut Fleet) {
     fleet.hosts[HERE].crash();
-    fleet.run(seconds(300)).unwrap();
-    fleet.hosts[HERE].clock_skew_ms = -300_000;
+    fleet.run(seconds(600)).unwrap();
+    fleet.hosts[HERE].clock_skew_ms = 0;
     fleet.start(HERE);
-    let host = &fleet.hosts[HERE];
-    let time = host.node().unwrap().alarm_time(host.clock(fleet.now()));
-    let late = fleet.genesis.founded.after(fleet.now()).since(time);
-    assert!(late < seconds(30), "its alarms are late by {late:.0?}");
+}
+
+#[test]
+fn a_fresh_lock_off_is_granted_after_its_process_was_long_down_in_a_cut() -> Outcome {
+    assert_eq!(after_waiting(seconds(10), down_for_ten_minutes)?, None);
+    assert_eq!(after_waiting(seconds(600), down_for_ten_minutes)?, Some(Refusal::Expired));
+    Ok(())
 }
 
 #[test]
 #[should_panic(expected = "it had expired before it was made")] // Open: verdict-5
 fn a_fresh_lock_off_is_granted_after_a_long_time_down_in_a_cut() {
-    let long_down = |fleet: &mut Fleet| {
-        fleet.hosts[HERE].crash();
-        fleet.run(seconds(600)).unwrap();
-        fleet.hosts[HERE].clock_skew_ms = 0;
-        fleet.start(HERE);
+    let without_power = |fleet: &mut Fleet| {
+        fleet.hosts[HERE].lose_power();
+        down_for_ten_minutes(fleet);
     };
-    let refusal = after_waiting(seconds(10), long_down).unwrap();
+    let refusal = after_waiting(seconds(10), without_power).unwrap();
     assert_ne!(refusal, Some(Refusal::Expired), "it had expired before it was made");
 }
 
-#[test]
-#[should_panic(expected = "it was granted after its expiry")] // Open: K16
-fn a_lock_off_expires_in_an_outage_that_every_clock_has_missed() {
-    let (mut fleet, lock) = at_work(1).unwrap();
-    fleet.cut(&BTreeSet::from([HERE]));
+/// A lock-off waits among the `cut_off`, and then every node is stopped for ten minutes that no wall clock counts.
+fn after_an_outage_that_every_clock_missed(
+    seed: u64,
+    cut_off: &[usize],
+    stop: fn(&mut Host),
+) -> Result<Option<Refusal>, Violation> {
+    let (mut fleet, lock) = at_work(seed)?;
+    fleet.cut(&BTreeSet::from_iter(cut_off.iter().copied()));
     let off = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }).unwrap();
-    fleet.run(seconds(2)).unwrap();
-    fleet.hosts.iter_mut().for_each(|host| host.crash());
-    fleet.run(seconds(600)).unwrap();
+    fleet.run(seconds(2 + seed * 3))?;
+    fleet.hosts.iter_mut().for_each(stop);
+    fleet.run(seconds(600))?;
     fleet.heal();
     for host in 0..fleet.hosts.len() {
         fleet.hosts[host].clock_skew_ms = -600_000;
         fleet.start(host);
     }
-    settle(&mut fleet).unwrap();
-    assert!(refusal(&fleet, off).is_some(), "it was granted after its expiry");
+    settle(&mut fleet)?;
+    Ok(refusal(&fleet, off))
+}
+
+#[test]
+fn a_lock_off_expires_in_an_outage_that_every_clock_has_missed() -> Outcome {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        for cut_off in [&[HERE][..], &[HERE, MATE]] {
+            for stop in [Host::lose_power, Host::crash] {
+                let refusal = after_an_outage_that_every_clock_missed(seed, cut_off, stop)?;
+                assert_eq!(refusal, Some(Refusal::TimeWasSet), "seed {seed}, {cut_off:?}");
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_lock_off_outlasts_the_reboot_of_its_own_machine_while_the_fleet_runs() -> Outcome {
+    let (mut fleet, lock) = at_work(1)?;
+    fleet.cut(&BTreeSet::from([HERE]));
+    let off = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }).unwrap();
+    fleet.run(seconds(2))?;
+    fleet.hosts[HERE].lose_power();
+    fleet.run(seconds(30))?;
+    fleet.heal();
+    fleet.start(HERE);
+    settle(&mut fleet)?;
+    assert_eq!(refusal(&fleet, off), None);
+    assert_eq!(fleet.hosts[0].node().unwrap().ledger().times_set(), 0);
+    Ok(())
+}
+
+#[test]
+fn a_release_is_granted_as_soon_as_a_fleet_is_live_after_a_power_cut() -> Outcome {
+    (0..12).into_par_iter().try_for_each(|seed| {
+        let size = [1, 4, 7][seed as usize % 3];
+        let mut fleet = Fleet::started(Layout::new(size, Profile::GEO), seed);
+        fleet.settle(PROMISED)?;
+        let lockout = lock_out(&mut fleet, 0, "T1").unwrap();
+        settle(&mut fleet)?;
+        fleet.hosts.iter_mut().for_each(Host::lose_power);
+        fleet.run(seconds([5, 3600][seed as usize % 2]))?;
+        (0..size).for_each(|host| fleet.start(host));
+        let due = fleet.now() + PROMISED;
+        while status(&fleet, 0).state != State::Live {
+            assert!(fleet.now() < due, "seed {seed}: it has not been live");
+            fleet.step()?;
+        }
+        let release = Request::by("ada", Decision::Release { lockout });
+        let release = fleet.propose(0, release).unwrap().unwrap();
+        settle(&mut fleet)?;
+        assert_eq!(refusal(&fleet, release), None, "seed {seed}");
+        let agreed = fleet.audit().entry_of(&release).unwrap().agreed_time;
+        assert!(
+            fleet.genesis.founded.after(fleet.now()).since(agreed) < seconds(60),
+            "seed {seed}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_revocation_is_drafted_in_a_cut_only_by_a_node_that_is_sure_of_the_time() -> Outcome {
+    let (mut fleet, _) = at_work(1)?;
+    let draft = |fleet: &Fleet| {
+        let (host, request) = (&fleet.hosts[HERE], Decision::Revoke { person: person(4) });
+        let (node, now) = (host.node().unwrap(), host.clock(fleet.now()));
+        let mut request = Request::by("crew", request);
+        request.consent = Some(node.consent(now, &request).into());
+        node.screen_draft(now, &request).err()
+    };
+    fleet.cut(&BTreeSet::from([HERE]));
+    fleet.run(seconds(60))?;
+    assert_eq!(draft(&fleet), None);
+    // As after a freeze, which only the wall clock has made up for.
+    fleet.hosts[HERE].clock_skew_ms = 300_000;
+    assert_eq!(draft(&fleet), Some(ProposeError::UnsureDate));
+    fleet.hosts[HERE].clock_skew_ms = 0;
+    restart(&mut fleet, HERE);
+    assert_eq!(draft(&fleet), Some(ProposeError::UnsureDate));
+    fleet.hosts[HERE].clock_skew_ms = 300_000;
+    fleet.heal();
+    fleet.settle(seconds(120))?;
+    assert_eq!(draft(&fleet), None);
+    Ok(())
 }
 
 /// Every flush takes seven seconds, and no side of a cut has a quorum for over two minutes.

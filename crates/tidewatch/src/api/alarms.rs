@@ -293,8 +293,8 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         alarms.extend(for_each_crew(overdue, about(&|it| it.due.is_some_and(|due| due < time))));
     } else if due.is_some() && node.is_alarm_time_unknown() {
         let detail = format!(
-            "Whether the work on {turbine} is overdue is unknown: this node's clock went back while \
-             it was down, and it has not reached the fleet since."
+            "Whether the work on {turbine} is overdue is unknown: this node can't tell how long \
+             its machine was down, and it has not reached the fleet since."
         );
         alarms.extend(for_each_crew(alarm(AlarmKind::Overdue, None, None, detail), &grants));
     }

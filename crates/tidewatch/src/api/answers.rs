@@ -258,10 +258,19 @@ pub struct Record {
     /// turbine safe. Warn the crew, and say it again at another node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_here: bool,
-    /// Only if asked for with `late=true`, since it is this node's own view: it is final, but may
-    /// have become so after `expires_at`. Check that it is still wanted.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub late: bool,
+    /// Only if asked for with `late=true`, since it is this node's own view. True if it is final, but may
+    /// have become so after `expires_at`: check that it is still wanted. Null if this node's disk did not
+    /// sign it, and so can't tell. Left out if it came in time.
+    #[serde(default = "in_time", skip_serializing_if = "is_in_time")]
+    pub late: Option<bool>,
+}
+
+fn in_time() -> Option<bool> {
+    Some(false)
+}
+
+fn is_in_time(late: &Option<bool>) -> bool {
+    *late == in_time()
 }
 
 /// What a decision is about. Each kind has its own few of these fields.

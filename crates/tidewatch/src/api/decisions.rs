@@ -156,7 +156,10 @@ impl From<WriteError> for Problem {
             WriteError::Refused(ProposeError::Invalid(invalid)) => Problem::invalid(invalid),
             WriteError::Refused(ProposeError::Refused(refusal)) => explain(refusal, None),
             WriteError::Refused(
-                ProposeError::NotCurrent(_) | ProposeError::LostDisk | ProposeError::NoDate,
+                ProposeError::NotCurrent(_)
+                | ProposeError::LostDisk
+                | ProposeError::NoDate
+                | ProposeError::UnsureDate,
             ) => Problem::unavailable("not_current", error),
             WriteError::Refused(ProposeError::SentUnsaved(_)) => {
                 Problem::unavailable("sent_unsaved", error)

@@ -2,7 +2,8 @@
 //!
 //! It is each author's history in turn. So a page reads one author's records, and its bookmark stays small.
 
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::header;
@@ -12,16 +13,25 @@ use tidewatch_fleet::{MemberId, Timestamp, codec};
 use tidewatch_observed::Value;
 use tidewatch_observed::history::Query as Question;
 use tidewatch_observed::state::dictionary::SHARED;
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::history::{self, ANSWER_WITHIN, Position, read_on, resume};
+use super::record::name;
 use super::trend::Format;
 use super::{Api, Gap, History, PastUpdate, Problem, Quality, Scalar, Time, Update, csv, observed};
 
 /// As they are packed: some 20,000 readings. Each page folds its segment again from the start, so they are large.
 const PAGE_BYTES: usize = 512 << 10;
+/// For another member's reckoning of the fleet's time to trail this node's, and for its batch to come.
+const SETTLING_SLACK: Duration = Duration::from_secs(2);
+/// A span that ends now settles within this at a live node, unless decisions are very slow.
+const SETTLING_WAIT_MAX: Duration = Duration::from_secs(15);
+/// A span that ends this little after this node's time is taken to be over by its client's clock.
+const CLIENT_LEAD_MAX: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Carries `next` beside a page of CSV.
 const NEXT_HEADER: &str = "tidewatch-next";
 pub const EXPORT_COLUMNS: &str = "time,author,key,op,type,value,unit,quality,source_time,until\n";
@@ -57,7 +67,8 @@ struct Progress {
 
 /// The past updates of every key under a prefix: one author's after another's, each in the order that it made them.
 ///
-/// It is paged, and gaps are filled and listed, as in a key's history. A `next` can be used again, at any
+/// If the span ended in the last ten seconds or so, the first page waits until no author can still date an update
+/// into it. It is paged, and gaps are filled and listed, as in a key's history. A `next` can be used again, at any
 /// later time and after a restart. In CSV, `next` is the header `Tidewatch-Next`, a gap is a row, and only the
 /// first page names the columns.
 #[utoipa::path(
@@ -92,7 +103,17 @@ pub async fn export(
     let resumed = asked.after.as_ref().map(|_| progress.selection);
     let selection = history::selection(&api, &all, resumed).await?;
     let incomplete = observed::incomplete(&api, &roster, &asked.prefix);
-    let (mut page, began) = (History { incomplete, ..History::default() }, Instant::now());
+    let mut page = History { incomplete, ..History::default() };
+    if asked.after.is_none() {
+        let unsettled = await_settling(&api, staleness, &authors, to).await?.into_iter();
+        page.gaps.extend(unsettled.map(|(author, since)| Gap {
+            author: name(&roster, author),
+            from: since.max(from).into(),
+            to: to.into(),
+            open: false,
+        }));
+    }
+    let began = Instant::now();
     while let Some(&author) = authors.iter().find(|it| it.0 >= progress.author) {
         (progress.selection, progress.author) = (selection, author.0);
         if !page.updates.is_empty() || began.elapsed() >= ANSWER_WITHIN / 3 {
@@ -124,6 +145,36 @@ pub async fn export(
         Some(Format::Json) | None => Json(page).into_response(),
     })
     .await
+}
+
+/// Waits until none of the `authors` can date another batch by `to`, so that the next span's export misses nothing.
+/// An author with a slow clock dates by the fleet's time, which trails by seconds. Gives the authors that still can,
+/// each with the earliest such date. A span that plainly ends in the future is not waited for.
+async fn await_settling(
+    api: &Api,
+    staleness: Staleness,
+    authors: &[MemberId],
+    to: Timestamp,
+) -> Result<Vec<(MemberId, Timestamp)>, Problem> {
+    let deadline = Instant::now() + SETTLING_WAIT_MAX;
+    loop {
+        let times = api.node.with(|it, now, _| (it.true_time_reached(now), it.fleet_time(now)));
+        let (reached, now) = times.await?;
+        let settled = reached.before(SETTLING_SLACK);
+        if to < settled || to > now.after(CLIENT_LEAD_MAX) {
+            return Ok(Vec::new());
+        }
+        let view = api.node.telemetry().with(|it, _, _| it.view()).await?;
+        let last_writes = BTreeMap::from_iter(view.last_writes());
+        let earliest = |author| last_writes.get(author).map_or(settled, |it| settled.max(*it));
+        let earliest = authors.iter().map(|author| (*author, earliest(author)));
+        let unsettled = Vec::from_iter(earliest.filter(|&(_, date)| date <= to));
+        let is_hopeless = to.since(settled) > SETTLING_WAIT_MAX * 2;
+        if unsettled.is_empty() || staleness.stale || is_hopeless || Instant::now() >= deadline {
+            return Ok(unsettled);
+        }
+        sleep(LOOK_EVERY).await;
+    }
 }
 
 /// What JSON says in fields, and CSV has no row for.

@@ -1,7 +1,7 @@
 //! A key's past updates: from this node's disk, from their author where that has a gap, from the
 //! copies that the author left here where it has one too, and from whoever has carried an absent author's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use tidewatch_observed::history::{
     self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan, QUESTIONS_MAX,
 };
 use tidewatch_observed::state::dictionary::{is_well_formed, may_write};
-use tidewatch_observed::{Action, Enquiry, Update};
+use tidewatch_observed::{Enquiry, Update};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
@@ -26,6 +26,7 @@ use utoipa::IntoParams;
 use super::carriers::Search;
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
+use super::outages::outages_at_the_end;
 use super::record::name;
 use super::{Api, Gap, History, LastWrite, PastUpdate, Problem, Time, observed};
 use crate::disk::{Retention, Room, Segments};
@@ -37,11 +38,7 @@ const ALLOWANCE_MIN: u64 = 1 << 20;
 /// With less free, no index is written: it might take the last of the disk from a log.
 const INDEX_NEEDS_BYTES: u64 = 64 << 20;
 /// Pages of the disk's or of an author's that one answer may take.
-const STEPS_MAX: usize = 6;
-/// A few updates.
-const SEQUEL_BYTES: usize = 256;
-/// Of those that are read one by one. Each takes a reading of a segment.
-const SEQUELS_MAX: usize = 16;
+pub(super) const STEPS_MAX: usize = 6;
 /// An answer ends once it has taken this long.
 pub(super) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
@@ -157,7 +154,7 @@ pub(super) struct Position {
 
 impl Position {
     /// The next page of the gap, or else of the disk. Any gaps in it are final.
-    async fn step(
+    pub async fn step(
         &mut self,
         api: &Api,
         (query, eras): (&history::Query, Option<&Eras>),
@@ -175,7 +172,7 @@ impl Position {
         Ok(items)
     }
 
-    fn is_done(&self) -> bool {
+    pub fn is_done(&self) -> bool {
         self.here.is_none() && self.gap.is_done()
     }
 }
@@ -416,61 +413,6 @@ pub(super) async fn await_disk(
         }
         sleep(LOOK_EVERY).await;
     }
-}
-
-/// The gaps of the outages that a span ends in, as the first updates of its `sequels` tell.
-async fn outages_at_the_end(
-    api: &Api,
-    wanted: &history::Query,
-    mut sequels: Vec<history::Query>,
-) -> Result<Vec<history::Query>, Problem> {
-    let (until, mut outages) = (Instant::now() + ANSWER_WITHIN, BTreeMap::new());
-    // One reading of all that follows does for every device that spoke soon.
-    if let [first, _, ..] = &sequels[..]
-        && wanted.is_prefix
-        && wanted.author.is_some()
-    {
-        let all = history::Query { key: wanted.key.clone(), is_prefix: true, ..first.clone() };
-        read_sequels(api, (&all, PAGE_BYTES_MAX, until), &mut sequels, &mut outages).await?;
-    }
-    for sequel in sequels.into_iter().take(SEQUELS_MAX) {
-        let only = &mut vec![sequel.clone()];
-        read_sequels(api, (&sequel, SEQUEL_BYTES, until), only, &mut outages).await?;
-    }
-    let gap = |(author, since): (_, Timestamp)| history::Query {
-        author,
-        from: since.max(wanted.from),
-        ..wanted.clone()
-    };
-    Ok(outages.into_iter().filter(|it| it.1 < wanted.to).map(gap).collect())
-}
-
-/// Reads on until none of the `sequels` is left without an update. Notes when its author's earliest outage began that
-/// one of those updates ends. That author is asked `until` then.
-async fn read_sequels(
-    api: &Api,
-    (query, bytes_max, until): (&history::Query, usize, Instant),
-    sequels: &mut Vec<history::Query>,
-    outages: &mut BTreeMap<Option<MemberId>, Timestamp>,
-) -> Result<(), Problem> {
-    let (mut position, mut written) = (Position::default(), BTreeSet::new());
-    for _ in 0..STEPS_MAX {
-        for item in position.step(api, (query, None), (bytes_max, Some(until))).await? {
-            match item {
-                Item::Gap(gap) if gap.from < query.from => {
-                    let since = outages.entry(query.author).or_insert(gap.from);
-                    *since = gap.from.min(*since);
-                }
-                Item::Gap(_) | Item::Update { action: Action::Mark(_), .. } => {}
-                Item::Update { rest, .. } => _ = written.insert(format!("{}{rest}", query.key)),
-            }
-        }
-        sequels.retain(|it| !written.contains(&it.key));
-        if sequels.is_empty() || position.is_done() {
-            break;
-        }
-    }
-    Ok(())
 }
 
 /// History is read from the disk, which is up to a second behind what has come.

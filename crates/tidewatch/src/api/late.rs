@@ -4,6 +4,9 @@
 //! that restarts on stopped clocks misses its outage. The order shows neither, so each node notes it:
 //! **a decision is late unless this node, having held it as pending, had its verdict in time.** Both
 //! its uptime and its wall clock must say so. Neither measures a restart, so that makes one late too.
+//!
+//! Only the disk that signed a decision has surely held it as pending. Any other disk that has no note
+//! of it answers that it does not know.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -11,7 +14,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidewatch_fleet::{Hash, Now};
+use tidewatch_fleet::{Hash, Now, StartId};
+use tidewatch_ledger::Memory;
 use utoipa::IntoParams;
 
 use super::{Api, Outcome, Problem, Record};
@@ -20,6 +24,8 @@ use crate::folder::Folder;
 
 /// The oldest are forgotten. Only a stall or a cut makes any.
 const LATE_MAX: usize = 4096;
+/// Of what an earlier start signed, the node no longer knows whether it came late.
+const STARTS_MAX: usize = 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]
@@ -32,24 +38,43 @@ pub struct Lateness {
 
 impl Lateness {
     pub(super) async fn mark(self, api: &Api, record: Record) -> Result<Record, Problem> {
-        if !self.late || record.status != Outcome::Final {
+        if !self.late || record.status != Outcome::Final || record.expires_at.is_none() {
             return Ok(record);
         }
-        let now = api.node.with(|_, now, _| now).await?;
-        Ok(Record { late: api.late.seen().is_late(record.id, now), ..record })
+        let id = record.id;
+        let origin = api.node.archive(move |it| Some(it.entry(&id)?.proposal.origin())).await?;
+        let (now, me) = api.node.with(|node, now, _| (now, node.me())).await?;
+        let seen = api.late.seen();
+        let is_listed = |start| seen.starts.contains(&Memory::Passing.start(start));
+        let was_signed_here = origin.is_some_and(|it| it.author == me && is_listed(it.start));
+        let is_late = seen.is_late(id, now);
+        Ok(Record { late: (is_late || was_signed_here).then_some(is_late), ..record })
     }
 }
 
 pub struct Notes {
-    path: PathBuf,
+    late_path: PathBuf,
+    starts_path: PathBuf,
     seen: Mutex<Seen>,
 }
 
 impl Notes {
     pub fn open(folder: &Folder) -> Notes {
-        let path = folder.data().join("late.json");
-        let late = files::read_json(&path, "a list of ids").unwrap_or_default();
-        Notes { path, seen: Mutex::new(Seen { late, ..Seen::default() }) }
+        let [late_path, starts_path] =
+            ["late.json", "late-starts.json"].map(|it| folder.data().join(it));
+        let late = files::read_json(&late_path, "a list of ids").unwrap_or_default();
+        let starts = files::read_json(&starts_path, "a list of starts").unwrap_or_default();
+        Notes { late_path, starts_path, seen: Mutex::new(Seen { late, starts, ..Seen::default() }) }
+    }
+
+    /// The notes go first, so that no start is listed without them.
+    fn save(&self) -> anyhow::Result<()> {
+        let late = self.seen().late.clone();
+        let starts = self.seen().starts.clone();
+        if !late.is_empty() {
+            files::write_json(&self.late_path, &late)?;
+        }
+        files::write_json(&self.starts_path, &starts)
     }
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
@@ -62,6 +87,8 @@ struct Seen {
     /// What was pending at the last look, and when it expires by this node's two clocks, if that is known.
     pending: BTreeMap<Hash, Option<Now>>,
     late: VecDeque<Hash>,
+    /// The starts whose decisions this disk has followed to their verdicts, the oldest first.
+    starts: VecDeque<StartId>,
 }
 
 impl Seen {
@@ -90,7 +117,16 @@ impl Seen {
 }
 
 pub(super) async fn keep(api: Api) -> Result<(), Problem> {
-    let (mut has_just_started, mut is_unsaved) = (true, false);
+    let notes = api.late.clone();
+    let begin = api.node.with(move |node, _, _| {
+        // A restored disk has missed the end of its last start.
+        let kept = if node.is_on_a_suspect_disk() { 0 } else { STARTS_MAX - 1 };
+        let starts = &mut notes.seen().starts;
+        starts.drain(..starts.len().saturating_sub(kept));
+        starts.push_back(Memory::Passing.start(node.start_id()));
+    });
+    begin.await?;
+    let (mut has_just_started, mut is_unsaved) = (true, true);
     loop {
         let notes = api.late.clone();
         let look = api.node.with(move |node, now, _| {
@@ -116,8 +152,8 @@ pub(super) async fn keep(api: Api) -> Result<(), Problem> {
             late.drain(..late.len().saturating_sub(LATE_MAX));
         }
         if is_unsaved {
-            let (path, late) = (api.late.path.clone(), api.late.seen().late.clone());
-            let saving = tokio::task::spawn_blocking(move || files::write_json(&path, &late));
+            let notes = api.late.clone();
+            let saving = tokio::task::spawn_blocking(move || notes.save());
             is_unsaved = !matches!(saving.await, Ok(Ok(())));
         }
         tokio::time::sleep(LOOK_EVERY).await;

@@ -32,6 +32,7 @@ mod lockouts;
 mod metrics;
 mod observed;
 mod order;
+mod outages;
 mod paging;
 mod paths;
 mod permits;

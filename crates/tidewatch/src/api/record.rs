@@ -57,7 +57,7 @@ impl Record {
             renewal: None,
             may_be_a_repeat: false,
             only_here: false,
-            late: false,
+            late: Some(false),
         }
     }
 

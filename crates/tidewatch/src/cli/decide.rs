@@ -603,10 +603,16 @@ impl Waiter {
                 "UNKNOWN: the node no longer answers for it, so it may be final or refused by now."
             );
         }
-        if record.late {
-            eprintln!(
+        match record.late {
+            Some(true) => eprintln!(
                 "LATE: it is final, but may have been granted after its expiry. Check it is still wanted."
-            );
+            ),
+            None => eprintln!(
+                "NOTE: this node can't tell whether it was granted before its expiry. Only the disk \
+                 that signed it, at {}, can.",
+                record.author
+            ),
+            Some(false) => {}
         }
         if record.status != Outcome::Refused {
             for Signer { person, .. } in signers.iter().filter(|it| !it.has_signed(&record)) {

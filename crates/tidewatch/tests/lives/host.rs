@@ -10,7 +10,7 @@ use tidewatch::runtime;
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::Request;
 use tidewatch_node::archive::{Archive, Task};
-use tidewatch_node::{Config, Effect, Input, Node, Ticket};
+use tidewatch_node::{Boot, Config, Effect, Input, Node, Ticket};
 
 pub struct Host {
     pub node: Node,
@@ -30,7 +30,10 @@ impl Host {
         let now = Now { wall, uptime: Duration::ZERO };
         let config = Config { seed: seed.0, ..runtime::node_config(folder).unwrap() };
         let note = folder.disk_note(config.crypto.fleet());
-        let (node, archive, log, _, databases) = runtime::recover_as(folder, config, now).unwrap();
+        // Every start is on a machine that has just booted.
+        let boot = Boot { id: wall.0.into(), age: Duration::ZERO };
+        let (node, archive, log, _, databases) =
+            runtime::recover_as(folder, config, (now, boot)).unwrap();
         let (tell, flushes) = channel();
         let log = Writer::spawn("log", log, move |it| _ = tell.send(it), || ());
         let (folder, effects) = (folder.clone(), Vec::new());

@@ -78,14 +78,18 @@ impl Writer {
         let dates = running.iter().filter(|it| !self.is_twin(it)).map(|it| it.contribution.time);
         let is_new = |&date: &Timestamp| setbacks::of(&[&self.tip]).iter().all(|it| it.from < date);
         self.last_apart = dates.filter(is_new).fold(self.last_apart, Ord::max);
-        let mut notes = Composer::new(&self.tip, time);
+        let mut notes = self.composer(time);
         for branch in running.iter().filter(|it| self.may_absorb(it)) {
             self.note_repeats((&branch.contribution, true), &mut notes, store);
         }
         let settles =
             !notes.is_empty() || !running.is_empty() && !self.unsigned_bounds().is_empty();
         // Once a former key's branch is under our signature, it needs no vouch.
-        if self.has_begun() || settles || self.base.is_some_and(|it| it.key() != self.key_id()) {
+        if self.has_begun()
+            || settles
+            || self.must_open_a_gap(store)
+            || self.base.is_some_and(|it| it.key() != self.key_id())
+        {
             self.tidy(notes, store);
             self.commit(store);
         }
@@ -110,7 +114,6 @@ impl Writer {
     }
 
     /// Meets the branches of former keys that waited for this. Any that come from now on are late.
-    /// After a lost disk it signs though it has nothing to write, since only that gives history its gap.
     pub fn catch_up(&mut self, time: Timestamp, store: &mut Store) {
         if !std::mem::replace(&mut self.has_fetched, true) {
             for branch in
@@ -121,25 +124,33 @@ impl Writer {
             self.meet_branches(time, store);
             let is_an_heir = self.tip.vector.places().iter().any(|it| it.key() != self.key_id());
             if is_an_heir && !self.has_inherited(&[&self.tip]) {
-                let mut notes = Composer::new(&self.tip, time);
+                let mut notes = self.composer(time);
                 notes.note(INHERITED, Fact::After(Vec::new()));
                 self.tidy(notes, store);
             }
-            if !self.has_begun() && self.follows_a_loss(store) {
-                self.tidy(Composer::new(&self.tip, time), store);
+            if self.must_open_a_gap(store) {
+                self.tidy(self.composer(time), store);
             }
         }
     }
 
-    /// Signs at once that its clock has been put right.
-    pub fn watch_clock(&mut self, time: Timestamp, store: &mut Store) {
-        if setbacks::is_one_over(&self.tip, time) {
-            self.tidy(Composer::new(&self.tip, time), store);
+    /// Signs at once what history's gaps depend on, though there is nothing to write: that this start follows a lost
+    /// disk, or that its clock has been put right. Readers take a member that is in reach and silent to lack nothing.
+    pub fn sign_gaps(&mut self, time: Timestamp, store: &mut Store) {
+        let date = self.dating.date(time, self.tip.time);
+        let opens_a_gap = self.dating.before.is_none() && self.must_open_a_gap(store);
+        if opens_a_gap || !self.dating.is_unsure && setbacks::is_one_over(&self.tip, date) {
+            self.tidy(self.composer(time), store);
         }
-        self.clock = Some(time);
+        self.dating.before = Some(date);
     }
 
-    fn follows_a_loss(&self, store: &Store) -> bool {
+    /// Whether this start follows a lost disk and has yet to sign. A member with former keys waits until it has caught
+    /// up, so that it meets their branches in order.
+    fn must_open_a_gap(&self, store: &Store) -> bool {
+        if self.has_begun() || self.keys.len() > 1 && !self.has_fetched {
+            return false;
+        }
         let held =
             BTreeSet::from_iter(store.snapshots(Some(self.me)).flat_map(|it| it.vector().starts()));
         let silent = self.unnamed().into_iter().filter(|it| !held.contains(it));
@@ -162,7 +173,7 @@ impl Writer {
         let branch = store.holding(self.me).branches().iter().find(|it| it.seal.content == content);
         let Some(branch) = branch.cloned().filter(|it| self.may_absorb(it)) else { return false };
         self.absorb(&branch, true, time, store);
-        self.tidy(Composer::new(&self.tip, time), store);
+        self.tidy(self.composer(time), store);
         self.review_facts(store);
         self.has_begun() && self.tip.vector.covers_all(branch.vector())
     }
@@ -170,7 +181,7 @@ impl Writer {
     /// Signs for a `branch` that no log holds, and that no run can therefore follow. False if there is no room.
     pub fn take_over(&mut self, branch: &Snapshot, time: Timestamp, store: &mut Store) -> bool {
         self.hear_of(branch);
-        self.tidy(Composer::new(&self.tip, time), store);
+        self.tidy(self.composer(time), store);
         self.has_begun().then(|| self.absorb(branch, true, time, store));
         self.review_facts(store);
         self.tip.vector.covers_all(branch.vector())
@@ -263,7 +274,7 @@ impl Writer {
             }
             return;
         }
-        self.tidy(Composer::new(&self.tip, time), store);
+        self.tidy(self.composer(time), store);
         let facts = Facts::of(&[&self.tip, &branch.contribution], &self.keys);
         let was_taken = store.old_notes.takings(&self.tip, &branch.contribution);
         let joined = self.tip.join(&branch.contribution, |key, entries| {
@@ -277,9 +288,10 @@ impl Writer {
         let Some(joined) = joined.ok().filter(|it| !is_former || leaves_room(it, false)) else {
             return;
         };
-        let mut notes = Composer::new(&joined, time);
+        let date = self.dating.date(time, end.1.max(self.tip.time));
+        let mut notes = Composer::new(&joined, date);
         notes.note(ENDS, lost_disks::ends(&[end].into()));
-        setbacks::sign(&joined, (end.1, time), &mut notes);
+        setbacks::sign(&joined, (end.1, date), self.dating.is_unsure, &mut notes);
         self.note_repeats((&branch.contribution, false), &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);

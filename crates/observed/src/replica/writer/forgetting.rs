@@ -66,7 +66,7 @@ impl Writer {
         });
         keys.truncate((LOOKUPS_MAX / sharers.len().max(1)).max(1));
         let author = Author { folds, ..self.author(&others, time, store) };
-        let mut composer = Composer::new(&tip, time);
+        let mut composer = self.composer(time);
         for &key in &keys {
             if !cell::is_plain(tip.packed_cell(key)) && !cell::is_void(tip.packed_cell(key)) {
                 composer.sweep(&author, key, if key.starts_with(SHARED) { &sharers } else { &[] });
@@ -119,7 +119,8 @@ impl Writer {
         }
         setbacks::sign(
             &self.tip,
-            (self.tip.time.max(self.last_apart), self.clock.unwrap_or(self.tip.time)),
+            (self.tip.time.max(self.last_apart), self.dating.before.unwrap_or(self.tip.time)),
+            self.dating.is_unsure,
             composer,
         );
         if !self.ends.is_empty() {

@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Stories in which history must list each update or a gap. Run them by `python3 tests/cases history_coverage`."""
+
+import sys
+import time
+from functools import partial
+
+import restores
+import streams
+from connectors_cases import MAP
+from logbook_cases import all_cover, listed_gaps, quiet_moment, say_gas, shown
+from plumb_cases import GAS, HOUR, exported
+from recall_cases import stamp
+from restores import AUTHOR, set_clocks, start_with_clock
+from streams import until
+
+CASES = {}
+
+
+def adjoining_exports(site, slow_s):
+    """A member's clock is slow from its first start. It saves a reading as soon as the first span is exported."""
+    site.write_fleet(4)
+    set_clocks(site, [AUTHOR], -slow_s)
+    site.start("p001", "p002", "p003")
+    start_with_clock(site, AUTHOR)
+    site.await_live(*site.nodes)
+    site.save({"key": GAS, "set": 1})
+    site.level()
+    middle = stamp()
+    first = exported(site, stamp(1), middle)
+    site.save({"key": GAS, "set": 2})
+    # The fleet's time is rounded up, so it can be a second or two ahead.
+    second = exported(site, middle, stamp(time.time() + 2))
+    is_whole = first[0] + second[0] == [1, 2] and not first[1] + second[1]
+    return is_whole, f"1 and 2 were saved, and the exports are {first} and {second}"
+
+
+for name, slow_s in ("a_right", 0), ("a_slightly_slow", 4), ("a_slow", 20), ("a_very_slow", HOUR):
+    CASES[f"adjoining_exports_have_each_update_of_{name}_clock"] = partial(adjoining_exports, slow_s=slow_s)
+
+
+def outage_that_an_operator_ends(site, update):
+    """A bridge loses its broker, and an operator writes the key before the plant is back."""
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    began = stamp()
+    say_gas(site, 1)
+    site.end("broker")
+    until("the outage", lambda: shown(site, "p001/gas").get("quality") == "stale")
+    in_it, middle = quiet_moment(), stamp()
+    site.write({"key": "p001/gas", **update})
+    gaps = [it for ends in (middle, stamp(time.time() + 1)) for it in listed_gaps(site, "p001/gas", began, ends)]
+    return all_cover(gaps, in_it), f"nobody heard the plant at {in_it}, and history and export list the gaps {gaps}"
+
+
+CASES["outage_keeps_its_gap_after_a_write_by_hand"] = partial(outage_that_an_operator_ends, update={"set": 4})
+CASES["outage_keeps_its_gap_after_a_deletion"] = partial(outage_that_an_operator_ends, update={"delete": True})
+
+if __name__ == "__main__":
+    sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=restores.Site) if sys.argv[1:] else __doc__)
