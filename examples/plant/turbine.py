@@ -1,6 +1,7 @@
-"""A turbine's OPC UA server to try the bridge with: python3 turbine.py FOLDER HOST PORT [--unencrypted] [--login] [--rush]
+"""A turbine's OPC UA server to try the bridge with: python3 turbine.py FOLDER HOST PORT [FLAG...]
 
 It keeps its key in FOLDER. Type `RotSpd 12.1`, `RotSpd bad`, `Isolated true` or `State Failed`.
+The flags are --unencrypted, --login, --rush and --name=T042, which sets the string `Name` beside `Isolated`.
 With --rush it has a thousand more variables, and `rush N SECONDS` makes N changes a second.
 """
 
@@ -54,7 +55,9 @@ async def main(folder, host, port, *flags):
         return ua.NodeId(name, space), ua.QualifiedName(name, space)
 
     rotor = await objects.add_object_with_id(*named("WROT"))
+    turbine = next((it.removeprefix("--name=") for it in flags if it.startswith("--name=")), "T042")
     variables = {
+        "Name": await objects.add_variable_with_id(*named("Name"), ua.Variant.from_python(turbine)),
         "RotSpd": await rotor.add_variable(space, "RotSpd", 11.4, ua.VariantType.Float),
         "Isolated": await objects.add_variable_with_id(*named("Isolated"), ua.Variant.from_python(False)),
     }

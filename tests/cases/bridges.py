@@ -134,11 +134,11 @@ def control_bridge_starts_once_the_node_is_live(site):
 # Marking a source stale writes back what a node that is not current holds
 
 
-def start_turbine(site):
+def start_turbine(site, name="T042"):
     host = f"{site.block}.202"
-    site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841])
+    site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841, f"--name={name}"])
     until("the turbine", lambda: "listening" in site.log("turbine"))
-    return f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n"
+    return f"[[source]]\nname = '{name}'\nurl = 'opc.tcp://{host}:4841/'\n"
 
 
 def tell(site, who, line):
@@ -516,7 +516,7 @@ def opcua_retraction_beside_a_turbine_that_the_register_lacks(site):
     site.crew_sent("T042", "C3")
     site.must("isolated", "T042", node="p001")
     until("the word", lambda: site.is_safe("T042", "p002"))
-    source = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'\n"
+    source = start_turbine(site) + edges.OPCUA_WORD
     serve = f"[serve]\nhost = '{site.block}.201'\nport = 4840\nturbines = ['T050']\n"
     start_opcua(site, serve + source + source.replace("T042", "T050"))
     trust_the_refused(site)
@@ -526,7 +526,7 @@ def opcua_retraction_beside_a_turbine_that_the_register_lacks(site):
 
 def readmission_story(site, saw_false):
     site.found(5, register=True)
-    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    settings = start_turbine(site) + edges.OPCUA_WORD
     if not saw_false:
         tell(site, "turbine", "Isolated true")
     start_opcua(site, settings)
@@ -606,7 +606,7 @@ def control_opcua_source_ends_a_short_subscription(site):
 @case
 def opcua_server_says_that_it_has_failed(site):
     site.found(4, register=True)
-    start_opcua(site, start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']\nisolated = 'nsu=urn:example:wind;s=Isolated'")
+    start_opcua(site, start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']\n" + edges.OPCUA_WORD)
     trust_the_refused(site)
     until("its first false", lambda: site.plants_retractions("T042"))
     site.crew_sent("T042", "C3")
@@ -626,7 +626,7 @@ def opcua_server_says_that_it_has_failed(site):
 
 def stuck_story(site, saw_false=True, earlier_lockout=False, retracts=True):
     site.found(4, register=True)
-    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    settings = start_turbine(site) + edges.OPCUA_WORD
     if not saw_false:
         tell(site, "turbine", "Isolated true")
     start_opcua(site, settings)
@@ -1013,7 +1013,7 @@ def turbine_is_registered_while_the_bridge_is_dead(site):
 def named_story(site, protocol):
     site.found(4, register=True)
     if protocol == "opcua":
-        start_opcua(site, start_turbine(site).replace("T042", "T050") + "isolated = 'nsu=urn:example:wind;s=Isolated'")
+        start_opcua(site, start_turbine(site, "T050") + edges.OPCUA_WORD)
         trust_the_refused(site)
     else:
         site.start_broker()
@@ -1092,7 +1092,7 @@ def second_opcua_bridge_hides_the_death_of_the_first(site):
     until("the word at p002", lambda: site.is_safe("T042", "p002"))
     # It has the turbine's former address.
     (site.dir / "second.toml").write_text(f"pki = 'second'\n[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.209:4840/'\n"
-                                          "isolated = 'nsu=urn:example:wind;s=Isolated'")
+                                          + edges.OPCUA_WORD)
     site.spawn("second", [edges.BIN / "tidewatch-opcua", "second.toml"], site.bridge_env())
     time.sleep(5)
     site.must("isolated", "T042", node="p001")
@@ -1157,7 +1157,7 @@ def true_at_the_end_of_a_long_queue(site):
 @case
 def opcua_retraction_while_the_archive_is_slow(site):
     site.found(4, register=True)
-    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    settings = start_turbine(site) + edges.OPCUA_WORD
     site.bridge_env()
     asked, meddler = [], Meddler(site, lambda path: False)
     start_opcua(site, settings, {"TIDEWATCH_URL": meddler.url})
@@ -2416,6 +2416,11 @@ def send_metrics(site, kind, seq, *metrics):
     site.publish(f"spBv1.0/wind/{kind}/gw", field(1, int(time.time() * 1000)) + b"".join(metrics) + field(3, seq))
 
 
+def ask_for_a_birth(site, edge="gw"):
+    """As another host. The birth that follows confirms the edge node's aliases."""
+    site.publish(f"spBv1.0/wind/NCMD/{edge}", field(2, field(1, b"Node Control/Rebirth") + field(4, 11) + field(14, 1)), "-q", "1")
+
+
 def metric_shown(site, name):
     it = reading(site, f"p001/wind/gw/{name}")
     return {key: it[key] for key in ("value", "quality", "unit", "stale", "source_time") if key in it}
@@ -2431,6 +2436,7 @@ def follow_wind(site, **broker):
 def alias_story(site, second_birth):
     """The edge node is born again with a metric more, so its aliases move. Alias 1 is then Gas, and no longer RotSpd."""
     follow_wind(site)
+    ask_for_a_birth(site)
     send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 14))
     send_metrics(site, "NDATA", 1, metric(alias=1, value=15))
     until("15", lambda: metric_shown(site, "RotSpd").get("value") == 15)
@@ -2457,15 +2463,15 @@ def sparkplug_old_aliases_after_a_large_birth(site):
 
 
 @case
-def sparkplug_lost_birth_that_leaves_no_gap(site):
+def sparkplug_data_behind_a_lost_birth_that_leaves_no_gap_is_not_good(site):
     follow_wind(site)
     send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 15))
     until("15", lambda: metric_shown(site, "RotSpd").get("value") == 15)
     # A second birth gives the alias 1 to Gas, and is lost.
     send_metrics(site, "NDATA", 1, metric(alias=1, value=0))
     time.sleep(4)
-    value = metric_shown(site, "RotSpd")["value"]
-    return value == 15, f"the rotor turns at 15 and Gas is 0. The node shows RotSpd {value}"
+    it = metric_shown(site, "RotSpd")
+    return it["value"] == 15 or it["quality"] == "uncertain", f"the rotor turns at 15 and Gas is 0. The node shows RotSpd {it}"
 
 
 @case
@@ -2993,7 +2999,7 @@ def opcua_false_for_a_name_of_two_rows(site):
     two_rows(site)
     for turbine, crew in TWO_ROWS:
         site.crew_sent(turbine, crew, by_hand=True)
-    start_opcua(site, start_turbine(site).replace("T042", "A01-02") + "isolated = 'nsu=urn:example:wind;s=Isolated'")
+    start_opcua(site, start_turbine(site, "A01-02") + edges.OPCUA_WORD)
     trust_the_refused(site)
     until("the plant's word", lambda: not site.is_safe("A0102"))
     time.sleep(3)

@@ -288,8 +288,7 @@ def follow_turbine(site, source):
 def paused_bridge_story(site, pauses):
     """clients-10. The plant is NOT isolated for three seconds, while the OPC UA bridge is paused."""
     site.found(4, register=True)
-    variable = "'nsu=urn:example:wind;s=Isolated'"
-    source = start_turbine(site) + f"isolated = {variable}\nnodes = [{variable}]"
+    source = start_turbine(site) + edges.OPCUA_WORD + "nodes = ['nsu=urn:example:wind;s=Isolated']"
     tell(site, "turbine", "Isolated true")
     follow_turbine(site, source)
     site.crew_sent("T042", "C3")

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import edges
-from bridges import PLANT, cut, follow_wind, heal, metric, metric_shown, reading, send_metrics, tell
+from bridges import PLANT, ask_for_a_birth, cut, follow_wind, heal, metric, metric_shown, reading, send_metrics, tell
 from edges import ADA, SAM, WORDS, Unplayable, start_opcua, trust_the_refused, until, within
 
 CASES = {}
@@ -125,7 +125,7 @@ async def main(host):
     objects, T = server.nodes.objects, ua.VariantType
     plant = await objects.add_object_with_id(*named("Plant"))
     for parent, name, value, kind in [(objects, "Isolated", True, T.Boolean), (objects, "Elsewhere", 777, T.Int32),
-            (plant, "Gas", 0, T.Int32),
+            (objects, "Name", "T042", T.String), (plant, "Gas", 0, T.Int32),
                                       (plant, "Small", 0, T.Int16), (plant, "Fault", "none", T.String)]:
         await parent.add_variable_with_id(*named(name), ua.Variant(value, kind))
 
@@ -171,7 +171,7 @@ def follow_server(site, what):
     trust_the_refused(site)
 
 
-ITS_WORD, ITS_READINGS = "isolated = 'nsu=urn:example:wind;s=Isolated'", "nodes = ['nsu=urn:example:wind;s=Plant']"
+ITS_WORD, ITS_READINGS = edges.OPCUA_WORD, "nodes = ['nsu=urn:example:wind;s=Plant']"
 GAS = "p001/T042/Plant/Gas"
 
 
@@ -705,6 +705,7 @@ cases(
 def backfill_story(site, count):
     """An edge node flushes the last ten minutes as historical values, in one message."""
     follow_wind(site)
+    ask_for_a_birth(site)
     send_metrics(site, "NBIRTH", 0, metric(b"Gas", 1, value=90))
     until("90", lambda: metric_shown(site, "Gas").get("value") == 90)
     seen, ended = [], threading.Event()
@@ -739,6 +740,7 @@ def trend_story(site, historical):
     """An edge node gives 90 once, and 0 twenty times."""
     follow_wind(site)
     now = int(time.time() * 1000)
+    ask_for_a_birth(site)
     send_metrics(site, "NBIRTH", 0, metric(b"Gas", 1, value=90, at=now))
     for seq in range(1, 21):
         send_metrics(

@@ -15,6 +15,7 @@ import time
 import zlib
 from unittest import mock
 
+import bridges
 import edges
 from bridges import ROTOR_KEY, follow_wind, metric, metric_shown, reading, scada, send_metrics, shown
 from edges import field, start_opcua, trust_the_refused, until, within
@@ -75,6 +76,7 @@ class Turbine:
         self.isolated = await server.nodes.objects.add_variable_with_id(
             *named("Isolated"), ua.Variant(False, ua.VariantType.Boolean)
         )
+        await server.nodes.objects.add_variable_with_id(*named("Name"), ua.Variant("T042", ua.VariantType.String))
         if adapt:
             await adapt(self)
         await server.start()
@@ -153,7 +155,7 @@ def with_wrong_clock(seconds):
 def clock_story(site, seconds):
     site.found(1)
     turbine = Turbine(site, with_wrong_clock(seconds))
-    turbine.start_bridge("isolated = 'nsu=urn:example:wind;s=Isolated'")
+    turbine.start_bridge(edges.OPCUA_WORD)
     trust_the_refused(site)
     words = lambda: [it["isolated"] for it in site.get("/v1/order")["entries"] if it["kind"] == "isolation"]
     if not within(90, lambda: words() and site.value(ROTOR_KEY)):
@@ -435,6 +437,8 @@ def sparkplug_compressed(site):
         ("NDATA", compressed(None, zlib.compress, metric(alias=1, value=16), seq=2), (16, "good")),
         ("NDATA", compressed(b"GZIP", gzip.compress, *bomb, seq=3), (16, "stale")),
     ]:
+        if kind == "NBIRTH":
+            bridges.ask_for_a_birth(site)
         site.publish(f"spBv1.0/wind/{kind}/gw", payload)
         if not within(20, lambda: shown(site, "p001/wind/gw/RotSpd") == wanted):
             return False, f"where {wanted} is due, the node has {site.get('/v1/observed?prefix=p001/')['values']}"

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import edges
-from bridges import CONTROLLERS, PLANT, follow_wind, metric, reading, send_metrics, tell
+from bridges import CONTROLLERS, PLANT, ask_for_a_birth, follow_wind, metric, reading, send_metrics, tell
 from edges import SAM, WORDS, Unplayable, start_opcua, trust_the_refused, until, within
 
 CASES = {}
@@ -164,6 +164,7 @@ async def main(host, *turbines):
     for turbine, isolated, gas in (it.split(":") for it in turbines):
         spaces[turbine] = await server.register_namespace(f"urn:example:{turbine}")
         await objects.add_variable_with_id(*named("Isolated", turbine), ua.Variant(isolated == "true", T.Boolean))
+        await objects.add_variable_with_id(*named("Name", turbine), ua.Variant(turbine, T.String))
         plant = await objects.add_object_with_id(*named("Plant", turbine))
         await plant.add_variable_with_id(*named("Gas", turbine), ua.Variant(int(gas), T.Int32))
 
@@ -187,7 +188,8 @@ async def main(host, *turbines):
 
 asyncio.run(main(*sys.argv[2:]))
 """
-ITS_WORD, ITS_READINGS = "isolated = 'nsu=urn:example:T042;s=Isolated'\n", "nodes = ['nsu=urn:example:T042;s=Plant']\n"
+ITS_WORD = "isolated = 'nsu=urn:example:T042;s=Isolated'\nturbine = 'nsu=urn:example:T042;s=Name'\n"
+ITS_READINGS = "nodes = ['nsu=urn:example:T042;s=Plant']\n"
 GAS = "p001/T042/Plant/Gas"
 
 
@@ -315,9 +317,11 @@ def index_story(site, space):
     then."""
     site.found(4, register=True)
     start_server(site, "T042:true:0", "T043:true:0")
-    if not follow_server(site, f"isolated = '{space};s=Isolated'\nnodes = ['{space};s=Plant']"):
-        return True, "the bridge refuses that address"
+    follow_server(site, f"isolated = '{space};s=Isolated'\nturbine = '{space};s=Name'\nnodes = ['{space};s=Plant']")
     site.crew_sent("T042", "C3")
+    if "namespace's number" in site.log("opcua"):
+        has_counted = within(20, lambda: is_safe(site) or shown(site, GAS))
+        return not has_counted, f"the bridge refuses that address, and p002 has {site.isolation('T042')}"
     until("the plant's word", lambda: is_safe(site))
     site.end("turbine")
     until("unknown", lambda: not is_safe(site))
@@ -561,6 +565,7 @@ cases(11, late_story, variable_that_comes_late={"is_late": True}, variable_that_
 def instances_story(site, second_alias):
     """Two instances of one template, whose members have the aliases of its definition. Gas rises in the first."""
     follow_wind(site)
+    ask_for_a_birth(site)
     send_metrics(
         site,
         "NBIRTH",

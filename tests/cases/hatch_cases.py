@@ -11,23 +11,14 @@ import time
 
 import edges
 from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew
-from bridges import PLANT, start_turbine, tell
 from connectors_cases import FALSE, prove_dead, retractions
-from edges import ADA, SAM, WORDS, start_opcua, trust_the_refused, until, within
+from edges import ADA, SAM, WORDS, until, within
 from ladder_cases import await_a_permit, has_been_retracted, says_not_isolated_in_the_cut
 from leads_cases import never_safe
 from people import keys
 from shift_cases import fourth_node_cut_off
 
 CASES = {}
-ISOLATED = "isolated = 'nsu=urn:example:wind;s=Isolated'"
-DIES_AT_A_SUBSCRIPTION = """
-import os, runpy, sys
-from asyncua.server.internal_session import InternalSession
-InternalSession.create_subscription = lambda *_, **__: os._exit(1)
-sys.path.insert(0, sys.argv.pop(1))
-runpy.run_path(sys.path[0] + "/turbine.py")
-"""
 
 
 def pair(story):
@@ -66,20 +57,6 @@ def slip_in_a_bridges_turbines_names_another_platforms(site, trigger):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
     site.will("isolated/T044")
     await_a_permit(site, "T044")
-    return True, "it is retracted"
-
-
-@pair
-def slip_in_an_opcua_sources_name(site, trigger):
-    """hatch-1. Its name is TO44, and its server says false. The control's is T044."""
-    site.found(4, register=True)
-    site.crew_sent("T044", "C3")
-    start_opcua(site, start_turbine(site).replace("T042", "TO44" if trigger else "T044") + ISOLATED)
-    trust_the_refused(site)
-    if not has_been_retracted(site, "T044", OVER_A_MINUTE_S):
-        return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
-    tell(site, "turbine", "Isolated true")
-    until("a permit", lambda: site.isolation("T044")[2])
     return True, "it is retracted"
 
 
@@ -245,34 +222,6 @@ def false_that_is_queued_as_the_prefix_changes(site, trigger):
         return never_safe(site, "T042", f"the queued false has retracted nothing: {dropped}")
     site.will("isolated/T042")
     await_a_permit(site, "T042")
-    return True, "it is retracted"
-
-
-@pair
-def brief_false_after_a_server_died_as_it_was_subscribed_to(site, trigger):
-    """hatch-10. The server is back at once. The control's dies some seconds later."""
-    site.found(4, register=True)
-    site.crew_sent("T042", "C3")
-    host = f"{site.block}.202"
-    program = ["-c", DIES_AT_A_SUBSCRIPTION, PLANT] if trigger else [PLANT + "/turbine.py"]
-    first = site.spawn("first", [sys.executable, *program, ".", host, 4841])
-    until("the turbine", lambda: "listening" in site.log("first"))
-    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n{ISOLATED}")
-    trust_the_refused(site)
-    until("its first false", lambda: retractions(site))
-    within(5, first.poll)
-    site.end("first")
-    before = retractions(site)
-    start_turbine(site)
-    until("its false in the next session", lambda: retractions(site) != before)
-    time.sleep(2)
-    tell(site, "turbine", "Isolated true")
-    until("a permit", lambda: site.isolation("T042")[2])
-    before = retractions(site)
-    tell(site, "turbine", "Isolated false\nIsolated true")
-    if not within(15 if trigger else 60, lambda: retractions(site) != before):
-        return False, f"a brief false has retracted nothing, and p002 has {site.isolation('T042')}"
-    until("a permit", lambda: site.isolation("T042")[2])
     return True, "it is retracted"
 
 

@@ -159,7 +159,7 @@ def opcua_subscriber_is_told_that_isolation_is_unknown(site):
     site.found(1, register=True)
     host = f"{site.block}.201"
     site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841])
-    source = f"name = 'T042'\nurl = 'opc.tcp://{host}:4841/'\nisolated = 'nsu=urn:example:wind;s=Isolated'"
+    source = f"name = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n{edges.OPCUA_WORD}"
     start_opcua(site, f"[serve]\nhost = '{host}'\nport = 4840\nturbines = ['T042']\n[[source]]\n{source}")
     trust_the_refused(site)
     until("its first false", lambda: site.plants_retractions("T042"))

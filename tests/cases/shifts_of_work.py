@@ -77,10 +77,10 @@ class Farm:
         for turbine in OPCUA:
             (site.dir / turbine).mkdir()
             host = f"{site.block}.21{turbine[1]}"
-            site.spawn(turbine, [sys.executable, PLANT + "/turbine.py", turbine, host, 4841])
+            site.spawn(turbine, [sys.executable, PLANT + "/turbine.py", turbine, host, 4841, f"--name={turbine}"])
             until(turbine, lambda turbine=turbine: "listening" in site.log(turbine))
             settings += f"[[source]]\nname = '{turbine}'\nurl = 'opc.tcp://{host}:4841/'\n"
-            settings += "nodes = ['nsu=urn:example:wind;s=WROT']\nisolated = 'nsu=urn:example:wind;s=Isolated'\n"
+            settings += "nodes = ['nsu=urn:example:wind;s=WROT']\n" + edges.OPCUA_WORD
         (site.dir / "opcua.toml").write_text(settings)
         self.token = site.must("token", "issue", "opcua", "--role", "telemetry", "--dir", "fleet/p002").split()[0]
         self.start("opcua")

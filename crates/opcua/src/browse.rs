@@ -7,7 +7,7 @@ use opcua::client::Session;
 use opcua::types::{
     AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, DataTypeId, DataValue,
     EUInformation, ExpandedNodeId, NodeClass, NodeId, ReadValueId, ReferenceDescription,
-    ReferenceTypeId, ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
+    ReferenceTypeId, StatusCode, TimestampsToReturn, Variant,
 };
 use tidewatch_fleet::Hash;
 
@@ -174,24 +174,23 @@ pub async fn read(session: &Session, id: &NodeId, attribute: AttributeId) -> Res
     session.read(&wanted, TimestampsToReturn::Source, 0.0).await?.pop().context("an empty answer")
 }
 
-/// Not if it says that it has failed, or is suspended or under test: its values may then stand still
-/// with good quality. One that has lost a device of its own marks that device's values.
-pub async fn is_running(session: &Session) -> Result<bool> {
-    let id = VariableId::Server_ServerStatus_State.into();
-    let state = read(session, &id, AttributeId::Value).await?.value;
-    let state = state.and_then(|it| it.try_cast_to::<i32>().ok());
-    let running = [ServerState::Running, ServerState::CommunicationFault].map(|it| it as i32);
-    Ok(state.is_none_or(|it| running.contains(&it)))
-}
-
 /// The inner error is of this node alone.
 pub async fn children(
     session: &Session,
     id: &NodeId,
 ) -> Result<Result<Vec<ReferenceDescription>, StatusCode>> {
+    neighbours(session, id, BrowseDirection::Forward).await
+}
+
+/// A node's children or its parents.
+pub async fn neighbours(
+    session: &Session,
+    id: &NodeId,
+    browse_direction: BrowseDirection,
+) -> Result<Result<Vec<ReferenceDescription>, StatusCode>> {
     let wanted = BrowseDescription {
         node_id: id.clone(),
-        browse_direction: BrowseDirection::Forward,
+        browse_direction,
         reference_type_id: ReferenceTypeId::HierarchicalReferences.into(),
         include_subtypes: true,
         node_class_mask: NodeClass::Object as u32 | NodeClass::Variable as u32,

@@ -23,13 +23,18 @@ use opcua::types::{
 use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec, length_delimited};
 use tokio_util::io::StreamReader;
 
 use crate::chains;
 
 /// A frame begins with four bytes of its kind, and then its whole length.
 const LENGTH_OFFSET: usize = 4;
+
+/// Cuts a connection's bytes into whole frames.
+pub fn frames() -> length_delimited::Builder {
+    *LengthDelimitedCodec::builder().length_field_offset(LENGTH_OFFSET).little_endian().num_skip(0)
+}
 
 type Reader = Box<dyn AsyncRead + Unpin + Send + Sync>;
 
@@ -71,15 +76,10 @@ impl AdaptedConnector {
             .map_err(|cause| Error::new(StatusCode::BadCommunicationError, cause))?
             .into_split();
         let own_key = self.own_key.clone();
-        let frames = LengthDelimitedCodec::builder()
-            .length_field_offset(LENGTH_OFFSET)
-            .little_endian()
-            .num_skip(0)
-            .new_read(reader)
-            .map(move |frame| {
-                chains::unsealed(frame?.freeze(), &state.secure_channel().read(), &own_key)
-                    .map_err(io::Error::other)
-            });
+        let frames = frames().new_read(reader).map(move |frame| {
+            chains::unsealed(frame?.freeze(), &state.secure_channel().read(), &own_key)
+                .map_err(io::Error::other)
+        });
         let reader: Reader = Box::new(StreamReader::new(frames));
         Ok(StreamConnection::new(
             FramedRead::new(reader, TcpCodec::new(options)),

@@ -3,18 +3,24 @@
 //! A certificate that it has not seen is refused and put in `rejected/`. To trust it, a person moves
 //! it to `trusted/`.
 
-use std::fs::DirBuilder;
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
-use anyhow::{Context, Error, Result};
-use opcua::crypto::{CertificateStore, SecurityPolicy, X509, X509Data};
+use anyhow::{Context, Error, Result, ensure};
+use opcua::crypto::{CertificateStore, PrivateKey, SecurityPolicy, X509};
+use rcgen::{
+    CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
+    KeyUsagePurpose, SanType, date_time_ymd,
+};
+use tidewatch::files;
+use x509_parser::parse_x509_certificate;
 
 pub const APPLICATION: &str = "Tidewatch";
 
 const KEY_BITS: u32 = 2048;
-const LIFE_DAYS: u32 = 10 * 365;
 
 pub struct Identity {
     pub uri: String,
@@ -22,56 +28,135 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Makes a key and a certificate if there are none. `host` is where clients find the bridge.
+    /// Makes a key and a certificate, unless there are usable ones. `host` is where clients find the bridge.
     pub fn open(pki: &Path, node: &str, host: Option<&str>) -> Result<Identity> {
         let (store, uri) = (CertificateStore::new(pki), format!("urn:tidewatch:{node}"));
+        let (key_file, file) = (store.own_private_key_path(), store.own_certificate_path());
         // The library would let anyone read the key.
-        let key = store.own_private_key_path();
-        let private = key.parent().expect("it is in a folder");
-        (DirBuilder::new().recursive(true).mode(0o700).create(private))
-            .with_context(|| format!("can't make {}", private.display()))?;
-        store.ensure_pki_path().map_err(Error::msg)?;
-        if !key.try_exists()? {
-            let host = vec![host.unwrap_or(node).into()];
-            let names = X509Data::alt_host_names(&uri, Some(host), false, false, false);
-            let subject = X509Data {
-                key_size: KEY_BITS,
-                common_name: format!("{APPLICATION} {node}"),
-                organization: APPLICATION.into(),
-                organizational_unit: node.into(),
-                country: String::new(),
-                state: String::new(),
-                alt_host_names: names,
-                certificate_duration_days: LIFE_DAYS,
-            };
-            store.create_and_store_application_instance_cert(&subject, true).map_err(Error::msg)?;
+        for (path, mode) in [(&key_file, 0o700), (&file, 0o755)] {
+            let folder = path.parent().expect("it is in a folder");
+            (DirBuilder::new().recursive(true).mode(mode).create(folder))
+                .with_context(|| format!("can't make {}", folder.display()))?;
         }
-        store.read_own_pkey().map_err(Error::msg)?;
-        let thumbprint = store.read_own_cert().map_err(Error::msg)?.thumbprint().as_hex_string();
-        tracing::info!(thumbprint, file = %store.own_certificate_path().display(), "its certificate");
+        store.ensure_pki_path().map_err(Error::msg)?;
+        let make_key = || Ok(signer(&PrivateKey::new(KEY_BITS)?)?.serialize_pem().into());
+        let key = keep_or_make(&key_file, |bytes| Ok(PrivateKey::from_pem(bytes)?), make_key)?;
+        let certificate = keep_or_make(
+            &file,
+            |bytes| read_certificate(bytes, &key),
+            || certify(&signer(&key)?, node, &uri, host.unwrap_or(node)),
+        )?;
+        let (thumbprint, file) = (certificate.thumbprint().as_hex_string(), file.display());
+        tracing::info!(thumbprint, %file, "its certificate");
+        // Servers that trust this certificate may still take it, and would all refuse a new one.
+        let flaws = [
+            certificate.is_time_valid(&chrono::Utc::now()),
+            certificate.is_application_uri_valid(&uri),
+        ];
+        for error in flaws.into_iter().filter_map(Result::err) {
+            let remedy =
+                "If they do, delete the file, restart the bridge and have them trust the new one";
+            tracing::warn!(%error, %file, "others may refuse the bridge's own certificate. {remedy}");
+        }
         Ok(Identity { uri, pki: pki.into() })
     }
 
+    /// A person has pinned each trusted certificate, so its dates add nothing. To refuse it for them would silence a
+    /// turbine's `false` whenever a clock is wrong.
+    ///
     /// One check at a time. Otherwise a second could put a certificate back in `rejected/` just after a person
     /// has moved it, and it would be refused for good.
     pub fn check_trust(&self, certificate: &X509, policy: SecurityPolicy) -> Result<()> {
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-        let store = CertificateStore::new(&self.pki);
+        static WARNED_OF: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+        let mut warned_of = WARNED_OF.lock().unwrap_or_else(PoisonError::into_inner);
+        let (mut store, file) =
+            (CertificateStore::new(&self.pki), CertificateStore::cert_file_name(certificate));
+        store.set_check_time(false);
+        // The library does not flush what it refuses, so a power cut may have emptied the file.
+        for path in [store.rejected_certs_dir(), store.trusted_certs_dir()].map(|it| it.join(&file))
+        {
+            if fs::metadata(&path).is_ok_and(|it| it.len() == 0) {
+                files::write(&path, certificate.as_byte_string())?;
+            }
+        }
         store.validate_application_instance_cert(certificate, policy, None, None).with_context(|| {
-            let (file, pki) = (CertificateStore::cert_file_name(certificate), self.pki.display());
+            let pki = self.pki.display();
             format!(
                 "its certificate is refused. If {file} is right, move it from {pki}/rejected to trusted"
             )
-        })
+        })?;
+        if certificate.is_time_valid(&chrono::Utc::now()).is_err() && warned_of.insert(file.clone())
+        {
+            tracing::warn!(
+                file,
+                "a trusted certificate is out of date, or this machine's clock is wrong"
+            );
+        }
+        Ok(())
     }
+}
+
+/// A file that can't be used is set aside, in case a person put it there. A file that the disk won't give may be sound.
+fn keep_or_make<T>(
+    path: &Path,
+    read: impl Fn(&[u8]) -> Result<T>,
+    make: impl FnOnce() -> Result<Vec<u8>>,
+) -> Result<T> {
+    if path.try_exists()? {
+        let bytes = fs::read(path).with_context(|| format!("can't read {}", path.display()))?;
+        let error = match read(&bytes) {
+            Ok(usable) => return Ok(usable),
+            Err(error) => error,
+        };
+        let (aside, remedy) =
+            (path.with_added_extension("unusable"), "Have others trust the new certificate");
+        tracing::warn!(%error, file = %aside.display(), "an unusable file is replaced. {remedy}");
+        fs::rename(path, aside)?;
+    }
+    let bytes = make()?;
+    files::write(path, &bytes)?;
+    read(&bytes)
+}
+
+fn signer(key: &PrivateKey) -> Result<KeyPair> {
+    Ok(KeyPair::try_from(key.to_der()?.as_bytes())?)
+}
+
+fn read_certificate(bytes: &[u8], key: &PrivateKey) -> Result<X509> {
+    let (_, parsed) = parse_x509_certificate(bytes)?;
+    let is_for_the_key = parsed.public_key().subject_public_key.data
+        == key.public_key_to_info()?.subject_public_key.raw_bytes();
+    ensure!(is_for_the_key, "the certificate is for another key");
+    Ok(X509::from_der(bytes)?)
+}
+
+/// Its dates cover every clock, since this machine's or a controller's may be unset.
+fn certify(key: &KeyPair, node: &str, uri: &str, host: &str) -> Result<Vec<u8>> {
+    let mut params = CertificateParams::new([host.to_string()])?;
+    params.subject_alt_names.insert(0, SanType::URI(uri.try_into()?));
+    (params.not_before, params.not_after) =
+        (date_time_ymd(1970, 1, 1), date_time_ymd(2099, 12, 31));
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, format!("{APPLICATION} {node}"));
+    params.distinguished_name.push(DnType::OrganizationName, APPLICATION);
+    (params.is_ca, params.use_authority_key_identifier_extension) = (IsCa::ExplicitNoCa, true);
+    params.key_usages = vec![
+        KeyUsagePurpose::DigitalSignature,
+        KeyUsagePurpose::ContentCommitment,
+        KeyUsagePurpose::KeyEncipherment,
+        KeyUsagePurpose::DataEncipherment,
+        KeyUsagePurpose::KeyCertSign,
+    ];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+    Ok(params.self_signed(key)?.der().to_vec())
 }
 
 #[cfg(test)]
 mod tests {
     use std::process::Command;
     use std::sync::Barrier;
-    use std::{fs, thread};
+    use std::thread;
 
     use super::*;
     use crate::session::POLICIES;
@@ -97,6 +182,29 @@ mod tests {
             });
             check().unwrap();
             fs::remove_file(&trusted).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_unusable_key_or_certificate_is_replaced_and_a_usable_pair_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = CertificateStore::new(dir.path());
+        let files = [store.own_private_key_path(), store.own_certificate_path()];
+        let open = || {
+            Identity::open(dir.path(), "p001", None).unwrap();
+            let key = store.read_own_pkey().unwrap();
+            read_certificate(&fs::read(&files[1]).unwrap(), &key).unwrap().as_byte_string()
+        };
+        assert_eq!(open(), open());
+        for file in &files {
+            let whole = fs::read(file).unwrap();
+            for length in [0, whole.len() / 2] {
+                fs::write(file, &whole[..length]).unwrap();
+                open();
+                assert_eq!(fs::read(file.with_added_extension("unusable")).unwrap().len(), length);
+            }
+            fs::remove_file(file).unwrap();
+            assert_eq!(open(), open());
         }
     }
 

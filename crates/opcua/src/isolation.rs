@@ -1,39 +1,65 @@
 //! Reading a turbine's own word on whether it is isolated, for its [`Variable`].
 //!
-//! Any `false` counts, whatever state its server is in, unless it is Bad: a controller that is switched off
-//! reads so. A `true` counts only if it is plainly good, its server runs, and the address named the same
+//! Any value but `true` is a `false`, whatever state its server is in, unless the value is null or Bad: a controller
+//! that is switched off reads so. A `true` counts only if it is plainly good, its server is [sound](crate::health) and
+//! [names this turbine](crate::naming), [its changes are notified](crate::changes), and the address named the same
 //! variable before and after it was read.
 
 use std::convert::Infallible;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use opcua::client::Session;
-use opcua::types::{AttributeId, DataValue, Variant};
+use opcua::types::{AttributeId, DataValue, NodeId, Variant};
 use tidewatch::api::Quality;
 use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Outlets, uptime};
-use tidewatch_bridging::{Heard, Reading, Sight, Speaker, Variable};
+use tidewatch_bridging::{Heard, Hearing, Reading, Sight, Speaker, Variable, WORD_LIFE};
 
 use crate::changes::Changes;
-use crate::config::Address;
+use crate::config::{Address, Source};
+use crate::grants::SAMPLE_EVERY;
+use crate::health::{Health, Levels};
+use crate::naming::Naming;
+use crate::strays::Strays;
 use crate::{browse, status};
+
+const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Follower<'a> {
     to: &'a Outlets,
-    turbine: &'a str,
-    address: &'a Address,
+    strays: &'a Strays<'a>,
+    source: &'a Source,
     variable: Variable,
     changes: Changes,
+    naming: Naming<'a>,
     word: IsolationWord,
+    /// A `false` was heard, and the server has yet to be asked whose it is.
+    has_unplaced_false: bool,
+    /// The last warning, and when it was logged.
+    warned: (String, Duration),
 }
 
 impl<'a> Follower<'a> {
-    pub fn new(to: &'a Outlets, turbine: &'a str, address: &'a Address) -> Self {
-        let word = IsolationWord::on(turbine, Speaker::new(rand::random()), to);
-        let (variable, changes) = (Variable::default(), Changes::new());
-        let mut follower = Follower { to, turbine, address, variable, changes, word };
-        if to.owed.notes.has(turbine) {
+    pub fn new(to: &'a Outlets, strays: &'a Strays<'a>, source: &'a Source) -> Self {
+        let word = IsolationWord::on(&source.name, Speaker::new(rand::random()), to);
+        let (variable, changes, has_unplaced_false, warned) = Default::default();
+        let naming = Naming::of(source);
+        let mut follower = Follower {
+            to,
+            strays,
+            source,
+            variable,
+            changes,
+            naming,
+            word,
+            has_unplaced_false,
+            warned,
+        };
+        if to.owed.notes.has(&source.name) {
             follower.hear(Heard::False, None);
+            // An earlier start that doubted the name has noted that too, unless it was of a release with no `turbine`.
+            follower.has_unplaced_false = source.turbine.is_none();
             follower.lose_source();
         }
         follower
@@ -42,14 +68,16 @@ impl<'a> Follower<'a> {
     /// After each session that ends, or does not begin.
     pub fn lose_source(&mut self) {
         self.hear_changes(false);
-        self.changes.lose_session();
+        self.place_false();
+        self.changes = Changes::default();
+        self.naming.lose_session();
         let gap = self.variable.lose_source();
         self.hear(gap, self.sight());
     }
 
-    fn hear_changes(&mut self, is_running: bool) {
-        for data in self.changes.take() {
-            self.hear_if_false(reading(&data, is_running), None);
+    fn hear_changes(&mut self, is_sound: bool) {
+        for reading in self.changes.take() {
+            self.hear_if_false(if is_sound { reading } else { doubted(reading) }, None);
         }
     }
 
@@ -58,51 +86,130 @@ impl<'a> Follower<'a> {
             self.variable.hear_doubtful_false();
         }
         if matches!(reading, Reading::DoubtfulFalse | Reading::Good(false)) {
+            self.has_unplaced_false = true;
             self.hear(Heard::False, sight);
         }
     }
 
+    /// Gives the last `false` to all of the platform's turbines, unless it is known whose it is. A `false` for a name
+    /// that the register lacks is refused, and stays owed.
+    fn place_false(&mut self) {
+        let is_no_row = self.is_no_row();
+        self.strays.set_doubt(&self.source.name, is_no_row || self.naming.agrees() == Some(false));
+        if std::mem::take(&mut self.has_unplaced_false) && self.naming.agrees() != Some(true)
+            || is_no_row && self.word.speaker().is_retracting()
+        {
+            self.strays.hear_false();
+        }
+    }
+
+    fn is_no_row(&self) -> bool {
+        self.to.watch.view().is_some_and(|it| !it.may_be_a_turbine(&self.source.name))
+    }
+
     fn sight(&self) -> Option<Sight> {
-        self.to.watch.view().map(|it| it.sight(self.turbine))
+        self.to.watch.view().map(|it| it.sight(&self.source.name))
     }
 
     fn hear(&mut self, heard: Heard, sight: Option<Sight>) {
         self.word.hear(heard);
+        self.give(sight);
+    }
+
+    /// The plant can't tell, but the bridge would hear its `false`. A word by hand rests on that connection, so only the
+    /// start of a silence begins a new one.
+    fn hear_silence(&mut self, sight: Option<Sight>) {
+        let Hearing { connection, said_after, .. } = self.word.speaker().hearing();
+        if connection.is_none() || uptime() <= said_after + WORD_LIFE {
+            self.word.hear(Heard::Silence);
+        }
+        self.give(sight);
+    }
+
+    fn give(&mut self, sight: Option<Sight>) {
         self.word.give(sight.as_ref());
         self.word.note(false);
     }
 
-    pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {
-        let (turbine, id) = (self.turbine, self.address.resolve(session).await?);
-        let (mut was_unreadable, mut was_stuck) = (false, false);
+    pub async fn follow(
+        &mut self,
+        session: &Session,
+        address: &Address,
+        levels: &Levels,
+    ) -> Result<Infallible> {
+        let id = address.resolve(session).await?;
         loop {
             let (sight, asked) = (self.sight(), uptime());
             let data = browse::read(session, &id, AttributeId::Value).await?;
             // The session may end at the next question.
-            self.hear_if_false(reading(&data, true), sight);
-            if let Err(error) = self.changes.subscribe_if_due(session, &id).await {
-                tracing::warn!(turbine, %error, "with no subscription, a false between two reads is missed");
-            }
-            let (named, is_running) =
-                tokio::try_join!(self.address.resolve(session), browse::is_running(session))?;
+            self.hear_if_false(reading(&data), sight);
+            let naming = self.naming.check(session, &id).await;
+            let (named, health) =
+                tokio::try_join!(address.resolve(session), levels.health(self.source, session))?;
             ensure!(named == id, "it has numbered its namespaces anew");
-            self.hear_changes(is_running);
-            let reading = reading(&data, is_running);
+            let is_sound = health == Health::Sound && naming.is_ok();
+            self.hear_changes(is_sound);
+            self.place_false();
+            let subscription = self.changes.tend(session, &id, reading(&data)).await;
+
+            let reading = match reading(&data) {
+                Reading::Good(true) if !self.changes.is_true() => Reading::Unreadable,
+                reading if is_sound => reading,
+                reading => doubted(reading),
+            };
             let heard =
                 self.variable.read((reading, asked), sight.as_ref(), |it| self.word.is_own(it));
-            if heard != Heard::False {
-                self.hear(heard, sight);
-            }
-            if has_begun(&mut was_unreadable, reading == Reading::Unreadable) {
-                let status = data.status();
-                tracing::warn!(turbine, %status, is_running, "it gives no good boolean for its isolation");
+            match heard {
+                Heard::False => {}
+                Heard::Gap if is_sound && subscription.is_ok() => self.hear_silence(sight),
+                _ => self.hear(heard, sight),
             }
             let live = sight.and_then(|it| it.lockout);
-            if has_begun(&mut was_stuck, live.is_some_and(|it| self.variable.is_stuck(heard, it))) {
-                let remedy = "It must turn false and true again, or an operator give the word";
-                tracing::warn!(turbine, "its true does not answer the last retraction. {remedy}");
+            let is_stuck = live.is_some_and(|it| self.variable.is_stuck(heard, it));
+            self.explain(&data, health, [naming, subscription], is_stuck);
+            self.wait(session, &id).await?;
+        }
+    }
+
+    async fn wait(&mut self, session: &Session, id: &NodeId) -> Result<()> {
+        let until = uptime() + LOOK_EVERY;
+        while self.changes.is_sampled_slowly() && uptime() + SAMPLE_EVERY < until {
+            tokio::time::sleep(SAMPLE_EVERY).await;
+            let data = browse::read(session, id, AttributeId::Value).await?;
+            self.hear_if_false(reading(&data), None);
+        }
+        tokio::time::sleep(until.saturating_sub(uptime())).await;
+        Ok(())
+    }
+
+    /// Logs the first reason why a `true` would not count.
+    fn explain(
+        &mut self,
+        data: &DataValue,
+        health: Health,
+        checks: [Result<()>; 2],
+        is_stuck: bool,
+    ) {
+        const FOR_ALL: &str = "No true counts, and a false retracts all of the platform's turbines";
+        let warning = match checks {
+            _ if self.is_no_row() => format!("its `name` is not in the register. {FOR_ALL}"),
+            [Err(why), _] if self.naming.agrees() == Some(false) => format!("{why:#}. {FOR_ALL}"),
+            [Err(why), _] => format!("{why:#}. No true counts"),
+            [_, Err(why)] => format!("no true counts without a subscription: {why:#}"),
+            _ if health != Health::Sound => {
+                format!("no true counts, since its server's state or service level is {health:?}")
             }
-            tokio::time::sleep(LOOK_EVERY).await;
+            _ if reading(data) == Reading::Unreadable => {
+                format!("it gives no good boolean for its isolation: {}", data.status())
+            }
+            _ if is_stuck => "its true does not answer the last retraction. \
+                It must turn false and true again, or an operator give the word"
+                .into(),
+            _ => return self.warned.0.clear(),
+        };
+        if warning != self.warned.0 || uptime() >= self.warned.1 + REMIND_EVERY {
+            tracing::warn!(turbine = self.source.name, "{warning}");
+            self.warned = (warning, uptime());
         }
     }
 }
@@ -114,13 +221,15 @@ pub async fn until_stopping(to: &Outlets) -> Result<Infallible> {
     }
 }
 
-/// For a turbine that an earlier start owed a retraction, and that is no source's now.
-pub fn retract_former(turbine: &str, to: &Outlets) {
+/// For a turbine that an earlier start owed a retraction, and that is no source's now. If the node refuses
+/// the name, it may have been a slip for any turbine.
+pub fn retract_former(turbine: &str, to: &Outlets, strays: &Strays) {
     let mut word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), to);
     word.hear(Heard::False);
     while to.owed.notes.has(turbine) {
         if let Some(error) = word.take_answers() {
             tracing::warn!(turbine, %error, "the node refuses a retraction that was owed");
+            strays.hear_false();
         }
         word.ask(None);
         word.note(false);
@@ -128,32 +237,28 @@ pub fn retract_former(turbine: &str, to: &Outlets) {
     }
 }
 
-fn has_begun(was: &mut bool, is: bool) -> bool {
-    !std::mem::replace(was, is) && is
-}
-
-fn is_false(data: &DataValue) -> bool {
-    data.value.as_ref().is_some_and(may_be_false) && status::quality(data.status()) != Quality::Bad
-}
-
-fn reading(data: &DataValue, is_running: bool) -> Reading {
+/// What a value says, if its server is sound.
+pub fn reading(data: &DataValue) -> Reading {
     match &data.value {
-        Some(Variant::Boolean(it)) if is_running && status::is_plainly_good(data.status()) => {
-            Reading::Good(*it)
+        Some(Variant::Boolean(it)) if status::is_plainly_good(data.status()) => Reading::Good(*it),
+        // A program that is loaded again may give the variable another type.
+        Some(it) if may_be_false(it) && status::quality(data.status()) != Quality::Bad => {
+            Reading::DoubtfulFalse
         }
-        _ if is_false(data) => Reading::DoubtfulFalse,
         _ => Reading::Unreadable,
     }
 }
 
-/// A program that is loaded again may give the variable another type.
 fn may_be_false(value: &Variant) -> bool {
-    match value {
-        Variant::Boolean(it) => !it,
-        Variant::String(text) => !text.as_ref().eq_ignore_ascii_case("true"),
-        Variant::Variant(inner) => may_be_false(inner),
-        Variant::Array(all) => all.values.iter().any(may_be_false),
-        _ => value.as_f64() == Some(0.0),
+    !matches!(value, Variant::Empty | Variant::Boolean(true))
+}
+
+/// The same from a server that is not sound.
+fn doubted(reading: Reading) -> Reading {
+    match reading {
+        Reading::Good(true) => Reading::Unreadable,
+        Reading::Good(false) => Reading::DoubtfulFalse,
+        other => other,
     }
 }
 
@@ -164,32 +269,38 @@ mod tests {
     use super::Reading::*;
     use super::*;
 
-    fn read(value: impl Into<Variant>, status: impl Into<StatusCode>, runs: bool) -> Reading {
-        reading(&DataValue { status: Some(status.into()), ..DataValue::value_only(value) }, runs)
+    fn read(value: impl Into<Variant>, status: impl Into<StatusCode>) -> Reading {
+        reading(&DataValue { status: Some(status.into()), ..DataValue::value_only(value) })
     }
 
     #[test]
     fn any_false_counts_unless_it_is_bad() {
-        assert_eq!(read(false, StatusCode::Good, true), Good(false));
-        assert_eq!(read(false, StatusCode::Good, false), DoubtfulFalse);
+        assert_eq!(read(false, StatusCode::Good), Good(false));
+        assert_eq!(doubted(read(false, StatusCode::Good)), DoubtfulFalse);
         for status in [StatusCode::UncertainSensorNotAccurate, StatusCode::GoodLocalOverride] {
-            assert_eq!(read(false, status, true), DoubtfulFalse);
+            assert_eq!(read(false, status), DoubtfulFalse);
         }
         for value in [Variant::Byte(0), Variant::Double(0.0), "FALSE".into(), vec![false].into()] {
-            assert_eq!(read(value, StatusCode::Good, true), DoubtfulFalse);
+            assert_eq!(read(value, StatusCode::Good), DoubtfulFalse);
         }
-        assert_eq!(read(false, StatusCode::BadNoCommunication, true), Unreadable);
-        assert_eq!(read(false, 0x18, true), Unreadable);
-        assert_eq!(read(Variant::Empty, StatusCode::Good, true), Unreadable);
+        assert_eq!(read(false, StatusCode::BadNoCommunication), Unreadable);
+        assert_eq!(read(false, 0x18), Unreadable);
+        assert_eq!(read(Variant::Empty, StatusCode::Good), Unreadable);
+    }
+
+    #[test]
+    fn a_value_that_is_no_boolean_counts_as_a_false() {
+        for value in [Variant::Int32(1), "true".into(), "running".into(), vec![true].into()] {
+            assert_eq!(read(value, StatusCode::Good), DoubtfulFalse);
+        }
     }
 
     #[test]
     fn a_true_counts_only_if_it_is_plainly_good() {
-        assert_eq!([0, 0xc0].map(|status| read(true, status, true)), [Good(true); 2]);
+        assert_eq!([0, 0xc0].map(|status| read(true, status)), [Good(true); 2]);
         for status in [StatusCode::GoodLocalOverride.bits(), 0x18, 0xd8, 0x4000_0000, 0x4000] {
-            assert_eq!(read(true, status, true), Unreadable);
+            assert_eq!(read(true, status), Unreadable);
         }
-        assert_eq!(read(true, StatusCode::Good, false), Unreadable);
-        assert_eq!(read(1, StatusCode::Good, true), Unreadable);
+        assert_eq!(doubted(read(true, StatusCode::Good)), Unreadable);
     }
 }

@@ -11,13 +11,18 @@ mod changes;
 mod clock;
 mod config;
 mod connection;
+mod grants;
+mod health;
 mod identity;
 mod isolation;
+mod naming;
 mod pulse;
 mod readings;
+mod relay;
 mod server;
 mod session;
 mod status;
+mod strays;
 mod undecodable;
 mod values;
 
@@ -26,6 +31,7 @@ use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
+use tidewatch::api::ANY_TURBINE;
 use tidewatch::bridge::{self, Outlets, Owed, Reporter, Watch, Writer, for_ever};
 use tidewatch::cli::print;
 use tidewatch::client::Connection;
@@ -34,7 +40,9 @@ use tidewatch_fleet::Hash;
 
 use self::audit::Audit;
 use self::config::Config;
+use self::health::Levels;
 use self::identity::Identity;
+use self::strays::Strays;
 use self::undecodable::Undecodable;
 
 #[cfg(panic = "abort")]
@@ -61,24 +69,21 @@ fn main() -> Result<()> {
 fn run(args: &Args) -> Result<()> {
     logging::start()?;
     tidewatch::files::raise_open_limit();
-    let Config { pki, stale_after_s, serve, source: sources } = &Config::read(&args.config)?;
-    ensure!(serve.is_some() || !sources.is_empty(), "give it a [serve] or a [[source]]");
+    let Config { pki, stale_after_s, serve, source: sources, is_salvaged } =
+        &Config::read(&args.config)?;
+    let will_write = !sources.is_empty() || *is_salvaged;
+    ensure!(serve.is_some() || will_write, "give it a [serve] or a [[source]]");
     let node = &args.connection.client()?;
-    let name = &bridge::wait_for(node, !sources.is_empty())?.name;
+    let name = &bridge::wait_for(node, will_write)?.name;
     let identity = &Identity::open(pki, name, serve.as_ref().map(|serve| serve.host.as_str()))?;
     // The register may be old, and that must not keep retractions from the order.
     if let Some(serve) = serve.as_ref().filter(|_| sources.iter().all(|it| it.isolated.is_none())) {
         bridge::turbines(node, name, &serve.turbines)?;
     }
-    for source in sources.iter().filter(|source| source.isolated.is_some()) {
-        if let Err(error) = bridge::turbines(node, name, std::slice::from_ref(&source.name)) {
-            tracing::warn!("{error:#}. Check the name: the node may refuse its word");
-        }
-    }
     // Its folder tells it from another on the same node, and outlasts its certificate.
     let folder = Hash::of("bridge", &pki.canonicalize()?.to_string_lossy());
     let start_reports = || Reporter::start(node, format!("opcua.{}", print::short(folder)));
-    let reporter = &(!sources.is_empty()).then(start_reports).unwrap_or_default();
+    let reporter = &will_write.then(start_reports).unwrap_or_default();
     let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, reporter, dropped_key, *stale_after_s);
@@ -87,6 +92,9 @@ fn run(args: &Args) -> Result<()> {
     let owed = Owed::open(pki.join("owed.json"), &speaking)?;
     let to =
         &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
+    let (strays, levels) = (&Strays::new(to), &Levels::open(pki, sources));
+    // Salvaged settings may have lost a source. No sound source has this name.
+    strays.set_doubt("/", *is_salvaged);
 
     thread::scope(|threads| {
         if let Some(serve) = serve {
@@ -96,27 +104,31 @@ fn run(args: &Args) -> Result<()> {
             };
             threads.spawn(move || for_ever("serving", run));
         }
-        for turbine in to.owed.notes.all().into_keys().filter(|it| !speaking.contains(it)) {
-            threads.spawn(move || isolation::retract_former(&turbine, to));
+        threads.spawn(|| strays.retract_for_ever(name));
+        let is_former = |it: &String| it != ANY_TURBINE && !speaking.contains(it);
+        for turbine in to.owed.notes.all().into_keys().filter(is_former) {
+            threads.spawn(move || isolation::retract_former(&turbine, to, strays));
         }
         for source in sources {
             let keys = format!("{name}/{}/", source.name);
             let writer = writer.setting_aside();
             let (mut odd, mut audit) = (Undecodable::default(), Audit::default());
             let run = move || {
-                block_on(readings::follow(source, identity, &keys, &writer, (&mut odd, &mut audit)))
+                let kept = (&mut odd, &mut audit, levels);
+                block_on(readings::follow(source, identity, &keys, &writer, kept))
             };
             if !source.nodes.is_empty() {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word = isolation::Follower::new(to, &source.name, variable);
+            let mut word = isolation::Follower::new(to, strays, source);
             let run = move || {
+                let follow = async |session: &_| word.follow(session, variable, levels).await;
                 let failure = block_on(async {
                     tokio::select! {
                         biased;
                         failure = isolation::until_stopping(to) => failure,
-                        failure = session::run(source, identity, async |it| word.follow(it).await) => failure,
+                        failure = session::run(source, identity, follow) => failure,
                     }
                 });
                 word.lose_source();

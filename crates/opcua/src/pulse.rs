@@ -7,11 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use chrono::TimeDelta;
 use opcua::sync::Mutex;
-use opcua::types::NotificationMessage;
+use opcua::types::{DateTime, NotificationMessage};
 
 /// How late a keep-alive may be.
 const LATE_MAX: Duration = Duration::from_secs(3);
+/// What has gathered in a lull may take several messages, which all come within this.
+const BACKLOG_LASTS: TimeDelta = TimeDelta::seconds(1);
 
 #[derive(Clone, Default)]
 pub struct Pulse(Arc<Mutex<Known>>);
@@ -22,6 +25,10 @@ struct Known {
     /// It does not pass while the node holds the bridge up.
     silence: Duration,
     next_number: Option<u32>,
+    /// When the source sent its last message, by its own clock.
+    published: Option<DateTime>,
+    /// The longest recent time between two messages, and when it ended.
+    lull: (Duration, DateTime),
 }
 
 impl Pulse {
@@ -38,7 +45,21 @@ impl Pulse {
         if has_data {
             known.next_number = Some(number.wrapping_add(1).max(1));
         }
+        let now = message.publish_time;
+        if let Some(last) = known.published.replace(now) {
+            // A clock that stands still or goes back hides how long the lull was.
+            let span = (now - last).to_std().ok().filter(|it| !it.is_zero());
+            let span = span.unwrap_or(Duration::MAX);
+            if span >= known.lull.0 || (now - known.lull.1).abs() > BACKLOG_LASTS {
+                known.lull = (span, now);
+            }
+        }
         !skips
+    }
+
+    /// For how long the changes in the last message may have gathered in the source's queues.
+    pub fn lull(&self) -> Duration {
+        self.0.lock().lull.0
     }
 
     pub fn check(&self, waited: Duration) -> Result<()> {

@@ -13,9 +13,8 @@ use anyhow::{Result, bail, ensure};
 use opcua::client::{MonitoredItemMap, OnSubscriptionNotificationCore, Session};
 use opcua::sync::Mutex;
 use opcua::types::{
-    DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
-    MonitoringParameters, NodeId, NotificationMessage, StatusChangeNotification, StatusCode,
-    TimestampsToReturn, Variant,
+    DataChangeNotification, DataValue, NodeId, NotificationMessage, StatusChangeNotification,
+    StatusCode, TimestampsToReturn, Variant,
 };
 use tidewatch::api::{Quality, Scalar, Update};
 use tidewatch::bridge::{Change, Writer};
@@ -26,22 +25,23 @@ use crate::audit::{Audit, Namespaces};
 use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
 use crate::config::Source;
+use crate::grants::{self, Grant, QUEUE_CHANGES, SAMPLE_EVERY};
+use crate::health::{Health, Levels};
 use crate::identity::Identity;
 use crate::pulse::Pulse;
 use crate::undecodable::Undecodable;
 use crate::{session, status};
 
-const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
-/// For each variable, in the source. At the sampling rate it outlasts the session's life.
-const QUEUE_CHANGES: u32 = 300;
 /// In publishing intervals. A subscription outlives its session, so that it can't end unnoticed.
 const KEEP_ALIVE_COUNT: u32 = 4;
 const LIFETIME_COUNT: u32 = 120;
 const NOTIFICATION_CHANGES_MAX: u32 = 1000;
 /// How many turns of the audit a change has, to be notified. They do not pass while the node holds this up.
 const MUTE_TURNS: u64 = 20;
-const NOT_RUNNING: &str = "its server says that it is not running";
+const NOT_RUNNING: &str = "its server says that it is not running, or has no data";
+/// A keep-alive comes an interval after the one in which nothing changed, and a server's timer is not exact.
+const LULL_SLACK_SAMPLES: u32 = 2;
 
 /// A subscription begins with every value, so all are stale from the end of one until the next.
 pub async fn follow(
@@ -49,11 +49,18 @@ pub async fn follow(
     identity: &Identity,
     keys: &str,
     writer: &Writer,
-    (undecodable, audit): (&mut Undecodable, &mut Audit),
+    (undecodable, audit, levels): (&mut Undecodable, &mut Audit, &Levels),
 ) -> Result<Infallible> {
     let mut has_subscribed = false;
     let mut job = async |session: &Session| {
-        ensure!(browse::is_running(session).await?, NOT_RUNNING);
+        let health = levels.health(source, session).await?;
+        ensure!(health != Health::Down, NOT_RUNNING);
+        let check_health = async || {
+            let now = levels.health(source, session).await?;
+            ensure!(now != Health::Down, NOT_RUNNING);
+            ensure!(now == health, "its service level is now {now:?}, which takes a new session");
+            Ok(())
+        };
         let namespaces = Namespaces::of(session).await?;
         let mut found = browse::variables(session, &source.nodes, undecodable).await?;
         undecodable.leave_out(session, &mut found).await?;
@@ -63,13 +70,14 @@ pub async fn follow(
         );
         let _heard = writer.hear_source();
         let (ended, ending) = mpsc::channel();
-        let saver = Saver::new(variables, keys, writer.clone(), Clock::of(session), ended);
+        let saver =
+            Saver::new(variables, keys, writer.clone(), (Clock::of(session), health), ended);
         let pulses = subscribe(session, variables, &saver).await?;
         tracing::info!(source = source.name, variables = variables.len(), "subscribed");
         has_subscribed = true;
         tokio::select! {
             biased;
-            failure = watch_over(session, (&ending, &pulses), shut, writer) => failure,
+            failure = watch_over(session, (&ending, &pulses), shut, writer, check_health) => failure,
             failure = audit.run(session, (&namespaces, &found), &saver) => failure,
         }
     };
@@ -124,7 +132,7 @@ async fn monitor(
     saver: Saver,
     variables: &[(&Variable, u32)],
 ) -> Result<Vec<StatusCode>> {
-    let pulse = saver.pulse.clone();
+    let (pulse, known) = (saver.pulse.clone(), saver.items.clone());
     let made = session.create_subscription(
         PUBLISH_EVERY,
         LIFETIME_COUNT,
@@ -141,15 +149,33 @@ async fn monitor(
         }
         made => made?,
     };
-    // The source may have granted less than it was asked for.
-    if let Some(it) = session.subscription_state().lock().get(subscription) {
-        pulse.expect_every(it.publishing_interval().saturating_mul(it.max_keep_alive_count()));
-    }
     let add = async |some: &[(&Variable, u32)]| {
-        let requests = some.iter().map(|(it, handle)| request(&it.id, *handle)).collect();
+        let requests = some.iter().map(|(it, handle)| grants::request(&it.id, *handle)).collect();
         session.create_monitored_items(subscription, TimestampsToReturn::Source, requests).await
     };
     let items = session::in_requests(variables, add).await?;
+    for ((_, handle), item) in variables.iter().zip(&items) {
+        let granted = item.result.revised_queue_size.max(1);
+        known.lock().entry(*handle).and_modify(|it| it.queue_changes = granted);
+    }
+    let grant = || Grant::of(session, subscription, items.iter().map(|it| &it.result));
+    let first = grant()?;
+    if SAMPLE_EVERY * first.queue_changes < first.publish_every {
+        // Such a short queue must be emptied after each sample. If the source refuses, history has more gaps.
+        let lifetime = LIFETIME_COUNT * PUBLISH_EVERY.div_duration_f32(SAMPLE_EVERY) as u32;
+        let most = NOTIFICATION_CHANGES_MAX;
+        let _ = session.modify_subscription(subscription, SAMPLE_EVERY, lifetime, 1, most, 0).await;
+    }
+    let grant = grant()?;
+    pulse.expect_every(grant.keep_alive);
+    if grant.queue_changes < QUEUE_CHANGES
+        || grant.sample_every.max(grant.publish_every) > PUBLISH_EVERY
+    {
+        tracing::warn!(
+            ?grant,
+            "a source grants less than was asked, so history may have fewer changes"
+        );
+    }
     Ok(items.into_iter().map(|item| item.result.status_code).collect())
 }
 
@@ -159,11 +185,12 @@ async fn watch_over(
     (ending, pulses): (&Receiver<StatusCode>, &[Pulse]),
     shut: &[NodeId],
     writer: &Writer,
+    check_health: impl AsyncFn() -> Result<()>,
 ) -> Result<Infallible> {
     let mut shut = shut.iter().cycle();
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
-        ensure!(browse::is_running(session).await?, NOT_RUNNING);
+        check_health().await?;
         pulses.iter().try_for_each(|it| it.check(PUBLISH_EVERY))?;
         writer.apply([]);
         ensure!(!writer.take_loss(), "the node has lost values, which takes a new session");
@@ -176,17 +203,6 @@ async fn watch_over(
             bail!("it will now browse {id}, which takes a new session");
         }
     }
-}
-
-pub fn request(id: &NodeId, client_handle: u32) -> MonitoredItemCreateRequest {
-    let parameters = MonitoringParameters {
-        client_handle,
-        sampling_interval: SAMPLE_EVERY.as_millis() as f64,
-        queue_size: QUEUE_CHANGES,
-        discard_oldest: true,
-        ..MonitoringParameters::default()
-    };
-    MonitoredItemCreateRequest::new(id.clone().into(), MonitoringMode::Reporting, parameters)
 }
 
 /// For all of a session's subscriptions.
@@ -207,6 +223,10 @@ struct Item {
     last: Update,
     /// The turn of the audit since which reads have differed from that, with nothing notified.
     differs_since: Option<u64>,
+    /// How many changes the source keeps for it.
+    queue_changes: u32,
+    /// Its server is degraded, so no value is better than uncertain.
+    is_degraded: bool,
 }
 
 impl Saver {
@@ -214,7 +234,7 @@ impl Saver {
         variables: &[Variable],
         keys: &str,
         writer: Writer,
-        clock: Clock,
+        (clock, health): (Clock, Health),
         ended: Sender<StatusCode>,
     ) -> Saver {
         let blank = |Variable { path, unit, .. }: &Variable| Update {
@@ -223,7 +243,12 @@ impl Saver {
             unit: Some(unit.clone().unwrap_or_default()),
             ..Update::default()
         };
-        let items = variables.iter().map(|it| Item { last: blank(it), differs_since: None });
+        let items = variables.iter().map(|it| Item {
+            last: blank(it),
+            differs_since: None,
+            queue_changes: QUEUE_CHANGES,
+            is_degraded: health == Health::Degraded,
+        });
         Saver {
             writer,
             items: Arc::new(Mutex::new((1..).zip(items).collect())),
@@ -255,7 +280,7 @@ impl Saver {
 impl Item {
     fn check(&mut self, read: &DataValue, skew: Skew, turn: u64) -> Option<Vec<Change>> {
         let (mut next, mut changes) = (self.last.clone(), Vec::new());
-        take(&mut next, read, skew, &mut changes);
+        take(&mut next, read, (skew, self.is_degraded), &mut changes);
         let gist = |it: &Update| {
             Some((it.quality.filter(|it| *it != Quality::Bad)?, it.set.clone().map(|it| it.0)))
         };
@@ -277,7 +302,8 @@ impl OnSubscriptionNotificationCore for Saver {
             changes.push(Change::Break);
             let _ = self.ended.send(StatusCode::BadSequenceNumberInvalid);
         }
-        let mut items = self.items.lock();
+        let (mut items, lull) = (self.items.lock(), self.pulse.lull());
+        let mut counts = HashMap::<u32, u32>::new();
         for part in message.notification_data.iter().flatten() {
             if let Some(change) = part.inner_as::<StatusChangeNotification>() {
                 // If nobody listens, the session is ending anyway.
@@ -294,11 +320,19 @@ impl OnSubscriptionNotificationCore for Saver {
                         items.remove(&item.client_handle);
                         let _ = self.ended.send(StatusCode::BadInvalidState);
                     }
-                    Some(Item { last, differs_since }) => {
+                    Some(Item { last, differs_since, queue_changes, is_degraded }) => {
                         *differs_since = None;
-                        let has_overflowed = item.value.status().overflow();
-                        missed.extend(has_overflowed.then(|| Change::Missed(last.key.clone())));
-                        take(last, &item.value, skew, &mut changes);
+                        let count = counts.entry(item.client_handle).or_default();
+                        *count += 1;
+                        // A queue of one has no overflow bit, and some sources never set the bit.
+                        let may_have_overflowed = count == queue_changes
+                            && last.quality.is_some()
+                            && lull
+                                > SAMPLE_EVERY * queue_changes.saturating_add(LULL_SLACK_SAMPLES);
+                        if may_have_overflowed || item.value.status().overflow() {
+                            missed.push(Change::Missed(last.key.clone()));
+                        }
+                        take(last, &item.value, (skew, *is_degraded), &mut changes);
                     }
                     None => {
                         changes.push(Change::dropped("a source", "a value that nobody asked for"))
@@ -313,7 +347,12 @@ impl OnSubscriptionNotificationCore for Saver {
     }
 }
 
-fn take(last: &mut Update, data: &DataValue, skew: Skew, changes: &mut Vec<Change>) {
+fn take(
+    last: &mut Update,
+    data: &DataValue,
+    (skew, is_degraded): (Skew, bool),
+    changes: &mut Vec<Change>,
+) {
     let status = data.status();
     if status.overflow() {
         changes.push(Change::dropped(
@@ -333,7 +372,11 @@ fn take(last: &mut Update, data: &DataValue, skew: Skew, changes: &mut Vec<Chang
             None
         }
     };
-    last.quality = Some(if value.is_some() { status::quality(status) } else { Quality::Bad });
+    last.quality = Some(match status::quality(status) {
+        _ if value.is_none() => Quality::Bad,
+        Quality::Good if is_degraded => Quality::Uncertain,
+        quality => quality,
+    });
     // A bad reading comes with no value, and the last one stands in.
     last.set = value.map(Scalar).or(last.set.take());
     last.source_time = data.source_timestamp.and_then(|it| skew.source_time(it));
@@ -395,7 +438,7 @@ mod tests {
     #[test]
     fn a_variable_is_mute_only_once_reads_have_long_differed_from_what_was_notified() {
         let mut item = Item::default();
-        take(&mut item.last, &DataValue::value_only(0), Skew::default(), &mut Vec::new());
+        take(&mut item.last, &DataValue::value_only(0), Default::default(), &mut Vec::new());
         let reads = [(90, 1), (0, 2), (90, 30), (91, 49), (91, 50), (91, 51)];
         let is_mute =
             |(it, turn)| item.check(&DataValue::value_only(it), Skew::default(), turn).is_some();
@@ -408,7 +451,7 @@ mod tests {
         let data =
             DataValue { status: Some(status.set_overflow(true)), ..DataValue::value_only(1) };
         let mut changes = Vec::new();
-        take(&mut Update::default(), &data, Skew::default(), &mut changes);
+        take(&mut Update::default(), &data, Default::default(), &mut changes);
         let is_good = |it: &Update| it.quality == Some(Quality::Good);
         assert!(
             matches!(&changes[..], [Change::Dropped { .. }, Change::Update(it)] if is_good(it))

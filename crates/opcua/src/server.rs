@@ -4,8 +4,10 @@
 //! none can be left behind with good quality.
 
 use std::convert::Infallible;
+use std::net::Ipv4Addr;
+use std::sync::atomic::Ordering::SeqCst;
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, anyhow};
 use opcua::server::address_space::{AddressSpace, VariableBuilder};
 use opcua::server::diagnostics::NamespaceMetadata;
 use opcua::server::node_manager::memory::{
@@ -19,9 +21,11 @@ use opcua::types::{
 };
 use tidewatch::api::Isolated;
 use tidewatch::bridge::{State, TurbineState, Watch};
+use tokio::net::TcpListener;
 
 use crate::config::Serve;
 use crate::identity::{APPLICATION, Identity};
+use crate::relay;
 use crate::session::POLICIES;
 use crate::values::Values;
 
@@ -63,6 +67,8 @@ pub async fn run(
         .application_name(APPLICATION)
         .application_uri(&identity.uri)
         .pki_dir(&identity.pki)
+        // A person has pinned each client's certificate, and this machine's clock may be wrong.
+        .check_cert_time(false)
         .host(&serve.host)
         .port(serve.port)
         .discovery_urls(vec![format!("opc.tcp://{}:{}/", serve.host, serve.port)])
@@ -85,12 +91,24 @@ pub async fn run(
     let namespace = handle.get_namespace_index(NAMESPACE).expect("it was added");
     add_turbines(&nodes, namespace, watch, turbines);
 
-    let listener = tokio::net::TcpListener::bind((serve.host.as_str(), serve.port)).await;
+    let listener = TcpListener::bind((serve.host.as_str(), serve.port)).await;
     let listener =
         listener.with_context(|| format!("can't listen at {}:{}", serve.host, serve.port))?;
-    tracing::info!(turbines = turbines.len(), "serving");
-    server.run_with(listener).await.map_err(Error::msg)?;
-    bail!("the server stopped")
+    let inner = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let inner_address = inner.local_addr()?;
+    let relay = async {
+        // As it starts, the library takes its listener's port for the one that it tells clients.
+        let port = &handle.info().port;
+        while port.compare_exchange(inner_address.port(), serve.port, SeqCst, SeqCst).is_err() {
+            tokio::task::yield_now().await;
+        }
+        tracing::info!(turbines = turbines.len(), "serving");
+        relay::run(listener, inner_address, &identity.pki).await
+    };
+    tokio::select! {
+        failure = relay => failure,
+        end = server.run_with(inner) => Err(anyhow!(end.err().unwrap_or("the server stopped".into()))),
+    }
 }
 
 fn add_turbines(nodes: &Nodes, namespace: u16, watch: &Watch, turbines: &[String]) {

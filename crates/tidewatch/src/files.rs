@@ -38,11 +38,11 @@ pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
 }
 
 /// A crash leaves the old file or the new, since the old may hold a steward's only signature.
-pub fn write(path: &Path, text: &str) -> Result<()> {
+pub fn write(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
     let draft = path.with_added_extension("draft");
     // Always a new file: in a shared folder, anyone may have left a link under the draft's name.
     let _ = fs::remove_file(&draft);
-    fill(File::options().write(true).create_new(true), &draft, text)
+    fill(File::options().write(true).create_new(true), &draft, bytes)
         .and_then(|()| fs::rename(&draft, path))
         .and_then(|()| flush_folder_of(path))
         .with_context(|| format!("can't write {}", path.display()))
@@ -106,9 +106,9 @@ pub fn raise_open_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-fn fill(options: &OpenOptions, path: &Path, text: &str) -> io::Result<()> {
+fn fill(options: &OpenOptions, path: &Path, bytes: impl AsRef<[u8]>) -> io::Result<()> {
     let mut file = options.open(path)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes.as_ref())?;
     file.sync_all()
 }
 

@@ -88,7 +88,7 @@ fn stamp(data: &Path) -> Option<u8> {
 }
 
 fn set_stamp(data: &Path, version: u8) -> Result<()> {
-    files::write(&data.join(STAMP), &stamped(version)).context("nothing else was changed")
+    files::write(&data.join(STAMP), stamped(version)).context("nothing else was changed")
 }
 
 fn stamped(version: u8) -> String {

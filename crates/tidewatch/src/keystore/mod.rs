@@ -46,7 +46,7 @@ impl KeyStorage {
             }
         };
         files::create_secret(path, &text)?;
-        files::write(&path.with_added_extension("pub"), &format!("{public}\n"))?;
+        files::write(&path.with_added_extension("pub"), format!("{public}\n"))?;
         Ok(public)
     }
 }

@@ -33,6 +33,8 @@ fn source(address: SocketAddr, work: &str) -> String {
     format!("[[source]]\nname = 'T042'\nurl = 'opc.tcp://{address}/'\n{work}")
 }
 
+const WORD: &str =
+    "isolated = 'nsu=urn:example:wind;s=Isolated'\nturbine = 'nsu=urn:example:wind;s=Name'";
 const ROTOR: &str = "nodes = ['nsu=urn:example:wind;s=WROT']";
 
 fn reading(fleet: &Fleet, key: &str) -> Value {
@@ -117,7 +119,7 @@ fn a_turbine_that_will_not_encrypt_is_not_read() {
 fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell() {
     let (fleet, address) = (with_register(), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
-    let bridge = bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
+    let bridge = bridge(&fleet, &source(address, WORD));
     trust_the_refused(&fleet);
     bridge.prints("proposed the plant's word");
     sam_runs(&fleet, "lockout T042");
@@ -136,7 +138,7 @@ fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell()
 fn a_turbine_answers_another_bridges_retraction_only_by_turning_false_and_true_again() {
     let (fleet, address) = (Fleet::live(1), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
-    let start = || bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
+    let start = || bridge(&fleet, &source(address, WORD));
     let is_isolated = || {
         let situation: Value = node.get("/v1/lockouts/T042").unwrap_or_default();
         situation["lockout"]["isolation"]["isolated"] == true

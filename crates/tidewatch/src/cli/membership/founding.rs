@@ -160,7 +160,7 @@ pub fn new(command: &NewCommand) -> Result<ExitCode> {
 fn new_key(path: &Path) -> Result<PublicKey> {
     let key = SecretKey::from_seed(rand::random());
     folder::write_key(path, &key)?;
-    files::write(&path.with_added_extension("pub"), &format!("{}\n", key.publics()))?;
+    files::write(&path.with_added_extension("pub"), format!("{}\n", key.publics()))?;
     Ok(key.public())
 }
 
