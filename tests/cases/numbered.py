@@ -20,7 +20,7 @@ import sys
 import time
 
 import edges
-from bridges import metric, reading
+from bridges import ask_for_a_birth, metric, reading
 from connectors_cases import GAS, ITS_READINGS, follow_server, have, lines, passes_for_good, start_server
 from edges import field, until, within
 
@@ -100,6 +100,7 @@ class Edge(Source):
 
     def say_all(self):
         self.number += 1
+        ask_for_a_birth(self.site, self.name)
         self.send("NBIRTH", metric(b"Gas", 1, self.number))
 
     def lose(self, count):

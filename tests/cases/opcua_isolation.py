@@ -150,10 +150,10 @@ def name_that_is_empty_for_a_moment_bars_no_neighbour(site):
     return within(30, lambda: is_safe(site)) and retracted(site) == ["T042"], seen(site)
 
 
-def word_by_hand_counts_beside_a_null_until_the_server_dies(site):
+def word_by_hand_counts_beside_a_bad_value_until_the_server_dies(site):
     """The controller is switched off behind its server, which would still notify a false."""
     safe_by_its_server(site)
-    have(site, "put('Isolated', None, 'Null')")
+    have(site, "put('Isolated', None, 'Null', 'BadNoCommunication')")
     until("unknown", lambda: not is_safe(site))
     time.sleep(3)
     site.must("isolated", "T042", node="p001")
@@ -294,7 +294,7 @@ CASES |= {
         unreached_source_with_a_slip_voids_a_word_by_hand,
         false_for_all_outlasts_its_bridge_while_the_node_is_down,
         name_that_is_empty_for_a_moment_bars_no_neighbour,
-        word_by_hand_counts_beside_a_null_until_the_server_dies,
+        word_by_hand_counts_beside_a_bad_value_until_the_server_dies,
         true_counts_only_once_the_server_takes_a_subscription,
         true_of_a_server_that_never_sets_a_service_level_counts,
         false_retracts_after_the_servers_certificate_has_expired,

@@ -55,8 +55,9 @@ async def main(host, port=4841, name="T042", isolated=True, level=255, queue_max
     for method in "create_subscription", "modify_subscription":
         before(server.iserver.subscription_service, method, grant)
 
-    async def put(name, value, kind):
-        data = ua.DataValue(ua.Variant(value, T[kind]), SourceTimestamp=datetime.now(timezone.utc))
+    async def put(name, value, kind, status="Good"):
+        code, now = ua.StatusCode(getattr(ua.StatusCodes, status)), datetime.now(timezone.utc)
+        data = ua.DataValue(ua.Variant(value, T[kind]), code, SourceTimestamp=now)
         await server.write_attribute_value(named(name)[0], data)
 
     async def declare(node, value, kind):

@@ -69,6 +69,48 @@ def retained_copy_in_mqtt_3(site):
     return bool(within(30, is_good)), f"the sensor lives again, and the node shows {shown(site, 'p001/gas')}"
 
 
+@case
+def retained_copy_over_a_link_that_flaps_evenly_stays_stale(site):
+    """A sensor behind a second broker retains one reading, and dies."""
+    follow_scada(site, "--stale-after", "5")
+    tower, is_good = Tower(site), lambda: passes_for_good(shown(site, "p001/gas"))
+    tower.publish("scada/gas", b"0", "-r")
+    until("the reading", is_good)
+    time.sleep(12)
+    for flap in range(5):
+        tower.cut()
+        tower.mend()
+        if within(8, is_good):
+            return False, f"after flap {flap} its dead sensor's reading is {shown(site, 'p001/gas')}"
+    tower.publish("scada/gas", b"1", "-r")
+    return bool(within(30, is_good)), f"the sensor lives again, and the node shows {shown(site, 'p001/gas')}"
+
+
+def second_broker_story(site, payload):
+    """A sensor speaks once in a cut between the brokers, and dies. Gives what the node shows when that arrives."""
+    follow_scada(site, "--stale-after", "20")
+    tower = Tower(site)
+    tower.cut()
+    time.sleep(1)
+    tower.publish("scada/gas", payload())
+    time.sleep(45)
+    tower.mend()
+    return until("the reading", lambda: site.get("/v1/observed?key=p001/gas")["values"])[0]
+
+
+@case
+def untimed_reading_that_waited_in_a_second_broker_has_an_unknown_age(site):
+    it = second_broker_story(site, lambda: b'{"value": 0}')
+    listed = site.must("observed", "list", "p001/gas", node="p001")
+    return it.get("age_unknown") and "age unknown" in listed, f"the node shows {it}, and lists {listed!r}"
+
+
+@case
+def timed_reading_that_waited_in_a_second_broker_is_stale(site):
+    it = second_broker_story(site, lambda: b'{"value": 0, "timestamp": %d}' % time.time())
+    return it["stale"] and "age_unknown" not in it, f"the node shows {it}"
+
+
 def has_an_open_gap(site, key, lose_source):
     if healthy := gaps(site, key):
         return False, f"nothing was lost, and the gaps are {healthy}"

@@ -111,6 +111,10 @@ pub struct Reading {
     pub time: Time,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source_time: Option<Time>,
+    /// A bridge brought it with no source time. It may have waited in a gateway or a second broker for any time
+    /// before `time`, and `stale` counts only from then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub age_unknown: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quality: Option<Quality>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -333,6 +337,7 @@ impl Reading {
         let reading = view.get(key)?;
         let (standing, stale_at) = (sources.standing(&reading), reading.stale_at());
         let is_shared = reading.sessions.iter().any(|it| it.0 != reading.author);
+        let age_unknown = !reading.sessions.is_empty() && reading.source.time.is_none();
         let unheard = standing.unheard.iter().filter(|_| is_shared);
         let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } =
             reading;
@@ -352,6 +357,7 @@ impl Reading {
             author: name(&view.roster, author),
             time: time.into(),
             source_time: source.time.map(Into::into),
+            age_unknown,
             quality: standing.quality.map(Into::into),
             unit: source.unit,
             stale: standing.is_stale,

@@ -274,7 +274,8 @@ fn cells(reading: &Reading) -> [String; 4] {
     for conflict in &reading.conflicts {
         value += &format!(" (also {})", conflict.value);
     }
-    [key.clone(), value, author.clone(), print::time(source_time.unwrap_or(*time))]
+    let age = if reading.age_unknown { " (on arrival, age unknown)" } else { "" };
+    [key.clone(), value, author.clone(), print::time(source_time.unwrap_or(*time)) + age]
 }
 
 /// A value with its unit, and with its quality unless that is good.

@@ -2,10 +2,10 @@
 //!
 //! A broker that forwards to the bridge's sends all that it retains whenever its link returns, however long
 //! their sensors have been dead. So the bytes that a topic last retained are a *copy* when they come again, and
-//! keep the date that they had. A living sensor may retain one value again and again too, but it keeps a beat.
+//! keep the date that they had. A living sensor that retains a steady value sends the same bytes, so it must
+//! add a time to stay good.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewatch_fleet::Hash;
 
@@ -14,10 +14,6 @@ use crate::bridge::Date;
 
 /// More than a node has keys.
 pub const TOPICS_MAX: usize = 1 << 18;
-/// Messages that come closer together count as one of a beat.
-const BEAT_MIN: Duration = Duration::from_millis(500);
-/// Two spans of a beat may differ by this, and an eighth.
-const JITTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Copies(BTreeMap<Hash, Retained>);
@@ -27,9 +23,6 @@ struct Retained {
     shown: Option<Hash>,
     payload: Hash,
     date: Date,
-    /// When the topic's last message came, and how long after the one before.
-    last: Option<Duration>,
-    span: Option<Duration>,
 }
 
 impl Copies {
@@ -59,26 +52,22 @@ impl Copies {
         }
         let (topic, payload) = digests(message);
         let shown = is_flagged.then_some(payload);
-        let came = (message.retention != Retention::Stored).then_some(message.received);
+        let first = date.filter(|_| message.retention != Retention::Stored);
         let Some(known) = self.0.get_mut(&topic) else {
             let has_room = self.0.len() < TOPICS_MAX;
             (has_room || !is_flagged).then_some(())?;
             if may_be_retained && has_room {
-                let retained =
-                    Retained { shown, payload, date: came.and(date), last: came, span: None };
-                self.0.insert(topic, retained);
+                self.0.insert(topic, Retained { shown, payload, date: first });
             }
-            return came.and(date);
+            return first;
         };
         if message.retention == Retention::Unretained {
             known.date = date.filter(|_| payload == known.payload);
-            (known.last, known.span) = (None, None);
             return date;
         }
-        let keeps_beat = came.is_some_and(|at| known.beat(at));
         known.shown = shown.or(known.shown);
-        if known.shown.is_none() || payload != known.payload || keeps_beat {
-            (known.payload, known.date) = (payload, came.and(date));
+        if known.shown.is_none() || payload != known.payload {
+            (known.payload, known.date) = (payload, first);
         }
         date.and(known.date)
     }
@@ -88,20 +77,10 @@ fn digests(message: &Message) -> (Hash, Hash) {
     (Hash::of("mqtt topic", &message.topic), Hash::of("mqtt payload", &message.payload().ok()))
 }
 
-impl Retained {
-    fn beat(&mut self, now: Duration) -> bool {
-        let span = self.last.map(|last| now.saturating_sub(last));
-        if span.is_some_and(|it| it < BEAT_MIN) {
-            return false;
-        }
-        self.last = Some(now);
-        let spans = span.zip(std::mem::replace(&mut self.span, span));
-        spans.is_some_and(|(one, other)| one.abs_diff(other) <= JITTER + one / 8)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::Retention::*;
     use super::*;
 
@@ -128,16 +107,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a copy passes for new")]
-    fn nor_is_a_copy_over_a_link_that_flaps_evenly() {
-        let flaps =
-            [(0, "0", Stored), (30, "0", Published), (60, "0", Published), (90, "0", Published)];
-        assert_eq!(dates(flaps), [None; 4], "a copy passes for new");
+    fn a_copy_over_a_link_that_flaps_evenly_is_never_new() {
+        for again in [Published, Untold] {
+            let flaps = [(0, "0", Stored), (30, "0", again), (60, "0", again), (90, "0", again)];
+            assert_eq!(dates(flaps), [None; 4]);
+        }
+        assert_eq!(dates([10, 20, 30, 40].map(|at| (at, "0", Published))), [Some(10); 4]);
     }
 
     #[test]
-    fn a_sensor_that_retains_one_value_on_a_beat_lives() {
-        let beat = [10, 20, 31, 40].map(|at| (at, "0", Published));
-        assert_eq!(dates(beat), [Some(10), Some(10), Some(31), Some(40)]);
+    fn a_steady_sensor_lives_if_it_adds_a_time_or_does_not_retain() {
+        let timed = [(10, "0 at 10"), (20, "0 at 20")].map(|(at, text)| (at, text, Published));
+        assert_eq!(dates(timed), [Some(10), Some(20)]);
+        assert_eq!(dates([10, 20].map(|at| (at, "0", Unretained))), [Some(10), Some(20)]);
     }
 }

@@ -23,16 +23,8 @@ pub struct Metrics {
     aliases: BTreeMap<(u64, String), BTreeSet<String>>,
     /// Some data has come with no name.
     relies_on_aliases: bool,
-    pub trust: Trust,
-}
-
-/// In its aliases.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Trust {
-    Confirmed,
-    /// Its edge node may never confirm them.
-    Lent,
-    Withheld,
+    /// A requested birth has given these aliases.
+    pub is_confirmed: bool,
 }
 
 struct Declared {
@@ -82,7 +74,7 @@ impl Metrics {
     pub fn born(keys: String, birth: &Payload, changes: &mut Vec<Change>) -> Metrics {
         let (declared, aliases) = Default::default();
         let mut metrics =
-            Metrics { keys, declared, aliases, relies_on_aliases: false, trust: Trust::Confirmed };
+            Metrics { keys, declared, aliases, relies_on_aliases: false, is_confirmed: true };
         metrics.take(birth, true, changes);
         metrics
     }
@@ -104,7 +96,7 @@ impl Metrics {
     }
 
     pub fn wants_confirming(&self) -> bool {
-        self.relies_on_aliases && self.trust != Trust::Confirmed
+        self.relies_on_aliases && !self.is_confirmed
     }
 
     pub fn digest_of_aliases(&self) -> Hash {
@@ -158,7 +150,7 @@ impl Metrics {
                 self.aliases.entry((alias, folder.into())).or_default().insert(name.clone());
             }
             let mut terms = Terms::of(metric, outer);
-            if alias.is_some() && self.trust == Trust::Withheld {
+            if alias.is_some() && !self.is_confirmed {
                 terms.quality = worse(terms.quality, Quality::Uncertain);
             }
             if let Err(why) = self.take_one(&name, metric, terms, pass) {

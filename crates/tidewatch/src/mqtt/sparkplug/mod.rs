@@ -5,8 +5,8 @@
 //! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
 //! only the data of a device that was born since is read until then.
 //!
-//! A birth that is lost right behind another leaves no gap in the numbers. So new aliases are *confirmed* by one
-//! more birth. Until then their data is uncertain, if the edge node is known to answer.
+//! A birth that is lost right behind another leaves no gap in the numbers. So data that comes by alias is
+//! uncertain until a requested birth has *confirmed* those aliases.
 //!
 //! All edge nodes share the bridge's connection. A broker that has dropped one's messages may have dropped a
 //! quiet one's last too, which no number shows. So a gap is a break for the whole group.
@@ -24,7 +24,7 @@ use srad_types::constants::{BDSEQ, NODE_CONTROL_REBIRTH};
 use srad_types::payload::{DataType, Message, Metric, Payload, metric};
 use tidewatch_fleet::Hash;
 
-use self::metrics::{Metrics, Trust};
+use self::metrics::Metrics;
 use crate::bridge::Change;
 
 const NAMESPACE: &str = "spBv1.0";
@@ -58,7 +58,7 @@ pub struct Group {
     pub keys: String,
     edges: BTreeMap<String, Edge>,
     is_broken: bool,
-    /// Of the aliases that births have given.
+    /// Of the aliases that requested births have given.
     digests: BTreeSet<Hash>,
 }
 
@@ -90,8 +90,8 @@ struct Edge {
 struct Lasting {
     last_asked: Option<Instant>,
     gaps: u8,
-    owes_a_birth: bool,
-    has_answered: bool,
+    /// When the bridge asked for a birth that has yet to come.
+    awaited_since: Option<Instant>,
 }
 
 impl Edge {
@@ -129,8 +129,12 @@ impl Edge {
 
     /// Whether a birth under this number shows that the edge node has kept its connection. No will need have come.
     fn goes_on_as(&self, number: Option<u64>) -> bool {
-        let is_an_answer = self.commanded.is_some_and(|at| at.elapsed() < ANSWER_SOON);
+        let is_an_answer = self.is_answering();
         self.birth_number == number && (is_an_answer || number > Some(FIRST_BIRTH_NUMBER_MAX))
+    }
+
+    fn is_answering(&self) -> bool {
+        self.commanded.is_some_and(|at| at.elapsed() < ANSWER_SOON)
     }
 
     fn own(&self) -> Option<&Metrics> {
@@ -205,7 +209,7 @@ impl Group {
                 let longer = edge.answer_wait.filter(|_| !edge.wants_birth).map(|it| it * 2);
                 edge.answer_wait = Some(longer.unwrap_or(ANSWER_WAIT).min(ALIASES_LIFE));
                 (edge.wants_birth, edge.lasting.last_asked) = (false, Some(now));
-                (edge.lasting.owes_a_birth, edge.commanded) = (true, Some(now));
+                (edge.lasting.awaited_since, edge.commanded) = (Some(now), Some(now));
                 commands.push((format!("{}NCMD/{name}", self.topics), rebirth()));
             }
         }
@@ -217,7 +221,7 @@ impl Group {
         let levels = topic.strip_prefix(&self.topics).context("it is not of this group")?;
         let (kind, name, device) = match levels.split('/').collect::<Vec<_>>()[..] {
             ["NCMD", edge] if payload.as_ref().is_ok_and(|it| asks_for_a_birth(it)) => {
-                self.edges.entry(edge.into()).and_modify(|it| it.commanded = Some(Instant::now()));
+                self.edge(edge)?.commanded = Some(Instant::now());
                 return Ok(Vec::new());
             }
             ["NCMD" | "DCMD", ..] => return Ok(Vec::new()),
@@ -257,8 +261,9 @@ impl Group {
             "NBIRTH" => {
                 let (birth_number, mut lasting) = (birth_number(&payload), edge.lasting);
                 is_unbroken = edge.goes_on_as(birth_number);
-                let was_asked_for = std::mem::take(&mut lasting.owes_a_birth);
-                lasting.has_answered |= was_asked_for;
+                let awaited = lasting.awaited_since.take();
+                let was_asked_for =
+                    edge.is_answering() || awaited.is_some_and(|at| at.elapsed() < ANSWER_WAIT);
                 *edge = Edge { birth_number, was_asked_for, lasting, ..Edge::default() };
             }
             _ => edge.wants_birth |= !edge.born.contains_key(&None),
@@ -298,14 +303,14 @@ impl Group {
         changes.push(if is_unbroken { Change::Reborn } else { Change::Gone }(keys.clone()));
         if kind.ends_with("BIRTH") {
             ensure!(edge.born.len() <= DEVICES_MAX, "it has {DEVICES_MAX} devices already");
-            let (was_asked_for, has_answered) = (edge.was_asked_for, edge.lasting.has_answered);
+            let was_asked_for = edge.was_asked_for;
             let mut metrics = Metrics::born(keys, &payload, &mut changes);
             if self.digests.len() >= METRICS_MAX {
                 self.digests.clear();
             }
-            if self.digests.insert(metrics.digest_of_aliases()) && !was_asked_for {
-                metrics.trust = if has_answered { Trust::Withheld } else { Trust::Lent };
-            }
+            let digest = metrics.digest_of_aliases();
+            self.digests.extend(was_asked_for.then_some(digest));
+            metrics.is_confirmed = self.digests.contains(&digest);
             self.edge(name)?.born.insert(device, metrics);
         }
         Ok(changes)

@@ -40,11 +40,17 @@ fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<St
         .map_or(vec!["dropped".into()], |all| all.into_iter().flat_map(parts).map(told).collect())
 }
 
-/// A group whose edge node `e` is in its seventh life, and has a metric `t`.
+/// Another host asks the edge node `e` for a birth.
+fn ask(group: &mut Group) {
+    group.hear("spBv1.0/wind/NCMD/e", Ok(&rebirth())).unwrap();
+}
+
+/// A group whose edge node `e` is in its seventh life, and has a metric `t` with a confirmed alias.
 fn group() -> Group {
     let mut group = Group::new("p", "wind");
     let birth = [life(7), declare("t", 1, DataType::Int8, IntValue(5))];
     assert_eq!(hear(&mut group, "NBIRTH/e", 255, &birth), ["p/wind/e/ gone", "p/wind/e/t 5 Good"]);
+    ask(&mut group);
     assert_eq!(hear(&mut group, "NBIRTH/e", 255, &birth)[0], "p/wind/e/ reborn");
     group
 }
@@ -54,6 +60,7 @@ fn data_takes_its_name_and_type_from_the_latest_birth() {
     let (mut group, data) = (group(), [by_alias(1, IntValue(0xfe))]);
     assert_eq!(hear(&mut group, "NDATA/e", 0, &data), ["p/wind/e/t -2 Good"]);
     assert_eq!(group.rebirths(Instant::now()), []);
+    ask(&mut group);
     hear(&mut group, "NBIRTH/e", 0, &[declare("u", 1, DataType::UInt8, IntValue(0))]);
     assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["p/wind/e/u 254 Good"]);
 }
@@ -68,7 +75,7 @@ fn a_birth_under_a_first_number_goes_on_with_the_last_only_if_it_was_asked_for()
         group.want_all_births();
         assert_eq!(group.rebirths(Instant::now()).len(), 1);
         assert!(is_unbroken(&mut group) && !is_unbroken(&mut group));
-        group.hear("spBv1.0/wind/NCMD/e", Ok(&rebirth())).unwrap();
+        ask(&mut group);
         assert!(is_unbroken(&mut group));
         group.edges.get_mut("e").unwrap().commanded = Some(Instant::now() - ANSWER_SOON);
         assert!(!is_unbroken(&mut group));
@@ -76,10 +83,10 @@ fn a_birth_under_a_first_number_goes_on_with_the_last_only_if_it_was_asked_for()
 }
 
 #[test]
-fn new_aliases_are_confirmed_by_one_birth_and_known_ones_by_none() {
+fn new_aliases_are_uncertain_until_a_requested_birth_confirms_them() {
     let (mut group, now, data) = (group(), Instant::now(), [by_alias(1, IntValue(1))]);
     let lives = [
-        ("u", "Good", 1),
+        ("u", "Uncertain", 1),
         ("u", "Good", 0),
         ("v", "Uncertain", 1),
         ("w", "Good", 0),
@@ -94,6 +101,17 @@ fn new_aliases_are_confirmed_by_one_birth_and_known_ones_by_none() {
 }
 
 #[test]
+fn aliases_of_an_edge_node_that_never_answers_stay_uncertain_through_its_restarts() {
+    let (mut group, data) = (Group::new("p", "wind"), [by_alias(1, IntValue(1))]);
+    for _ in 0..3 {
+        hear(&mut group, "NBIRTH/e", 0, &[declare("t", 1, DataType::Int8, IntValue(0))]);
+        assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["p/wind/e/t 1 Uncertain"]);
+        assert_eq!(group.rebirths(Instant::now() - ANSWER_WAIT).len(), 1);
+        hear(&mut group, "NDEATH/e", 0, &[]);
+    }
+}
+
+#[test]
 fn an_alias_is_looked_up_within_its_template_and_one_that_is_unclear_marks_all_that_it_could_mean()
 {
     let holding = |member| TemplateValue(Template { metrics: vec![member], ..Template::default() });
@@ -101,6 +119,7 @@ fn an_alias_is_looked_up_within_its_template_and_one_that_is_unclear_marks_all_t
     let mut group = group();
     let birth =
         [("a", 10), ("b", 11)].map(|(name, alias)| declare(name, alias, DataType::Template, gas()));
+    ask(&mut group);
     hear(&mut group, "NBIRTH/e", 0, &birth);
     let data = [by_alias(10, holding(by_alias(1, IntValue(90))))];
     assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["p/wind/e/a/gas 90 Good"]);

@@ -70,7 +70,8 @@ export function showTelemetry({ state }) {
     const { key, type, value, unit } = reading;
     const age = now() - Math.min(Date.parse(reading.time), Date.parse(reading.source_time ?? reading.time));
     const plotted = type !== "set" && typeof value !== "string";
-    return { key, value, unit, plotted, age: span(age), doubt: doubt(reading, age, state), trend: watched.trends.get(key) ?? [] };
+    const shownAge = reading.age_unknown ? `age unknown, arrived ${span(age)}` : span(age);
+    return { key, value, unit, plotted, age: shownAge, doubt: doubt(reading, age, state), trend: watched.trends.get(key) ?? [] };
   });
   showRows("telemetry", [
     watched.isBehind && "This node has not caught up with these values. There may be later ones.",
