@@ -28,4 +28,17 @@ Every turbine needs a word from rules 8 on, so the column takes any value and is
 
 Typographic quotes and spaces are made plain. Where a setting wants a number or a boolean and has one in quotes or capitals, it is read as such. Every other error quotes its line.
 
+## Measured
+
+Generated variants of small samples, read by the real program. The rows of each founding register were compared. For `config.toml`, only what `doctor` prints was compared.
+
+| File | Variants | Same result | Refused, with the cause | Changed on purpose |
+|---|---|---|---|---|
+| `turbines.csv` | 45 | 34 | 10 | 1 |
+| `crews.csv` | 29 | 25 | 1 | 3 |
+| `people.csv` | 52 | 33 | 5 | 14 |
+| `config.toml` | 25 | 22 | 3 | 0 |
+
+None was misread. Those refused hold no valid data, but for full-width characters, accountants' negative numbers, a role with a period after it, and a code fence around `config.toml`.
+
 **Tests.** `folder/register/tests.rs` and `folder/typed_toml.rs`.

@@ -426,7 +426,8 @@ def restart_and_expect_no_calm(site, phone):
         }, 50)"""
     )
     site.start("p001")
-    until("the alarm", lambda: "People may be on T4" in phone.text("#alarms"), 120)
+    # While it has no contact, the page still shows the alarm from before.
+    until("the alarm", lambda: phone.text("#state") == "Live" and "People may be on T4" in phone.text("#alarms"), 120)
     phone.check("it was never to be plainly Live", lambda: not phone.evaluate("return window.wasCalm"), "#top", 1)
 
 
