@@ -38,7 +38,8 @@ To refuse those words outright would lose the word of a turbine that had moved t
 That memory does not outlast a restart. The answer is `sent_unsaved`, which already tells a client to repeat its word.
 
 **A plant that still speaks to its old platform.** If live nodes refused every other platform's turbine, that plant's `false` would be dropped where rules 7 granted it.
-So the list of moves is still kept, but only for a node's own screening. No verdict reads it.
+So the list of moves is still kept, and a node signs such a word for 30 days. That bar first counted as a person's. On a shared broker, a properly moved turbine then needed a supervisor
+for every word of a month, and the drawn story of seed 157 was never safe by its plant. It now counts as the plant's own. A turbine with no platform is a stranger nowhere.
 
 ## `unheeded` moved into the ledger
 

@@ -138,8 +138,7 @@ fn shelf(name: &str) -> String {
 
 /// For each platform, the turbines that have lately left it, and when.
 ///
-/// Their plants may go on speaking to it, so its node still takes their retractions. Under rules 7 this
-/// also decided the verdict.
+/// Their plants may go on speaking to it, so their retractions there still count as their own plants'.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Moves(BTreeMap<String, BTreeMap<String, Timestamp>>);
 

@@ -7,8 +7,8 @@
 //!
 //! A signature never decides the verdict. It only says who spoke.
 //!
-//! A plant may answer its own platform's bar by itself. Every other bar counts as a person's, which only a
-//! supervisor can answer.
+//! A plant may answer a plant's bar from its own platform, or from one that its turbine has lately left. Every
+//! other bar counts as a person's, which only a supervisor can answer.
 
 use super::{Case, Work};
 use crate::edition::Edition;
@@ -35,7 +35,7 @@ impl Work {
         }
         let turbines = self.readings(retracted, case)?;
         let is_own_plants = !case.request.is_by_a_person()
-            && turbines.iter().all(|turbine| self.is_authors(turbine, case));
+            && turbines.iter().all(|turbine| self.is_or_was_authors(turbine, case));
         let person = self.name_of_speaker(case).filter(|_| !is_own_plants);
         self.lockouts.retract(turbines, word, person)
     }
@@ -126,16 +126,22 @@ impl Work {
     }
 
     /// Whether this is a plant's retraction at a node that has no reason to hear that plant, as happens on a
-    /// broker that platforms share. The order would grant it, so the node must not sign it. A turbine that
-    /// has lately left the node's platform is no stranger, since its plant may still speak there.
+    /// broker that platforms share. The order would grant it, so the node must not sign it. A turbine with no
+    /// platform is no stranger anywhere, since no other node need hear its plant.
     pub fn is_a_strangers_plant(&self, retracted: &Retracted, case: &Case) -> bool {
-        let author = case.roster.get(case.author);
         let is_heard_here = |turbine: &String| {
-            self.is_authors(turbine, case)
-                || author.is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, case.time))
+            let row = self.register().and_then(|it| it.turbine(turbine));
+            self.is_or_was_authors(turbine, case) || row.is_ok_and(|it| it.platform.is_none())
         };
         !case.request.is_by_a_person()
             && self.readings(retracted, case).is_ok_and(|all| !all.iter().any(is_heard_here))
+    }
+
+    /// The plant of a turbine that has lately left a platform may still speak there.
+    fn is_or_was_authors(&self, turbine: &str, case: &Case) -> bool {
+        let author = case.roster.get(case.author);
+        self.is_authors(turbine, case)
+            || author.is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, case.time))
     }
 
     /// Whether the proposal's author is the turbine's platform. A turbine with no row is every member's.

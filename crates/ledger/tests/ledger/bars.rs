@@ -264,8 +264,16 @@ fn a_retraction_that_waits_at_the_platform_that_its_turbine_has_left_bars_after_
         fleet.decide(1, fleet.word(None)).unwrap();
         assert_eq!(fleet.order(&[&pending]), [Ok(pending.id())]);
         assert!(!fleet.live().is_safe_to_board());
-        assert_eq!(fleet.decide(1, fleet.word(Some("mqtt"))).unwrap_err().code(), "reported_live");
+        // On a shared broker, both platforms go on hearing its plant.
+        assert_eq!(fleet.decide(1, fleet.word(Some("mqtt"))).is_ok(), waits == DAY);
     }
+}
+
+#[test]
+fn any_node_takes_a_plants_retraction_of_a_turbine_with_no_platform() {
+    let turbines = vec![Turbine { platform: None, ..turbine("T003", false) }];
+    let fleet = Fleet::with(&Amendment { turbines, ..founding() });
+    assert_eq!(fleet.screen(VESSEL, retraction("T003"), &[]), Ok(()));
 }
 
 /// The order would grant it, and platforms may share a broker.

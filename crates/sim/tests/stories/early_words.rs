@@ -9,6 +9,7 @@ fn a_retraction_by_an_id_is_refused_unsigned_until_its_node_knows_the_turbine() 
     let (mut fleet, _) = settled(7)?;
     fleet.cut(&BTreeSet::from([0]));
     let lockout = lock_out(&mut fleet, 0, "T1").unwrap();
+    fleet.run(seconds(1))?;
     let by_id = Request::by("ada", Decision::Retraction(Retracted::Lockout(lockout)));
     assert_eq!(fleet.propose(1, by_id.clone()), Some(Err(ProposeError::UnknownId)));
     let word = fleet.propose(0, by_id).unwrap().unwrap();

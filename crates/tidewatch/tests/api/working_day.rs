@@ -253,7 +253,9 @@ fn no_key_that_was_given_is_dropped() {
     day.run("v001", "isolated T043 --no-longer --person adda @ada @bo");
     let log = day.run("v001", "log");
     assert!(log.contains("ada at v001") && log.contains("bo at v001"), "{log}");
-    day.says("p002", "isolated T043 --no-longer @dag", 0, "dag at p002");
+    // A revoked key still shows who spoke.
+    day.run("p002", "isolated T043 --no-longer @dag");
+    assert!(day.run("p002", "log").contains("dag at p002"));
 }
 
 #[test]
