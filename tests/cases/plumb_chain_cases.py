@@ -46,13 +46,13 @@ def chain_story(site, hosts):
 
 
 @case
-def current_readings_are_never_good_behind_three_hosts(site):
+def current_readings_are_good_behind_three_hosts_with_interests(site):
     """plumb-6. In a chain of six, the first writes without a pause, and the three before the last have interests."""
     return chain_story(site, ["p003", "p004", "p005"])
 
 
 @case
-def current_readings_are_never_good_behind_three_hosts_control(site):
+def current_readings_are_good_behind_three_hosts_without_interests(site):
     """plumb-6. Nobody has interests."""
     return chain_story(site, [])
 

@@ -3,6 +3,7 @@
 
 import contextlib
 import json
+import random
 import secrets
 import subprocess
 import sys
@@ -146,6 +147,51 @@ def a_thin_link_steps_down_through_a_restart_and_up_again(fleet):
         steps_down()
     assert until(lambda: shown(vessel, "p001/s0").get("quality") == "good", 240), status(vessel)
     return why(vessel) is None and shown(vessel, "p001/s0") == shown(platforms[0], "p001/s0"), "it stepped up again"
+
+
+def alarms_under_load(fleet, updates_a_second):
+    """Five nodes on geostationary links share the writing. Each batch also sets its node's alarm to the time."""
+    nodes = fleet.found(5, vessels=1, geo=True, clocks=False)
+    reader, ages = nodes[1], {True: [], False: []}
+
+    def report(node):
+        def send():
+            began, keys = time.monotonic(), (random.randrange(30000) for _ in range(updates_a_second // 50))
+            readings = {f"g{key % 100}/s{key}": random.randrange(10000) / 100 for key in keys}
+            updates = [{"key": f"{node.name}/{key}", "set": it} for key, it in readings.items()]
+            updates.append({"key": f"{node.name}/alarm", "set": time.time(), "quality": "good"})
+            node.call("POST", "/v1/observed", body={"updates": updates}, raw=True)
+            time.sleep(max(0, 0.1 - (time.monotonic() - began)))
+
+        return send
+
+    def alarms():
+        """Whether each other platform's alarm is shown as current, and its age."""
+        values = filter(None, (shown(reader, f"{name}/alarm") for name in ("p001", "p003", "p004")))
+        return [("delayed" not in it, time.time() - it["value"]) for it in values]
+
+    with fleet.polling(*map(report, nodes), gap=0):
+        end = time.monotonic() + 140
+        while time.monotonic() < end:
+            for is_current, age in alarms():
+                ages[is_current].append(age)
+            time.sleep(1)
+        restraint, last = why(reader), alarms()
+    assert max(ages[True]) < 12, f"an alarm that was {max(ages[True]):.0f} s old was shown as current"
+    assert len(last) == 3 and all(is_current for is_current, _ in last), f"alarms do not come live: {last}"
+    return restraint, f"current alarms were {max(ages[True]):.1f} s old at most, and {len(ages[False])} were delayed"
+
+
+@case
+def a_node_on_a_wide_link_steps_down_under_ten_times_the_telemetry(fleet):
+    restraint, seen = alarms_under_load(fleet, 50000)
+    return restraint == "link", f"it stepped down for: {restraint}; {seen}"
+
+
+@case
+def a_node_on_a_wide_link_takes_the_usual_telemetry_live(fleet):
+    restraint, seen = alarms_under_load(fleet, 5000)
+    return restraint is None, f"it stepped down for: {restraint}; {seen}"
 
 
 if __name__ == "__main__":

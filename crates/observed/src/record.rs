@@ -22,7 +22,7 @@ use crate::state::page::{Page, PageId};
 use crate::state::patch::Patch;
 use crate::state::run::Run;
 use crate::state::snapshot::{Manifest, Snapshot};
-use crate::state::vector::Place;
+use crate::state::vector::{Place, VersionVector};
 
 /// Retention goes by whole segments, so even a slow one must end.
 pub const SEGMENT_AGE_MAX: Duration = Duration::from_secs(6 * 3600);
@@ -82,6 +82,8 @@ pub enum Record {
     Dropped(MemberId, Vec<Place>),
     /// The first and last batches of spans of our own streams, from other disks, whose receipts are lost.
     Unreceipted(Vec<(Place, Place)>),
+    /// These batches of this author were dated by a clock that was so far ahead of this node's.
+    FastClock(MemberId, VersionVector, Duration),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -190,6 +192,10 @@ pub(crate) fn memory(head: &Head) -> Vec<u8> {
 
 pub(crate) fn delayed(authors: &MemberSet, period: Duration) -> Vec<u8> {
     frame(None, &Record::Delayed(authors.clone(), period))
+}
+
+pub(crate) fn fast_clock(author: MemberId, batches: &VersionVector, ahead: Duration) -> Vec<u8> {
+    frame(None, &Record::FastClock(author, batches.clone(), ahead))
 }
 
 pub(crate) fn old_notes(

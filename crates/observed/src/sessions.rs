@@ -77,12 +77,14 @@ impl Heard {
 }
 
 impl Replica {
-    /// Of the members that are `heard`, those whose updates this node keeps up with.
+    /// Of the members that are `heard`, those whose lists this node is proved to hold. Call
+    /// [`Replica::prove_authors`] first, or a member that writes nothing has no proof.
     pub fn believed(&self, now: Duration, heard: Heard) -> Heard {
         // Until then, another's list may be as old as this node's last run.
         let has_caught_up = self.progress().has_caught_up;
         let known = heard.members.difference(&self.incomplete()).difference(&self.lagging(now));
-        let members = known.iter().filter(|&it| it == self.me() || has_caught_up).collect();
+        let is_proved = |it| has_caught_up && self.holds_current_list(now, it);
+        let members = known.iter().filter(|&it| it == self.me() || is_proved(it)).collect();
         Heard { members, fast_clocks: self.fast_clocks(now), ..heard }
     }
 }

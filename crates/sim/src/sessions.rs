@@ -43,10 +43,12 @@ impl Sessions {
     pub fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
         let now = fleet.now();
         (0..fleet.hosts.len()).for_each(|host| _ = keep_list(fleet, host));
-        for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
-            let Some((node, replica)) = host.node().zip(host.replica()) else { continue };
-            let (clock, view) = (host.clock(now), replica.view());
-            let believed = replica.believed(clock.uptime, node.sources_heard(clock));
+        for host in fleet.hosts.iter_mut().filter(|it| it.is_honest()) {
+            let clock = host.clock(now);
+            let heard = host.node().map(|it| it.sources_heard(clock));
+            let Some((heard, replica)) = heard.zip(host.replica_mut()) else { continue };
+            replica.prove_authors(clock.uptime, "", &heard);
+            let (believed, view) = (replica.believed(clock.uptime, heard), replica.view());
             for (author, member) in view.roster.iter() {
                 let good = believed.sessions(&view, author);
                 for session in listed(&view, &member.name).sessions {

@@ -118,8 +118,7 @@ fn a_reader_that_restarts_believes_a_list_only_with_its_authors_sign() -> Result
 
 /// Its votes are passed on, and neither its updates nor its signs, as by neighbours that all lie.
 #[test]
-#[should_panic(expected = "GoodOnSilence")] // Open: docs/known-issues.md
-fn nor_are_a_dead_bridges_values_good_though_its_platforms_signs_are_held_up_too() {
+fn a_dead_bridges_values_turn_stale_though_its_platforms_updates_and_signs_are_held_up() {
     let mut site = Site::new().expect("a calm start");
     site.hold_up_updates();
     for host in &mut site.fleet.hosts[..PLATFORM] {

@@ -16,23 +16,15 @@ use super::feeds::ALL_TRIED_WITHIN;
 use crate::View;
 use crate::history::{Query, lost_disks, setbacks};
 use crate::port::Routes;
-use crate::standing::{AHEAD_MAX, FastClocks};
-use crate::state::vector::{KeyId, VersionVector};
+use crate::standing::AHEAD_MAX;
+use crate::state::vector::KeyId;
 
 /// What is held of an author may be this old, and still be taken to say how things stand.
 const LAG_MAX: Duration = Duration::from_secs(30);
 
 /// By author, and as of a time.
 #[derive(Debug, Default)]
-pub struct Absences(Vec<Contact>, BTreeMap<MemberId, FastClock>, Timestamp);
-
-/// The last snapshot of an author's that was dated too far ahead, and when that was first held.
-#[derive(Debug)]
-struct FastClock {
-    batches: VersionVector,
-    time: Timestamp,
-    seen: Now,
-}
+pub struct Absences(Vec<Contact>, Timestamp);
 
 /// What a query may lack beside the gaps of the log.
 #[derive(Debug)]
@@ -94,7 +86,7 @@ impl Replica {
             is_level: false,
             level_at: now,
         };
-        self.absences.2 = now.wall;
+        self.absences.1 = now.wall;
         self.absences.0.resize(self.roster.members.len(), new);
         for (author, it) in (0..).map(MemberId).zip(&mut self.absences.0) {
             // This node has been paused, and its routes are from before that. Or the route has just been lost.
@@ -114,24 +106,11 @@ impl Replica {
             });
             it.level_at = if it.is_level { now } else { it.level_at };
         }
-        for holding in self.store.holdings() {
-            let latest = holding.branches().iter().max_by_key(|it| it.contribution.time);
-            if let Some(it) = latest.filter(|it| it.contribution.time > now.wall.after(AHEAD_MAX))
-                && self.absences.1.get(&it.author).is_none_or(|old| old.batches != *it.vector())
-            {
-                let (batches, time) = (it.vector().clone(), it.contribution.time);
-                self.absences.1.insert(it.author, FastClock { batches, time, seen: now });
-            }
-        }
     }
 
-    pub(crate) fn fast_clocks(&self, now: Duration) -> FastClocks {
-        let read = |it: &FastClock| it.time.after(now.saturating_sub(it.seen.uptime));
-        self.absences
-            .1
-            .iter()
-            .map(|(&author, it)| (author, (it.batches.clone(), read(it))))
-            .collect()
+    /// Since when the author has been routed to or heard, without a break.
+    pub(super) fn in_reach_since(&self, author: MemberId) -> Option<Duration> {
+        self.absences.0.get(author.index())?.routed_since
     }
 
     /// The authors that may have written, over half a minute ago, what has yet to come.
@@ -164,7 +143,7 @@ impl Replica {
             let mut from = contact.map_or(Timestamp(0), |it| it.level_at.wall.min(last));
             let left = departures.get(&author).filter(|_| self.roster.active(author).is_none());
             if let Some(&left) = left {
-                let ahead = self.absences.1.get(&author).map(|it| it.time.since(it.seen.wall));
+                let ahead = self.clocks.ahead(author);
                 let label = lost_disks::label(last, left);
                 (from, to) =
                     (from.min(label.0), label.1.max(left.after(ahead.unwrap_or_default())));
@@ -180,7 +159,7 @@ impl Replica {
             tails,
             query: query.clone(),
             view: self.view(),
-            now: self.absences.2,
+            now: self.absences.1,
         }
     }
 

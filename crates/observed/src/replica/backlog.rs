@@ -93,7 +93,12 @@ impl Replica {
             return pushed;
         }
         let claimed = self.claims.iter().filter(|it| it.1.since <= Some(now.uptime)).map(|it| it.0);
-        let wanted = [&self.subscribers.authors, &self.store.delayed.0, &claimed.collect()];
+        let wanted = [
+            &self.subscribers.authors,
+            &self.store.delayed.0,
+            &self.heads.owed,
+            &claimed.collect(),
+        ];
         let wanted = wanted.into_iter().fold(routes.neighbours.clone(), |all, it| all.union(it));
         let is_idle = routes.is_live
             && self.readiness.has_caught_up()

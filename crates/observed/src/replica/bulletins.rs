@@ -49,6 +49,11 @@ impl Bulletins {
     pub fn forget(&mut self, peer: MemberId) {
         self.contexts.remove(&peer);
     }
+
+    /// The authors whose urgent changes no bulletin has brought, each with when an audit found that.
+    pub fn overdue(&self) -> impl Iterator<Item = (MemberId, Duration)> {
+        self.suspicions.iter().filter(|it| it.1.is_claimed).map(|(ids, it)| (ids.0, it.since))
+    }
 }
 
 enum Arrival {
@@ -73,6 +78,8 @@ struct Suspicion {
     sequence: u64,
     mark: Mark,
     since: Duration,
+    /// No bulletin came in time, so the whole snapshot is being fetched.
+    is_claimed: bool,
 }
 
 /// The answer to an audit.
@@ -267,12 +274,16 @@ impl Replica {
 
     pub(super) fn audit(&mut self, now: Duration, outbox: &mut Outbox) {
         let wait = self.cadence.release + self.cadence.settle;
-        let ripe = self.bulletins.suspicions.extract_if(.., |_, it| now >= it.since + wait);
-        for ((author, peer), Suspicion { sequence, mark, .. }) in Vec::from_iter(ripe) {
-            if self.store.urgent_reach(author) < sequence {
-                self.note_claim((author, vec![mark]), peer, None);
+        let mut ripe = Vec::new();
+        self.bulletins.suspicions.retain(|&(author, peer), it| {
+            let is_dropped = it.is_claimed && !self.claims.claimants(author).contains(peer);
+            let is_open = !is_dropped && self.store.urgent_reach(author) < it.sequence;
+            if is_open && now >= it.since + wait && !std::mem::replace(&mut it.is_claimed, true) {
+                ripe.push(((author, vec![it.mark]), peer));
             }
-        }
+            is_open
+        });
+        ripe.into_iter().for_each(|(claimed, peer)| self.note_claim(claimed, peer, None));
         if now < self.bulletins.audit_at || self.tiers.periodic.is_empty() {
             return;
         }
@@ -303,7 +314,7 @@ impl Replica {
         }
         for (author, sequence, mark) in findings.into_iter().take(AUDITED_MAX) {
             if self.tiers.periodic.contains(author) {
-                let suspicion = Suspicion { sequence, mark, since: now };
+                let suspicion = Suspicion { sequence, mark, since: now, is_claimed: false };
                 self.bulletins.suspicions.entry((author, peer)).or_insert(suspicion);
             }
         }

@@ -31,6 +31,8 @@ struct Feed {
     /// Where we are subscribed, and when we last said so.
     peer: Option<MemberId>,
     subscribed_at: Duration,
+    /// When that neighbour became the feed. Two that take an author from each other may say so again without end.
+    moved_at: Duration,
     /// If no route leads to it, whose turn it is.
     guess: Option<MemberId>,
     /// Its cursor for us is not where we stand, so we must say so again.
@@ -152,8 +154,7 @@ impl Feeds {
             let peers = || routes.ready.iter().filter(|&it| all_do || !takes(it, author));
             let feed = self.of(author);
             let turn = (ALL_TRIED_WITHIN / peers().count().max(1) as u32).max(cadence.patience());
-            let is_over =
-                feed.peer.is_none() || now >= feed.subscribed_at.max(feed.admitted_at) + turn;
+            let is_over = feed.peer.is_none() || now >= feed.moved_at.max(feed.admitted_at) + turn;
             let next = || peers().find(|&it| Some(it) > feed.peer).or(peers().next());
             feed.guess = is_over.then(next).flatten();
         }
@@ -228,6 +229,7 @@ impl Feeds {
         let feed = self.of(author);
         (feed.pace, feed.wants_refresh) = (pace, false);
         (feed.subscribed_at, feed.is_out_of_step) = (now, false);
+        feed.moved_at = if feed.peer == Some(peer) { feed.moved_at } else { now };
         if let Some(former) = feed.peer.replace(peer).filter(|&former| former != peer) {
             self.cancelled.entry(former).or_default().insert(author);
         }

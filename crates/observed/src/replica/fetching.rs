@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Now};
+use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Sources, Verdict};
-use tidewatch_mesh::{Class, RELAY_BITS_S};
 
 use super::Replica;
 use super::assembly::Assembly;
@@ -276,17 +276,16 @@ impl Replica {
         })
     }
 
-    /// On a narrow link, fetching can take the place of pushes for good. It is then as much of a strain.
+    /// Fetching can take the place of pushes for good, when changes are too large to push. It is then as much of a strain.
     pub(super) fn weigh_answer(
         &mut self,
         now: Duration,
-        (peer, routes): (MemberId, &Routes),
+        peer: MemberId,
         (author, bytes): (MemberId, usize),
     ) {
         let moved_at = self.feeds.admitted_at(author);
-        if routes.link.down.capacity_bits_s < RELAY_BITS_S
-            && !moved_at.is_zero()
-            && now < moved_at + AGAIN_WITHIN
+        let is_again = !moved_at.is_zero() && now < moved_at + AGAIN_WITHIN;
+        if (is_again || self.lag.is_outrun_by(author))
             && self
                 .fetching
                 .fetcher

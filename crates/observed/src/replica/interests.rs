@@ -16,9 +16,8 @@ use rand::Rng;
 use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
 
 use super::Replica;
-use super::message::Pace;
+use super::message::{Pace, Standing};
 use super::strain::Strain;
-use super::upstream::Upstream;
 use crate::history::Query;
 use crate::port::Routes;
 use crate::state::dictionary::SHARED;
@@ -59,7 +58,6 @@ pub struct Tiers {
     interests: Interests,
     is_over_budget: bool,
     pub strain: Strain,
-    pub upstream: Upstream,
     /// Those that the interests name, and in a roster of how many.
     named: (MemberSet, usize),
     attended_until: BTreeMap<MemberId, Duration>,
@@ -69,8 +67,6 @@ pub struct Tiers {
     /// When each of those was last asked for whole, and when to look through them again.
     refreshed_at: BTreeMap<MemberId, Duration>,
     review_at: Duration,
-    /// Those that are taken live again, but may be yet to come level, and since when a feed has owed word of that.
-    waking: BTreeMap<MemberId, Option<Duration>>,
     /// Those on a period to which there is no route, though this node is live, and since when.
     dark_since: BTreeMap<MemberId, Duration>,
 }
@@ -83,11 +79,6 @@ impl Tiers {
 
     pub fn has_interests(&self) -> bool {
         self.interests.prefixes.is_some() && !self.periodic.is_empty()
-    }
-
-    /// Its feed has said what it holds.
-    pub fn heard_from_feed(&mut self, author: MemberId) {
-        self.waking.entry(author).and_modify(|since| *since = None);
     }
 
     fn name(&mut self, roster: &Roster) {
@@ -181,7 +172,7 @@ impl Replica {
         let before = mem::replace(&mut tiers.periodic, periodic);
         for author in before.difference(&tiers.periodic).iter() {
             tiers.refreshed_at.remove(&author);
-            tiers.waking.insert(author, Some(now));
+            self.heads.resumed.insert(author, now);
         }
         let is_linked = routes.is_live && !routes.ready.is_empty();
         let dark = tiers.periodic.iter().filter(|&it| is_linked && routes.feed(it).is_none());
@@ -191,32 +182,33 @@ impl Replica {
         for author in tiers.periodic.difference(&before).iter().chain(newly_dark) {
             self.feeds.count_afresh(author);
         }
-        // What a feed has fetched has yet to come here.
-        for author in tiers.upstream.expire(now).iter() {
-            tiers.waking.entry(author).or_insert(None);
-        }
-        tiers.waking.retain(|&author, since| {
-            if routes.feed(author).is_none() && self.roster.active(author).is_some() {
-                *since = Some(now);
-            }
-            since.is_some_and(|it| now < it + self.cadence.patience())
-                || self.claims.get(author).is_some()
-                // What others hold under a retired key is shut out until it is vouched for.
-                || self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
-        });
+        self.heads.resumed.retain(|&author, _| !tiers.periodic.contains(author));
         let mut delayed = tiers.periodic.union(&stranded).union(&self.store.set_back);
-        delayed.extend(tiers.waking.keys().copied().chain(tiers.upstream.fetching().iter()));
+        delayed.extend(self.heads.resumed.keys().copied().chain(self.lag.behind.iter()));
         self.store.set_delayed(now, delayed, tiers.period);
+        self.store.set_behind(now, self.lag.behind.clone());
         self.ask_for_refreshes(now);
     }
 
-    /// The authors that were taken on a period, here or further up, and whose updates since then are on their way.
-    pub(super) fn yet_to_wake(&self, routes: &Routes) -> MemberSet {
-        let is_owed = |&(&author, since): &(&MemberId, &Option<Duration>)| {
-            routes.feed(author).is_some() && (since.is_some() || self.claims.get(author).is_some())
+    /// The authors in reach that were taken on a period, and whose updates since then are not yet proved to have come.
+    pub(super) fn resuming(&self, routes: &Routes) -> MemberSet {
+        self.heads.resumed.keys().copied().filter(|&it| routes.reaches(it)).collect()
+    }
+
+    /// What this node tells a neighbour that has started of itself. What it holds may be a period old, and its word must
+    /// then not be enough.
+    pub(super) fn review_standing(&mut self, now: Duration, routes: &Routes) {
+        let resuming = self.resuming(routes);
+        let is_whole = self.tiers.periodic.is_empty() && resuming.is_empty();
+        let best = if is_whole { Standing::CaughtUp } else { Standing::Level };
+        self.server.standing = self.readiness.standing(&self.store).min(best);
+        // An author that never answers must not keep the neighbour waiting.
+        let is_on_its_way = |author: &MemberId| {
+            now < self.heads.resumed[author] + self.cadence.patience()
+                || self.claims.get(*author).is_some()
         };
-        let owed = self.tiers.waking.iter().filter(is_owed).map(|it| *it.0);
-        self.tiers.upstream.fetching().union(&owed.collect())
+        let fetching = resuming.iter().filter(is_on_its_way).collect();
+        self.server.behind_for = self.subscribers.taking_live(&fetching);
     }
 
     /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.
@@ -224,8 +216,10 @@ impl Replica {
         if self.store.set_back.is_empty() || !self.readiness.has_caught_up() {
             return;
         }
-        let (incomplete, is_settled) =
-            (self.readiness.incomplete(), self.has_spread(now)(Duration::ZERO));
+        let (incomplete, is_settled) = (
+            self.readiness.incomplete().union(&self.heads.unproven),
+            self.has_spread(now)(Duration::ZERO),
+        );
         for author in self.store.set_back.difference(&incomplete).iter() {
             let is_unheard = routes.feed(author).is_none() && !is_settled;
             let is_owed = self.claims.shut_out.contains(author)
@@ -258,7 +252,8 @@ impl Replica {
     pub(super) fn pace(&self, author: MemberId, relayed: &MemberSet) -> Pace {
         match self.tiers.periodic.contains(author) {
             true => Pace::Urgent,
-            false if relayed.contains(author) => Pace::Relayed,
+            // Bulletins bring its alarms while the rest is being fetched.
+            false if relayed.contains(author) || self.lag.is_outrun_by(author) => Pace::Relayed,
             false => Pace::Live,
         }
     }

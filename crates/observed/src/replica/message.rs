@@ -50,7 +50,7 @@ pub enum Message {
     Recall(Missed, u64),
     /// No bytes if the speaker does not have it.
     Lent(Part),
-    /// "What I hold of these may be a period old, and the rest is on its way."
+    /// "What I hold of these may be out of date, and the rest is on its way."
     Fetching(MemberSet),
 }
 

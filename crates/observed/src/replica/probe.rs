@@ -134,9 +134,6 @@ impl Replica {
             self.awaited.witnesses.insert(peer);
         }
         self.readiness.heard(now.uptime, (peer, standing), &claimed, &self.store);
-        if standing == Standing::CaughtUp {
-            self.tiers.upstream.hear_whole(peer);
-        }
         for claimed in claimed {
             if !self.is_on_its_way(now, &claimed) {
                 self.note_claim(claimed, peer, Some(now.uptime));

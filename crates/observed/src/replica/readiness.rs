@@ -10,7 +10,7 @@
 //! up themselves, and are asked only once this node is live, when they are not on an island either.
 //! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
 //! claimed, once each of them can say the same. That is also the usual way in a large fleet, where a
-//! node's neighbours weigh too little to be enough.
+//! node's neighbours weigh too little to be enough. Each author must then [answer for itself](super::heads).
 //!
 //! A neighbour with interests says that it is behind while it fetches what this node has begun to take from it. So
 //! only a neighbour's latest word counts, and one that is given up on while it is behind counts as unheard.
@@ -68,6 +68,8 @@ pub struct Readiness {
     given_up: Vec<Witness>,
     /// The neighbours that had not answered then, or were behind, if those that had may all be liars.
     pub unheard: MemberSet,
+    /// It has caught up on the word of neighbours that may all be liars, about authors that are not among them.
+    pub rests_on_hearsay: bool,
     /// Whether enough of them had caught up themselves, and whether enough such have their claims met.
     are_sure: bool,
     are_content: bool,
@@ -90,6 +92,7 @@ impl Readiness {
             witnesses,
             given_up: Vec::new(),
             unheard: MemberSet::new(),
+            rests_on_hearsay: false,
             are_sure: false,
             are_content: false,
             moved_at,
@@ -262,6 +265,7 @@ impl Readiness {
         };
         self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
         if has_caught_up {
+            self.rests_on_hearsay = !self.are_content && neighbours.len() < others;
             self.unheard = match self.are_content {
                 true => MemberSet::new(),
                 // Every author has spoken for itself.

@@ -24,7 +24,7 @@ use crate::state::facts;
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
-use crate::state::vector::Place;
+use crate::state::vector::{Place, VersionVector};
 
 /// What was received, and has not been shown, waits this long for a flush to share.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
@@ -116,6 +116,10 @@ pub struct Store {
     told_set_back: MemberSet,
     /// As the log last said: the authors that it may be behind, and by how long.
     pub delayed: (MemberSet, Duration),
+    /// Those of them whose urgent keys are known to be out of date.
+    pub behind: MemberSet,
+    /// As the log last said: by author, the batches that a fast clock dated, and how far ahead that was.
+    pub fast_clocks: BTreeMap<MemberId, (VersionVector, Duration)>,
     /// Another disk has been used, and the memory is yet to be told when.
     pub suspects_a_loss: bool,
     segment: Segment,
@@ -151,6 +155,7 @@ impl Store {
         let mut delayed = (MemberSet::new(), Duration::ZERO);
         let (mut old_notes, mut excerpts) = (Notes::default(), BTreeMap::new());
         let mut unreceipted = Vec::new();
+        let mut fast_clocks = BTreeMap::new();
         let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
         for (later, bytes) in (0..records.len()).rev().zip(records) {
             let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
@@ -170,6 +175,9 @@ impl Store {
                 (Some((Record::Dropped(author, ends), _)), _) if author.index() < MEMBERS_MAX => {
                     let holding = &mut kept_mut(&mut authors, author).holding;
                     ends.into_iter().for_each(|end| holding.note_dropped(end));
+                }
+                (Some((Record::FastClock(author, batches, ahead), _)), _) => {
+                    fast_clocks.insert(author, (batches, ahead));
                 }
                 (Some((Record::Noted8(notes), _)), _) => old_notes.noted.extend(notes),
                 (Some((Record::Renoted8(notes), _)), _) => old_notes.noted = notes,
@@ -221,6 +229,8 @@ impl Store {
             set_back: delayed.0.clone(),
             told_set_back: delayed.0.clone(),
             delayed,
+            behind: MemberSet::new(),
+            fast_clocks,
             changes: Changes::new(start),
             suspects_a_loss: memory.is_new && has_a_past,
             memory,
@@ -351,6 +361,17 @@ impl Store {
             self.log(record::delayed(&authors, period));
         }
         self.delayed = (authors, period);
+    }
+
+    pub fn set_behind(&mut self, now: Duration, authors: MemberSet) {
+        let changed = authors.symmetric_difference(&self.behind);
+        changed.iter().for_each(|author| self.note_keys_of(now, author));
+        self.behind = authors;
+    }
+
+    pub fn log_fast_clock(&mut self, author: MemberId, batches: VersionVector, ahead: Duration) {
+        self.log(record::fast_clock(author, &batches, ahead));
+        self.fast_clocks.insert(author, (batches, ahead));
     }
 
     /// For when readers are to be told something else of what only an author's excerpt holds.
@@ -558,6 +579,10 @@ impl Store {
                 .extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
             let (delayed, period) = &self.delayed;
             opening.extend((!delayed.is_empty()).then(|| record::delayed(delayed, *period)));
+            self.fast_clocks.retain(|_, it| !it.1.is_zero());
+            opening.extend(
+                self.fast_clocks.iter().map(|(&by, it)| record::fast_clock(by, &it.0, it.1)),
+            );
             opening.extend(record::old_notes(&self.old_notes));
             let spans = &self.unreceipted;
             opening.extend((!spans.is_empty()).then(|| record::unreceipted(spans)));

@@ -142,6 +142,11 @@ impl Subscribers {
         takers.map(|it| *it.0).collect()
     }
 
+    /// Those of these `authors` that `peer` takes live.
+    pub fn taken_live(&self, peer: MemberId, authors: &MemberSet) -> MemberSet {
+        self.by_peer.get(&peer).map(|it| it.live.intersection(authors)).unwrap_or_default()
+    }
+
     fn recount(&mut self) {
         self.authors = self.by_peer.values().fold(MemberSet::new(), |all, it| all.union(&it.taken));
         self.drafted_among = None;

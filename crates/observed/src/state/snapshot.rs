@@ -145,6 +145,10 @@ impl Snapshot {
         if is_within_reach { Ok(()) } else { Err(Flaw::LaterKey) }
     }
 
+    pub(crate) fn has_keys_under(&self, prefix: &str) -> bool {
+        self.contribution.keys.keys_from(prefix).next().is_some_and(|it| it.starts_with(prefix))
+    }
+
     pub(crate) fn vector(&self) -> &VersionVector {
         &self.contribution.vector
     }

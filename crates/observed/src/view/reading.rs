@@ -46,7 +46,7 @@ pub struct Reading {
     pub others: Vec<Value>,
     /// What the key holds in other types than that of its latest write.
     pub conflicts: Vec<Content>,
-    /// Its author is taken only on a period, so it may have been written since. It is uncertain at best.
+    /// Its author is taken only on a period, or is behind, so it may have been written since. It is uncertain at best.
     pub delay: Option<Delay>,
 }
 

@@ -326,6 +326,10 @@ fn nothing_old_passes_for_live_while_a_retired_keys_last_updates_await_a_vouch()
     assert_current_or_delayed(&mut network, &keys, 20);
     assert_eq!(reading(&network, READER, "p001/alarm").delay, None);
     assert_current_or_delayed(&mut network, &keys, 80);
+    assert!(reading(&network, READER, SPEED).delay.is_some(), "the new key has signed nothing");
+    take_only(&mut network, READER, &["p001/"], PERIOD_S);
+    network.restart(0);
+    assert_current_or_delayed(&mut network, &keys, 30);
     assert_eq!(reading(&network, READER, SPEED).delay, None);
 }
 

@@ -435,8 +435,7 @@ fn reads_that_open_while_a_few_honest_neighbours_are_silent_say_so_until_they_la
 
 /// In a large fleet no node's neighbours weigh a third, so this is just like any honest start there.
 #[test]
-#[should_panic(expected = "on the word of liars alone")] // Open: docs/known-issues.md
-fn so_do_reads_that_open_with_no_honest_neighbour_at_all() {
+fn reads_that_open_with_no_honest_neighbour_are_marked_incomplete() {
     let network = empty_disk_beside_liars((22, 6), 6, 60.0);
     let replica = &network.nodes[0].replica;
     let is_sure = replica.progress().has_caught_up && replica.unheard().is_empty();

@@ -72,6 +72,8 @@ pub struct Node {
     /// Of the pushes that arrived.
     pub pushed_bytes: usize,
     pub bulletin_bytes: usize,
+    /// Of the questions and answers that arrived.
+    pub enquiry_bytes: usize,
     pub packets_received: usize,
     /// All that a turn sends to one peer is one.
     pub bursts_sent: usize,
@@ -99,6 +101,8 @@ pub struct Node {
     pub unset_by: Duration,
     /// Its replica is told the true time as the fleet's, and whether its neighbours' clocks bear that out.
     pub is_time_confirmed: Option<bool>,
+    /// At its turns its clock is so far ahead.
+    pub turns_ahead: Duration,
     /// Real time spent in the replica, in all and in its longest tick. Only benchmarks look.
     pub busy: Duration,
     pub longest_tick: Duration,
@@ -373,6 +377,9 @@ impl Network {
                 Some(Message::Bulletins(_) | Message::Sequels(_)) => {
                     node.bulletin_bytes += mail.bytes()
                 }
+                Some(Message::Question(_) | Message::Answer(_)) => {
+                    node.enquiry_bytes += mail.bytes()
+                }
                 _ => {}
             }
             node.port.receive(id(from), mail);
@@ -403,7 +410,9 @@ impl Network {
                     ((self.roster.clone(), self.vouched.clone()), self.routes(index));
                 let (node, began) = (&mut self.nodes[index], Instant::now());
                 let briefing = node.port.brief(now.uptime, fleet, routes);
-                let wall = Timestamp(now.wall.0 - node.unset_by.as_millis() as u64);
+                let wall = Timestamp(
+                    now.wall.after(node.turns_ahead).0 - node.unset_by.as_millis() as u64,
+                );
                 node.report = Some(node.replica.turn(Now { wall, ..now }, briefing, &mut out));
                 node.longest_tick = node.longest_tick.max(began.elapsed());
                 node.busy += began.elapsed();
@@ -540,6 +549,7 @@ impl Network {
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
             bulletin_bytes: 0,
+            enquiry_bytes: 0,
             packets_received: 0,
             bursts_sent: 0,
             withholds: false,
@@ -555,6 +565,7 @@ impl Network {
             clock_behind: Duration::ZERO,
             unset_by: Duration::ZERO,
             is_time_confirmed: None,
+            turns_ahead: Duration::ZERO,
             busy: Duration::ZERO,
             longest_tick: Duration::ZERO,
             paths: Routes::default(),

@@ -173,8 +173,7 @@ fn a_reading_from_a_fast_clock_is_not_fresh_when_its_date_comes_round() {
 }
 
 #[test]
-#[should_panic(expected = "five minutes old")] // Open: docs/known-issues.md
-fn nor_is_a_reading_from_a_fast_clock_fresh_to_a_reader_that_starts_at_its_date() {
+fn a_reading_from_a_fast_clock_is_stale_to_a_reader_that_restarts_at_its_date() {
     let mut network = Network::ring(2, &[1]);
     network.nodes[0].clock_ahead = Duration::from_secs(300);
     network.write(0, &[measure("p001/r", None, Some(60))]);

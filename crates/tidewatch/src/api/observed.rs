@@ -158,7 +158,7 @@ pub async fn read(
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
-    let heard = api.sources_heard().await?;
+    let heard = api.sources_proved(key.as_ref().unwrap_or(&prefix)).await?;
     let keys = key.as_ref().unwrap_or(&prefix).clone();
     let mut view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
     let keys = key.as_ref().unwrap_or(&prefix);
@@ -255,9 +255,13 @@ pub(super) async fn await_freshness(
         let state = api.read(Tense::Past, staleness, |_, status, _| Ok(status.state)).await?;
         check_disk(api, staleness, keys).await?;
         let keys = keys.to_owned();
-        let look = api.node.telemetry().with(move |it, _, _| (it.progress(), it.awaits(&keys)));
-        let (progress, is_awaited) = look.await?;
-        if progress.has_caught_up && !is_awaited || staleness.stale {
+        let look = api
+            .node
+            .telemetry()
+            .with(move |it, now, _| (it.progress(), it.awaits(&keys), it.awaits_heads(now.uptime)));
+        let (progress, is_awaited, awaits_heads) = look.await?;
+        let awaits_heads = awaits_heads && state == tidewatch_node::State::Live;
+        if progress.has_caught_up && !is_awaited && !awaits_heads || staleness.stale {
             return Ok(());
         }
         if state != tidewatch_node::State::Live || began.elapsed() >= CATCH_UP_WAIT {
@@ -328,7 +332,7 @@ pub async fn stream(
         cursor: resumed.map(|it| it.0),
         digest: resumed.map(|it| it.1),
         sources: None,
-        heard: None,
+        heard: Some((api.sources_proved(&prefix).await?, Instant::now())),
     };
     let first = changes(&api, staleness, &prefix, &mut told).await?;
     let rest = stream::unfold(told, move |mut told| {
@@ -368,7 +372,7 @@ async fn changes(
     let (cursor, is_due, keys) = (told.cursor, known.is_none(), prefix.to_owned());
     let (heard, _) = told.heard.insert(match known {
         Some(known) => known,
-        None => (api.sources_heard().await?, Instant::now()),
+        None => (api.sources_heard(prefix).await?.0, Instant::now()),
     });
     let changed = api.node.telemetry().with(move |replica, now, _| {
         let changed = replica.changes(now, cursor, &keys, PAGE_VALUES_MAX);

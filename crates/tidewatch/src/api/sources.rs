@@ -2,16 +2,17 @@
 //!
 //! A bridge writes each value under a *session*, and reports which sessions still go on. Its node lists
 //! those in a register of its own. So the list travels with the values, and costs nothing until it
-//! changes. A reader believes a list only while it hears the list's author, and keeps up with its updates.
+//! changes. A reader believes a list only while it hears the list's author, and that author has lately signed
+//! that the list is current.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_observed::sessions::{Heard, listed, listers, listing};
 use tidewatch_observed::standing::{FastClocks, Standing};
 use tidewatch_observed::state::dictionary::SHARED;
-use tidewatch_observed::{Reading, View};
+use tidewatch_observed::{PROOF_WAIT, Reading, View};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -21,6 +22,7 @@ use crate::clock;
 use crate::runtime::Sender;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const PROOF_LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Past so many, a stream's client may as well read them all again.
 const SCANNED_KEYS_MAX: usize = 10_000;
 /// The name that the node's own writes go by.
@@ -76,10 +78,28 @@ impl Sources {
 }
 
 impl Api {
-    /// The members whose lists may be believed.
-    pub(super) async fn sources_heard(&self) -> Result<Heard, Problem> {
-        let heard = self.node.with(|it, now, _| it.sources_heard(now)).await?;
-        Ok(self.node.telemetry().with(move |it, now, _| it.believed(now.uptime, heard)).await?)
+    /// The members whose lists may be believed, for a read of the `keys` that begin so. Also says whether a proof is on
+    /// its way.
+    pub(super) async fn sources_heard(&self, keys: &str) -> Result<(Heard, bool), Problem> {
+        let (heard, keys) =
+            (self.node.with(|it, now, _| it.sources_heard(now)).await?, keys.to_owned());
+        let look = self.node.telemetry().with(move |it, now, _| {
+            let is_awaited = it.prove_authors(now.uptime, &keys, &heard);
+            (it.believed(now.uptime, heard), is_awaited)
+        });
+        Ok(look.await?)
+    }
+
+    /// The same once those proofs have come, or have had their few seconds.
+    pub(super) async fn sources_proved(&self, keys: &str) -> Result<Heard, Problem> {
+        let began = Instant::now();
+        loop {
+            let (heard, is_awaited) = self.sources_heard(keys).await?;
+            if !is_awaited || began.elapsed() >= PROOF_WAIT {
+                return Ok(heard);
+            }
+            sleep(PROOF_LOOK_EVERY).await;
+        }
     }
 }
 

@@ -142,8 +142,8 @@ pub struct Reading {
     /// Those strings of a set in doubt that may have been removed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub elements_in_doubt: Vec<String>,
-    /// This node takes its author only on a period, so it may have been written since. Its quality is
-    /// `uncertain` at best.
+    /// This node takes its author only on a period, or is behind on that author, so it may have been written since.
+    /// Its quality is `uncertain` at best.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delayed: Option<Delay>,
 }
@@ -152,7 +152,7 @@ pub struct Reading {
 pub struct Delay {
     /// This node has all that the author wrote until then. The author signed that, by its own clock.
     pub as_of: Time,
-    /// How often this node asks for more. In a cut it gets none.
+    /// How often this node asks for more. In a cut it gets none. Zero if it has never had a period.
     pub period_s: u64,
 }
 
@@ -181,7 +181,8 @@ pub enum Kind {
 pub struct Readings {
     pub values: Vec<Reading>,
     /// Members whose updates this node has given up on or dropped, neighbours that have yet to say what they hold,
-    /// and a removed member whose own keys were asked for. Keys may be missing or old.
+    /// members that have yet to answer for themselves since this node started, and a removed member whose own keys
+    /// were asked for. Keys may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub incomplete: Vec<String>,
     /// The oldest `delayed` that any key asked for can have. A key that is newer may be missing.

@@ -232,8 +232,8 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
         next.is_none().then(|| warn_of(&page.incomplete));
         if let Some(delay) = page.delayed.filter(|_| next.is_none()) {
             eprintln!(
-                "DELAYED: this node takes some of this only every {} s, and may lack newer keys.",
-                delay.period_s
+                "DELAYED: this node has some of this only as of {}, and may lack newer keys.",
+                print::time(delay.as_of)
             );
         }
         values.extend(page.values);

@@ -1,0 +1,377 @@
+//! Proving that this node is up to date with an author, by that author's own recent signature.
+//!
+//! An author that writes nothing looks the same as one whose updates are held up on the way. Neighbours can't settle
+//! which it is, because they may be behind themselves, or may all lie. Two things do settle it:
+//!
+//! - A snapshot that has just come, and that its author dated a moment ago. So a busy author costs nothing.
+//! - The author's *head*: how far its streams have got, signed in answer to a question with a random id. Once this node
+//!   holds that much, it holds all that the author had saved when it was asked.
+//!
+//! A head is asked for only when something depends on it, so a fleet in which nobody reads sends none:
+//!
+//! | When | Until the proof has come |
+//! |---|---|
+//! | The node has caught up on the word of neighbours that may all be liars. | The author is `incomplete`. |
+//! | The node begins to take live an author that it took on a period. | The author's values are `delayed`. |
+//! | A client reads an author that has a bridge. | The bridge's values are stale. |
+//! | A client reads an author that has just come into reach. | The read waits briefly, to learn of a fast clock. |
+//! | A neighbour hints that this node is behind. | See [`lag`](super::lag). |
+//!
+//! The question travels as a [question about history](super::enquiry), which every release passes on. An author of
+//! release 0.3.0 signs an empty page in answer. That proves that it can't give a head, and it is believed without one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp, codec};
+
+use super::Replica;
+use super::enquiry::{HEADS_MAX, QUESTION_LASTS};
+use crate::port::Routes;
+use crate::sessions::Heard;
+use crate::state::snapshot::Snapshot;
+use crate::state::vector::{KeyId, Place};
+
+/// A node ends a silent bridge's sessions within 15 s. With this, a dead bridge's values are stale within the minute.
+const PROOF_LASTS: Duration = Duration::from_secs(40);
+/// This leaves time for a few tries before the last proof runs out.
+const RENEW_AFTER: Duration = Duration::from_secs(20);
+/// An author that can't give a head searches its disk for each answer, so it is asked again only after this long.
+const RENEW_HEADLESS_AFTER: Duration = Duration::from_secs(600);
+/// A snapshot that is dated further ahead than this proves nothing, since its author's clock is wrong.
+const SKEW_MAX: Duration = Duration::from_secs(2);
+/// A client that has read an author is likely to read it again, so proofs are renewed for this long.
+const READ_LASTS: Duration = Duration::from_secs(120);
+/// Two satellite hops each way. A read waits no longer for a head, and then shows the doubt.
+pub const PROOF_WAIT: Duration = Duration::from_secs(3);
+/// An unanswered question is repeated after this many round trips, and then ever more rarely.
+const RETRY_TRIPS: u32 = 5;
+const RETRY_MIN: Duration = Duration::from_secs(2);
+const RETRY_MAX: Duration = Duration::from_secs(8);
+/// What a head takes on the link, with its packet. Heads take at most one part in so many of telemetry's share.
+const HEAD_BYTES: usize = 256;
+const HEADS_ONE_IN: usize = 4;
+/// A head names at most this many streams in each of its lists.
+const STREAMS_MAX: usize = 16;
+/// An answer begins with this, unless it is an older release's empty page.
+const HEAD_LABEL: &[u8] = b"head";
+
+/// What an author says of itself.
+#[derive(Debug, Serialize, Deserialize)]
+struct Head {
+    /// The end of each branch that its present key has saved.
+    places: Vec<Place>,
+    /// If it has only one branch, the last batch that changed an urgent key.
+    urgent_sequence: Option<u64>,
+    /// Its disk has failed or hangs, so it can't save that a session has ended.
+    is_disk_stuck: bool,
+    /// Batches of its own, and the time now by the clock that dated them.
+    clock: (Vec<Place>, Timestamp),
+}
+
+/// All times are uptimes of this node.
+#[derive(Debug, Default)]
+struct Author {
+    /// This node holds all that the author had saved by then,
+    whole_at: Option<Duration>,
+    /// and all of its urgent keys as they were then.
+    urgent_at: Option<Duration>,
+    is_disk_stuck: bool,
+    /// When the question that it last answered was asked.
+    answered_at: Option<Duration>,
+    /// That answer was an older release's.
+    is_headless: bool,
+    /// The head in that answer, while this node holds less.
+    owed: Option<Head>,
+    owed_since: Option<Duration>,
+    /// When it was last asked, and since when it has left every question unanswered.
+    asked_at: Option<Duration>,
+    silent_since: Option<Duration>,
+    read_until: Duration,
+    has_sessions: bool,
+    /// Since when a read has been waiting for its head.
+    awaited_since: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct Heads {
+    authors: BTreeMap<MemberId, Author>,
+    /// The time of the current turn, and the uptime of the first.
+    clock: Option<(Now, Duration)>,
+    /// The authors that have not been proved since this start, if it caught up on weak evidence.
+    pub unproven: MemberSet,
+    caught_up_at: Option<Duration>,
+    /// The authors that were taken on a period, each with the time from which it needs a proof.
+    pub resumed: BTreeMap<MemberId, Duration>,
+    /// The authors that their feeds say they are behind on.
+    hinted: MemberSet,
+    /// The authors that clients have read lately.
+    read: MemberSet,
+    /// The authors whose heads are ahead of what is held.
+    pub owed: MemberSet,
+}
+
+impl Author {
+    fn may_be_asked(&self, now: Duration, retry: Duration) -> bool {
+        let silence = self.silent_since.map_or(Duration::ZERO, |it| now - it);
+        let wait = match self.silent_since {
+            Some(_) => (silence / 2).min(RETRY_MAX).max(retry),
+            None if self.is_headless => RENEW_HEADLESS_AFTER,
+            // A later head would only move the goal.
+            None if self.owed.is_some() || self.is_disk_stuck => RENEW_AFTER,
+            None => Duration::ZERO,
+        };
+        self.asked_at.is_none_or(|at| now >= at + wait)
+    }
+
+    fn list_is_proved_within(&self, now: Duration, span: Duration) -> bool {
+        match self.answered_at.filter(|_| self.is_headless) {
+            Some(at) => now < at + RENEW_HEADLESS_AFTER + span,
+            None => !self.is_disk_stuck && self.urgent_at.is_some_and(|it| now < it + span),
+        }
+    }
+
+    fn prove(&mut self, at: Duration, is_whole: bool) {
+        self.urgent_at = self.urgent_at.max(Some(at));
+        self.whole_at = self.whole_at.max(is_whole.then_some(at));
+    }
+}
+
+impl Heads {
+    pub fn begin_turn(&mut self, now: Now) {
+        self.clock = Some((now, self.clock.map_or(now.uptime, |it| it.1)));
+    }
+
+    /// Since when the author's head has been ahead of what is held.
+    pub fn owed_since(&self, author: MemberId) -> Option<Duration> {
+        self.authors.get(&author)?.owed_since
+    }
+
+    fn of(&mut self, author: MemberId) -> &mut Author {
+        self.authors.entry(author).or_default()
+    }
+}
+
+impl Replica {
+    /// Notes that a client reads the `keys` that begin so, and has their authors asked for the proofs that it needs.
+    /// Says whether the read should wait a moment for one.
+    pub fn prove_authors(&mut self, now: Duration, keys: &str, heard: &Heard) -> bool {
+        let owner = self.owner_of(keys);
+        let snapshots = self.store.snapshots(owner);
+        let writers = snapshots.filter(|it| owner.is_some() || it.has_keys_under(keys));
+        let mut authors = MemberSet::from_iter(writers.map(|it| it.author));
+        authors.remove(self.me);
+        let mut should_wait = false;
+        for author in authors.iter() {
+            let has_sessions =
+                heard.members.contains(author) && heard.lists_written.contains_key(&author);
+            let it = self.heads.of(author);
+            (it.read_until, it.has_sessions) = (now + READ_LASTS, has_sessions);
+            let is_awaited = self.reader_needs_head(now, author, PROOF_LASTS);
+            let since = &mut self.heads.of(author).awaited_since;
+            *since = since.or(Some(now)).filter(|_| is_awaited);
+            should_wait |= since.is_some_and(|it| now < it + PROOF_WAIT);
+        }
+        self.heads.read = self.heads.read.union(&authors);
+        should_wait
+    }
+
+    /// Whether this node has only just caught up, and the heads that make its reads whole are on their way.
+    pub fn awaits_heads(&self, now: Duration) -> bool {
+        !self.heads.unproven.is_empty()
+            && self.heads.caught_up_at.is_some_and(|it| now < it + PROOF_WAIT)
+    }
+
+    /// Whether this node is proved to hold the author's current list of sessions.
+    pub(crate) fn holds_current_list(&self, now: Duration, author: MemberId) -> bool {
+        self.heads.authors.get(&author).is_some_and(|it| it.list_is_proved_within(now, PROOF_LASTS))
+    }
+
+    /// A list of sessions needs a proof that is younger than `age_max`.
+    fn reader_needs_head(&self, now: Duration, author: MemberId, age_max: Duration) -> bool {
+        let Some((it, in_reach_since)) =
+            self.heads.authors.get(&author).zip(self.in_reach_since(author))
+        else {
+            return false;
+        };
+        !it.is_headless && it.answered_at < Some(in_reach_since)
+            || it.has_sessions && !it.list_is_proved_within(now, age_max)
+    }
+
+    /// A snapshot has just been admitted.
+    pub(super) fn prove_by_date(&mut self, snapshot: &Snapshot) {
+        let (author, time) = (snapshot.author, snapshot.contribution.time);
+        let present_key = self.roster.active(author).map(|it| KeyId::of(&it.key));
+        if let Some((now, _)) = self.heads.clock
+            && present_key == Some(snapshot.key())
+            && time <= now.wall.after(SKEW_MAX)
+            && let Some(signed_at) = now.uptime.checked_sub(now.wall.since(time))
+        {
+            let it = self.heads.of(author);
+            it.is_disk_stuck &= Some(signed_at) < it.answered_at;
+            it.prove(signed_at, true);
+        }
+    }
+
+    /// `feed` says that it is behind on these authors. That is believed for nothing but a question.
+    pub(super) fn take_hint(&mut self, feed: MemberId, authors: &MemberSet) {
+        let named = self.roster.iter().map(|it| it.0).filter(|&it| authors.contains(it));
+        self.heads.hinted.extend(named.filter(|&it| self.feeds.feed(it) == Some(feed)));
+    }
+
+    /// This node's answer to a question for its head.
+    pub(super) fn own_head(&self, now: Duration) -> Vec<u8> {
+        let key = self.roster.get(self.me).map(|it| KeyId::of(&it.key));
+        let branches = self.store.snapshots(Some(self.me)).filter(|it| Some(it.key()) == key);
+        let mut clock = self.own_clock(now);
+        clock.0.drain(..clock.0.len().saturating_sub(STREAMS_MAX));
+        let head = Head {
+            places: branches.map(|it| it.seal.place).take(STREAMS_MAX).collect(),
+            urgent_sequence: self.plain_branch(self.me).map(Snapshot::urgent_sequence),
+            is_disk_stuck: self.is_disk_stuck(now),
+            clock,
+        };
+        codec::encode_onto(&head, HEAD_LABEL.into())
+    }
+
+    /// `answer` bears the author's signature, for a question of ours that was asked at `asked_at`.
+    pub(super) fn take_head(&mut self, author: MemberId, asked_at: Duration, answer: &[u8]) {
+        let head: Option<Head> =
+            answer.strip_prefix(HEAD_LABEL).and_then(|it| codec::decode(it).ok());
+        let Some((now, _)) = self.heads.clock else { return };
+        let it = self.heads.of(author);
+        if it.answered_at > Some(asked_at) {
+            return;
+        }
+        (it.answered_at, it.silent_since) = (Some(asked_at), None);
+        it.is_headless = head.is_none();
+        it.is_disk_stuck = head.as_ref().is_some_and(|it| it.is_disk_stuck);
+        if let Some(head) = &head {
+            self.hear_clock(now, author, head.clock.clone());
+            self.take_backlog(now.uptime, Some(author));
+        }
+        let it = self.heads.of(author);
+        (it.owed, it.owed_since) = (head, it.owed_since.or(Some(asked_at)));
+        self.heads.owed.insert(author);
+    }
+
+    pub(super) fn review_heads(&mut self, now: Duration, routes: &Routes) {
+        self.settle_owed_heads(now);
+        self.review_unproven(now, routes);
+        let (mut resumed, has_spread) =
+            (std::mem::take(&mut self.heads.resumed), self.has_spread(now));
+        resumed.retain(|&author, &mut since| {
+            // What others hold under a retired key is shut out until it is vouched for.
+            self.retired.retired_at.get(&author).is_some_and(|&at| !has_spread(at))
+                || self.roster.active(author).is_some() && !self.is_whole_since(now, author, since)
+        });
+        self.heads.resumed = resumed;
+        self.ask_for_heads(now, routes);
+    }
+
+    /// For an author that can't give a head, the best evidence is that no neighbour claims more.
+    fn is_whole_since(&self, now: Duration, author: MemberId, since: Duration) -> bool {
+        self.heads.authors.get(&author).is_some_and(|it| {
+            it.whole_at >= Some(since)
+                || it.is_headless
+                    && self.claims.get(author).is_none()
+                    && now >= since + self.cadence.patience()
+        })
+    }
+
+    fn settle_owed_heads(&mut self, now: Duration) {
+        for author in self.heads.owed.clone().iter() {
+            let (store, it) = (&self.store, self.heads.of(author));
+            if let Some((head, asked_at)) = it.owed.as_ref().zip(it.answered_at) {
+                let is_whole = head.places.iter().all(|&at| store.holding(author).covers(at));
+                let stream = store.sole_branch(author).map(|it| it.seal.place.start);
+                let has_urgent_keys = stream == head.places.first().map(|it| it.start)
+                    && head.urgent_sequence.is_some_and(|it| it <= store.urgent_reach(author));
+                if is_whole || has_urgent_keys {
+                    it.prove(asked_at, is_whole);
+                }
+                if is_whole {
+                    self.lag.refute(now, author, asked_at, store);
+                }
+                let is_met = is_whole || has_urgent_keys && self.tiers.periodic.contains(author);
+                // A later snapshot that lacks it shows that the author has lost it too.
+                let is_void = it.whole_at > Some(asked_at + RENEW_AFTER);
+                it.owed.take_if(|_| is_met || is_void || self.roster.active(author).is_none());
+            }
+            if it.owed.is_none() {
+                it.owed_since = None;
+                self.heads.owed.remove(author);
+            }
+        }
+    }
+
+    /// A live node hears a quorum, so that many must answer. The rest need not while they are dark.
+    fn review_unproven(&mut self, now: Duration, routes: &Routes) {
+        let Some((_, started_at)) = self.heads.clock else { return };
+        let members = || MemberSet::from_iter(self.roster.all_active().map(|it| it.0));
+        if self.heads.caught_up_at.is_none() && self.readiness.has_caught_up() {
+            self.heads.caught_up_at = Some(now);
+            if self.readiness.rests_on_hearsay {
+                self.heads.unproven = members();
+            }
+        }
+        if self.heads.unproven.is_empty() {
+            return;
+        }
+        let is_proved = |author| {
+            let urgent_at = self.heads.authors.get(&author).and_then(|it| it.urgent_at);
+            author == self.me
+                || self.is_whole_since(now, author, started_at)
+                || self.tiers.periodic.contains(author) && urgent_at >= Some(started_at)
+        };
+        let mut unproven = self.heads.unproven.intersection(&members());
+        unproven = unproven.iter().filter(|&it| !is_proved(it)).collect();
+        if self.roster.weight_of(&members().difference(&unproven)) >= self.roster.quorum() {
+            unproven = unproven.iter().filter(|&it| routes.reaches(it)).collect();
+        }
+        self.heads.unproven = unproven;
+    }
+
+    /// Those that were asked longest ago go first, so silent authors can't use up the allowance.
+    fn ask_for_heads(&mut self, now: Duration, routes: &Routes) {
+        let Heads { authors, read, hinted, unproven, resumed, owed, .. } = &mut self.heads;
+        *read = read.iter().filter(|it| now < authors[it].read_until).collect();
+        let is_news = |author: &_| {
+            let whole_at = authors.get(author).and_then(|it| it.whole_at);
+            whole_at.is_none_or(|it| now >= it + RENEW_AFTER)
+        };
+        let mut wanted = unproven.union(owed);
+        wanted.extend(std::mem::take(hinted).iter().filter(is_news));
+        let is_unproved = |&(author, &since): &(&MemberId, &Duration)| {
+            authors.get(author).is_none_or(|it| it.whole_at < Some(since))
+        };
+        wanted.extend(resumed.iter().filter(is_unproved).map(|it| *it.0));
+        let read = self.heads.read.iter().filter(|author| {
+            self.reader_needs_head(now, *author, RENEW_AFTER)
+                || self.heads.authors[author].answered_at < self.lag.doubted_since(now, *author)
+        });
+        wanted.extend(read);
+
+        let retry = (self.cadence.round_trip * RETRY_TRIPS).max(RETRY_MIN);
+        let due = wanted.iter().filter(|&it| self.in_reach_since(it).is_some() && it != self.me);
+        let due = due.filter_map(|author| match self.heads.authors.get(&author) {
+            Some(it) => it.may_be_asked(now, retry).then_some((it.asked_at, author)),
+            None => Some((None, author)),
+        });
+        let mut due = Vec::from_iter(due);
+        if due.is_empty() {
+            return;
+        }
+        due.sort_unstable();
+        let allowed = self.cadence.bytes_in(QUESTION_LASTS) / HEADS_ONE_IN / HEAD_BYTES;
+        let allowed = allowed.max(1).min(HEADS_MAX * routes.ready.len());
+        let room = allowed.saturating_sub(self.enquiries.heads_of(self.me));
+        for (_, author) in due.into_iter().take(room) {
+            let it = self.heads.of(author);
+            let is_retry = it.silent_since.is_some();
+            (it.asked_at, it.silent_since) = (Some(now), it.silent_since.or(Some(now)));
+            self.ask_for_head(now, author, is_retry);
+        }
+    }
+}
