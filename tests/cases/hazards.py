@@ -81,8 +81,9 @@ def lockout_after_a_reboot_whose_bridge_never_came_up(site):
 @case
 def restart_of_a_bridge_whose_plant_is_dead(site):
     beside_an_mqtt_bridge(site)
-    site.will("isolated/T043")
     site.crew_sent("T043", "C3")
+    until("it to be safe", lambda: site.is_safe("T043", "p002"))
+    site.will("isolated/T043")
     until("the alarm", lambda: site.isolation("T043") == edges.UNKNOWN)
     time.sleep(3)
     site.end("bridge", signal.SIGTERM)

@@ -14,13 +14,16 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 use tidewatch_observed::sessions::List;
 
-use super::message::{Gist, Sign};
+use super::message::{Body, Gist, Sign};
 use super::signs::SOURCE_SPAN;
 
 /// A flush, and the chore that asks for it.
 const LISTING_WAIT: Duration = Duration::from_secs(3);
 /// A list's head start. A sign that overtook it would turn every value of the node stale for a moment.
 const SPREAD_WAIT: Duration = Duration::from_secs(10);
+/// A list that is written while the last still has its head start waits twice. No head start keeps a session good for
+/// longer than this after its end, as one would if the session had ended in a restart or a pause.
+const GOOD_AFTER_END_MAX: Duration = LISTING_WAIT.saturating_add(SPREAD_WAIT.saturating_mul(2));
 /// For a reader that missed the signs. Among 480 this takes about 1 kbit/s of each node.
 pub(super) const RETOLD_EVERY: Duration = Duration::from_secs(600);
 
@@ -30,9 +33,9 @@ pub(super) struct Listing {
     pub saved: Option<List>,
     /// When the sessions that have gone on lately last did.
     current_at: BTreeMap<u32, Duration>,
-    /// The date that signs give, and the next with the time from which they will.
-    pub written: Option<Timestamp>,
-    next: Option<(Option<Timestamp>, Duration)>,
+    /// The list whose date signs give, and the next with the time from which they will.
+    pub signed: List,
+    next: Option<(List, Duration)>,
     /// Those who have been there since, and until when signs are given for the last of them.
     told: MemberSet,
     telling_until: Duration,
@@ -41,24 +44,28 @@ pub(super) struct Listing {
 impl Listing {
     /// The `audience` are those who would get a sign now.
     pub fn look(&mut self, now: Duration, current: BTreeSet<u32>, audience: &MemberSet) {
-        self.current_at.retain(|_, at| now < *at + LISTING_WAIT);
+        self.current_at.retain(|_, at| now < *at + GOOD_AFTER_END_MAX);
         self.current_at.extend(current.into_iter().map(|it| (it, now)));
-        if let Some((written, _)) = self.next.take_if(|(_, from)| now >= *from) {
-            (self.written, self.told) = (written, MemberSet::new());
+        if let Some((list, _)) = self.next.take_if(|(_, from)| now >= *from) {
+            (self.signed, self.told) = (list, MemberSet::new());
         }
-        let written = self.saved.as_ref().and_then(|it| it.written);
-        if written != self.written {
-            let wait = if self.written.is_some() { SPREAD_WAIT } else { Duration::ZERO };
-            self.next.get_or_insert((written, now + wait));
+        if let Some(saved) = self.saved.as_ref().filter(|it| it.written != self.signed.written) {
+            let has_gone_on_lately = |it| self.current_at.contains_key(it);
+            if self.signed.written.is_some() && self.signed.sessions.iter().all(has_gone_on_lately)
+            {
+                self.next.get_or_insert_with(|| (saved.clone(), now + SPREAD_WAIT));
+            } else {
+                (self.signed, self.next, self.told) = (saved.clone(), None, MemberSet::new());
+            }
         }
-        if self.written.is_some() && !audience.is_subset(&self.told) {
+        if self.signed.written.is_some() && !audience.is_subset(&self.told) {
             (self.told, self.telling_until) = (self.told.union(audience), now + SOURCE_SPAN);
         }
     }
 
     /// Or it is about to write its first.
     pub fn has_a_list(&self) -> bool {
-        self.written.is_some() || !self.current_at.is_empty()
+        self.signed.written.is_some() || !self.current_at.is_empty()
     }
 
     pub fn is_telling(&self, now: Duration) -> bool {
@@ -126,9 +133,11 @@ impl LastSigns {
         self.by_author.get(&author).map(|it| &it.sign)
     }
 
-    /// Those whose last word is that their lists hold.
+    /// Those whose last word is that their lists hold. A node that has just started may sign before it has read
+    /// its own list, and that sign gives no date.
     pub fn standing_by_lists(&self) -> MemberSet {
-        let standing = self.by_author.iter().filter(|it| !it.1.sign.body.is_list_outdated);
+        let stands = |it: &Body| it.list_written.is_some() && !it.is_list_outdated;
+        let standing = self.by_author.iter().filter(|it| stands(&it.1.sign.body));
         standing.map(|it| *it.0).collect()
     }
 
@@ -142,5 +151,44 @@ impl LastSigns {
             |it: &Last| it.sign.body.is_list_outdated && now > it.came_at + SPREAD_WAIT;
         let heard = self.listers.intersection(heard);
         heard.iter().filter(|it| self.by_author.get(it).is_none_or(has_lapsed)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::Signature;
+
+    use super::super::rig::at;
+    use super::*;
+
+    /// The date that signs give just after the list that lacks session 7 is saved.
+    fn date_given(session_last_went_on: Option<u64>) -> Option<Timestamp> {
+        let list = |sessions, ms| Some(List { sessions, written: Some(Timestamp(ms)) });
+        let (mut listing, nobody) = (Listing::default(), MemberSet::new());
+        listing.saved = list([7].into(), 1);
+        session_last_went_on.inspect(|&then| listing.look(at(then), [7].into(), &nobody));
+        listing.look(at(99), BTreeSet::new(), &nobody);
+        listing.saved = list(BTreeSet::new(), 2);
+        listing.look(at(100), BTreeSet::new(), &nobody);
+        listing.signed.written
+    }
+
+    #[test]
+    fn a_new_list_has_no_head_start_over_a_session_that_ended_in_a_restart_or_a_pause() {
+        let dates = [Some(98), Some(10), None].map(date_given);
+        assert_eq!(dates, [1, 2, 2].map(|ms| Some(Timestamp(ms))));
+    }
+
+    #[test]
+    fn a_sign_that_gives_no_date_stands_by_no_list() {
+        for list_written in [None, Some(Timestamp(1))] {
+            let (author, (beacons, serial, words, is_list_outdated, is_remote)) =
+                (MemberId(1), Default::default());
+            let body =
+                Body { author, beacons, serial, words, is_list_outdated, list_written, is_remote };
+            let mut signs = LastSigns::default();
+            signs.take(at(0), &Sign { body, signature: Signature([0; 64]) }, None);
+            assert_eq!(signs.standing_by_lists().contains(author), list_written.is_some());
+        }
     }
 }

@@ -240,7 +240,7 @@ impl Presence {
     fn sign(&mut self, world: &World, rng: &mut impl Rng, out: &mut Vec<Output>) {
         let is_list_outdated = self.listing.is_outdated(world.now);
         let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
-        let list_written = self.listing.written;
+        let list_written = self.listing.signed.written;
         let say = Say { words: &self.words, is_list_outdated, list_written, head, every };
         if let Some(sign) = self.signer.sign(world, say, rng, out) {
             self.note_last(world, (world.me, Came::Pushed), &sign, Some(sign.body.serial));
