@@ -32,6 +32,8 @@ const ANSWERS_ONE_IN: u32 = 16;
 /// A node that has started may need two answers of every neighbour, so with more than these it asks
 /// one in every turn.
 const FEW_NEIGHBOURS: usize = 8;
+/// Every read is `incomplete` until the neighbours that were silent at the start answer. So they get one probe in so many.
+const UNHEARD_ONE_IN: u32 = 3;
 /// While pushes are queued, probes are so many times further apart at most.
 const FULL_WAITS: u32 = 4;
 /// A node whose few neighbours all have narrow uplinks asks each no more often than this. Dozens
@@ -66,7 +68,12 @@ impl Replica {
         if now.uptime < self.probed_at + wait {
             return;
         }
-        let among = if unprobed.is_empty() { &outbox.routes.neighbours } else { &unprobed };
+        let unheard = &self.readiness.unheard;
+        let among = match unprobed.is_empty() {
+            false => &unprobed,
+            true if !unheard.is_empty() && self.rng.random_ratio(1, UNHEARD_ONE_IN) => unheard,
+            true => &outbox.routes.neighbours,
+        };
         let free = among.iter().filter(|&peer| outbox.may_send(peer, Class::Observed));
         let Some(peer) = free.choose(&mut self.rng) else { return };
         let (salt, members) = (self.rng.random::<u64>(), self.roster.members.len());
