@@ -26,6 +26,7 @@ fn with_a_large_ledger() -> Result<(Fleet, Crews), Violation> {
 fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outcome {
     keep_the_minute_beside_misleaders(true, |live| {
         assert!(live.iter().filter(|&&it| it).count() > live.len() / 2, "{live:?}");
+        assert_eq!(live.last(), Some(&true), "{live:?}");
     })
 }
 
