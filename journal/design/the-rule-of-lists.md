@@ -1,5 +1,7 @@
 # The rule of lists, in code and under attack
 
+> *In force.* Every node now runs this rule, and its code is in `crates/order`. The entry was written before any node did.
+
 **The problem.** Today each event lists its own parents, so lateness makes bodies differ, and that makes more lateness: a p99 of 18 to 20 s
 in a fade. The cure is that a few members publish a list and all cite one. Its design had a voting table that withstood a full search, and then
 a review found ten flaws around the table, with nine repairs only argued. The design's checker had missed them because its liars acted at random, and
