@@ -134,9 +134,24 @@ impl Oracle {
         let firm = among(&standing, |it| !loose.contains(it));
         let over = among(&left, |old| enders(*old).next().is_some());
         let may_lag = !self.is_whole(key, held);
-        // Such a reader may show a shared entry that is over, so it needs no other cause to doubt that entry.
-        (if key.starts_with("fleet/") { Some(Verdict::Lagging) } else { verdict(Verdict::Lagging) })
+        verdict(Verdict::Lagging)
             .filter(|_| may_lag && fits(Standing { firm: &firm, loose: &loose, over: &over }))
+    }
+
+    /// Whether a reader doubts only elements that another member did remove, while it lacks part of what that remover
+    /// had. It may then hold the remover's tally in place of a tombstone, and a tally calls for this doubt.
+    pub fn doubts_only_removed(&self, key: &str, held: &Writes, shown: &Shown) -> bool {
+        let facts = among(&self.facts[key], |it| held.contains(&it.write));
+        let was_removed = |element| {
+            let inserts = among(&facts, |it| matches!(it.verb, Verb::Insert(it) if it == element));
+            let is_removed = |old: &Fact| {
+                facts.iter().any(|new| self.member(new) != self.member(old) && self.ends(new, old))
+            };
+            inserts.iter().any(is_removed)
+        };
+        !self.is_whole(key, held)
+            && !shown.doubted_elements.is_empty()
+            && shown.doubted_elements.iter().copied().all(was_removed)
     }
 
     fn member(&self, fact: &Fact) -> usize {

@@ -553,8 +553,12 @@ impl Story {
                 let has = |fault| self.members[author].faults.contains(&fault);
                 has(Fault::Folder) || has(Fault::Again) || has(Fault::Data) && has(Fault::Forgot)
             };
-            match self.oracle.judge(&key, &self.members[member].given, &shown) {
-                Some(Verdict::InDoubt) if !self.oracle.authors(&key).any(has_cause) => {
+            let held = &self.members[member].given;
+            match self.oracle.judge(&key, held, &shown) {
+                Some(Verdict::InDoubt)
+                    if !self.oracle.authors(&key).any(has_cause)
+                        && !self.oracle.doubts_only_removed(&key, held, &shown) =>
+                {
                     return Err(format!("member {member} doubts {key} for no reason: {shown:?}"));
                 }
                 Some(verdict) if verdict != Verdict::Lagging || key.starts_with("fleet/") => {
