@@ -13,9 +13,10 @@ use tidewatch_fleet::{
     Crypto, Hash, MemberId, MemberSet, Now, Roster, SecretKey, StartId, Timestamp, trial,
 };
 use tidewatch_mesh::Reading;
+use tidewatch_observed::record::{self, Record};
 use tidewatch_observed::state::snapshot::Snapshot;
 use tidewatch_observed::{
-    Briefing, Chore, Config, Envelope, Message, Output, Recovered, Replica, Routes, Vouched, record,
+    Briefing, Chore, Config, Envelope, Message, Output, Recovered, Replica, Routes, Vouched,
 };
 
 /// The courier is one more.
@@ -69,6 +70,8 @@ pub struct Machine {
     pub disk: Disk,
     pub now: Now,
     pub is_live: bool,
+    /// Flushes of more than notes of fast clocks. Those never end here, since a wall clock stands still at rest.
+    saves: u64,
 }
 
 impl Fleet {
@@ -119,7 +122,14 @@ impl Fleet {
         );
         folder.starts.push(replica.start_id());
         let disk = Disk { last: Some(replica.start_id()), ..disk };
-        Machine { replica, folder, disk, now: Now { wall, uptime: Duration::ZERO }, is_live: false }
+        Machine {
+            replica,
+            folder,
+            disk,
+            now: Now { wall, uptime: Duration::ZERO },
+            is_live: false,
+            saves: 0,
+        }
     }
 
     /// Links a `machine` to a courier that has these snapshots, until it `is_done`. False if it never is.
@@ -153,9 +163,9 @@ impl Machine {
     /// With no link, until it has done and flushed all that it meant to.
     pub fn rest(&mut self, fleet: &Fleet) {
         while {
-            let flushes = self.replica.progress().flushes;
+            let saves = self.saves;
             self.turn(fleet, None, Vec::new(), REST);
-            self.replica.progress().flushes > flushes
+            self.saves > saves
         } {}
     }
 
@@ -179,6 +189,11 @@ impl Machine {
             for output in std::mem::take(&mut outputs) {
                 match output {
                     Output::Disk(Chore::Save(records)) => {
+                        let is_a_note = |it: &Vec<u8>| {
+                            matches!(record::decode(it), Some((Record::FastClock(..), _)))
+                        };
+                        self.saves +=
+                            u64::from(records.is_empty() || !records.iter().all(is_a_note));
                         self.disk.log.extend(records);
                         is_saved = true;
                     }
