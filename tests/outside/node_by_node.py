@@ -13,7 +13,7 @@ import proofs
 from boarding import try_permit
 from checks.boarding import SILENCE_S
 from client import until
-from crews_at_work import Crews, give_word
+from crews_at_work import READ_FOR_S, Crews, give_word
 from faults import FINAL_WITHIN_S
 from membership import AGREED_WITHIN_S
 from people import story_turbine
@@ -52,6 +52,9 @@ def upgrade(trial, chosen):
             crews.expect_none_safe(node)
             time.sleep(SILENCE_S if node is present[len(present) // 2] else 0)
         fleet.programs = chosen.new.programs
+        # By now the plant's bridge has long been heard again.
+        time.sleep(READ_FOR_S)
+        crews.expect_none_safe(office)
         bring_in_rules_8(trial, office, late, chosen.kills)
         crews.note_the_move()
         began_before_rules_7 = chosen.old.version == "0.2.0"

@@ -175,7 +175,7 @@ fn write_register(dir: &Path, plan: &Plan) -> Result<()> {
         .chain(boardings.clone().map(|(at, name)| format!("{name},54,6,p{:03}\n", at + 1)));
     write("turbines.csv", "name,latitude,longitude,platform", turbines.collect())?;
     let crews = all.crews.iter().map(|it| it.name.clone()).chain(boardings.map(|(_, name)| name));
-    write("crews.csv", "name", crews.map(|name| name + "\n").collect())?;
+    write("crews.csv", "name,vessel", crews.map(|name| name + ",none\n").collect())?;
     let people = all.people.iter().filter_map(|it| {
         Some(format!("{},{},supervisor,{}\n", it.name, it.full_name, it.key.as_ref()?))
     });

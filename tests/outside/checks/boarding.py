@@ -16,7 +16,8 @@ Situation = namedtuple("Situation", "lockout crew people is_safe")
 def boarding_is_safe(history):
     """Only a current list calls a turbine safe to board, with a register, a crew sent and its platform's word."""
     lists = defaultdict(list)
-    for call in history.reads("/v1/lockouts"):
+    # With no register no list may call a turbine safe, so each list is a case in point.
+    for call in history.reads("/v1/lockouts") if history.has_register else history.each(history.reads("/v1/lockouts")):
         if safe := set(call.answer["safe_to_board"]):
             lists[call.answer["position"]].append(call)
             crewed = {one["turbine"] for one in call.answer["lockouts"] if one["dispatch"] and call.answer["current"]}
@@ -87,8 +88,8 @@ def is_permit(call):
 
 @check("B19 C3 L7")
 def turbines_are_fresh(history):
-    """A plain read of one turbine shows it as it was at some time between the request and the answer.
-    In a fleet with no register, no permit fits any time."""
+    """A plain read of one turbine shows it as it was at some time between the request and the answer."""
+    # In a fleet with no register, no permit fits any time.
     yield from unfitting(history, lambda call: not (is_permit(call) and history.has_register))
 
 

@@ -91,7 +91,6 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
     let Demo { process: demo, .. } =
         &mut Demo::start(&["--register", "--nodes", "6", "--round-trip-ms", "100"]);
     demo.type_line("play");
-    demo.prints("That is the story");
     for told in [
         "(unknown_turbine)",
         "(not_supervisor)",
@@ -104,6 +103,7 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
         "FINAL    dispatch crew A2 to T102",
         "REFUSED  lock out T102",
         "has lost its vote",
+        "That is the story",
     ] {
         demo.prints(told);
     }
