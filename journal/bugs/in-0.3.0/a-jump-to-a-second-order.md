@@ -22,8 +22,10 @@ The node holds the same bytes in both. Promise 4 demands that it be live within 
 
 ## What the product shows
 
-`order_unchecked` in the status is true from the jump until the archive holds every entry, and `tidewatch status` says so. The count of missing entries used to come only with the archive's next report, so the node now adds the
-entries that it jumped over at once. The cost is one field.
+`order_unchecked` in the status is true while the archive reports that it lacks entries, and `tidewatch status` says so. That report follows a jump at once, while a returning node needs a whole finality to be live. The cost is one field.
+
+**A wrong try.** We first had the node add the entries that it jumped over to the count itself, ahead of the archive's report. But a follower has fetched those entries before it jumps, so the archive had no change to report,
+and the count never fell again. Three simulated stories of thin links failed on that, and we took it out.
 
 **Test.** `node_that_jumps_to_a_second_order_shows_it_as_unchecked_and_stops` demands that the node never be live with `order_unchecked` false, and that it stop. Its control demands that a sound return ends up checked, with the earlier lockout.
 It replaces the expected failure and `node_that_jumped_from_another_order_stops`.

@@ -71,7 +71,6 @@ impl Node {
     pub(super) fn note_jump(&mut self, now: Now, ledger: &Ledger) {
         let entries = ledger.position().saturating_sub(self.ledger().position());
         let span = ledger.agreed_time().since(self.ledger().agreed_time());
-        self.sync.jumped_over(entries);
         self.lag.outrun_at = self.is_too_much(entries, span).then_some(now.uptime);
         (self.lag.jumped_at, self.lag.is_pursuing) =
             (Some(now.uptime), self.lag.outrun_at.is_none());

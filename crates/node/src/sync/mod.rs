@@ -147,11 +147,6 @@ impl Syncer {
         pressing.map(|request| (request.peer, request.want.answer_bytes()))
     }
 
-    /// The archive lacks these entries from this moment, though its own report of them comes later.
-    pub fn jumped_over(&mut self, entries: u64) {
-        self.history_missing += entries;
-    }
-
     /// The entries that the archive lacks, and about how long they take to come.
     pub fn history_missing(&self, down_bits_s: u64) -> (u64, Duration) {
         let bits = 8 * self.history_missing * message::ENTRY_BYTES as u64;
