@@ -6,8 +6,11 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.3.0
 
+- [A case restarted a node that had not yet ended](in-0.3.0/a-case-restarted-a-node-that-had-not-ended.md)
 - [A case of refounding raced its own stall](in-0.3.0/a-case-that-raced-its-own-stall.md)
+- [A dead bridge's values were good again after their node's restart](in-0.3.0/a-dead-session-after-a-restart.md)
 - [A change of the register could be half signed, and never completed](in-0.3.0/a-draft-with-no-room-for-its-signatures.md)
+- [A `false` that a change of the site loses](in-0.3.0/a-false-that-a-change-of-site-loses.md)
 - [A node that jumps to a second order is live on it for a moment](in-0.3.0/a-jump-to-a-second-order.md)
 - [A bridge that was killed retracts a running turbine once more](in-0.3.0/a-killed-bridge-retracts-once-more.md)
 - [The stewards could write a revoked key again from an old sheet](in-0.3.0/a-revoked-key-from-an-old-sheet.md)
