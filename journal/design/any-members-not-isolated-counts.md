@@ -40,6 +40,7 @@ That memory does not outlast a restart. The answer is `sent_unsaved`, which alre
 **A plant that still speaks to its old platform.** If live nodes refused every other platform's turbine, that plant's `false` would be dropped where rules 7 granted it.
 So the list of moves is still kept, and a node signs such a word for 30 days. That bar first counted as a person's. On a shared broker, a properly moved turbine then needed a supervisor
 for every word of a month, and the drawn story of seed 157 was never safe by its plant. It now counts as the plant's own. A turbine with no platform is a stranger nowhere.
+Neither is a turbine that one of the node's bridges reports by name: a bridge that was pointed at the wrong node had its `false` refused, while a word by hand stayed safe.
 
 ## `unheeded` moved into the ledger
 

@@ -7,9 +7,9 @@
 //!
 //! **It names a turbine.** The node turns an id into a name, or refuses with nothing signed.
 //!
-//! The order grants any member's, so a node does not sign a plant's for another platform's turbine: on a
-//! broker that platforms share, it would bar its neighbours. While its register may be old, it keeps that
-//! *stranger's* word unsigned, in case the turbine has become its own.
+//! The order grants any member's, so a node does not sign a plant's for another platform's turbine, unless
+//! a bridge reports that very turbine: on a broker that platforms share, it would bar its neighbours. While
+//! its register may be old, it keeps that *stranger's* word unsigned, in case the turbine has become its own.
 //!
 //! No repeat is dropped, nor answered with a retraction that has been sent: that one may be final
 //! elsewhere, and a later word or a proving have named it. But a plant may repeat itself for all of a
@@ -129,6 +129,14 @@ impl Node {
         }
         match self.screen_as_member(request, made) {
             Ok(_) => Ok(None),
+            // That bridge may have been pointed at the wrong node, and be the only one that hears the plant.
+            Err(Refusal::NotPlatform)
+                if let Decision::Retraction(Retracted::Turbine(name)) = &request.decision
+                    && self.ledger().gives_permits()
+                    && self.presence.watches.is_named_by_a_bridge(now.uptime, name) =>
+            {
+                Ok(None)
+            }
             Err(refusal) if self.state(now) == State::Live => Err(refusal.into()),
             Err(refusal) => Ok(Some(refusal)),
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
+use tidewatch_ledger::is_same_name;
 
 /// In place of a turbine's name: any that the register may yet give the platform.
 pub const ANY_TURBINE: &str = "*";
@@ -138,6 +139,12 @@ impl Bridges {
 
     pub fn sessions(&self, now: Duration) -> BTreeSet<u32> {
         self.0.values().filter(|it| it.counts(now)).flat_map(|it| &it.sessions).copied().collect()
+    }
+
+    /// Whether a bridge that still reports has a line of its own for this turbine.
+    pub fn name(&self, now: Duration, turbine: &str) -> bool {
+        let mut lines = self.0.values().filter(|it| it.counts(now)).flat_map(|it| &it.turbines);
+        lines.any(|it| it.turbine != ANY_TURBINE && is_same_name(&it.turbine, turbine))
     }
 
     /// None if that listener is silent.

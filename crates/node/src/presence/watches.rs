@@ -181,6 +181,10 @@ impl Watches {
         keys
     }
 
+    pub fn is_named_by_a_bridge(&self, now: Duration, turbine: &str) -> bool {
+        self.bridges.name(now, turbine)
+    }
+
     /// Says whether it has told of a listener that was not known.
     pub fn take_report(
         &mut self,
