@@ -52,4 +52,5 @@ A node that jumps to a checkpoint has them at once. The cost is that an upgraded
 
 A captured node can bar every turbine until the stewards remove it, and a supervisor must then sign a word for each. It frees nothing, like an emergency stop.
 A liar that keeps to 16 standing bars raises no `mass_bar`, though each bar shows its name. Scripts must name turbines.
+A node on a lost disk can't trust its register at all, so it signs every plant's word. On a shared broker it bars its neighbours' running turbines once.
 The old rule stays in `ledger/src/work/rules7.rs`, since every start judges old proposals again.

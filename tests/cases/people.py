@@ -139,9 +139,13 @@ def a_not_isolated_that_the_order_refuses_is_an_alarm_until_it_is_said_again(sit
         site.await_live(node)
     checks.append(("after a restart", is_raised(), True))
     boarding_cases.change_register(site, turbines=row)
+    site.get("/v1/lockouts", "p003")
+    checks.append(("once its row is back", "unheeded" in alarms(site), True))
     site.must("isolated", "T044", "--no-longer", *keys("ada"), node="p002")
+    site.must("lockout", "T044", *keys("sam"), node="p002")
+    checks.append(("whose bar it has", site.get("/v1/lockouts/T044", "p003")["lockout"]["reported_by"], "ada"))
     within(30, lambda: "unheeded" not in alarms(site))
-    return expect(*checks, ("once its row is back and Ada has said it", "unheeded" in alarms(site), False))
+    return expect(*checks, ("once Ada has said it", "unheeded" in alarms(site), False))
 
 
 @case

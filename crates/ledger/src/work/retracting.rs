@@ -118,7 +118,7 @@ impl Work {
         } else {
             supplement.heed(&turbines, case.request.is_by_a_person());
             if !signer.is_some_and(|it| it.is_enrolled) {
-                let others = turbines.iter().filter(|it| !self.is_authors(it, case));
+                let others = turbines.iter().filter(|it| !self.is_or_was_authors(it, case));
                 others.for_each(|it| supplement.note_unsigned_bar(it, case.author));
             }
         }

@@ -1,7 +1,7 @@
 //! What the ledger keeps so that every node raises the same alarms of NOT isolated.
 
 use tidewatch_fleet::{MemberId, Timestamp};
-use tidewatch_ledger::{Act, Amendment, Decision, Refusal};
+use tidewatch_ledger::{Act, Amendment, Decision, Refusal, Turbine};
 
 use crate::fleet::{DAY, Fleet, MINUTE, keys, retraction};
 use crate::site::{PLATFORM, founding, turbine};
@@ -43,10 +43,14 @@ fn a_member_is_named_at_its_seventeenth_bar_on_others_turbines_with_no_enrolled_
 }
 
 #[test]
-fn bars_of_the_platform_itself_or_of_an_enrolled_person_name_no_member() {
+fn bars_of_the_present_or_the_last_platform_or_of_an_enrolled_person_name_no_member() {
     let mut fleet = farm();
     bar(&mut fleet, PLATFORM, &[], 20);
     bar(&mut fleet, VESSEL, &["ada"], 20);
+    let moved = |it: &Turbine| Turbine { platform: Some("p002".into()), ..it.clone() };
+    let turbines = fleet.ledger.register().unwrap().turbines().map(moved).collect();
+    fleet.change(Amendment { turbines, ..Amendment::default() }).unwrap();
+    bar(&mut fleet, PLATFORM, &[], 20);
     assert_eq!(mass_bars(&fleet), []);
 }
 
