@@ -148,7 +148,7 @@ def console_calls_a_final_not_isolated_not_sent(_, trigger):
             fleet.run("register change --register rows @cat @cy", f"lockout {turbine} @sam", at="p002")
             until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
             begin_not_isolated(phone, turbine)
-            phone.shows("#outcome", "To sign" if trigger else "Pending")
+            phone.shows("#outcome", "may or may not count" if trigger else "Pending")
             phone.tap("#dismiss")
         until("the bar", lambda: is_barred_by(fleet, turbine, "p001")[0])
         if not within(45, lambda: (it := phone.text("#requests")) and "Final" in it and "Not sent" not in it):

@@ -152,26 +152,23 @@ def lost_disk_forgets_a_dead_bridge(site, trigger):
 
 @on_a_site
 def not_isolated_under_a_forgotten_id_bars_nothing(site, trigger):
-    """leads-7, K25. With no register, a cut-off node is given a live lockout's id. It is released in the cut, or in
-    the control after."""
+    """leads-7, K25. A cut-off node is given the id of a lockout that it has missed, or in the control that lockout's
+    turbine. The lockout is released in the cut. The id must be refused plainly, and the name must bar the next."""
     site.found(4)
     bridges.cut(site)
     site.must("lockout", "T044", node="p002")
     lockout = site.get("/v1/lockouts/T044", "p002")["lockout"]["id"]
-    status, answer = site.call("POST", "/v1/decisions", {"kind": "isolation", "isolated": False, "lockout": lockout})
-    if status != 202:
-        return trigger, f"it got {status}"
+    named = {"lockout": lockout} if trigger else {"turbine": "T044"}
+    status, answer = site.call("POST", "/v1/decisions", {"kind": "isolation", "isolated": False, **named})
     if trigger:
-        site.must("release", "T044", node="p002")
+        pending = site.get("/v1/pending?stale=true")["pending"]
+        return status == 409 and not pending, f"it got {status}, and {len(pending)} are pending"
+    site.must("release", "T044", node="p002")
     bridges.heal()
-    look = lambda: site.get(f"/v1/decisions/{json.loads(answer)['id']}?wait=5")["status"]
-    verdict = until("a verdict", lambda: (it := look()) in ("final", "refused") and it)
-    if not trigger:
-        site.must("release", "T044", node="p002")
+    until("its verdict", lambda: site.get(f"/v1/decisions/{json.loads(answer)['id']}?wait=5")["status"] == "final")
     send_crew(site, "T044")
     state = site.states("p003")["T044"]
-    detail = f"a NOT isolated under T044's lockout is {verdict}, and p003 has T044 as {state}"
-    return state == "not_isolated" or trigger and verdict == "refused", detail
+    return state == "not_isolated", f"a NOT isolated of T044 is final, and p003 has T044 as {state}"
 
 
 @on_a_site

@@ -503,7 +503,9 @@ fn a_dead_turbine_is_boarded_on_peoples_word_until_anyone_takes_that_back() {
 
     deck.tap("More about T042");
     deck.tap("Not isolated T042");
-    deck.agree("T042 is NOT isolated", &passkeys["ada"]);
-    deck.page.shows("#lockouts", "ada said that it is NOT isolated");
+    // It waits for no passkey, at any node.
+    deck.press("#confirm");
+    deck.ends("Final");
+    deck.page.shows("#lockouts", "said that it is NOT isolated");
     assert!(!deck.page.has("#lockouts", "Safe to board"));
 }

@@ -174,6 +174,7 @@ async function send(self, request, isInDoubt = false) {
     }
     isInDoubt ||= !isPutOff(error);
     self.offer("Send again", () => send(self, request, isInDoubt));
+    note(self.key, { turbine: request.turbine });
     if (isUnsaved(error)) return tellUnsaved(self, error);
     if (!isInDoubt) return self.tell("warning", "Not taken", named(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, so it may or may not be saved. Sending again is safe.");
@@ -300,7 +301,7 @@ async function gather(self, draft) {
 }
 
 async function follow(self, id) {
-  note(self.key, { id });
+  note(self.key, { id, whyUnsaved: undefined });
   self.wasEndedLate = self.isToEnd;
   self.offer();
   let record = { status: "pending", isolated: !self.isRetraction, only_here: !trust().current };

@@ -20,6 +20,7 @@ import { describe } from "./words.js";
  * @property {boolean} [isUnsigned] Its draft needs a signature, and none has left this page.
  * @property {string} [id] The decision that it became.
  * @property {string} [whyUnsaved]
+ * @property {string} [turbine] The node gives no id for a NOT isolated that it has not saved, so this finds it.
  * @property {boolean} [isAdopted] This token made it elsewhere, so only bad news is told.
  * @property {Outcome | null} [outcome] None while it is shown under Pending or To sign.
  * @property {boolean} [isOver]
@@ -72,7 +73,7 @@ async function lookUp(key, noted) {
   const draft = !noted.id && noted.draft ? await find(`drafts/${noted.draft}`) : null;
   const id = noted.id ?? (draft ? draft.renewal ?? draft.decision : (await find("decisions", { key }))?.id);
   const record = id && (pending().find((it) => it.id === id) ?? await find(`decisions/${id}`, { late: true }));
-  if (record?.status === "pending") return { id, outcome: null };
+  if (record?.status === "pending") return { id, outcome: noted.whyUnsaved ? unsaved(noted.whyUnsaved) : null };
   // A refusal is worded from the view, which may be a moment behind.
   if (record) return { id, outcome: outcomeOf(record), isOver: !(/** @type {Answer} */ (view).ledger.position < record.position) };
   if (draft?.signed_by.length) return { outcome: hasExpired(draft) ? EXPIRED : null };
@@ -90,7 +91,9 @@ function unanswered({ id, whyUnsaved, isUnsigned }) {
 export async function refreshRequests() {
   const followed = new Set([...seen, ...[...notes.values()].map(({ id }) => id)]);
   for (const record of pending().filter((it) => isOurs(it) && !followed.has(it.id))) {
-    notes.set(record.id, { id: record.id, words: describe(record), isRetraction: retracts(record), isAdopted: true });
+    const sent = [...notes.values()].find((it) => it.isRetraction && it.whyUnsaved && !it.id && it.turbine === record.turbine);
+    if (sent && retracts(record)) sent.id = record.id;
+    else notes.set(record.id, { id: record.id, words: describe(record), isRetraction: retracts(record), isAdopted: true });
   }
   for (const [key, noted] of unattended().filter(([, { isOver }]) => !isOver)) {
     /** @type {Partial<Note>} */
