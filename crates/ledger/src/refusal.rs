@@ -96,7 +96,7 @@ pub enum Refusal {
     #[error("only the one whose lock or proposal it is may do that")]
     NotOwner,
     #[error(
-        "only the turbine's own platform may say that. From elsewhere, any person may say \
+        "only the turbine's own platform may say that. From elsewhere, any enrolled person may sign \
          NOT isolated, and a supervisor and a controller may prove it dead"
     )]
     NotPlatform,
