@@ -17,7 +17,7 @@ changes and slips of an ordinary site. The stories are in `tests/cases/site_chan
 | The same, with the `false` at `T042/breaker` and a `true` at `T042`. | Three restarts gave 8 permits. | The bridge also forgets the `false` of other topics. |
 | Rules 7 refuse an operator's NOT isolated, and the fleet is upgraded. | The plant made the turbine safe with no alarm. Release 0.3.0 says safe too, but with `unheeded`. | The ledger of rules 7 keeps no refusals, and the node no longer reads them from its archive. |
 
-Commit 00d7079b mended the second and the fourth of these, and their cases now hold.
+Commit 00d7079b mended the second and the fourth of these, and their cases now hold. So does the third's, since a node now signs the `false` of a turbine that its bridge reports by name.
 
 Rules 8 also take two passkey answers that no browser makes: client data that is a JSON array of the right values, and extension bytes that are no CBOR.
 The key's owner must still have signed the right challenge and origin, so neither lets anyone else sign. No test holds them.
