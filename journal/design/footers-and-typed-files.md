@@ -22,7 +22,7 @@ Guessing an encoding from a few names can turn `ø` into `ř` in silence, so the
 
 ## `needs_isolation`
 
-Every turbine needs a word from rules 8 on, so the column takes any value and is ignored. An old sheet's `false` still says that a blank platform is meant. Any other blank platform of a new turbine is refused, since merged cells cause it.
+Every turbine needs a word from rules 8 on, so the column takes any value and has no effect. We first stored `true` for every row with a platform. A review showed that an unchanged row of an old sheet then differed from the stored row, and was refused while its turbine was locked out. So a plain `false` is still stored. An old sheet's `false` still says that a blank platform is meant. Any other blank platform of a new turbine is refused, since merged cells cause it.
 
 ## `config.toml`
 

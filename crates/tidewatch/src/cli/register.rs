@@ -96,15 +96,9 @@ fn show(Register { current, turbines, crews, people, offers, signing_origin, .. 
     }
     let or_dash = |name: Option<String>| name.unwrap_or("-".into());
     let turbines = turbines.into_iter().map(|it| {
-        let word = if it.needs_isolation == Some(true) { "needed" } else { "-" };
-        [
-            it.name,
-            format!("{:.5}, {:.5}", it.latitude, it.longitude),
-            or_dash(it.platform),
-            word.into(),
-        ]
+        [it.name, format!("{:.5}, {:.5}", it.latitude, it.longitude), or_dash(it.platform)]
     });
-    print::table(["TURBINE", "POSITION", "PLATFORM", "ITS WORD"], turbines);
+    print::table(["TURBINE", "POSITION", "PLATFORM"], turbines);
     print::line("");
     print::table(["CREW", "VESSEL"], crews.into_iter().map(|it| [it.name, or_dash(it.vessel)]));
     print::line("");

@@ -11,7 +11,7 @@ use tidewatch_fleet::Genesis;
 use tidewatch_ledger::{Ledger, Register, is_same_name};
 
 use super::sheet::{Cell, Columns, Sheet};
-use crate::api::{Changes, Person, Turbine};
+use crate::api::{Changes, Person};
 
 const FILES: [&str; 3] = ["turbines.csv", "crews.csv", "people.csv"];
 
@@ -22,6 +22,7 @@ const TURBINES: Columns = &[
     ("latitude", Cell::Degrees),
     ("longitude", Cell::Degrees),
     ("platform", Cell::Word),
+    // It has no effect. It is read so that an old sheet's row still equals the stored row.
     ("needs_isolation", Cell::Flag),
 ];
 const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
@@ -58,12 +59,7 @@ impl Source {
         let has_people =
             |crew: &str| people.iter().flat_map(|it| &it.crew).any(|it| is_same_name(it, crew));
         let crews = rows(crews, CREWS, &["vessel"], has_people)?;
-        let mut turbines: Vec<Turbine> = rows(turbines, TURBINES, &["platform"], |_| false)?;
-        // Every turbine needs a word. Only beside a blank platform does an old sheet's `false` still
-        // say something: that the blank is meant.
-        for row in &mut turbines {
-            row.needs_isolation.take_if(|needs| *needs || row.platform.is_some());
-        }
+        let turbines = rows(turbines, TURBINES, &["platform"], |_| false)?;
         let changes = Changes { turbines, crews, people, domain: self.domain.clone(), ..pinned };
         let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
         ensure!(rows > 0, "{} has no rows in turbines.csv, crews.csv or people.csv", dir.display());

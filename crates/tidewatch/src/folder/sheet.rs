@@ -132,7 +132,7 @@ impl Sheet {
             ensure!(
                 rows[..at].iter().any(|above| footers::are_alike(&self.name(above), &name)),
                 "{}: {name:?} may be a footer, since it is unlike the names above it and has nothing \
-                 beside it. Delete that line, or fill in its row, with `none` for no vessel or platform",
+                 beside it. Delete that line, or give its vessel or platform (`none` only if it has none)",
                 place(row)
             );
         }
@@ -236,7 +236,7 @@ impl Cell {
                 plain
             }
             Cell::Flag => {
-                let no = ["false", "no", "n", "f", "0", "0.0", "falsch"];
+                let no = ["false", "no", "n", "f", "0", "0.0", "falsch", "nein", "faux", "onwaar"];
                 (!no.contains(&text.to_lowercase().as_str())).to_string()
             }
         })

@@ -77,6 +77,8 @@ fn a_draft_names_its_decision_though_its_last_signer_hung_up_during_the_flush() 
         executor().block_on(handle.recalling("K".into(), |_, _, id| id)).unwrap().is_some()
     });
     drop(link);
+    // Time for the node to see the signer go while the flush is still stuck.
+    thread::sleep(Duration::from_secs(1));
     is_stuck.store(false, Ordering::SeqCst);
 
     until("the lockout", || client.get::<Value>("/v1/lockouts/T042").is_ok());

@@ -26,8 +26,11 @@ fn turbines_are_the_same_however_a_spreadsheet_saved_them() {
     let utf_16 = utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect();
     let texts = [
         PLAIN.replace("false", "FALSE"),
-        PLAIN.replace("false", "WAHR").replace("p002,", "p002,1.0"),
-        PLAIN.replace("false", "Y").replace("p002,", "p002,t"),
+        PLAIN.replace("false", "FALSCH").replace("p002,", "p002,WAHR"),
+        PLAIN.replace("false", "0.0").replace("p002,", "p002,1.0"),
+        PLAIN.replace("false", "No").replace("p002,", "p002,maybe"),
+        PLAIN.replace("false", "N").replace("p002,", "p002,Y"),
+        PLAIN.replace("false", "f").replace("p002,", "p002,t"),
         PLAIN.replace("p00", "P00"),
         PLAIN.replace("54.18", "54.18°").replace("p001", "p001\u{a0}"),
         PLAIN.replace("\nT1", "\n,-,-,,\nT1"),
@@ -155,6 +158,12 @@ fn a_crew_is_not_taken_for_a_footer_if_it_is_like_the_others_or_has_a_vessel_or_
         let names = crews(&format!("name,vessel\n{rows}\n")).unwrap();
         assert_eq!((names.len(), names.last().unwrap().as_str()), (rows.lines().count(), last));
     }
+}
+
+#[test]
+fn a_row_of_an_old_sheet_equals_the_row_that_was_stored_from_it() {
+    let rows = read(&[("turbines.csv", PLAIN.as_bytes())]).unwrap().amendment_of(None).unwrap();
+    assert_eq!(Vec::from_iter(rows.turbines.iter().map(|it| it.needs_isolation)), [false, true]);
 }
 
 #[test]
