@@ -75,12 +75,12 @@ pub async fn guard(
     let answer = next.run(Request::from_parts(head, body));
     let caller = api.limits.caller(token);
     let mut response = match token {
-        // The only vital write is a retraction.
-        Some(_) if !is_read && known_need == Need::Vital => {
-            Caller::Retraction.spawn(answer).await.map_err(|_| Stopped)?
+        // A write is finished even if its connection is evicted. Its answer is short, and always sent.
+        Some(_) if !is_read => {
+            // The only vital write is a retraction.
+            let caller = if known_need == Need::Vital { Caller::Retraction } else { caller };
+            caller.spawn(answer).await.map_err(|_| Stopped)?
         }
-        // What became of a write is always told, and is short.
-        Some(_) if !is_read => caller.run(answer).await,
         Some(name) => {
             let answer = api.limits.in_turn(token, caller.run(answer)).await;
             if began.elapsed() > HELD_BACK {

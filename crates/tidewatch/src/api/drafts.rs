@@ -33,7 +33,7 @@ use super::register::{Changes, explain};
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};
 use crate::folder::tokens::{self, Bearer};
-use crate::runtime::{Caller, Stopped, WriteError};
+use crate::runtime::WriteError;
 
 const LIFE: Duration = Duration::from_secs(600);
 /// For each token. A further one takes the place of its oldest.
@@ -378,15 +378,12 @@ async fn begin(
     all.insert(id, held.clone());
     drop(all);
 
-    to_the_end(async move {
-        let mut draft = held.draft.lock().await;
-        if let Err(problem) = advance(&api, &held, &mut draft, request).await {
-            api.drafts.by_challenge.lock().await.remove(&id);
-            return Err(problem);
-        }
-        Ok((StatusCode::CREATED, Json(draft.clone())))
-    })
-    .await
+    let mut draft = held.draft.lock().await;
+    if let Err(problem) = advance(&api, &held, &mut draft, request).await {
+        api.drafts.by_challenge.lock().await.remove(&id);
+        return Err(problem);
+    }
+    Ok((StatusCode::CREATED, Json(draft.clone())))
 }
 
 /// An old register would fill in a name that has been replaced. The order refuses that, by its premise.
@@ -400,13 +397,6 @@ async fn ensure_fit_to_fill(api: &Api, changes: &Changes) -> Result<(), Problem>
         api.prove_latest().await?;
     }
     Ok(())
-}
-
-/// A handler is dropped when its client hangs up, but a proposal that is being flushed goes on.
-async fn to_the_end<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Problem>> + Send + 'static,
-) -> Result<T, Problem> {
-    Caller::current().spawn(work).await.map_err(|_| Stopped)?
 }
 
 /// Takes `request` as the draft's if it breaks no rule, and proposes it if nobody is left to sign.
@@ -525,16 +515,13 @@ pub async fn sign(
     if !held.retracts {
         carries_signatures(&bearer)?;
     }
-    to_the_end(async move {
-        let mut draft = held.draft.lock().await;
-        let signers = draft.signed_by.len();
-        let added = add_signature(&api, &held, &mut draft, signing).await;
-        held.carriers.lock().await.extend((draft.signed_by.len() > signers).then_some(bearer.name));
-        // One that may have been proposed must not be called refused.
-        let shown = held.shown(&draft)?;
-        added.map(|()| Json(shown))
-    })
-    .await
+    let mut draft = held.draft.lock().await;
+    let signers = draft.signed_by.len();
+    let added = add_signature(&api, &held, &mut draft, signing).await;
+    held.carriers.lock().await.extend((draft.signed_by.len() > signers).then_some(bearer.name));
+    // One that may have been proposed must not be called refused.
+    let shown = held.shown(&draft)?;
+    added.map(|()| Json(shown))
 }
 
 async fn add_signature(
