@@ -18,6 +18,6 @@ A dial that has had no packet for two seconds sends one QUIC packet with a reser
 
 ## Cost
 
-One packet of 1,200 bytes and one socket for each unanswered dial. A dial of a node that ignores calls is made twice. Loopback and LAN paths are never probed. A path that has bad state and also loses large packets is not mended, since the probe is large.
+One packet of 1,200 bytes and one socket for each unanswered dial. A dial of a node that ignores calls is made twice. Paths on a LAN or within one machine are never probed. At first only loopback was left out, and nodes then dialed round the cuts of rigs that run a whole fleet on one address and cut it by ports. A path that has bad state and also loses large packets is not mended, since the probe is large.
 
 **Tests.** `tests/cases/routers_and_hosts.py`, in network namespaces with a real NAT.

@@ -164,12 +164,12 @@ def false_beside_another_flag(site, trigger):
 
 @pair
 def withdrawal_of_a_change_that_another_try_has_made(site, trigger):
-    """gangway-6. Controllers ask at a cut-off node that T042 need no word, and again at a live one. They withdraw the
-    first try. In the control there is no second."""
+    """gangway-6. Controllers ask at a cut-off node to correct T042's position, and again at a live one. They
+    withdraw the first try. In the control there is no second."""
     site.found(4, register=True)
     cut_off(site, "p004")
     (site.dir / "rows").mkdir()
-    (site.dir / "rows/turbines.csv").write_text(TURBINES + row("T042"))
+    (site.dir / "rows/turbines.csv").write_text("name,latitude,longitude,platform\nT042,54.4,6.2,p001\n")
     change = "register", "change", "--register", "rows", *CAT, *CY
     first = pending(site, *change)
     if trigger:
@@ -177,8 +177,8 @@ def withdrawal_of_a_change_that_another_try_has_made(site, trigger):
     withdrawal = pending(site, "withdraw", first, *CAT)
     heal(site, "p004")
     outcome = verdict(site, withdrawal, "p004")
-    needs_a_word = send_crew(site, "T042")["needs_isolation"]
-    return needs_a_word == (outcome == "final"), f"the withdrawal is {outcome}, and p003 has {seen(site, 'T042')}"
+    latitude = next(it["latitude"] for it in site.get("/v1/register", "p004")["turbines"] if it["name"] == "T042")
+    return (latitude == 54.3) == (outcome == "final"), f"the withdrawal is {outcome}, and T042's latitude is {latitude}"
 
 
 @pair

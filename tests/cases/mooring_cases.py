@@ -63,27 +63,26 @@ def volume_is_mounted_again_in_a_fleet_of_three(fleet, is_small):
 
 @with_control
 def motion_undoes_a_row_that_was_changed_twice(fleet, is_put_back):
-    """mooring-3. Stewards sign that T1 needs no word. Meanwhile controllers do that, and then have it need one again.
-    In the control they also correct its position."""
+    """mooring-3. Stewards sign that T1 is elsewhere. Meanwhile controllers move it there, and then move it back.
+    In the control they move it to a third place."""
 
-    def sheet(needs_a_word, latitude=54.3):
+    def sheet(latitude):
         (fleet.dir / "change").mkdir(exist_ok=True)
-        rows = f"name,latitude,longitude,platform,needs_isolation\nT1,{latitude},6.2,p4,{needs_a_word}\n"
+        rows = f"name,latitude,longitude,platform\nT1,{latitude},6.2,p4\n"
         (fleet.dir / "change/turbines.csv").write_text(rows)
         return "--register", "change"
 
     p1, *_ = rosters.found_with_a_register(fleet)
     change = lambda *row: by(fleet, "cat", "cy")(p1, "register", "change", *sheet(*row))
-    change("true")
-    fleet.run("motion", "draft", *p1.flags(), "rows.json", "register", *sheet("false"))
+    change(54.3)
+    fleet.run("motion", "draft", *p1.flags(), "rows.json", "register", *sheet(54.4))
     fleet.approve("motion", "rows.json", fleet.stewards)
-    change("false"), change("true", 54.3 if is_put_back else 54.31)
+    change(54.4), change(54.3 if is_put_back else 54.31)
     code, _ = shown(fleet, "motion", "propose", "rows.json", *p1.flags())
-    by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C1")
+    latitude = next(it["latitude"] for it in get(p1, "/v1/register")["turbines"] if it["name"] == "T1")
     holds(
-        code == 3,
-        f"the row has changed twice, and the motion gets exit {code}. "
-        f"Safe with no word: {bool(poll(lambda: is_safe(p1, 'T1'), 10))}",
+        code == 3 and latitude != 54.4,
+        f"the row has changed twice, and the motion gets exit {code}. T1's latitude is {latitude}",
     )
 
 

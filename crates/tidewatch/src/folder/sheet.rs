@@ -130,7 +130,8 @@ impl Sheet {
         for (at, row) in rows.iter().enumerate().skip(last_sure + 1) {
             let name = self.name(row);
             ensure!(
-                rows[..at].iter().any(|above| footers::are_alike(&self.name(above), &name)),
+                footers::is_an_identifier(&name)
+                    || rows[..at].iter().any(|above| footers::are_alike(&self.name(above), &name)),
                 "{}: {name:?} may be a footer, since it is unlike the names above it and has nothing \
                  beside it. Delete that line, or give its vessel or platform (`none` only if it has none)",
                 place(row)

@@ -34,7 +34,6 @@ impl Transport {
                 && link.probe_port.is_none()
                 && link.own_port.is_none()
                 && path.via != Via::Lan
-                && !address.ip().is_loopback()
                 && let Some(socket) = self.sockets.fresh_port(path)
             {
                 let mut packet = [0; PROBE_BYTES];

@@ -102,9 +102,13 @@ impl Sockets {
         self.open.iter().find(leads_there).map(|(_, socket)| socket)
     }
 
-    /// A new socket that differs from the path's usual one only in its port.
+    /// A new socket that differs from the path's usual one only in its port. There is none for a path
+    /// that stays on this machine, since no router lies on it.
     pub fn fresh_port(&self, path: Path) -> Option<Socket> {
-        let mut binding = self.on(path)?.binding.clone();
+        let (mut binding, to) = (self.on(path)?.binding.clone(), path.address.ip());
+        if to.is_loopback() || to == binding.address.ip() {
+            return None;
+        }
         binding.address.set_port(0);
         Socket::bind(binding, self.meters.clone()).ok()
     }

@@ -150,6 +150,7 @@ fn a_crew_is_not_taken_for_a_footer_if_it_is_like_the_others_or_has_a_vessel_or_
     for (rows, last) in [
         ("C3,v001\nD12,", "D12"),
         ("Row 1\nRow 2", "Row 2"),
+        ("C3,\nB0n0,", "B0n0"),
         ("Standby", "Standby"),
         ("C3,\nTotal,v001", "Total"),
         ("C3,\nStandby,none", "Standby"),

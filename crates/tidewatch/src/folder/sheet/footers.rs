@@ -25,7 +25,14 @@ pub fn is_a_unit(cell: &str) -> bool {
     !cell.contains(char::is_numeric) && words(cell).all(|word| is_among(DEGREES, &word))
 }
 
-/// Whether two names are made alike, as `C3` and `D12` are.
+/// Such as `C3` or `OSS-1`. No report ends with such a word.
+pub fn is_an_identifier(name: &str) -> bool {
+    name.starts_with(char::is_alphabetic)
+        && name.contains(char::is_numeric)
+        && name.chars().all(|it| it.is_alphanumeric() || "-_".contains(it))
+}
+
+/// Whether two names are made alike, as `Team 3` and `Crew 12` are.
 pub fn are_alike(one: &str, other: &str) -> bool {
     let pattern = |name: &str| {
         let class = |it: char| match it {
