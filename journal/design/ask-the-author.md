@@ -48,6 +48,7 @@ By proportion, a start among 480 quiet members costs a node some 120 kB, with 48
 A client that reads every member of such a fleet without a pause costs its node 24 checks a second, and the relays that much forwarding. Neither was measured at 480.
 
 The first read of an author after a start or a cut waits one round trip, and at most 3 s. So does a read of a quiet bridge that nobody has read for two minutes.
+A read with `stale=true` must answer at once, and would show that bridge's values as stale. So where at most 16 other members have bridges, a node renews their proofs unread, at under one signature a second.
 A member that never answers stays in `incomplete` at nodes that have started, and a member that signs a head and withholds it has its own values marked `delayed`.
 
 ## What failed
@@ -57,6 +58,7 @@ A member that never answers stays in `incomplete` at nodes that have started, an
 - **Repeating a question after three round trips.** An author three hops away needs longer. Each question was then repeated to three neighbours, and one quiet author cost 2,782 bytes a minute.
 - **Blaming the hint alone for the chain of hosts.** Played in simulation, that chain showed a second fault. Two nodes beyond the routes had each chosen the other as the feed. They passed a change
   of pace back and forth, and each new subscription began the feed's turn again, so neither ever tried another neighbour. A turn now counts from when the feed was chosen.
+- **Believing every head.** A review found that an author on a new disk signs an empty head, which a reader holds trivially. The reader then took an honest neighbour's claim for refuted. A head now says that its author is recovering.
 - **Deleting the hint.** A vessel that returns behind a slow host has no reason to ask anything. So `Fetching` stays, but it now only prompts a question, and a liar gains nothing by it.
 
 The signs of life still name the date of the last list of sessions. They end a dead bridge's values some seconds sooner, and readers and authors that run 0.3.0 have nothing else.
@@ -76,7 +78,8 @@ So a reader with a new disk, or one that was cut off, learns of a fast clock too
 The reading is 10 s old in the first history, and 310 s old in the second. Calling it stale in both would turn every dark member's readings stale before their limits, which
 is what an age limit is there to decide. A bridge's readings are stale in both, because their session is not heard. The same holds for an author that never saw its own clock step back, because it was down.
 
-Two other cases rest on clocks or on silence:
+Three other cases rest on clocks or on silence:
 
+- An author that has lost its disk signs a snapshot as it starts, and that date counts as proof. Neighbours that all lie could still hold back the lost disk's updates until the author has absorbed them.
 - A snapshot's date counts as proof. Neighbours that all lie could hold an author's snapshots back by just as long as that author's clock is ahead.
 - Liars that hide a member altogether make it look dark. It is then not listed as `incomplete`, once a quorum has answered, and the status shows it as dark.

@@ -26,8 +26,8 @@ def report(fleet, name, is_over):
 
 
 def qualities(fleet):
-    """By reader and author."""
-    pages = {name: fleet.get(name, "/v1/observed?prefix=p") for name in PLATFORMS}
+    """By reader and author. A stale read waits for no proof."""
+    pages = {name: fleet.get(name, "/v1/observed?prefix=p&stale=true") for name in PLATFORMS}
     values = ((name, it) for name, page in pages.items() for it in page["values"] if it["key"].endswith("/level"))
     return {(name, it["author"]): it["quality"] for name, it in values}
 

@@ -158,7 +158,7 @@ pub async fn read(
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
-    let heard = api.sources_proved(key.as_ref().unwrap_or(&prefix)).await?;
+    let heard = api.sources_proved(staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let keys = key.as_ref().unwrap_or(&prefix).clone();
     let mut view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
     let keys = key.as_ref().unwrap_or(&prefix);
@@ -332,7 +332,7 @@ pub async fn stream(
         cursor: resumed.map(|it| it.0),
         digest: resumed.map(|it| it.1),
         sources: None,
-        heard: Some((api.sources_proved(&prefix).await?, Instant::now())),
+        heard: Some((api.sources_proved(staleness, &prefix).await?, Instant::now())),
     };
     let first = changes(&api, staleness, &prefix, &mut told).await?;
     let rest = stream::unfold(told, move |mut told| {

@@ -16,6 +16,7 @@ use tidewatch_observed::{PROOF_WAIT, Reading, View};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use super::freshness::Staleness;
 use super::record::name;
 use super::{Api, Problem};
 use crate::clock;
@@ -23,6 +24,9 @@ use crate::runtime::Sender;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const PROOF_LOOK_EVERY: Duration = Duration::from_millis(50);
+/// While no more members than this have bridges, the node keeps their proofs current though nobody reads.
+const PROVED_UNREAD_MAX: usize = 16;
+const PROVE_UNREAD_EVERY: Duration = Duration::from_secs(2);
 /// Past so many, a stream's client may as well read them all again.
 const SCANNED_KEYS_MAX: usize = 10_000;
 /// The name that the node's own writes go by.
@@ -90,12 +94,16 @@ impl Api {
         Ok(look.await?)
     }
 
-    /// The same once those proofs have come, or have had their few seconds.
-    pub(super) async fn sources_proved(&self, keys: &str) -> Result<Heard, Problem> {
+    /// The same once those proofs have come, or have had their few seconds. A stale read waits for nothing.
+    pub(super) async fn sources_proved(
+        &self,
+        staleness: Staleness,
+        keys: &str,
+    ) -> Result<Heard, Problem> {
         let began = Instant::now();
         loop {
             let (heard, is_awaited) = self.sources_heard(keys).await?;
-            if !is_awaited || began.elapsed() >= PROOF_WAIT {
+            if !is_awaited || staleness.stale || began.elapsed() >= PROOF_WAIT {
                 return Ok(heard);
             }
             sleep(PROOF_LOOK_EVERY).await;
@@ -103,9 +111,28 @@ impl Api {
     }
 }
 
+/// Spares the first read of a quiet bridge its wait, where that costs under one signature a second.
+async fn keep_proofs(api: Api) -> Result<(), Problem> {
+    loop {
+        sleep(PROVE_UNREAD_EVERY).await;
+        let heard = api.node.with(|it, now, _| it.sources_heard(now)).await?;
+        let view = api.node.telemetry().glance().view;
+        let Some(view) = view.filter(|_| heard.lists_written.len() <= PROVED_UNREAD_MAX) else {
+            continue;
+        };
+        let prove = api.node.telemetry().with(move |it, now, _| {
+            for &member in heard.lists_written.keys() {
+                it.prove_authors(now.uptime, &format!("{}/", name(&view.roster, member)), &heard);
+            }
+        });
+        prove.await?;
+    }
+}
+
 /// Keeps this node's list as its bridges' reports have it. While that can't be saved, its signs say so.
 pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
     let own = api.node.with(|node, now, _| node.status(now).name).await?;
+    tokio::spawn(keep_proofs(api.clone()));
     let mut writing: Option<JoinHandle<()>> = None;
     loop {
         sleep(LOOK_EVERY).await;
