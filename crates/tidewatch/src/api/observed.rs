@@ -327,12 +327,17 @@ pub async fn stream(
         resumed.or(after.as_deref()).map(|id| parse_id(id).ok_or_else(bad_id)).transpose()?;
     await_freshness(&api, staleness, &prefix).await?;
 
+    // A new stream waits for no proof, since it would miss what was written meanwhile.
+    let heard = match resumed {
+        Some(_) => Some((api.sources_proved(staleness, &prefix).await?, Instant::now())),
+        None => None,
+    };
     // The first look is made before the answer, so that nothing written after it is missed.
     let mut told = Told {
         cursor: resumed.map(|it| it.0),
         digest: resumed.map(|it| it.1),
         sources: None,
-        heard: Some((api.sources_proved(staleness, &prefix).await?, Instant::now())),
+        heard,
     };
     let first = changes(&api, staleness, &prefix, &mut told).await?;
     let rest = stream::unfold(told, move |mut told| {
