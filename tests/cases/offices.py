@@ -104,8 +104,12 @@ def proxy_stream(site):
     site.spawn("order", [edges.BIN / "tidewatch", "watch", "--after", 0], behind)
     site.spawn("values", [edges.BIN / "tidewatch", "observed", "watch", "p001/"], behind)
     site.must("lockout", "T042", node="p001")
-    site.must("observed", "set", "p001/rotor", 11.5, node="p001")
     shown = lambda: ("T042" in site.log("order"), "11.5" in site.log("values"))
+    # A stream of values begins when it is opened, and nothing says when that is. Five events fill no buffer.
+    for _ in range(5):
+        site.must("observed", "set", "p001/rotor", 11.5, node="p001")
+        if within(3, lambda: shown()[1]):
+            break
     return bool(within(15, lambda: all(shown()))), f"whether the lockout and the reading are shown: {shown()}"
 
 
