@@ -24,7 +24,7 @@ The rule now is that a `true` needs each of its premises shown afresh, and a `fa
 | The certificate's URI | One gateway serves many turbines under one certificate. |
 | The string must agree with `name` | Chosen. One slip on either side shows as a disagreement. |
 
-A first draft let the string be anywhere on the server. On a gateway, a slip in the address of the boolean alone then still gave one turbine's `true` to another. So the string must be beside the boolean. A gateway that keeps all turbines' tags in one folder and one namespace defeats that check.
+A first draft let the string be anywhere on the server. On a gateway, a slip in the address of the boolean alone then still gave one turbine's `true` to another. So the string must be beside the boolean. A gateway that keeps all turbines' tags in one folder and one namespace [needed a further check](what-an-opc-ua-bridge-cannot-check.md).
 
 On a disagreement either name may be the wrong one, so the `false` goes to all of the platform's turbines. Each of those has a second speaker for this. With one shared speaker, the neighbour's own `true` would answer the retraction twice a second.
 An empty string after a right one does not count as a disagreement. Otherwise each restart of a controller would bar its neighbours, perhaps with people aboard.

@@ -121,6 +121,77 @@ def unreached_source_with_a_slip_voids_a_word_by_hand(site):
     return not within(20, lambda: is_safe(site)), seen(site)
 
 
+def unreached_source_under_a_siblings_name_voids_a_word_by_hand(site):
+    """T042's plant is meant to be heard under the name T043, and its server has never been reached."""
+    site.found(4, register=True)
+    start_opcua(site, source(site, name="T043"))
+    site.crew_sent("T042", "C3")
+    time.sleep(10)
+    site.must("isolated", "T042", node="p001")
+    return not within(20, lambda: is_safe(site)), seen(site)
+
+
+def word_by_hand_counts_beside_a_neighbours_unreached_source(site):
+    """The settings are right. T042 has no plant, and T043's controller is switched off when the bridge restarts."""
+    site.found(4, register=True)
+    start_server(site, name="T043")
+    follow(site, source(site, name="T043"))
+    until("its subscription", lambda: "its changes are notified" in site.log("opcua"))
+    site.end("opcua", signal.SIGTERM)
+    site.end("turbine")
+    start_opcua(site, source(site, name="T043"))
+    site.crew_sent("T042", "C3")
+    time.sleep(12)
+    site.must("isolated", "T042", node="p001")
+    return within(20, lambda: is_safe(site)), seen(site)
+
+
+def gateway_story(site, booleans, share_a_folder):
+    """One server has T042, which runs, and T044, which is isolated. `booleans` says whose boolean each source reads."""
+    site.found(4, register=True)
+    start_server(site)
+    have(site, f"add_turbines({share_a_folder}, T042=False, T044=True)")
+    work = "isolated = 'nsu=urn:example:wind;s={}.Isolated'\nturbine = 'nsu=urn:example:wind;s={}.Name'\n"
+    follow(site, "".join(source(site, work.format(whose, name), name) for name, whose in booleans.items()))
+    site.crew_sent("T042", "C3")
+    site.must("lockout", "T044", *edges.SAM, node="p001")
+    if within(30, lambda: is_safe(site)):
+        return False, f"T042's own boolean has never been true, and {seen(site)}"
+    if share_a_folder:
+        return "T042" in retracted(site) and "its own folder or namespace" in site.log("opcua"), seen(site)
+    return retracted(site) == ["T042"] and site.isolation("T044")[0] == "isolated", seen(site, "T044")
+
+
+add_cases(
+    CASES,
+    gateway_story,
+    swapped_booleans_in_one_folder_give_no_permit={
+        "booleans": {"T042": "T044", "T044": "T042"},
+        "share_a_folder": True,
+    },
+    lone_source_with_a_neighbours_boolean_in_one_folder_gives_no_permit={
+        "booleans": {"T042": "T044"},
+        "share_a_folder": True,
+    },
+    gateway_with_a_folder_for_each_turbine_gives_each_its_own_word={
+        "booleans": {"T042": "T042", "T044": "T044"},
+        "share_a_folder": False,
+    },
+)
+
+
+def log_names_a_missing_turbine_setting_though_the_server_is_down(site):
+    """The settings are those of 0.3.0. They void a word by hand for T043, whose state points to the bridge's log."""
+    site.found(4, register=True)
+    start_opcua(site, source(site, NO_TURBINE))
+    wanted = "has no `turbine`", 'turbine = "nsu=', "word by hand"
+    if not within(20, lambda: all(it in site.log("opcua") for it in wanted)):
+        return False, last_line(site)
+    site.crew_sent("T043", "C3")
+    detail = lambda: site.get("/v1/lockouts/T043", "p002")["isolation_state"]["detail"]
+    return within(20, lambda: "bridge's log" in detail()), seen(site, "T043")
+
+
 def false_for_all_outlasts_its_bridge_while_the_node_is_down(site):
     site.found(4, register=True)
     start_server(site)
@@ -199,7 +270,12 @@ def lost_session_story(site, dies_at_a_subscription):
         return False, f"its true has given no permit, and {seen(site)}"
     before = retractions(site)
     have(site, "brief_false()")
-    return within(15, lambda: retractions(site) != before), f"after a brief false, {seen(site)}"
+    if not within(15, lambda: retractions(site) != before):
+        return False, f"after a brief false, {seen(site)}"
+    have(site, SAYS_FALSE)
+    time.sleep(3)
+    have(site, SAYS_TRUE)
+    return within(30, lambda: site.isolation("T042")[2]), f"after a longer false and a true, {seen(site)}"
 
 
 add_cases(
@@ -292,6 +368,9 @@ CASES |= {
     for it in (
         neighbours_boolean_gives_no_word,
         unreached_source_with_a_slip_voids_a_word_by_hand,
+        unreached_source_under_a_siblings_name_voids_a_word_by_hand,
+        word_by_hand_counts_beside_a_neighbours_unreached_source,
+        log_names_a_missing_turbine_setting_though_the_server_is_down,
         false_for_all_outlasts_its_bridge_while_the_node_is_down,
         name_that_is_empty_for_a_moment_bars_no_neighbour,
         word_by_hand_counts_beside_a_bad_value_until_the_server_dies,

@@ -66,6 +66,12 @@ async def main(host, port=4841, name="T042", isolated=True, level=255, queue_max
     service_level = lambda level: declare(ua.ObjectIds.Server_ServiceLevel, level, "Byte")
     state = lambda name: declare(ua.ObjectIds.Server_ServerStatus_State, ua.ServerState[name].value, "Int32")
 
+    async def add_turbines(share_a_folder, **isolated_by_name):
+        for turbine, value in isolated_by_name.items():
+            folder = objects if share_a_folder else await objects.add_object_with_id(*named(turbine))
+            await folder.add_variable_with_id(*named(f"{turbine}.Isolated"), ua.Variant(value, T.Boolean))
+            await folder.add_variable_with_id(*named(f"{turbine}.Name"), ua.Variant(turbine, T.String))
+
     async def allow_subscriptions():
         allowed["subscriptions"] = True
 

@@ -53,6 +53,9 @@ pub struct Source {
     pub isolated: Option<Address>,
     /// A string beside `isolated` that holds the turbine's name. Without it no `true` counts.
     pub turbine: Option<Address>,
+    /// It was taken from a file with a slip, and without its `turbine`.
+    #[serde(skip)]
+    pub is_salvaged: bool,
 }
 
 #[derive(Deserialize)]
@@ -90,9 +93,17 @@ impl Address {
     /// A server may number its namespaces differently each time that it starts or loads a program, so this
     /// asks it afresh.
     pub async fn resolve(&self, session: &Session) -> Result<NodeId> {
+        if self.namespace.is_some() {
+            session.read_namespace_array().await?;
+        }
+        self.as_last_numbered(session)
+    }
+
+    /// By the namespaces that this session has last read.
+    pub fn as_last_numbered(&self, session: &Session) -> Result<NodeId> {
         let mut id = self.id.clone();
         if let Some(uri) = &self.namespace {
-            let number = session.read_namespace_array().await?.get_index(uri);
+            let number = session.get_namespace_index_from_cache(uri);
             id.namespace = number.with_context(|| format!("it has no namespace {uri}"))?;
         }
         Ok(id)
@@ -145,6 +156,7 @@ impl Config {
                 nodes: Vec::new(),
                 isolated: Some(field(source, "isolated")?),
                 turbine: None,
+                is_salvaged: true,
             })
         };
         (!sources.is_empty()).then_some(Config {

@@ -20,11 +20,13 @@ use crate::changes::Changes;
 use crate::config::{Address, Source};
 use crate::grants::SAMPLE_EVERY;
 use crate::health::{Health, Levels};
-use crate::naming::Naming;
+use crate::naming::{NO_TURBINE, Naming};
 use crate::strays::Strays;
 use crate::{browse, status};
 
 const REMIND_EVERY: Duration = Duration::from_secs(60);
+const FOR_ALL: &str = "Until that is mended, neither its true nor a word by hand counts, for it or for \
+    any of the platform's turbines that has no sound source here. Its false retracts them all";
 
 pub struct Follower<'a> {
     to: &'a Outlets,
@@ -41,10 +43,15 @@ pub struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    pub fn new(to: &'a Outlets, strays: &'a Strays<'a>, source: &'a Source) -> Self {
+    pub fn new(
+        to: &'a Outlets,
+        strays: &'a Strays<'a>,
+        source: &'a Source,
+        sources: &'a [Source],
+    ) -> Self {
         let word = IsolationWord::on(&source.name, Speaker::new(rand::random()), to);
         let (variable, changes, has_unplaced_false, warned) = Default::default();
-        let naming = Naming::of(source);
+        let naming = Naming::of(source, sources);
         let mut follower = Follower {
             to,
             strays,
@@ -73,6 +80,20 @@ impl<'a> Follower<'a> {
         self.naming.lose_session();
         let gap = self.variable.lose_source();
         self.hear(gap, self.sight());
+        if let Some(slip) = self.slip() {
+            self.warn(format!("{slip}. {FOR_ALL}"));
+        }
+    }
+
+    /// A slip in the settings that shows whether or not the server answers.
+    fn slip(&self) -> Option<&'static str> {
+        if self.source.is_salvaged {
+            Some("the settings have a slip, which the bridge logged as it started")
+        } else if self.is_no_row() {
+            Some("its `name` is not in the register")
+        } else {
+            self.source.turbine.is_none().then_some(NO_TURBINE)
+        }
     }
 
     fn hear_changes(&mut self, is_sound: bool) {
@@ -190,9 +211,10 @@ impl<'a> Follower<'a> {
         checks: [Result<()>; 2],
         is_stuck: bool,
     ) {
-        const FOR_ALL: &str = "No true counts, and a false retracts all of the platform's turbines";
+        if let Some(slip) = self.slip() {
+            return self.warn(format!("{slip}. {FOR_ALL}"));
+        }
         let warning = match checks {
-            _ if self.is_no_row() => format!("its `name` is not in the register. {FOR_ALL}"),
             [Err(why), _] if self.naming.agrees() == Some(false) => format!("{why:#}. {FOR_ALL}"),
             [Err(why), _] => format!("{why:#}. No true counts"),
             [_, Err(why)] => format!("no true counts without a subscription: {why:#}"),
@@ -207,6 +229,10 @@ impl<'a> Follower<'a> {
                 .into(),
             _ => return self.warned.0.clear(),
         };
+        self.warn(warning);
+    }
+
+    fn warn(&mut self, warning: String) {
         if warning != self.warned.0 || uptime() >= self.warned.1 + REMIND_EVERY {
             tracing::warn!(turbine = self.source.name, "{warning}");
             self.warned = (warning, uptime());

@@ -121,7 +121,7 @@ fn run(args: &Args) -> Result<()> {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word = isolation::Follower::new(to, strays, source);
+            let mut word = isolation::Follower::new(to, strays, source, sources);
             let run = move || {
                 let follow = async |session: &_| word.follow(session, variable, levels).await;
                 let failure = block_on(async {

@@ -2,19 +2,27 @@
 //!
 //! A boolean names no turbine, and one slip in a `url`, an address or a `name` would give its word to another. So the
 //! server must name its turbine in a string beside the boolean, and that string must agree with the source's `name`.
+//! No other source's string may be beside that boolean too.
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
-use opcua::types::{AttributeId, BrowseDirection, NodeId, Variant};
+use opcua::types::{AttributeId, BrowseDirection, NodeId, StatusCode, Variant};
 use tidewatch::api::Quality;
 use tidewatch_ledger::has_same_readings;
 
 use crate::config::Source;
 use crate::{browse, status};
 
+/// Every source in a settings file of 0.3.0 lacks it.
+pub const NO_TURBINE: &str = "its [[source]] has no `turbine`. Give the server a string with the \
+    turbine's name beside the boolean, add its address as in turbine = \"nsu=urn:example;s=Name\", \
+    and restart the bridge";
+
 /// Of one source, across its sessions.
 pub struct Naming<'a> {
     source: &'a Source,
+    /// All of the bridge's sources, this one among them.
+    sources: &'a [Source],
     /// The string, once this session has found it.
     string: Option<NodeId>,
     /// By the last name that the server gave. A controller that is starting may give none for a moment, and that
@@ -23,8 +31,8 @@ pub struct Naming<'a> {
 }
 
 impl<'a> Naming<'a> {
-    pub fn of(source: &'a Source) -> Naming<'a> {
-        Naming { source, string: None, agrees: source.turbine.is_none().then_some(false) }
+    pub fn of(source: &'a Source, sources: &'a [Source]) -> Naming<'a> {
+        Naming { source, sources, string: None, agrees: source.turbine.is_none().then_some(false) }
     }
 
     pub fn lose_session(&mut self) {
@@ -61,22 +69,36 @@ impl<'a> Naming<'a> {
 
     /// A server for several turbines has a string for each, and only its place tells whose boolean this is.
     async fn find(&self, session: &Session, boolean: &NodeId) -> Result<NodeId> {
-        let address = self.source.turbine.as_ref();
-        let address =
-            address.context("it needs a `turbine`: the address of a string with its name")?;
-        let string = address.resolve(session).await?;
-        let parents = async |id| {
-            let all = browse::neighbours(session, id, BrowseDirection::Inverse).await??;
-            anyhow::Ok(Vec::from_iter(all.into_iter().map(|it| it.node_id.node_id)))
-        };
-        let (of_string, of_boolean) = (parents(&string).await?, parents(boolean).await?);
+        let string = self.source.turbine.as_ref().context(NO_TURBINE)?.resolve(session).await?;
+        let of_boolean = parents(session, boolean).await??;
         // A small server may list no parents.
-        let is_beside = of_string == of_boolean
-            || of_string.iter().any(|it| it == boolean || of_boolean.contains(it));
+        let is_beside = |of_string: &[NodeId]| {
+            of_string == of_boolean
+                || of_string.iter().any(|it| it == boolean || of_boolean.contains(it))
+        };
         ensure!(
-            is_beside && string.namespace == boolean.namespace,
+            is_beside(&parents(session, &string).await??) && string.namespace == boolean.namespace,
             "its `turbine` and its `isolated` must have one namespace and one parent"
         );
+        for other in self.sources.iter().filter(|it| it.url == self.source.url) {
+            let rival = other.turbine.as_ref().and_then(|it| it.as_last_numbered(session).ok());
+            if let Some(rival) =
+                rival.filter(|it| *it != string && it.namespace == boolean.namespace)
+                && parents(session, &rival).await?.is_ok_and(|it| is_beside(&it))
+            {
+                bail!(
+                    "the `turbine` of {} is beside its `isolated` too, so nothing shows whose boolean \
+                    that is. Give each turbine its own folder or namespace at the server",
+                    other.name
+                );
+            }
+        }
         Ok(string)
     }
+}
+
+/// The inner error is of this node alone.
+async fn parents(session: &Session, id: &NodeId) -> Result<Result<Vec<NodeId>, StatusCode>> {
+    let found = browse::neighbours(session, id, BrowseDirection::Inverse).await?;
+    Ok(found.map(|all| all.into_iter().map(|it| it.node_id.node_id).collect()))
 }

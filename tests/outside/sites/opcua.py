@@ -24,7 +24,6 @@ url = "opc.tcp://127.0.0.1:4841/"
 nodes = ["nsu=urn:example:wind;s=WROT"]
 isolated = "nsu=urn:example:wind;s=Isolated"
 turbine = "nsu=urn:example:wind;s=Name"
-turbine = "nsu=urn:example:wind;s=Name"
 """
 # The 3 s of docs/opcua.md, the second by which the state trails, and one for the client.
 BAD_WITHIN_S = 5

@@ -231,6 +231,7 @@ fn a_template_is_a_folder_and_properties_give_unit_and_quality() {
 fn history_is_no_good_reading_of_a_sensor_that_is_down() {
     let mut group = group();
     let down = Metric { is_null: Some(true), ..declare("t", 1, DataType::Int8, IntValue(0)) };
+    ask(&mut group);
     hear(&mut group, "NBIRTH/e", 0, &[down]);
     let old = Metric { is_historical: Some(true), ..by_alias(1, IntValue(3)) };
     assert_eq!(hear(&mut group, "NDATA/e", 1, &[old]), ["p/wind/e/t 3 Good", "p/wind/e/t 3 Bad"]);
