@@ -98,6 +98,29 @@ def neighbour_story(site):
 cases(neighbour_story, false_of_another_turbine_on_a_shared_broker_bars_no_neighbour={})
 
 
+def new_row_story(site):
+    """A new turbine's plant speaks before the register has its row, and goes on running after that."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.crew_sent("T042", "C3")
+    plant_says_not_isolated(site, "T045")
+    until("the retraction", lambda: retractions(site))
+    change_register(site, turbines=TURBINES + "T045,54.3,6.5,p001,true\n")
+    until("the new turbine's retraction", lambda: retractions(site, "T045"))
+    # T042's last repeat is ordered after 20 s.
+    time.sleep(30)
+    before = retractions(site)
+    word_by_hand(site)
+    is_retracted = within(20, lambda: retractions(site) != before)
+    if not is_retracted:
+        await_safe(site, "T042")
+    return not is_retracted, f"T042's retractions were {before} before its word, and are {retractions(site)}"
+
+
+cases(new_row_story, false_of_a_new_turbine_bars_its_siblings_only_until_it_has_a_row={})
+
+
 def former_prefix_story(site):
     """The bridge was first given the prefix of the plant's readings. The broker keeps that subscription."""
     site.found(4, register=True)

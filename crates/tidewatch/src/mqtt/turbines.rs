@@ -251,8 +251,15 @@ impl<'a> Isolations<'a> {
         }
         let has_room = self.plants.len() < WORDS_MAX;
         let (ours, others) = (self.ours, self.ours.others(name, view));
-        for turbine in others.names().into_iter().filter(|it| has_room || ours.has(it)) {
-            self.tell(turbine, turbine, |it| it.hear_elsewhere(now.uptime, name, is_false));
+        let barred = others.names().into_iter().filter(|it| is_false && (has_room || ours.has(it)));
+        let barred = BTreeSet::from_iter(barred.map(|it| self.plant_of(it).0));
+        // The register may have changed since the topic's last `false`, which was then for other turbines.
+        for (turbine, plant) in self.plants.iter_mut().filter(|it| !barred.contains(it.0)) {
+            let heard = plant.topic.hear_elsewhere(now.uptime, name, false);
+            plant.hear(turbine, heard);
+        }
+        for turbine in &barred {
+            self.tell(turbine, turbine, |it| it.hear_elsewhere(now.uptime, name, true));
         }
 
         let mut meant = ours.meant_by(name);

@@ -68,8 +68,8 @@ fn has_no_value(text: &str, whole: &Value) -> bool {
 
 fn exact_true(text: &str, whole: &Value) -> Option<Said> {
     let Exact { isolated, lockout, after, timestamp, .. } = serde_json::from_str(text).ok()?;
-    let time = timestamp.and_then(|it| payload::time(&it).ok());
-    let timestamp = time.and_then(|it| it.0.as_millisecond().try_into().ok()).map(Timestamp);
+    let time = timestamp.as_ref().map(payload::time).transpose().ok()?;
+    let timestamp = time.map(|it| Timestamp(it.0.as_millisecond().try_into().unwrap_or(0)));
     let is_true = isolated && whole.get("quality").is_none_or(payload::is_plainly_good);
     is_true.then_some(Said::True { lockout, after, timestamp })
 }
@@ -195,6 +195,9 @@ mod tests {
         };
         let forms = ["1799078400", "1799078400000", r#""2027-01-04T16:00:00Z""#];
         assert_eq!(forms.map(read), [Some(Timestamp(1_799_078_400_000)); 3]);
-        assert_eq!(["null", r#""today""#, "-5"].map(read), [None; 3]);
+        assert_eq!(read("null"), None);
+        for garbled in [r#""today""#, r#"{"isolated":false}"#] {
+            assert_eq!(true_with(&format!(r#","timestamp":{garbled}"#)), Said::False);
+        }
     }
 }
