@@ -35,6 +35,9 @@ def with_a_broker(site):
 def must_turn_unsafe(site, turbine, story):
     if not within(OVER_A_MINUTE_S, lambda: not site.is_safe(turbine, "p003")):
         return never_safe(site, turbine, story)
+    # No word counts beside a bridge that has no broker.
+    if "broker" not in site.running:
+        site.start_broker()
     await_a_permit(site, turbine)
     return True, "it turns unknown"
 

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use rumqttc::Transport;
+use rumqttc::{TlsConfiguration, Transport};
+use rustls::ClientConfig;
 use tidewatch_fleet::Hash;
 use tokio::runtime::{self, Handle};
 
 use super::lead::{Lead, Leading};
-use super::{v3, v5};
+use super::{relay, v3, v5};
 use crate::bridge::{LOOK_SOON, uptime};
 use crate::cli::print;
 use crate::trust;
@@ -92,26 +93,23 @@ impl Settings {
                 Some((host.trim_matches(['[', ']']).into(), port.parse().ok()?))
             })
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
-        let transport = match &self.broker_ca {
-            Some(path) => Transport::tls_with_config(trust::trusting(path)?.into()),
-            None => Transport::tcp(),
-        };
+        let tls = self.broker_ca.as_deref().map(trust::trusting).transpose()?.map(Arc::new);
         let password = self.broker_password.clone().unwrap_or_default();
         let login = self.broker_user.clone().map(|user| (user, password));
         let (version, bridge) = (self.mqtt_version, format!("{}-{bridge}", print::short(fleet)));
         let driver = runtime::Builder::new_current_thread().enable_all().build()?;
         let (runtime, lead) = (driver.handle().clone(), lead.map(Lead::new));
         thread::spawn(move || driver.block_on(std::future::pending::<()>()));
-        Ok(Broker { host, port, transport, login, runtime, version, bridge, lead })
+        Ok(Broker { host, port, tls, login, runtime, version, bridge, lead })
     }
 }
 
 pub struct Broker {
-    pub host: String,
+    host: String,
     pub port: u16,
-    pub transport: Transport,
+    tls: Option<Arc<ClientConfig>>,
     pub login: Option<(String, String)>,
-    /// All connections share it, so that each takes only one file.
+    /// All connections share it, since a runtime takes four files.
     pub runtime: Handle,
     version: Version,
     bridge: String,
@@ -163,11 +161,23 @@ impl Broker {
         trial.welcome.is_resumed
     }
 
+    /// The address and the transport for the library. A connection for a retained state gets no messages. It goes
+    /// without the [relay], so that each of hundreds takes only one file.
+    fn route(&self, on_disconnect: &OnDisconnect) -> Result<(String, Transport)> {
+        let tls = self.tls.clone();
+        if let OnDisconnect::Retain { .. } = on_disconnect {
+            let secure = tls.map(|it| Transport::tls_with_config(TlsConfiguration::Rustls(it)));
+            return Ok((self.host.clone(), secure.unwrap_or_else(Transport::tcp)));
+        }
+        Ok((self.runtime.block_on(relay::open(&self.host, self.port, tls))?, Transport::unix()))
+    }
+
     fn open(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
         let id = format!("tidewatch-{}-{purpose}", self.bridge);
+        let route = self.route(&on_disconnect).context("no connection to the broker")?;
         let (requests, mut events) = match self.version {
-            Version::V5 => v5::connect(self, id, on_disconnect),
-            Version::V3 => v3::connect(self, id, on_disconnect),
+            Version::V5 => v5::connect(self, route, id, on_disconnect),
+            Version::V3 => v3::connect(self, route, id, on_disconnect),
         };
         let (sender, packets) = mpsc::channel();
         let backlog = Arc::<Backlog>::default();

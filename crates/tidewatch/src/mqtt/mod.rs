@@ -17,6 +17,7 @@ mod ours;
 pub mod outbound;
 pub mod payload;
 mod probes;
+mod relay;
 mod replays;
 pub mod sparkplug;
 mod states;

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use rumqttc::{
     AsyncClient, Event, Incoming, LastWill, MqttOptions, Outgoing, Publish, QoS, SubscribeFilter,
+    Transport,
 };
 
 use super::broker::{
@@ -12,12 +13,13 @@ use super::broker::{
 
 pub fn connect(
     broker: &Broker,
+    (address, transport): (String, Transport),
     id: String,
     on_disconnect: OnDisconnect,
 ) -> (Box<dyn Requests>, Events) {
-    let mut options = MqttOptions::new(id, &broker.host, broker.port);
+    let mut options = MqttOptions::new(id, address, broker.port);
     options
-        .set_transport(broker.transport.clone())
+        .set_transport(transport)
         .set_keep_alive(KEEP_ALIVE)
         .set_manual_acks(true)
         .set_max_packet_size(PACKET_BYTES_MAX as usize, PACKET_BYTES_MAX as usize);

@@ -1,13 +1,13 @@
 //! MQTT 5, in which a broker says when it refuses a message, and a retained one can expire.
 
 use anyhow::Result;
-use rumqttc::Outgoing;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Filter, LastWill, PubAckReason, Publish, PublishProperties, RetainForwardRule,
     SubscribeProperties, SubscribeReasonCode,
 };
 use rumqttc::v5::{AsyncClient, Event, Incoming, MqttOptions};
+use rumqttc::{Outgoing, Transport};
 
 use super::broker::{
     Broker, Delivery, Events, IN_FLIGHT_MAX, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX,
@@ -16,15 +16,16 @@ use super::broker::{
 
 pub fn connect(
     broker: &Broker,
+    (address, transport): (String, Transport),
     id: String,
     on_disconnect: OnDisconnect,
 ) -> (Box<dyn Requests>, Events) {
-    let mut options = MqttOptions::new(id, &broker.host, broker.port);
+    let mut options = MqttOptions::new(id, address, broker.port);
     let mut network = options.network_options();
     network.set_tcp_nodelay(true);
     options
         .set_network_options(network)
-        .set_transport(broker.transport.clone())
+        .set_transport(transport)
         .set_keep_alive(KEEP_ALIVE)
         .set_manual_acks(true)
         .set_outgoing_inflight_upper_limit(IN_FLIGHT_MAX as u16)
