@@ -42,6 +42,7 @@ Only the chosen options were built. The others were argued.
 - If a `true` at the turbine's own topic overruled that `false` at once, a plant that answers each retraction would be safe between the other topic's repeats. So the `true` waits until the repeats have stopped for 30 s.
 - A stray `false` must not mark every turbine as having a plant. A second bridge would then report those plants as quiet for ever, and the first bridge's words would never count.
 - A date alone does not stop a second broker's copy of a retained `true` from undoing the will that followed it. A `true` must also be later than the last that counted.
+- A tester then found three more ways to a permit, on real processes. The bridge kept a renamed turbine's former name, so a `false` under it was taken for that turbine's and refused. It now asks the register. And a lost broker made the bridge forget a standing `false`, so a word by hand, or a `true` beside another topic's `false`, counted until the next repeat. To retract again at each reconnection would end a proving that was made meanwhile, so the turbine instead has no connection until the plant has had 20 s to repeat itself. A bridge that restarts still knows nothing until that repeat.
 - The probes looked needless beside dates. They stay, because a recent `true` in the bridge's own queue may have a `false` behind it.
 
 ## What it costs

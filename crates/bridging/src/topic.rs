@@ -10,16 +10,21 @@
 //! A `false` may also come *elsewhere*: under a topic that only mentions the turbine, or that names no turbine.
 //! It stays the plant's last word until that topic says something else, or the turbine's own topic has a will.
 //! A `true` overrules it only once it is no longer repeated.
+//!
+//! A plant may have changed its word while the broker was lost, so that retracts nothing. But it may also be
+//! between two repeats of its `false`. So the turbine has no connection until that plant has had time to speak.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, Timestamp};
 
-use crate::{Heard, WORD_LIFE};
+use crate::{Heard, SILENCE, WORD_LIFE};
 
 /// Further topics are not told apart, so only the turbine's own topic ends their `false`.
 const OTHER_TOPICS_MAX: usize = 32;
+/// Stands for the turbine's own topic. No message can have a wildcard for its topic.
+const OWN_TOPIC: &str = "+";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Said {
@@ -46,7 +51,11 @@ pub struct Message {
 pub struct Topic {
     /// Since when the turbine is known to have a plant, whose silence counts.
     plant_since: Option<Duration>,
-    is_subscribed: bool,
+    subscribed_at: Option<Duration>,
+    /// Something has been heard since then that gives the turbine a connection.
+    is_connected: bool,
+    /// The topics whose last message before the broker was lost was a `false`, and that have had none since.
+    false_before_gap: BTreeSet<String>,
     /// The last message at its own topic was a `false`.
     is_false: bool,
     /// The other topics whose last message was a `false` for this turbine, and when that came.
@@ -70,10 +79,13 @@ impl Topic {
 
     /// Call it in every round while subscribed. All that reached the broker `until` then has come.
     pub fn listen(&mut self, now: Duration, until: Duration) -> Option<Heard> {
-        let is_new = !std::mem::replace(&mut self.is_subscribed, true);
-        if !self.false_elsewhere.is_empty() {
+        if now >= *self.subscribed_at.get_or_insert(now) + SILENCE {
+            self.false_before_gap.clear();
+        }
+        if self.may_be_false() {
             return None;
         }
+        let is_new = !std::mem::replace(&mut self.is_connected, true);
         // A word by hand that was given beside such messages ends with them.
         if self.no_value_at.take_if(|at| now >= *at + WORD_LIFE).is_some() {
             return Some(Heard::Silence);
@@ -83,7 +95,11 @@ impl Topic {
     }
 
     pub fn lose_broker(&mut self) -> Heard {
-        *self = Topic { plant_since: self.plant_since, counted: self.counted, ..Topic::default() };
+        let Topic { plant_since, counted, is_false, false_elsewhere, mut false_before_gap, .. } =
+            std::mem::take(self);
+        false_before_gap
+            .extend(false_elsewhere.into_keys().chain(is_false.then(|| OWN_TOPIC.into())));
+        *self = Topic { plant_since, counted, false_before_gap, ..Topic::default() };
         Heard::Gap
     }
 
@@ -101,9 +117,11 @@ impl Topic {
             Said::True { .. } => now.uptime < *at + WORD_LIFE,
             Said::False | Said::NoValue => true,
         });
-        if !self.is_false && !self.false_elsewhere.is_empty() {
+        self.false_before_gap.retain(|topic| topic != OWN_TOPIC && said != Said::Will);
+        if !self.is_false && self.may_be_false() {
             return None;
         }
+        self.is_connected |= probed.is_some() || !matches!(said, Said::True { .. });
         let had_no_value = self.no_value_at.take().is_some();
         match (said, probed) {
             (Said::False, _) => Some(Heard::False),
@@ -125,6 +143,7 @@ impl Topic {
 
     /// Takes a message at another `topic`, where only a `false` counts for this turbine.
     pub fn hear_elsewhere(&mut self, now: Duration, topic: &str, is_false: bool) -> Option<Heard> {
+        self.false_before_gap.remove(topic);
         if !is_false {
             self.false_elsewhere.remove(topic)?;
             return (self.false_elsewhere.is_empty() && !self.is_false).then_some(Heard::Silence);
@@ -132,7 +151,13 @@ impl Topic {
         let has_room = self.false_elsewhere.len() < OTHER_TOPICS_MAX;
         let topic = if has_room || self.false_elsewhere.contains_key(topic) { topic } else { "#" };
         self.false_elsewhere.insert(topic.into(), now);
+        self.is_connected = true;
         Some(Heard::False)
+    }
+
+    /// Another topic has a `false`, or one from before a gap may yet be repeated.
+    fn may_be_false(&self) -> bool {
+        !self.false_elsewhere.is_empty() || !self.false_before_gap.is_empty()
     }
 
     /// A second broker sends a retained `true` again when its link returns, perhaps after the plant's will. The

@@ -80,6 +80,11 @@ impl Rig {
         self
     }
 
+    fn lose_broker(&mut self) -> &mut Rig {
+        self.speaker.hear(self.now, self.topic.lose_broker());
+        self
+    }
+
     fn answer_the_retraction(&self) -> Said {
         Said::True { lockout: LOCKOUT, after: self.live.retraction, timestamp: None }
     }
@@ -426,6 +431,35 @@ fn the_end_of_a_false_at_another_topic_leaves_the_plants_own_false_standing() {
     rig.say_elsewhere("T042/1", true).say(FALSE).say_elsewhere("T042/1", false).wait(60);
     rig.live.word = Some(true);
     assert_eq!(rig.wait(1).live.word, Some(false));
+}
+
+#[test]
+fn a_plant_that_said_false_before_a_lost_broker_has_no_connection_until_it_has_had_time_to_repeat()
+{
+    let mut rig = Rig::new();
+    rig.say(FALSE).wait(1).lose_broker().wait(5).lose_broker();
+    assert_eq!(rig.wait(19).speaker.hearing().connection, None);
+    assert!(rig.wait(2).speaker.hearing().connection.is_some());
+    assert_eq!(rig.asked, [false]);
+    let answer = rig.say(FALSE).wait(1).lose_broker().wait(1).answer_the_retraction();
+    assert!(rig.say(answer).wait(25).is_vouched_for());
+}
+
+#[test]
+fn no_true_counts_after_a_lost_broker_until_another_topics_false_has_had_time_to_repeat() {
+    let mut rig = Rig::new();
+    let answer = rig.say_elsewhere("T042/breaker", true).wait(1).answer_the_retraction();
+    rig.lose_broker();
+    (0..19).for_each(|_| assert!(!rig.wait(1).say(answer).is_vouched_for()));
+    assert!(rig.wait(2).say(answer).wait(1).is_vouched_for());
+    assert_eq!(rig.asked, [false, true]);
+}
+
+#[test]
+fn a_false_that_comes_with_the_subscription_stays_the_plants_last_word() {
+    let mut rig = Rig::new();
+    rig.lose_broker().deliver(FALSE, true, None).wait(60).live.word = Some(true);
+    assert_eq!(rig.wait(1).asked, [false; 2]);
 }
 
 #[test]

@@ -90,12 +90,17 @@ impl<'a> Ours<'a> {
 
     /// `name` is a topic without the prefix. Names ignore punctuation, so `T042/1` is `T421`, and mentions `T042`.
     pub fn others(&self, name: &str, view: Option<&View>) -> Others {
-        let (meant, mut mentioned) = (self.meant_by(name), BTreeSet::new());
+        // The bridge keeps a name that has left the register. Its turbine may have been renamed.
+        let rows = |name: &str| match view.is_none_or(|it| it.may_be_a_turbine(name)) {
+            true => self.meant_by(name),
+            false => Vec::new(),
+        };
+        let (meant, mut mentioned) = (rows(name), BTreeSet::new());
         if view.is_some_and(|it| it.is_a_row(name)) {
             return Others::Mentioned(mentioned);
         }
         for part in parts(name).into_iter().filter(|it| it != name) {
-            let ours = self.meant_by(&part);
+            let ours = rows(&part);
             // The register may be old, so the node judges a `false` for another platform's turbine.
             if ours.is_empty() && view.is_some_and(|it| it.is_registered(&part)) {
                 mentioned.insert(part);

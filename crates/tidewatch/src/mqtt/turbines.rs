@@ -131,11 +131,15 @@ impl<'a> Isolations<'a> {
             return;
         }
         new.iter().for_each(|turbine| _ = self.plant_of(turbine));
-        let topics = self.plants.iter().filter(|it| it.1.has_said_false && !self.ours.has(it.0));
-        for topic in Vec::from_iter(topics.map(|it| it.0.clone())) {
+        let topics = self.plants.iter_mut().filter(|it| it.1.has_said_false);
+        let stands = |it: &mut Plant| it.word.speaker().hearing().false_at.is_some();
+        for (topic, stands) in Vec::from_iter(topics.map(|it| (it.0.clone(), stands(it.1)))) {
             let others = self.ours.others(&topic, view);
             for turbine in others.names().into_iter().filter(|it| new.contains(it)) {
                 self.tell(turbine, turbine, |it| it.hear_elsewhere(uptime(), &topic, true));
+                if !stands {
+                    self.tell(turbine, turbine, |it| it.hear_elsewhere(uptime(), &topic, false));
+                }
             }
         }
     }

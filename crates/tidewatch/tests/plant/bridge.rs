@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch::folder::tokens::{Role, Tokens};
 
+use crate::opcua::{sam_runs, with_register};
 use crate::support::plant::{example, mosquitto};
 use crate::support::{
     Fleet, Process, TIDEWATCH, decide, eventually, lockout, output_of, own_address, until,
@@ -435,9 +436,7 @@ fn a_state_runs_out_in_a_broker_that_crashed_before_it_could_send_the_will() {
 
 #[test]
 fn a_turbine_that_the_register_lacks_is_never_called_free() {
-    let mut fleet = Fleet::with_register(4);
-    fleet.start_all();
-    let plant = Plant::beside(fleet);
+    let plant = Plant::beside(with_register());
     let _broker = plant.broker("");
     let mistyped = plant.bridge_for(&["--state", "state/", "--turbine", "T420"]);
     mistyped.prints("T420 is not in the register");
@@ -557,14 +556,16 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
 
 #[test]
 fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
-    let plant = Plant::new();
+    let plant = Plant::beside(with_register());
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
-    let work = ["--isolation", "isolated/", "--turbine", "T1"];
-    let word = json!({"lockout": decide(&node, lockout("T1"))["id"], "isolated": true});
-    let seen = || node.get::<Value>("/v1/lockouts/T1").unwrap_or_default();
+    let work = ["--isolation", "isolated/", "--turbine", "T042"];
+    sam_runs(&plant.fleet, "lockout T042");
+    let seen = || node.get::<Value>("/v1/lockouts/T042").unwrap_or_default();
+    let id = eventually("the lockout", || seen()["lockout"].get("id").cloned());
+    let word = json!({"lockout": id, "isolated": true});
     let say_until_isolated = || {
         until("the word", || {
-            plant.publish("isolated/T1", &dated(word.clone()));
+            plant.publish("isolated/T042", &dated(word.clone()));
             seen()["isolation_state"]["state"] == "isolated"
         });
     };
@@ -573,7 +574,7 @@ fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
     let position = node.get::<Value>("/v1/status").unwrap()["position"].clone();
 
     drop(bridge);
-    plant.publish("isolated/T1", &dated(word.clone()));
+    plant.publish("isolated/T042", &dated(word.clone()));
     let _bridge = plant.bridge_for(&work);
     until("the gap", || seen()["isolation_state"]["why"] == "plant_silent");
     thread::sleep(Duration::from_secs(3));

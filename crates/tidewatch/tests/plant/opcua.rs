@@ -17,14 +17,14 @@ fn bridge(fleet: &Fleet, settings: &str) -> Process {
 }
 
 /// Only a fleet with a register calls a turbine isolated.
-fn with_register() -> Fleet {
+pub fn with_register() -> Fleet {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();
     fleet
 }
 
 /// At p001, with a supervisor's key.
-fn sam_runs(fleet: &Fleet, line: &str) {
+pub fn sam_runs(fleet: &Fleet, line: &str) {
     let words = line.split(' ').chain(["--key", "people/sam.key", "--fleet", "."]);
     output_of(Command::new(TIDEWATCH).args(words).current_dir(&fleet.dir));
 }
