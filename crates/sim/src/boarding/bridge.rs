@@ -300,7 +300,7 @@ impl Bridge {
             ..Hearing::default()
         });
         let mut turbines = vec![listened(&self.name, hearing)];
-        turbines.extend((self.source == Source::MqttForAny).then(|| listened(ANY_TURBINE, broker)));
+        turbines.extend(self.is_mqtt().then(|| listened(ANY_TURBINE, broker)));
         let start = nodes.process(self.host);
         let mut post = |turbines, made_after| {
             let report =
