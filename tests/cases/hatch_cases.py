@@ -13,7 +13,7 @@ import edges
 from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
-from ladder_cases import await_a_permit, has_been_retracted, says_not_isolated_in_the_cut
+from ladder_cases import await_a_permit, await_the_last_repeat, has_been_retracted, says_not_isolated_in_the_cut
 from leads_cases import never_safe
 from people import keys
 from shift_cases import fourth_node_cut_off
@@ -121,6 +121,7 @@ def one_of_two_retained_falses_is_cleared(site, trigger):
     until("the retraction", lambda: retractions(site))
     # The last repeat is ordered after 20 s.
     time.sleep(25)
+    await_the_last_repeat(site, "T042")
     if trigger:
         site.mosquitto("mosquitto_pub", "isolated/T042/breaker", "-q", "1", "-r", "-n")
     time.sleep(3)

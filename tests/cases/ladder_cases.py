@@ -3,6 +3,7 @@
 unshare -nm sh -c 'ip link set lo up; python3 ladder_cases.py BIN_DIR [CASE...]'
 """
 
+import json
 import sys
 import time
 
@@ -31,6 +32,14 @@ def await_a_permit(site, turbine, *key):
         return within(10, lambda: site.isolation(turbine)[2])
 
     until("a permit", is_given)
+
+
+def await_the_last_repeat(site, turbine):
+    """Once a plant has stopped repeating its `false`, the bridge orders the last repeat, and then drops its note."""
+    is_noted = lambda: any(turbine in json.loads(it.read_text()) for it in site.dir.rglob("*.owed"))
+    until("the last repeat to be ordered", lambda: not is_noted() and site.get("/v1/status")["pending"] == 0)
+    position = site.get("/v1/status")["position"]
+    until("every node to have it", lambda: all(site.get("/v1/status", it)["position"] >= position for it in site.nodes))
 
 
 def has_been_retracted(site, turbine, seconds):

@@ -16,7 +16,7 @@ from boarding_cases import TURBINES, await_safe, change_register
 from connectors_cases import FALSE, MAP, lines, prove_dead, retractions, true_for
 from edges import WORDS, until, within
 from field_cases import Link
-from ladder_cases import await_a_permit, has_been_retracted
+from ladder_cases import await_a_permit, await_the_last_repeat, has_been_retracted
 from leads_cases import never_safe, plant_says_not_isolated
 
 CASES = {}
@@ -108,8 +108,7 @@ def new_row_story(site):
     until("the retraction", lambda: retractions(site))
     change_register(site, turbines=TURBINES + "T045,54.3,6.5,p001,true\n")
     until("the new turbine's retraction", lambda: retractions(site, "T045"))
-    # T042's last repeat is ordered after 20 s.
-    time.sleep(30)
+    await_the_last_repeat(site, "T042")
     before = retractions(site)
     word_by_hand(site)
     is_retracted = within(20, lambda: retractions(site) != before)
@@ -133,7 +132,7 @@ def former_prefix_story(site):
     site.crew_sent("T042", "C3")
     until("the bridge to leave", lambda: "former --isolation" in site.log("bridge"))
     site.will("isolated/T042")
-    time.sleep(25)
+    await_the_last_repeat(site, "T042")
     await_a_permit(site, "T042")
     before = retractions(site)
     return not within(15, lambda: retractions(site) != before), f"after {before} come {retractions(site)}"
@@ -221,8 +220,7 @@ def last_false_story(site, is_killed):
         # Its last report counts for ten seconds.
         time.sleep(12)
     else:
-        until("its last repeat to be ordered", lambda: not list(site.dir.rglob("*.owed")))
-        time.sleep(5)
+        await_the_last_repeat(site, "T042")
     site.crew_sent("T042", "C3")
     before = retractions(site)
     word_by_hand(site)

@@ -129,6 +129,8 @@ pub struct Speaker {
     debt: Debt,
     /// How often the node has refused the present retraction, if the turbine is not known to be its own.
     stranger: Option<u32>,
+    /// The order has granted its last retraction, as it does for a turbine that has lately left this platform.
+    is_heeded: bool,
     awaited: Vec<Awaited>,
     isolating: Turn,
     following: Turn,
@@ -340,11 +342,13 @@ impl Speaker {
 
     /// Someone else says that it is isolated, and the plant's last word is that it is not.
     fn is_contradicted(&self, now: Duration, bar: Bar) -> bool {
-        self.false_at().filter(|_| self.stranger.is_none()).is_some_and(|at| match bar {
-            Bar::Stands => false,
-            // It may have said so last before it was switched off.
-            Bar::Suspended => now < at + WORD_LIFE,
-            Bar::Lifted => true,
+        self.false_at().filter(|_| self.stranger.is_none() || self.is_heeded).is_some_and(|at| {
+            match bar {
+                Bar::Stands => false,
+                // It may have said so last before it was switched off.
+                Bar::Suspended => now < at + WORD_LIFE,
+                Bar::Lifted => true,
+            }
         })
     }
 
@@ -366,6 +370,7 @@ impl Speaker {
         match answer {
             Answer::Retracted(receipt) => {
                 self.debt.answer(now, receipt);
+                self.is_heeded = false;
                 if let Receipt::Saved(id) = receipt {
                     self.expect(id, true);
                 } else if let Some(refusals) = self.stranger.as_mut()
@@ -399,6 +404,7 @@ impl Speaker {
         let Some(at) = self.awaited.iter().position(|it| it.id == id) else { return };
         if let Fate::Granted { position } = fate {
             self.awaited[at].position = Some(position);
+            self.is_heeded |= self.awaited[at].is_retraction;
         } else if self.awaited.remove(at).is_retraction {
             self.debt.owe_again(now, fate == Fate::Refused);
         }

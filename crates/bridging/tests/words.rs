@@ -283,6 +283,15 @@ fn a_strangers_false_is_set_aside_and_taken_up_if_it_turns_out_to_be_ours() {
 }
 
 #[test]
+fn a_strangers_false_that_the_order_granted_overrules_the_next_word_until_the_node_refuses_it() {
+    let mut rig = Rig { speaker: Speaker::for_a_stranger(7), ..Rig::new() };
+    rig.say(FALSE).wait(2).live.word = Some(true);
+    assert_eq!(rig.wait(2).live.word, Some(false));
+    (rig.receipt, rig.live.word) = (Receipt::Refused, Some(true));
+    assert_eq!(rig.wait(300).asked.len(), 22);
+}
+
+#[test]
 fn a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own() {
     let isolated = || {
         let mut rig = Rig::new();
