@@ -48,3 +48,7 @@ Only the chosen options were built. The others were argued.
 ## What it costs
 
 A plant must date its `true`, by a clock that is less than about 20 s slow. A will with text in it retracts. A retired turbine that talks on a shared broker bars its neighbours. Every bridge of a platform reports all of its turbines, so each word rests on all of those bridges, and each broker can speak for each turbine.
+
+## A turbine that has moved
+
+Its plant may still say `false` at the former platform, while someone gives the word by hand at the new platform. The former platform's bridge waited for the plant's next repeat, so the word was safe for about 5 s. That bridge now retracts as soon as it sees the word, if the order granted its last retraction. This only shortens the moment to the time that a retraction takes to become final. The new platform never hears that plant, and only the row's platform can speak against a word in its signs, so the known issue stays.
