@@ -23,7 +23,6 @@ pub struct Locked {
     pub retraction: Option<u64>,
     /// The platform's last.
     pub word: Option<bool>,
-    pub needs_word: bool,
     /// The node's own `true` is pending.
     pub is_being_isolated: bool,
     /// It was proved dead, though that may have lapsed.
@@ -54,7 +53,7 @@ impl Bar {
     /// By whether the ledger holds a retraction for the turbine's next lockout, and by every live one that
     /// its name could mean.
     pub fn of(is_retracted: bool, lockouts: impl IntoIterator<Item = Locked>) -> Bar {
-        let under = |it: Locked| match it.word.unwrap_or(!it.needs_word) || it.is_being_isolated {
+        let under = |it: Locked| match it.word == Some(true) || it.is_being_isolated {
             true => Bar::Lifted,
             false if it.is_proved => Bar::Suspended,
             false if it.word.is_none() && !is_retracted => Bar::Lifted,

@@ -38,7 +38,6 @@ impl Rig {
             id: LOCKOUT,
             retraction: None,
             word: None,
-            needs_word: true,
             is_being_isolated: false,
             is_proved: false,
             has_lapsed: false,

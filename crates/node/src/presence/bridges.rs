@@ -19,8 +19,8 @@ pub(super) const REPORT_COUNTS_FOR: Duration = Duration::from_secs(10);
 const QUIET_MAX: Duration = Duration::from_secs(30);
 /// Twice as many as a bridge can speak for.
 pub(super) const LISTENERS_MAX: usize = 4000;
-/// Each is in every watch. A platform has one for each broker.
-const BRIDGES_FOR_ANY_MAX: usize = 8;
+/// Each is in every watch. Every MQTT bridge is one of them, and a platform may run one for each turbine.
+const BRIDGES_FOR_ANY_MAX: usize = 32;
 /// Their list must fit one register.
 const SESSIONS_MAX: usize = 256;
 pub(super) const TURBINE_BYTES_MAX: usize = 256;

@@ -170,7 +170,6 @@ impl Bridge {
             id: live.id,
             retraction: live.retraction,
             word: live.isolation.as_ref().map(|it| it.isolated),
-            needs_word: live.needs_isolation,
             is_being_isolated: node.being_isolated().any(|it| it.id == live.id),
             is_proved: live.proved_dead.is_some(),
             has_lapsed: live.proved_dead.is_some()

@@ -50,7 +50,7 @@ pub struct Listened {
     /// Or `*`, for any that the register may yet give the platform.
     pub turbine: String,
     /// Drawn afresh whenever a word of the plant may have been missed, and after each `false`. Null while
-    /// the plant is not heard.
+    /// the bridge would miss a `false`. No word counts then, not even by hand.
     pub connection: Option<u32>,
     /// The lockout for which the plant has said "isolated" through this connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]

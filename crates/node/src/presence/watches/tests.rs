@@ -422,6 +422,21 @@ fn a_word_by_hand_counts_before_a_lost_disk_has_caught_up() {
 }
 
 #[test]
+fn a_word_stands_on_one_bridge_for_each_of_thirty_turbines_and_misses_any_of_them() {
+    let mut platform = Platform::new();
+    let report = |platform: &mut Platform, count| {
+        let lines = || [line(ANY_TURBINE, Some(1)), line("T042", Some(2))];
+        (0..count).for_each(|it| platform.report(&format!("b{it}"), lines()));
+    };
+    report(&mut platform, 30);
+    platform.say(None);
+    assert_eq!(platform.doubt(), None);
+    platform.now += 10;
+    report(&mut platform, 29);
+    assert_eq!(platform.doubt(), BRIDGE_SILENT);
+}
+
+#[test]
 fn a_report_that_is_too_large_changes_nothing() {
     let report = |sessions| Report { bridge: "b".into(), sessions, ..Report::default() };
     let mut watches = Watches::default();
