@@ -585,7 +585,7 @@ def word_for_one_turbine_clears_another(site, trigger):
     if trigger:
         site.must("isolated", "T042", node="p001")
     send_crew(site, "T050", "C4")
-    return never_safe(site, "T050", "its bridge is dead, its plant says NOT isolated, and it has had no word")
+    return bridges.misses_the_dead_bridge(site, "T050")
 
 
 @pair

@@ -936,6 +936,24 @@ def turns_unsafe(site, turbine, after, seconds=40):
     return is_unsafe, f"{after}, {turbine} is {'not' if is_unsafe else 'still'} safe to board"
 
 
+def misses_the_dead_bridge(site, turbine):
+    """A second bridge brings a plant's word. That must not answer for the bridge that is dead."""
+    token, lockout = site.token("second", "telemetry"), site.get(f"/v1/lockouts/{turbine}")["lockout"]
+    post = lambda path, body: json.loads(site.call("POST", path, body, token=token)[1])
+    ticket = post("/v1/listening", {"bridge": "second"})["ticket"]
+    line = {"turbine": turbine, "connection": 7, "isolated": lockout["id"], "quiet_s": 0}
+    word = {"isolated": True, "connection": 7, "lockout": lockout["id"], "after": lockout["retraction"]}
+    seen = []
+    for second in range(20):
+        ticket = post("/v1/listening", {"bridge": "second", "ticket": ticket, "turbines": [line]})["ticket"]
+        if second == 10:
+            post(f"/v1/turbines/{turbine}/isolation", word)
+        time.sleep(1)
+        state = site.get(f"/v1/lockouts/{turbine}", "p002")["isolation_state"]
+        seen.append(state["why"] or state["state"])
+    return "isolated" not in seen and seen[-1] == "bridge_silent", f"with its first bridge dead, p002 had {turbine} as {seen}"
+
+
 def give_the_word(site, turbine):
     retraction = site.get(f"/v1/lockouts/{turbine}")["lockout"]["retraction"]
     site.must("isolated", turbine, *(("--after", retraction) if retraction else ()), node="p001")
@@ -1007,7 +1025,7 @@ def turbine_is_registered_while_the_bridge_is_dead(site):
     until("p001 to have it", lambda: "T050" in json.dumps(site.get("/v1/register")))
     site.crew_sent("T050", "C4")
     site.say("T050", None, False)
-    return turns_unsafe(site, "T050", "its plant has said NOT isolated to a dead bridge. Then")
+    return misses_the_dead_bridge(site, "T050")
 
 
 def named_story(site, protocol):
@@ -1024,7 +1042,7 @@ def named_story(site, protocol):
     add_turbines(site, "T050,54.3,6.5,p001,false")
     until("p001 to have it", lambda: "T050" in json.dumps(site.get("/v1/register")))
     site.crew_sent("T050", "C4")
-    return turns_unsafe(site, "T050", "the bridge that was set up for it is dead. Then")
+    return misses_the_dead_bridge(site, "T050")
 
 
 @case
