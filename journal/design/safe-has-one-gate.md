@@ -43,7 +43,7 @@ So the first disk needs no special watches, a moved row needs no care, and a tri
 ## Two turbines that stayed unknown
 
 A simulated story left a turbine unknown though its plant spoke, after another turbine's bridge had moved away. That bridge was for all of its platform's
-turbines, so the second turbine's word rested on it too. A bridge that has moved and a bridge that has died look the same to the node, and the dead one could
+turbines, as every MQTT bridge now is, so the second turbine's word rested on it too. A bridge that has moved and a bridge that has died look the same to the node, and the dead one could
 be holding a `false`. So the answer was right and the oracle was wrong: it now demands safe after one word by hand, and the answer's `detail` says to give that.
 
 In a second story a supervisor's word did nothing after a restored disk. The plant's word had been signed while the supervisor's was pending, so its watch was

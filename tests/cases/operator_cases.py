@@ -109,17 +109,17 @@ def outcome(node, id):
 # A backup from before a node's first start ----------------------------------------------------------
 
 
-def backed_up_at_founding(fleet, before_start):
-    nodes = rosters.join_with_a_register(fleet, 4)
+def backed_up_at_founding(fleet, before_start, has_register=False):
+    nodes = (rosters.join_with_a_register if has_register else join)(fleet, 4)
     before_start and back_up(nodes[3])
     start(*nodes)
     before_start or back_up(nodes[3])
     return nodes
 
 
-def backed_up_at_refounding(fleet, before_start):
-    *nodes, p5, p6 = rosters.found_with_a_register(fleet, 6)
-    rosters.by(fleet, "sam")(nodes[0], "lockout", "T8"), nodes[0].await_certificate()
+def backed_up_at_refounding(fleet, before_start, has_register=False):
+    *nodes, p5, p6 = rosters.found_with_a_register(fleet, 6) if has_register else fleet.found(6)
+    rosters.by(fleet, *["sam"] * has_register)(nodes[0], "lockout", "T8"), nodes[0].await_certificate()
     p5.end(), p6.end()
     fleet.draft_refounding(nodes[0], [p5, p6])
     rosters.adopt(fleet, nodes)
@@ -163,25 +163,25 @@ def lose_a_retraction(nodes, restore=restore):
 @case
 def a_backup_from_before_the_first_start_stands_by_no_word(fleet):
     """operator-1"""
-    lose_a_retraction(backed_up_at_founding(fleet, before_start=True))
+    lose_a_retraction(backed_up_at_founding(fleet, before_start=True, has_register=True))
 
 
 @case
 def a_backup_from_after_the_first_start_stands_by_no_word_control(fleet):
     """operator-1"""
-    lose_a_retraction(backed_up_at_founding(fleet, before_start=False))
+    lose_a_retraction(backed_up_at_founding(fleet, before_start=False, has_register=True))
 
 
 @case
 def a_backup_from_just_after_adopt_stands_by_no_word(fleet):
     """operator-2"""
-    lose_a_retraction(backed_up_at_refounding(fleet, before_start=True))
+    lose_a_retraction(backed_up_at_refounding(fleet, before_start=True, has_register=True))
 
 
 @case
 def a_backup_of_a_running_survivor_stands_by_no_word_control(fleet):
     """operator-2"""
-    lose_a_retraction(backed_up_at_refounding(fleet, before_start=False))
+    lose_a_retraction(backed_up_at_refounding(fleet, before_start=False, has_register=True))
 
 
 def restore_in_a_stall(nodes, restore=restore):
@@ -240,8 +240,8 @@ def a_backup_of_a_running_survivor_never_signs_twice_control(fleet):
 # A volume that was away while the node ran on another ------------------------------------------------
 
 
-def run_without_the_volume(fleet):
-    nodes = rosters.found_with_a_register(fleet)
+def run_without_the_volume(fleet, has_register=False):
+    nodes = rosters.found_with_a_register(fleet) if has_register else fleet.found(4)
     p4 = nodes[3]
     p4.stop(), (p4.dir / "data").rename(fleet.dir / "volume"), start(p4)
     return nodes
@@ -259,13 +259,13 @@ def bring_a_copy_back(node):
 @case
 def an_old_volume_that_comes_back_stands_by_no_word(fleet):
     """operator-3"""
-    lose_a_retraction(run_without_the_volume(fleet), bring_the_volume_back)
+    lose_a_retraction(run_without_the_volume(fleet, has_register=True), bring_the_volume_back)
 
 
 @case
 def a_copy_of_an_old_volume_stands_by_no_word_control(fleet):
     """operator-3"""
-    lose_a_retraction(run_without_the_volume(fleet), bring_a_copy_back)
+    lose_a_retraction(run_without_the_volume(fleet, has_register=True), bring_a_copy_back)
 
 
 @case
@@ -520,7 +520,7 @@ def bring_in_rules_6(fleet, nodes, meanwhile=lambda: None):
 
 
 def a_bridge_dies(fleet, is_upgraded, is_dark):
-    """T1 is p4's, and gets no word."""
+    """T1 is p4's. With no upgrade it has a word by hand before the bridge dies. After an upgrade it has had none."""
     if is_upgraded:
         _, stone, new = releases(fleet)
     p1, p2, p3, p4, p5 = nodes = rosters.found_with_a_register(fleet, size=5)
@@ -549,6 +549,10 @@ def a_bridge_dies(fleet, is_upgraded, is_dark):
         time.sleep(8)
         assert bridge.poll() is None, "the bridge has ended"
 
+        if not is_upgraded:
+            send_crew(p1), rosters.by(fleet)(p4, "isolated", "T1")
+            until("T1 to be safe", lambda: "T1" in get(p1, "/v1/lockouts")["safe_to_board"])
+
         def dies():
             bridge.kill(), bridge.wait()
             subprocess.run(
@@ -564,12 +568,11 @@ def a_bridge_dies(fleet, is_upgraded, is_dark):
             until("p4 to move", lambda: has_moved(p4), 150)
             time.sleep(20)
             install(new, nodes)
+            send_crew(p1)
         else:
             is_dark or dies()
             heal(), p4.await_voting(), time.sleep(20)
             install(fleet.bin, nodes)
-        for words in ("lockout", "T1"), ("dispatch", "T1", "C1"):
-            fleet.run(*words, "--key", "sam", *p1.flags())
         is_never_safe(p1, "p4's bridge is dead, and T1's plant has said NOT isolated to the broker")
     finally:
         for process in bridge, broker:

@@ -59,7 +59,7 @@ def operators_retraction_that_0_2_0_holds_through_rules_7(fleet, is_dark):
     assert verdict(p5, retraction) == "final"
     holds(not plant_makes_safe(fleet, p1, "T1"), "under rules 8 the plant alone has lifted an operator's NOT isolated")
     p1.grant(kind="isolation", isolated=True, **word_for(p1, "T1"))
-    until("a permit after a word by hand", lambda: p1.call("/v1/lockouts/T1/permit")[0] == 200)
+    holds(get(p1, "/v1/lockouts/T1")["lockout"]["isolation"]["isolated"], "a word by hand has not lifted it")
 
 
 def word_for(node, turbine):

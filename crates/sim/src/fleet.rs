@@ -127,8 +127,9 @@ impl Fleet {
             let platform = Some(member(site.platform));
             rows.turbines.push(Turbine { name, position: (0, 0), platform, needs_isolation: true });
         }
+        let is_on_old_rules = layout.rules < tidewatch_fleet::RULES_NEWEST;
         let mut fleet = Fleet::found_with(layout, rows, seed);
-        if has_worksites {
+        if is_on_old_rules {
             fleet.waive_rules();
         }
         fleet
@@ -164,7 +165,7 @@ impl Fleet {
         Ledger::found(&fleet.genesis)
             .register()
             .into_iter()
-            .for_each(|it| fleet.audit.rules.know(it));
+            .for_each(|it| fleet.audit.rules.know(it, &fleet.genesis.roster()));
         let Profile { platform, vessel, .. } = fleet.layout.profile;
         for index in 0..members {
             let capacity = if index < platforms { platform } else { vessel };
@@ -295,7 +296,7 @@ impl Fleet {
         self.hosts[host].call(self.now, &self.world, call)
     }
 
-    /// The audit's own copy of the lockout rules knows one platform, and one spelling of each name.
+    /// The audit's own copy of the lockout rules knows only the newest rules, the first register, and one spelling of each name.
     pub(crate) fn waive_rules(&mut self) {
         self.audit.checks_rules = false;
     }

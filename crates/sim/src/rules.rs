@@ -3,12 +3,13 @@
 //! No signature is checked here. The simulation knows what each person really signed, and that is
 //! what a granted entry is held to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
-use tidewatch_fleet::{Hash, MemberId, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 use tidewatch_ledger::{
-    Act, Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, trial,
+    Act, Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, Turbine,
+    trial,
 };
 
 #[derive(Debug, Clone, PartialEq)]
@@ -21,14 +22,14 @@ enum Who {
 pub(crate) struct Rules {
     pub position: u64,
     has_register: bool,
+    /// Each turbine's, by the register.
+    platforms: BTreeMap<String, (String, MemberId)>,
     /// What people have signed, and for which node, until the order has judged it.
     pub signed: Vec<(MemberId, Request)>,
     time: Timestamp,
     /// The stewards have set the time, and no entry has had another since.
     is_being_set: bool,
     lockouts: Lockouts<Hash, Who>,
-    /// The turbines whose last word is that they are not isolated.
-    retracted: BTreeSet<String>,
     /// When each lockout was last granted a word of isolation.
     words: BTreeMap<Hash, Timestamp>,
     /// What the entry before this one withdrew.
@@ -36,7 +37,12 @@ pub(crate) struct Rules {
 }
 
 impl Rules {
-    pub fn know(&mut self, register: &Register) {
+    pub fn know(&mut self, register: &Register, roster: &Roster) {
+        let platform = |it: &Turbine| {
+            let name = it.platform.clone()?;
+            Some((it.name.clone(), (name.clone(), roster.by_name(&name)?)))
+        };
+        self.platforms = register.turbines().filter_map(platform).collect();
         let crew = |it: &Person| Some((Who::Person(it.name.clone()), it.crew.clone()?));
         (self.has_register, self.lockouts.crews) =
             (true, register.people().filter_map(crew).collect());
@@ -123,24 +129,20 @@ impl Rules {
 
     fn permit(&self, turbine: &str, Boarding { people, isolated, .. }: &Boarding) -> Verdict {
         let word = match isolated.clone() {
-            Basis::Unasked => Word::None,
+            Basis::Unasked => return Err("a permit needs a word or a proving"),
             Basis::Platform => Word::Platform,
             Basis::ProvedDead(it) => {
                 Word::People([it.by, it.countersigned_by].map(Who::Person).into(), it.until.0)
             }
         };
-        let needs_word = self.retracted.contains(turbine)
-            || self.has_register && turbine[1..].parse::<usize>().is_ok_and(|it| it % 4 == 0);
-        require(
-            *isolated != Basis::Unasked || !needs_word,
-            "a permit needs the word that is asked for",
-        )?;
         let people: Vec<_> = people.iter().cloned().map(Who::Person).collect();
         self.lockouts.permits(turbine, &people, &word, self.time.0)
     }
 
     fn grant(&mut self, entry: &Entry, askers: &[Who], is_signed: bool) -> Verdict {
         let (proposal, is_person) = (&entry.proposal, matches!(askers[0], Who::Person(_)));
+        let platform = entry.scope.turbine.as_ref().and_then(|it| self.platforms.get(it));
+        let is_anothers = self.has_register && platform.is_none_or(|it| it.1 != proposal.author());
         match proposal.decision() {
             Decision::Lockout { .. } | Decision::Dispatch { .. } => {
                 require(is_person == self.has_register, "with a register, only people ask")?;
@@ -150,14 +152,8 @@ impl Rules {
                 require((0..2).all(signed), "two controllers override")?;
             }
             word @ (Decision::Isolation { .. } | Decision::Retraction(_)) => {
-                let turbine = entry.scope.turbine.clone().ok_or("a word is about a turbine")?;
-                match word {
-                    Decision::Retraction(_) => self.retracted.insert(turbine),
-                    _ => self.retracted.remove(&turbine),
-                };
-                let may_speak = proposal.author() == MemberId(0)
-                    || !self.has_register
-                    || matches!(word, Decision::Retraction(_));
+                require(entry.scope.turbine.is_some(), "a word is about a turbine")?;
+                let may_speak = !is_anothers || matches!(word, Decision::Retraction(_));
                 require(may_speak, "only its platform calls a turbine isolated")?;
             }
             Decision::Motion(it) if matches!(it.motion.act, Act::SetTime { .. }) => {
@@ -176,26 +172,25 @@ impl Rules {
             _ => {}
         }
         // A platform's leaving counts as a retraction, of all its turbines.
-        if self.has_register && has_cost_the_platform(entry) {
-            for turbine in Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone())) {
-                let step =
-                    Step::Retraction { turbine, position: entry.position, is_a_persons: false };
-                self.lockouts.grant(proposal.id(), step, askers)?;
-            }
+        let has_lost_its_platform =
+            |turbine: &String| self.platforms.get(turbine).is_some_and(|it| has_cost(entry, it));
+        let turbines = self.lockouts.iter().map(|(_, it)| it.turbine.clone());
+        for turbine in Vec::from_iter(turbines.filter(has_lost_its_platform)) {
+            let step = Step::Retraction { turbine, position: entry.position, is_a_persons: false };
+            self.lockouts.grant(proposal.id(), step, askers)?;
         }
         let is_by_hand = matches!(proposal.decision(), Decision::Isolation { source: None, .. });
         let answers_people = is_signed || is_by_hand && !self.has_register;
         // No plant answers a retraction from another member than the platform.
-        let is_anothers = self.has_register && proposal.author() != MemberId(0);
         let step = step(entry, (answers_people, is_anothers), self.time);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
 }
 
-fn has_cost_the_platform(entry: &Entry) -> bool {
+fn has_cost(entry: &Entry, (name, platform): &(String, MemberId)) -> bool {
     let is_removed = matches!(entry.proposal.decision(), Decision::Motion(it)
-        if matches!(&it.motion.act, Act::Remove { member } if member == "p001"));
-    let is_expelled = entry.scope.expelled.contains(MemberId(0));
+        if matches!(&it.motion.act, Act::Remove { member } if member == name));
+    let is_expelled = entry.scope.expelled.contains(*platform);
     // One that was removed before can still be expelled, which takes nothing back.
     (is_removed || is_expelled) && !entry.scope.retracted.is_empty()
 }

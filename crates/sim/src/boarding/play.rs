@@ -14,7 +14,7 @@ use super::nodes::Nodes;
 use super::people::{self, People};
 use super::plant::Mode;
 use super::truth::{Grant, Truth};
-use super::{Act, Breach, Fate, Giver, Rule, Source, Story};
+use super::{Act, Breach, Fate, Giver, Rule, Story};
 use crate::{Backup, PROMISED, Stewards};
 
 /// How often a real bridge looks.
@@ -321,7 +321,7 @@ impl Play<'_> {
                 bridge.host ^= 1;
                 self.bridge_moved_at = now;
                 // The other turbine rested on this bridge too, and only a word by hand retires a bridge.
-                self.needs_a_person |= record.site.source == Source::MqttForAny;
+                self.needs_a_person |= bridge.is_mqtt() && self.story.sites.len() > 1;
                 bridge.start(now, record);
                 // What it still owed goes to a node that may have no right to say it.
                 record.denials.iter_mut().for_each(|it| it.is_void |= it.by.is_none());

@@ -43,7 +43,7 @@ pub struct Site {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     NoPlant,
-    /// The bridge was given the turbine's name.
+    /// The bridge was given the turbine's name, so it knows that there is a plant. It listens for any turbine too.
     Mqtt,
     /// It speaks for whatever the register gives its platform.
     MqttForAny,
