@@ -727,8 +727,20 @@ for it in CALLS:
         a < it["at"] and it["sent"] < b for a, b in DOWN[it["node"]]
     ):
         check("status and writes are answered", it["at"] - it["sent"] < 10 or is_bad(it) and it["body"], it)
-# A node that was dark or down may go on showing a member as removed after its readmission.
-may_be_out = lambda member, at: any(x["node"] == member and x["at"] < at for x in N["removing"] + N["liar"])
+
+
+def may_seem_out(member, reader, at):
+    """From a member's removal until two minutes after its readmission, in which the reader was sound and linked."""
+    removals = [it["at"] for it in N["removing"] + N["liar"] if it["node"] == member and it["at"] < at]
+    if not removals:
+        return False
+    back = min((it["at"] for it in N["readmitted"] if it["node"] == member and it["at"] > max(removals)), default=END)
+    cuts = [(a, b) for a, b, senders, receivers, _ in CUTS if reader in senders + receivers]
+    for began, ended in sorted([*DOWN[reader], *BAD[reader], *cuts]):
+        back = max(back, ended) if began < back + 120 else back
+    return at < back + 120 or bool(spoilt(reader, back, at))
+
+
 for it in reads("/v1/observed"):
     values, node = it["values"], it["node"]
     check("values are sorted", list(values) == sorted(values), node, it["at"])
@@ -737,7 +749,7 @@ for it in reads("/v1/observed"):
         check(
             "no doubt without a cause",
             not x.get("in_doubt")
-            or may_be_out(x["key"].split("/")[0], it["at"])
+            or may_seem_out(x["key"].split("/")[0], node, it["at"])
             or any(
                 s["how"] in ("machine", "backup")
                 for s in spoilt(x["elements_in_doubt"][0][:4] if x["key"] == "fleet/set" else x["author"], 0, it["at"])

@@ -914,7 +914,7 @@ def forker(chance, node):
         NODES[node]["token"] = token
         start(node)
         if out:
-            new_key(chance, node, "readmit"), await_key(node)
+            new_key(chance, node, "readmit"), await_key(node), note("readmitted", node=node)
 
 
 def cold_start(chance, nodes):

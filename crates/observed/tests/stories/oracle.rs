@@ -142,10 +142,16 @@ impl Oracle {
     /// had. It may then hold the remover's tally in place of a tombstone, and a tally calls for this doubt.
     pub fn doubts_only_removed(&self, key: &str, held: &Writes, shown: &Shown) -> bool {
         let facts = among(&self.facts[key], |it| held.contains(&it.write));
+        let is_ahead = |remover| {
+            let mut writes = held.iter().map(|&it| &self.writes[it]);
+            writes.any(|it| it.member == remover && !it.seen.is_subset(held))
+        };
         let was_removed = |element| {
             let inserts = among(&facts, |it| matches!(it.verb, Verb::Insert(it) if it == element));
             let is_removed = |old: &Fact| {
-                facts.iter().any(|new| self.member(new) != self.member(old) && self.ends(new, old))
+                let mut removers =
+                    facts.iter().filter(|new| self.ends(new, old)).map(|it| self.member(it));
+                removers.any(|it| it != self.member(old) && is_ahead(it))
             };
             inserts.iter().any(is_removed)
         };
