@@ -32,16 +32,26 @@ Every setback is now a gap in all of its author's keys, since the present state 
 So is an outage that may be hidden by updates which nobody in reach has. Trying other inputs showed one more hole: an outage that an operator ended by writing or deleting the key lost its gap altogether. Such a batch now remarks that the key's session had ended, in a form that 0.3.0 folds to nothing.
 A first try went by the bridge's `stale` mark alone, and failed on real processes: a bridge that loses its broker only ends its session.
 
-**What is left.** A deleted key leaves nothing in the present state, so an export finds it only in the first six pages that follow its span. To read all that follows would make every export of an old span as slow as all of history.
-The cure is to ask for the keys' state at the span's end, which needs a new kind of question to authors.
+**Deleted keys.** At first an export found a deleted key's outage only in the six pages that follow its span, since we believed that a deleted key leaves nothing in the present state.
+It does: it keeps its slot and the date of its last change. So each folder with a key that was deleted after the span now has its first update read, as a device has.
+A join of two disks dropped those slots. It now keeps them, unless either disk has over 10,000 keys or 2 MiB.
+
+**What is left.** A compaction drops the slots too, after 10,000 deletions or more. We weighed these by argument, and built none:
+
+| Option | Why not |
+|---|---|
+| Read all that follows the span | Every export of an old span would be as slow as all of history. |
+| Sign the date of each compaction, and list a gap for every earlier span | An author whose keys come and go would have no old export without a gap, and real gaps would be lost among those. |
+| Ask for the keys' state at the span's end | This is the cure, but it needs a new kind of question to authors. |
 
 ## A lost disk
 
 The successor signs at its start, or else when it first meets its old branch. It used to wait so that it could adopt that branch as its own tip. It now joins the branch, as a node with a bridge always did.
 A reader takes a member for present only after it has had a route to it for some seconds, so the gap comes first unless the successor's first flush takes longer than that.
 
-**What is left.** A member with former keys still signs only once it has caught up. We tried it for those too, and one of the recorded fleets of disk format 8 then lost a value after an empty disk
-(`a_first_start_that_is_killed_anywhere_loses_nothing_and_an_empty_disk_is_given_it_all`). A moment without a gap is the lesser fault.
+**A wrong guess.** We first left out members with former keys, because one of the recorded fleets of disk format 8 lost a value when they signed at their start. We blamed the order in which they meet their branches.
+A client's write at such a start then showed the same loss, for members with one key too. The cause was the test's rig: it had the seed of the recordings, so the new start drew the id of a recorded start, and signed a second first batch in that stream.
+A real node draws its seed from the kernel. The rig now has a seed of its own, and every member signs at its start. `a_write_on_an_empty_disk_before_it_has_caught_up_is_kept_beside_every_old_value` empties each disk of each settled recording.
 
 ## Costs
 

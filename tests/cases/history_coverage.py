@@ -57,5 +57,27 @@ def outage_that_an_operator_ends(site, update):
 CASES["outage_keeps_its_gap_after_a_write_by_hand"] = partial(outage_that_an_operator_ends, update={"set": 4})
 CASES["outage_keeps_its_gap_after_a_deletion"] = partial(outage_that_an_operator_ends, update={"delete": True})
 
+
+def outage_of_a_key_that_is_deleted_much_later(site):
+    """More follows the span than an export reads in one sweep. A span from before the outage must have no gap."""
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    began = stamp()
+    say_gas(site, 1)
+    before = quiet_moment()
+    say_gas(site, 2)
+    site.end("broker")
+    until("the outage", lambda: shown(site, "p001/gas").get("quality") == "stale")
+    in_it, ends = quiet_moment(), stamp()
+    for _ in range(30):
+        site.write(*({"key": "p001/log", "set": f"{it:0200}"} for it in range(100)))
+    site.write({"key": "p001/gas", "delete": True})
+    (_, earlier), (_, gaps) = (listed_gaps(site, "p001/", began, it) for it in (before, ends))
+    return all_cover([gaps], in_it) and not earlier, f"the outage at {in_it} has {gaps}, and the span before {earlier}"
+
+
+CASES["export_lists_the_outage_of_a_key_that_is_deleted_much_later"] = outage_of_a_key_that_is_deleted_much_later
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=restores.Site) if sys.argv[1:] else __doc__)

@@ -19,3 +19,5 @@ All of these runs are of 0.3.0's real programs:
 The failed run left no output, so this cause is inferred. Any other exit of that command would also have come before the part of the case that can show a loss.
 
 **Fix.** The case names the lockout by its id, as the command advises, and its assertion prints what the command said. `adopt_lists_what_is_pending_and_protects_at_a_node_that_it_refuses` had the same race, and the same fix.
+
+**Since then** a command takes a name at a node that is not live ([week-28](week-28-a-name-in-a-cut.md)), and both cases name the turbine again.

@@ -9,6 +9,7 @@ use tidewatch_fleet::Timestamp;
 use super::Query;
 use super::updates::Tie;
 use crate::sessions::{SESSIONS_KEY, listed, listers};
+use crate::state::cell;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::SHARED;
 use crate::state::entry::Body;
@@ -36,6 +37,29 @@ fn listed_in(own: &Contribution, name: &str) -> Option<BTreeSet<u32>> {
         },
         _ => None,
     })
+}
+
+/// How a key's present state came about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    InSession(u32),
+    ByHand,
+    Deletion,
+}
+
+/// A deleted key usually has no entry. But it keeps its slot, and the date of its last change, until a compaction.
+fn changes_after(held: &Contribution, key: &str, time: Timestamp) -> Vec<Change> {
+    let Some(cell) = held.cell(key) else { return Vec::new() };
+    let written = |session: Option<u32>| Some(session.map_or(Change::ByHand, Change::InSession));
+    let later = cell.entries.iter().filter(|it| it.time > time);
+    let changes = later.filter_map(|entry| match &entry.body {
+        Body::Value(it) => written(it.session),
+        Body::Set(session) => written(*session),
+        Body::Deleted => Some(Change::Deletion),
+        _ => None,
+    });
+    let is_emptied = cell.time > time && cell::content(&cell.entries).is_empty();
+    changes.chain(is_emptied.then_some(Change::Deletion)).collect()
 }
 
 impl Query {
@@ -86,17 +110,11 @@ impl Query {
             let (author, held) = (snapshot.author, &snapshot.contribution);
             let is_bridged = has_bridges.contains(author);
             for key in self.keys_in(held) {
-                for entry in held.entries_of(key).into_iter().filter(|it| it.time > self.to) {
-                    let session = match entry.body {
-                        Body::Value(it) => it.session,
-                        Body::Set(session) => session,
-                        Body::Deleted => None,
-                        _ => continue,
-                    };
-                    if session.is_some() || is_bridged {
+                for change in changes_after(held, key, self.to) {
+                    if is_bridged || matches!(change, Change::InSession(_)) {
                         let this = (held.keys.slot(key), key);
                         let folder = key.rsplit_once('/').map(|it| it.0);
-                        let first = oldest.entry((author, session, folder)).or_insert(this);
+                        let first = oldest.entry((author, change, folder)).or_insert(this);
                         *first = this.min(*first);
                         prefixes.extend(self.is_prefix.then_some(author));
                     }

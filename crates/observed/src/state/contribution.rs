@@ -213,7 +213,8 @@ impl Contribution {
         let apart_ms = self.time.0.abs_diff(other.time.0).max(1);
         joined.rewound_ms = self.rewound_ms.max(other.rewound_ms).saturating_add(apart_ms);
         let theirs = other.packed_cells().filter(|(key, _)| self.keys.slot(key).is_none());
-        let mut cells = Vec::new();
+        // History finds a deleted key's outages by its slot, so the slot stays unless room is needed.
+        let (keeps_deleted, mut cells) = (self.is_small() && other.is_small(), Vec::new());
         for (key, _) in self.packed_cells().chain(theirs) {
             let mut entries = cell::join(&[self, other], key);
             thin(key, &mut entries);
@@ -221,9 +222,8 @@ impl Contribution {
                 let last = ours.cell(key)?;
                 Some((!theirs.vector.covers(last.place), last.time, last.place))
             });
-            let Some((_, time, place)) = lasts.max().filter(|_| !entries.is_empty()) else {
-                continue;
-            };
+            let last = lasts.max().filter(|_| keeps_deleted || !entries.is_empty());
+            let Some((_, time, place)) = last else { continue };
             let (cell, mut packed) = (Cell { place, time, entries }, Vec::new());
             if !cell.is_well_formed() {
                 return Err(Flaw::CellFull(key.into()));

@@ -22,6 +22,10 @@ use super::pack::Unpack;
 /// Any one author could hold the 150,000 keys planned for the whole fleet.
 pub const QUOTA: Usage = Usage { keys: 200_000, bytes: 16 << 20 };
 
+/// What deleted keys may take before their author thinks of compacting.
+const DELETED_MAX: Usage =
+    Usage { keys: (KEYS_MAX - QUOTA.keys) / 2, bytes: (CONTRIBUTION_BYTES_MAX - QUOTA.bytes) / 2 };
+
 /// Of one set's elements, with 12 bytes beside each. The rest of its cell is room for tombstones.
 pub const SET_BYTES_MAX: usize = cell::CELL_BYTES_MAX / 4;
 const INSERTION_BYTES: usize = 12;
@@ -123,18 +127,20 @@ impl Contribution {
         }
     }
 
-    pub(crate) fn needs_compacting(&self) -> bool {
-        let margin = Usage {
-            keys: (KEYS_MAX - QUOTA.keys) / 2,
-            bytes: (CONTRIBUTION_BYTES_MAX - QUOTA.bytes) / 2,
-        };
+    /// Whether all of it, deleted keys included, would fit in the room that those may take.
+    pub(crate) fn is_small(&self) -> bool {
         let all = self.footprint();
-        (all.keys > margin.keys || all.bytes > margin.bytes) && {
+        all.keys <= DELETED_MAX.keys && all.bytes <= DELETED_MAX.bytes
+    }
+
+    pub(crate) fn needs_compacting(&self) -> bool {
+        let all = self.footprint();
+        !self.is_small() && {
             let void = self.packed_cells().filter(|(_, it)| cell::is_void(it));
             let sizes: Vec<_> = void.map(|(key, it)| key.len() + it.len() + ENTRY_BYTES).collect();
             let void = Usage { keys: sizes.len(), bytes: sizes.iter().sum() };
             let is_due = |of: fn(Usage) -> usize| {
-                of(void) > of(margin) && (of(all) > of(QUOTA) || of(void) > of(all) / 4 * 3)
+                of(void) > of(DELETED_MAX) && (of(all) > of(QUOTA) || of(void) > of(all) / 4 * 3)
             };
             is_due(|it| it.keys) || is_due(|it| it.bytes)
         }

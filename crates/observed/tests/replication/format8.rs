@@ -16,6 +16,9 @@ use super::history::{all_of, local};
 use super::network::{Disk, Network, ring};
 use super::*;
 
+/// The recordings were made with small seeds. With one of those, a new start would draw the id of a recorded start.
+const SEED: u64 = u64::MAX;
+
 #[derive(Serialize, Deserialize)]
 struct Fleet {
     story: String,
@@ -65,7 +68,7 @@ fn rare(name: &str) -> Fleet {
 impl Fleet {
     /// Each member at its first start in the new format, with no link.
     fn start(&self) -> Network {
-        let mut network = Network::new(self.members.len(), Crypto::simulated(Hash::ZERO), 0);
+        let mut network = Network::new(self.members.len(), Crypto::simulated(Hash::ZERO), SEED);
         let mut roster = Roster::clone(&network.roster);
         for (row, member) in roster.members.iter_mut().zip(&self.members) {
             row.former_keys = member.public_keys.clone();
@@ -275,6 +278,29 @@ fn a_first_start_that_is_killed_anywhere_loses_nothing_and_an_empty_disk_is_give
             let new = history(&network, last, key);
             let lost = old.iter().find(|it| !it.contains(" gap ") && !new.contains(it));
             assert_eq!(lost, None, "{}", fleet.story);
+        }
+    }
+    println!("{counts:?}");
+    assert!(!counts.contains_key(&Likeness::Different) && counts[&Likeness::Same] > 100);
+}
+
+#[test]
+fn a_write_on_an_empty_disk_before_it_has_caught_up_is_kept_beside_every_old_value() {
+    let mut counts = BTreeMap::new();
+    for fleet in fleets().filter(|it| it.had_settled(&it.start())) {
+        let members = fleet.members.len();
+        for index in 0..members {
+            let (mut network, key) = (fleet.start(), format!("p{:03}/early", index + 1));
+            network.link(ring(members, &[1]));
+            network.run(20.0);
+            network.settle(all, 60);
+            network.restart_on(index, Disk::default());
+            network.write(index, &[set(&key, 1)]);
+            network.run(20.0);
+            network.settle(all, 60);
+            compare(&fleet, &network, &mut counts);
+            let is_kept = |node| network.shown(node, &key) == sure(register(1));
+            assert!((0..members).all(is_kept), "{}", fleet.story);
         }
     }
     println!("{counts:?}");

@@ -335,7 +335,40 @@ fn a_small_step_back_dates_no_batch_before_the_last() {
 
 #[test]
 fn a_lost_disks_gap_is_listed_by_when_its_member_is_no_longer_absent() {
+    lose_a_disk_with_an_unheard_write(Network::ring(3, &[1]));
+}
+
+#[test]
+fn a_lost_disks_gap_is_listed_in_time_for_a_member_whose_key_was_replaced() {
     let mut network = Network::ring(3, &[1]);
+    spread(&mut network, (0, None), &[set("p001/r", 0)]);
+    give_a_new_key(&mut network);
+    (0..3).for_each(|node| network.restart(node));
+    network.run(30.0);
+    lose_a_disk_with_an_unheard_write(network);
+}
+
+#[test]
+fn an_export_looks_for_the_outage_of_a_key_that_was_deleted_later_also_after_a_lost_disk() {
+    let mut network = Network::ring(3, &[1]);
+    let list = listing("p001", &[1].into(), &Default::default(), network.now().wall);
+    spread(&mut network, (0, None), &[list, set("p001/plant/note", 1), set("p001/old/gas", 1)]);
+    spread(&mut network, (0, Some(1)), &[set("p001/plant/gas", 1)]);
+    spread(&mut network, (0, None), &[delete("p001/old/gas")]);
+    let to = network.now().wall;
+    network.run(1.0);
+    spread(&mut network, (0, None), &[delete("p001/plant/gas"), set("p001/plant/note", 2)]);
+    for _ in 0..2 {
+        let export = Query { is_prefix: true, to, ..Query::of("p001/", Some(id(0))) };
+        let sequels = export.sequels(&network.nodes[1].replica.view());
+        let keys = Vec::from_iter(sequels.iter().map(|it| &it.key));
+        assert_eq!(keys, ["p001/", "p001/plant/gas", "p001/plant/note"]);
+        network.restart_on(0, Disk::default());
+        network.run(60.0);
+    }
+}
+
+fn lose_a_disk_with_an_unheard_write(mut network: Network) {
     let links = network.links();
     spread(&mut network, (0, None), &[set("p001/r", 1)]);
     network.cut_off(|node| node == 0);

@@ -145,10 +145,9 @@ impl Writer {
         self.dating.before = Some(date);
     }
 
-    /// Whether this start follows a lost disk and has yet to sign. A member with former keys waits until it has caught
-    /// up, so that it meets their branches in order.
+    /// Whether this start follows a lost disk and has yet to sign.
     fn must_open_a_gap(&self, store: &Store) -> bool {
-        if self.has_begun() || self.keys.len() > 1 && !self.has_fetched {
+        if self.has_begun() {
             return false;
         }
         let held =
