@@ -50,6 +50,10 @@ def options():
     chosen = parser.parse_args()
     if not 7 <= chosen.nodes <= 200:
         parser.error("--nodes must be from 7 to 200")
+    if chosen.faults is not FAULTS and (
+        unplayable := set(chosen.faults) & set(sites.SITES) - set(sites.chosen_ones(chosen))
+    ):
+        parser.error(f"give --register, which these sites need: {', '.join(sorted(unplayable))}")
     return chosen
 
 
