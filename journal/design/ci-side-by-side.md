@@ -27,3 +27,11 @@ The changes were not timed one by one.
 - Beside several other builds and test runs, a run was useless: the simulated tests got no processor at all, and 15 cases failed, many of them by time. CI needs its machine to itself.
 
 **Not tried.** Building the workspace at `opt-level` 2 for the simulated tests, which are the longest phase.
+
+## The cases now wait for the programs' tests
+
+By 0.4.0 there were 1,683 cases. In one run, on a machine whose host took up to 35% of the processor's time, the load passed 600 while the cases and the programs' tests ran together.
+A test that makes 300 proposals in turn then outlasted its client's 120 s. The same 300 proposals took 5.4 and 5.5 s at a load of about 120, and 5.5 and 6.1 s with release 0.3.0, so the programs had not become slower.
+We suspect that the kernel's automatic groups made it worse, since many cases start each node in a session of its own. We did not test that.
+
+So the cases now start when the programs' tests have ended, and the simulated tests fill the idle time of both. No test's limit, timing or workload has changed.
