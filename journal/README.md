@@ -190,6 +190,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A short manual](design/a-short-manual.md)
 - [A plant says an exact `true`, or it has said `false`](design/a-plant-says-an-exact-true.md)
 - [When an OPC UA server's `true` counts](design/an-opc-ua-server-names-its-turbine.md)
+- [What an OPC UA bridge cannot check](design/what-an-opc-ua-bridge-cannot-check.md)
 - [Retained copies, Sparkplug aliases and untimed readings](design/what-a-bridge-no-longer-guesses.md)
 - [Footers, and files as people type them](design/footers-and-typed-files.md)
 - [Paging on short alarms, and saying when alarms may be missing](design/paging-on-short-alarms.md)
