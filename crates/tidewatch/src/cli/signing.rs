@@ -18,7 +18,7 @@ use tidewatch_ledger::{
 
 use super::print;
 use crate::api::{Changes, Draft, Record, Register, Signing};
-use crate::client::Client;
+use crate::client::{Client, ClientError};
 use crate::clock;
 use crate::keystore::Key;
 
@@ -44,13 +44,17 @@ impl Keys {
     }
 
     pub fn open(&self, client: &Client) -> Result<Vec<Signer>> {
-        // A key that is final at another node may be a moment from this one. A read of lockouts
-        // returns once this node has all that was final anywhere.
+        // A key or a register that is final at another node may be a moment from this one. A read of
+        // lockouts returns once this node has all that was final anywhere.
         let catch_up = || client.get::<Value>("/v1/lockouts?proof_wait=20").is_ok();
         if self.files.is_empty() {
             return Ok(Vec::new());
         }
-        let mut known = owners(client)?;
+        let lacks_a_register = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(ClientError::Problem(it)) if it.code == "no_register");
+        let mut known = match owners(client) {
+            Err(error) if lacks_a_register(&error) && catch_up() => owners(client)?,
+            known => known?,
+        };
         let open = |file: &PathBuf| {
             let key = open_key(file)?;
             let public = key.public().to_string();
