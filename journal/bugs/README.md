@@ -6,8 +6,10 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.3.0
 
+- [A backup that spans a change of key had no usable key](in-0.3.0/a-backup-that-spans-a-change-of-key.md)
 - [A case restarted a node that had not yet ended](in-0.3.0/a-case-restarted-a-node-that-had-not-ended.md)
 - [A case of refounding raced its own stall](in-0.3.0/a-case-that-raced-its-own-stall.md)
+- [A command was refused just after its fleet got a register](in-0.3.0/a-command-ahead-of-a-new-register.md)
 - [A dead bridge's values were good again after their node's restart](in-0.3.0/a-dead-session-after-a-restart.md)
 - [A change of the register could be half signed, and never completed](in-0.3.0/a-draft-with-no-room-for-its-signatures.md)
 - [A `false` that a change of the site loses](in-0.3.0/a-false-that-a-change-of-site-loses.md)

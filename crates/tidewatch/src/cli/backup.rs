@@ -51,7 +51,7 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
     let make = || {
         await_log(&node);
         ensure_room(&node, &partial)?;
-        copy(&node, &backup)?;
+        copy_under_one_key(&node, &backup)?;
         ensure_whole(&backup, &node)?;
         fs::rename(&partial, to).with_context(unmade)
     };
@@ -109,6 +109,21 @@ fn bytes_in(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
+}
+
+/// A node takes up its next key by renaming that key's file. A copy that is made meanwhile can have the
+/// old key and lack the next key, and no node could start from it. So the copy is then made again.
+fn copy_under_one_key(node: &Folder, backup: &Folder) -> Result<()> {
+    let key = || fs::read(node.key_path()).ok();
+    loop {
+        let before = key();
+        copy(node, backup)?;
+        if key() == before {
+            return Ok(());
+        }
+        fs::remove_dir_all(backup.path())?;
+        DirBuilder::new().mode(0o700).create(backup.path())?;
     }
 }
 
