@@ -66,8 +66,6 @@ struct Head {
     urgent_sequence: Option<u64>,
     /// Its disk has failed or hangs, so it can't save that a session has ended.
     is_disk_stuck: bool,
-    /// It is on a new or a restored disk, and has yet to fetch what it wrote on the lost one.
-    is_recovering: bool,
     /// Batches of its own, and the time now by the clock that dated them.
     clock: (Vec<Place>, Timestamp),
 }
@@ -79,9 +77,7 @@ struct Author {
     whole_at: Option<Duration>,
     /// and all of its urgent keys as they were then.
     urgent_at: Option<Duration>,
-    /// As its last head said.
     is_disk_stuck: bool,
-    is_recovering: bool,
     /// When the question that it last answered was asked.
     answered_at: Option<Duration>,
     /// That answer was an older release's.
@@ -124,7 +120,6 @@ impl Author {
             None if self.is_headless => RENEW_HEADLESS_AFTER,
             // A later head would only move the goal.
             None if self.owed.is_some() || self.is_disk_stuck => RENEW_AFTER,
-            None if self.is_recovering => retry,
             None => Duration::ZERO,
         };
         self.asked_at.is_none_or(|at| now >= at + wait)
@@ -235,7 +230,6 @@ impl Replica {
             places: branches.map(|it| it.seal.place).take(STREAMS_MAX).collect(),
             urgent_sequence: self.plain_branch(self.me).map(Snapshot::urgent_sequence),
             is_disk_stuck: self.is_disk_stuck(now),
-            is_recovering: self.store.memory.is_new && !self.readiness.has_caught_up(),
             clock,
         };
         codec::encode_onto(&head, HEAD_LABEL.into())
@@ -252,7 +246,6 @@ impl Replica {
         }
         (it.answered_at, it.silent_since) = (Some(asked_at), None);
         it.is_headless = head.is_none();
-        it.is_recovering = head.as_ref().is_some_and(|it| it.is_recovering);
         it.is_disk_stuck = head.as_ref().is_some_and(|it| it.is_disk_stuck);
         if let Some(head) = &head {
             self.hear_clock(now, author, head.clock.clone());
@@ -291,18 +284,17 @@ impl Replica {
         for author in self.heads.owed.clone().iter() {
             let (store, it) = (&self.store, self.heads.of(author));
             if let Some((head, asked_at)) = it.owed.as_ref().zip(it.answered_at) {
-                let is_held = head.places.iter().all(|&at| store.holding(author).covers(at));
-                let is_whole = is_held && !head.is_recovering;
+                let is_whole = head.places.iter().all(|&at| store.holding(author).covers(at));
                 let stream = store.sole_branch(author).map(|it| it.seal.place.start);
                 let has_urgent_keys = stream == head.places.first().map(|it| it.start)
                     && head.urgent_sequence.is_some_and(|it| it <= store.urgent_reach(author));
-                if is_held || has_urgent_keys {
+                if is_whole || has_urgent_keys {
                     it.prove(asked_at, is_whole);
                 }
                 if is_whole {
                     self.lag.refute(now, author, asked_at, store);
                 }
-                let is_met = is_held || has_urgent_keys && self.tiers.periodic.contains(author);
+                let is_met = is_whole || has_urgent_keys && self.tiers.periodic.contains(author);
                 // A later snapshot that lacks it shows that the author has lost it too.
                 let is_void = it.whole_at > Some(asked_at + RENEW_AFTER);
                 it.owed.take_if(|_| is_met || is_void || self.roster.active(author).is_none());
