@@ -50,9 +50,18 @@ In a second story a supervisor's word did nothing after a restored disk. The pla
 a copy that still had the lost disk in it. Both words were granted, and the plant's watch replaced the supervisor's. A retired bridge could come back in the same way.
 Now a granted word also clears what it has answered from the turbine's pending watches.
 
+## How it was checked
+
+All of this is simulated. Both oracles of boarding hold on their pinned seeds, and the oracle of stories held on 400 fresh seeds from 7,000,000, with 183,617 safe answers.
+The goal of 50,000 fresh stories has not been played, nor have the planted bugs that were written for the gate. The other oracle has had no fresh seeds.
+
+The gate made many tests vacuous without failing them: a case that asks "is it unsafe after the fault?" holds for ever once no word is given. So the cases' rig gives the word
+by hand, and fails a case whose word is refused for any reason but a bar. Cases in trial fleets ask for `not_isolated` in place of "not safe".
+
 ## What it costs
 
 - Each lockout of a turbine with no plant takes one more command, and a turbine with no platform takes a proving.
+- The fleets of `sim/tests/isolation.rs` now have a register and check passkeys. Each of its two tests took 12 to 16 minutes of processor on a crowded machine.
 - A trial fleet can't show a permit.
 - Nobody boards between a node's upgrade and rules 8.
 
