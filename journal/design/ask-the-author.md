@@ -59,9 +59,13 @@ A member that never answers stays in `incomplete` at nodes that have started, an
 - **Blaming the hint alone for the chain of hosts.** Played in simulation, that chain showed a second fault. Two nodes beyond the routes had each chosen the other as the feed. They passed a change
   of pace back and forth, and each new subscription began the feed's turn again, so neither ever tried another neighbour. A turn now counts from when the feed was chosen.
 - **Believing every head.** A review found that an author on a new disk signs an empty head, which a reader holds trivially. The reader then took an honest neighbour's claim for refuted. A head now says that its author is recovering.
+- **Making every read wait.** A read with `stale=true` is promised to answer at once, and a new stream that waited for a head missed what was written meanwhile. Neither waits now.
 - **Deleting the hint.** A vessel that returns behind a slow host has no reason to ask anything. So `Fetching` stays, but it now only prompts a question, and a liar gains nothing by it.
 
-The signs of life still name the date of the last list of sessions. They end a dead bridge's values some seconds sooner, and readers and authors that run 0.3.0 have nothing else.
+Two tests turned out to rest on chance, which the new questions redrew. In one, a node had to probe two particular neighbours out of eight within 15 s. A node now gives a third of its probes to
+neighbours that were silent at its start. The other, `rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it`, failed on one commit of this work and passed on a later one. Its cause was not traced.
+
+The change removed 263 lines that ship and added about 1,050. The signs of life still name the date of the last list of sessions. They end a dead bridge's values some seconds sooner, and readers and authors that run 0.3.0 have nothing else.
 
 ## The limit that is left
 
