@@ -52,6 +52,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 
 ## The ledger
 
+- [Closing the known issues by kind](design/closing-by-kind.md)
 - [One bar for each turbine](design/one-bar-for-each-turbine.md)
 - [Safe needs a watch](design/safe-needs-a-watch.md). *Partly superseded* by [safe has one gate](design/safe-has-one-gate.md).
 - [Signs reach every node](design/signs-reach-every-node.md)

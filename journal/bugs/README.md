@@ -24,6 +24,8 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [outside-4: a whole write was dropped with its connection](in-0.3.0/outside-4-a-write-was-dropped-with-its-connection.md)
 - [outside-9: a configured address that the machine lacked took the node out of the fleet](in-0.3.0/outside-9-an-address-that-the-machine-lacks.md)
 - [Sound passkey signatures were refused for their layout](in-0.3.0/passkeys-in-other-layouts.md)
+- [The upgrade from 0.3.0 ends each `unheeded` alarm](in-0.3.0/the-upgrade-ends-unheeded-alarms.md)
+- [Three simulated fault stories have no slack (open)](in-0.3.0/three-stories-with-no-slack.md)
 - [Two known issues of the ledger that are limits](in-0.3.0/two-limits-of-the-ledger.md)
 - [week-28: in a cut, a command refused a turbine's name](in-0.3.0/week-28-a-name-in-a-cut.md)
 

@@ -58,7 +58,7 @@ A member that never answers stays in `incomplete` at nodes that have started, an
 - **Repeating a question after three round trips.** An author three hops away needs longer. Each question was then repeated to three neighbours, and one quiet author cost 2,782 bytes a minute.
 - **Blaming the hint alone for the chain of hosts.** Played in simulation, that chain showed a second fault. Two nodes beyond the routes had each chosen the other as the feed. They passed a change
   of pace back and forth, and each new subscription began the feed's turn again, so neither ever tried another neighbour. A turn now counts from when the feed was chosen.
-- **Believing every head.** A review found that an author on a new disk signs an empty head, which a reader holds trivially. The reader then took an honest neighbour's claim for refuted. A head now says that its author is recovering.
+- **Believing every head.** A review found that an author on a new disk signs an empty head, which a reader holds trivially. The reader then took an honest neighbour's claim for refuted. A head that says that its author is recovering mends this, but [it was reverted](../bugs/in-0.3.0/three-stories-with-no-slack.md), and the fault is open.
 - **Making every read wait.** A read with `stale=true` is promised to answer at once, and a new stream that waited for a head missed what was written meanwhile. Neither waits now.
 - **Deleting the hint.** A vessel that returns behind a slow host has no reason to ask anything. So `Fetching` stays, but it now only prompts a question, and a liar gains nothing by it.
 

@@ -22,10 +22,10 @@ We took the tolerances away, by eight rules. Each rule has an entry with its opt
 
 ## What we guessed wrong
 
-- **The code grew.** We expected to delete some 1,400 lines and add few. The source outside the test tools went from 112,796 lines to LINES, with unit tests counted. Only `node` and `bridging` shrank.
+- **The code grew.** We expected to delete some 1,400 lines and add few. The source outside the test tools went from 112,796 lines to 117,102, with unit tests counted. Only `node` and `bridging` shrank.
   Three things outweighed the deletions. Rules 6 and 7 must be kept to judge old proposals again. Each entry that stays a limit needed a way to show its doubt. And about thirty new finds were mended at the same time, such as a server's service level and queue size.
 - **The rules did not close their kinds at the first try.** A tester who had written none of them found seven wrong "safe" answers on real processes within half an hour, and one healthy set-up that never became safe.
-  Six of those eight are mended. A reviewer found three more in the OPC UA bridge. [The known issues](../../docs/known-issues.md) have the five that stay.
+  Six of those eight are mended. A reviewer found three more in the OPC UA bridge. [The known issues](../../docs/known-issues.md) have those five, and a sixth that comes from reading.
 - **The attempts on the limits were mostly arguments.** Few of the rejected fixes were built. Each entry says which.
 - **A fix can go round a test's fault.** Dialing from a fresh port let nodes bypass cuts that matched an address and a port, so two cases saw a node stay live through a cut.
 
@@ -33,3 +33,11 @@ We took the tolerances away, by eight rules. Each rule has an entry with its opt
 
 The eight rules were built side by side, and each was tested against the cases near it. The first full run on the merged code failed 23 of 1,683 cases, 6 of 490 tests of the programs, three simulated stories and the outside check.
 Most were tests that had yet to be converted. Among the faults of the product were a `false` that was lost with a crashed broker's connection, a count of missing entries that never fell, and a refusal whose stored wording had changed.
+
+The second full run failed two of 1,721 cases and three simulated stories, and was stopped before its other simulated tests had ended. Both cases had met real races, which are mended:
+[a backup across a change of key](../bugs/in-0.3.0/a-backup-that-spans-a-change-of-key.md) and [a command ahead of a new register](../bugs/in-0.3.0/a-command-ahead-of-a-new-register.md). The stories [led to a revert](../bugs/in-0.3.0/three-stories-with-no-slack.md).
+
+## Does a healthy fleet still say safe?
+
+`shifts_of_work.healthy_load` ran for 20 minutes on seven real processes, over emulated geostationary links and behind both bridges. It ran at a raised priority, beside the second full run.
+None of 3,816 reads with a crew aboard was unsafe. Its 56 lockouts were safe at every node 6.7 s after the word at the median, and 8.2 s at most. That is one run.

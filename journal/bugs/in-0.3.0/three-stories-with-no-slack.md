@@ -1,0 +1,35 @@
+# Three simulated fault stories have no slack (open)
+
+All figures are simulated.
+
+**How it showed.** A small fix had an author on a new disk say so in its head: [the patch](a-recovering-authors-head.patch). With that fix, three stories failed that had passed before it.
+
+| Story | With the fix | With both of the head's flags in one byte |
+|---|---|---|
+| `a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link` | Two seeds of 12 fail, at 31 and 32 s | Three fail, at 31, 46 and 60 s |
+| `liars_under_a_third_that_pad_their_hints_only_so_far_do_not_stop_the_fleet` | Fails | Passes |
+| `rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it` | Fails | Fails: one round that was pushed is fetched too |
+
+**Our wrong guess** was that the head's extra byte had redrawn them. Without that byte two still fail. Every node of a new fleet is on a new disk, so the fix also changes what is asked at a founding. We did not trace how that reaches these stories.
+
+**What we did.** We reverted the fix, so its fault is open again: `known_bug_an_author_on_a_new_disk_is_not_incomplete_until_it_has_caught_up_itself`. No story's limit, seed or load was changed.
+**That the stories pass again does not show that their promises hold.** The fix has no bearing on a fade or on liars' padding, so they most likely pass by their draw, and the next change of traffic may fail them.
+
+## The time on one disk
+
+A trace of the two failing seeds showed that a node counts its own updates as overdue only at subscribers that answer. Most subscribers fall silent within two seconds of a fade, so the node's lifelines began some 20 s into the fade.
+In one trace a lifeline was then sent for 25 s before its updates showed anywhere. Its first push may have begun from a place that the subscriber had not reached. That was not confirmed.
+
+Each row has the fix of the head in it, and gives the longest time on one disk in seconds. The limit is 30.
+
+| Change | The story's seeds, 1 to 12: worst, mean | Fresh seeds, 13 to 30: worst, mean |
+|---|---|---|
+| None | 32, 19.4 | Not run |
+| Each lifeline takes a sixteenth of the uplink, not a thirty-second | 36, 19.3 | Not run |
+| Lifelines begin after 2 s, not 3 | 31, 21.4 | Not run |
+| Four lifelines, not two | 32, 20.9 | Not run |
+| A narrow link asks for no bulletins and sends no hints of lag | 38, 19.4 | 26, 16.9 |
+| That, and silent subscribers count, and a shed lifeline is replaced: [the patch](lifelines-began-late-in-a-fade.patch) | 30, 19.8 | 28, 17.6 |
+| All that, and three lifelines that begin after 1.5 s | 27, 20.3 | 26, 16.9 |
+
+No change moved the mean, and the fresh seeds show no gain. So we took none of them.
