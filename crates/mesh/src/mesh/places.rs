@@ -240,8 +240,11 @@ impl Mesh {
         }
     }
 
-    /// Whether it leads to some member that no other link does.
+    /// Whether the link is its neighbour's only link, or leads to some member that no other link does.
     fn is_only_way_on(&self, link: &Link) -> bool {
+        if link.reach.neighbours.iter().eq([self.me]) {
+            return true;
+        }
         let mut beyond = link.reach.neighbours.difference(&self.neighbours);
         beyond.remove(self.me);
         let others = self.links.iter().filter(|it| it.peer != link.peer && !it.is_leaving());
