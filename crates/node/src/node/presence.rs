@@ -227,6 +227,7 @@ impl Node {
             is_live: state == State::Live,
             is_behind: self.is_behind(),
             is_lean: self.mesh.is_lean(),
+            is_metered: self.mesh.is_metered(),
             is_remote: self.rounds.is_remote(&self.mesh),
         }
     }

@@ -91,6 +91,7 @@ pub(crate) struct World<'a> {
     pub is_live: bool,
     pub is_behind: bool,
     pub is_lean: bool,
+    pub is_metered: bool,
     pub is_remote: bool,
 }
 

@@ -88,8 +88,11 @@ impl Presence {
         }
         // A thin link that is catching up has no room for signs that it could not date.
         let only = (world.is_lean && !world.is_live).then(|| reach.followed());
-        let tips = reach
-            .follow(now, world.linked, |it| only.as_ref().is_none_or(|only| only.contains(it)));
+        // An answer can overtake the host's push of the same sign. To follow costs bytes, so a metered link waits for that push.
+        let wait = if world.is_metered { super::DELAY_MAX } else { std::time::Duration::ZERO };
+        let tips = reach.follow((now, wait), world.linked, |it| {
+            only.as_ref().is_none_or(|only| only.contains(it))
+        });
         out.extend(tips.into_iter().map(|(peer, tip)| Output::Tip(peer, tip)));
         self.reach = reach;
     }

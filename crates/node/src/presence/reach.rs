@@ -155,16 +155,19 @@ impl Reach {
         self.peers.values().fold(MemberSet::new(), |all, it| all.union(&it.follows.0))
     }
 
-    /// Whom to follow at each neighbour that has to be told so.
+    /// Whom to follow at each neighbour that has to be told so. A push gets so long a `wait` before a new author is followed.
     pub fn follow(
         &mut self,
-        now: Duration,
+        (now, wait): (Duration, Duration),
         linked: &MemberSet,
         is_of_use: impl Fn(MemberId) -> bool,
     ) -> Vec<(MemberId, Tip)> {
         let mut by_peer = BTreeMap::<MemberId, MemberSet>::new();
-        for (&author, &(peer, _)) in self.feeds.iter().filter(|it| is_of_use(*it.0)) {
-            by_peer.entry(peer).or_default().insert(author);
+        for (&author, &(peer, answered_at)) in self.feeds.iter().filter(|it| is_of_use(*it.0)) {
+            let is_followed = self.peers.values().any(|it| it.feeds.0.contains(author));
+            if is_followed || now >= answered_at + wait {
+                by_peer.entry(peer).or_default().insert(author);
+            }
         }
         let peers = self.peers.iter_mut().filter(|it| linked.contains(*it.0));
         let due = peers.filter_map(|(&id, Peer { feeds, .. })| {
