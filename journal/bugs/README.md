@@ -16,6 +16,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [A node that jumps to a second order is live on it for a moment](in-0.3.0/a-jump-to-a-second-order.md)
 - [A bridge that was killed retracts a running turbine once more](in-0.3.0/a-killed-bridge-retracts-once-more.md)
 - [The stewards could write a revoked key again from an old sheet](in-0.3.0/a-revoked-key-from-an-old-sheet.md)
+- [A saved update can stay on one disk for over half a minute in a fade](in-0.3.0/a-saved-update-on-one-disk-for-over-half-a-minute.md)
 - [console-25: a search of the record was incomplete, and said that it was whole](in-0.3.0/console-25-a-search-that-was-not-whole.md)
 - [console-27: a permit that nobody had seen was said to have changed](in-0.3.0/console-27-a-permit-ahead-of-its-page.md)
 - [console-28: the checker called a fresh permit too old](in-0.3.0/console-28-a-fresh-permit-was-too-old.md)
@@ -26,6 +27,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [Sound passkey signatures were refused for their layout](in-0.3.0/passkeys-in-other-layouts.md)
 - [The upgrade from 0.3.0 ends each `unheeded` alarm](in-0.3.0/the-upgrade-ends-unheeded-alarms.md)
 - [Three simulated fault stories have no slack (open)](in-0.3.0/three-stories-with-no-slack.md)
+- [Two faults of metered nodes](in-0.3.0/two-faults-of-metered-nodes.md)
 - [Two known issues of the ledger that are limits](in-0.3.0/two-limits-of-the-ledger.md)
 - [week-28: in a cut, a command refused a turbine's name](in-0.3.0/week-28-a-name-in-a-cut.md)
 

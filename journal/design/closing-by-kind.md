@@ -36,6 +36,7 @@ Most were tests that had yet to be converted. Among the faults of the product we
 
 The second full run failed two of 1,721 cases and three simulated stories, and was stopped before its other simulated tests had ended. Both cases had met real races, which are mended:
 [a backup across a change of key](../bugs/in-0.3.0/a-backup-that-spans-a-change-of-key.md) and [a command ahead of a new register](../bugs/in-0.3.0/a-command-ahead-of-a-new-register.md). The stories [led to a revert](../bugs/in-0.3.0/three-stories-with-no-slack.md).
+The simulated tests that no run had yet reached then showed [two faults of metered nodes](../bugs/in-0.3.0/two-faults-of-metered-nodes.md).
 
 ## Does a healthy fleet still say safe?
 

@@ -32,6 +32,8 @@ These three change only a constant:
 | Four lifelines | 32 12 18 25 20 17 29 23 26 10 15 24 | 32 |
 
 **None was taken.** The means hardly move, and the fresh seeds show no gain. The two rows that pass were chosen on the very seeds that had failed, so their passing is weak evidence.
-[The patch](a-saved-update-on-one-disk-for-over-half-a-minute.patch) is the third row of the first table.
+[The patch](lifelines-began-late-in-a-fade.patch) is the third row of the first table.
 
 **What to try next.** Confirm whether a lifeline's first push can be applied. If it can't, begin it from a place that the subscriber has itself named.
+
+[Three stories with no slack](three-stories-with-no-slack.md) tells what followed: packing the head's flags into one byte did not help, and the change to the head was reverted.
