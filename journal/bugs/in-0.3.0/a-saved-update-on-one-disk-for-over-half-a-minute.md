@@ -3,7 +3,7 @@
 **Open.** All figures are simulated.
 
 **How it showed.** `a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link` failed on two of its twelve seeds, with 31 and 32 s against a limit of 30. It had passed a few commits earlier.
-In between, an author's [head](../../design/ask-the-author.md) had grown by one byte, and any change of traffic redraws every seed's figure. Taking that byte back restores the earlier draw. It does not mend the fault.
+In between, an author's [head](../../design/ask-the-author.md) had grown by one byte, and any change of traffic redraws every seed's figure. We guessed that this byte was the cause, and were wrong: see the end of this entry.
 
 **What traces of seeds 7 and 9 showed.** A node whose own updates are overdue sends them to two neighbours on the decisions' lane, as *lifelines*.
 
