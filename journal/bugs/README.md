@@ -21,6 +21,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [console-27: a permit that nobody had seen was said to have changed](in-0.3.0/console-27-a-permit-ahead-of-its-page.md)
 - [console-28: the checker called a fresh permit too old](in-0.3.0/console-28-a-fresh-permit-was-too-old.md)
 - [Five ways in which the MQTT bridge's connections failed its plant](in-0.3.0/mqtt-connections-that-lose-a-false.md)
+- [Nine of 2,500 fresh stories of boarding fail (open)](in-0.3.0/nine-fresh-stories-of-boarding-fail.md)
 - [outside-11: a SCADA client that sent its issuer's certificate could never be trusted](in-0.3.0/outside-11-a-scada-client-with-a-chain.md)
 - [outside-4: a whole write was dropped with its connection](in-0.3.0/outside-4-a-write-was-dropped-with-its-connection.md)
 - [outside-9: a configured address that the machine lacked took the node out of the fleet](in-0.3.0/outside-9-an-address-that-the-machine-lacks.md)

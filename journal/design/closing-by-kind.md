@@ -22,10 +22,10 @@ We took the tolerances away, by eight rules. Each rule has an entry with its opt
 
 ## What we guessed wrong
 
-- **The code grew.** We expected to delete some 1,400 lines and add few. The source outside the test tools went from 112,796 lines to 117,102, with unit tests counted. Only `node` and `bridging` shrank.
+- **The code grew.** We expected to delete some 1,400 lines and add few. The source outside the test tools went from 112,796 lines to about 117,100, with unit tests counted. Only `node` and `bridging` shrank.
   Three things outweighed the deletions. Rules 6 and 7 must be kept to judge old proposals again. Each entry that stays a limit needed a way to show its doubt. And about thirty new finds were mended at the same time, such as a server's service level and queue size.
 - **The rules did not close their kinds at the first try.** A tester who had written none of them found seven wrong "safe" answers on real processes within half an hour, and one healthy set-up that never became safe.
-  Six of those eight are mended. A reviewer found three more in the OPC UA bridge. [The known issues](../../docs/known-issues.md) have those five, and a sixth that comes from reading.
+  Six of those eight are mended. A reviewer found three more in the OPC UA bridge. [The known issues](../../docs/known-issues.md) have those five, a sixth that comes from reading, and a seventh from [fresh stories](../bugs/in-0.3.0/nine-fresh-stories-of-boarding-fail.md).
 - **The attempts on the limits were mostly arguments.** Few of the rejected fixes were built. Each entry says which.
 - **A fix can go round a test's fault.** Dialing from a fresh port let nodes bypass cuts that matched an address and a port, so two cases saw a node stay live through a cut.
 
