@@ -40,7 +40,7 @@ def planted(bugs):
     """Every file of the source, with the bugs in it."""
     listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=REPOSITORY, text=True)
     files = {name: (REPOSITORY / name).read_bytes() for name in listed.splitlines() if (REPOSITORY / name).is_file()}
-    files["crates/fleet/src/lib.rs"] += SWITCH.encode()
+    files["crates/protocol/fleet/src/lib.rs"] += SWITCH.encode()
     moved = []
     for name, bug in bugs.items():
         path = os.path.normpath(f"crates/{bug['file']}")

@@ -4,12 +4,12 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tidewatch::disk::{DATABASE, Databases};
 use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Roster, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Request, Succession,
 };
 use tidewatch_node::archive::Archive;
+use tidewatch_storage::disk::{DATABASE, Databases};
 
 const MEMBERS: usize = 480;
 const DECISIONS: usize = 864_000;

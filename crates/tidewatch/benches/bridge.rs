@@ -18,7 +18,7 @@ use rumqttc::{MqttOptions, QoS};
 use serde_json::json;
 use srad_types::payload::{DataType, Message, Metric, Payload, metric};
 use support::{Fleet, Process, TIDEWATCH, decide, lockout, own_address, plant};
-use tidewatch::api::History;
+use tidewatch_api_types::History;
 use tidewatch_observed::Value;
 
 const SECONDS: u64 = 20;

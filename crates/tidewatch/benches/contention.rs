@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use support::{Fleet, decide, lockout};
-use tidewatch::client::Client;
+use tidewatch_client::Client;
 
 const LOCKOUTS: usize = 10;
 const BATCH: usize = 10_000;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use support::Fleet;
-use tidewatch::api::{Batch, Saved, Scalar, Update};
+use tidewatch_api_types::{Batch, Saved, Scalar, Update};
 use tidewatch_observed::Value;
 
 /// As many as one token may hold.
@@ -35,7 +35,7 @@ fn main() {
         [(1, 1, true), (8, 100, true), (8, 1000, true), (8, 1000, false)]
     {
         let began = Instant::now();
-        let work = |client: tidewatch::client::Client| {
+        let work = |client: tidewatch_client::Client| {
             let (mut rng, mut saved) = (rand::rng(), 0);
             while began.elapsed() < SPAN {
                 let first = rng.random_range(0..KEYS - size);

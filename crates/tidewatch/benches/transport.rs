@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidewatch::demo::sky::Sky;
-use tidewatch::meters::Meters;
-use tidewatch::transport::{Station, Transport};
 use tidewatch_fleet::{Hash, MemberId, PublicKey, trial};
+use tidewatch_host::meters::Meters;
 use tidewatch_node::{Input, Lane, TICK};
+use tidewatch_transport::{Station, Transport};
 
 const NODES: usize = 25;
 const MESSAGES_A_TICK: usize = 4;

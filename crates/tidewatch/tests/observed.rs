@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use support::{Fleet, Process, TIDEWATCH, decide, eventually, lockout, output_of, until};
-use tidewatch::api::{self, Listener};
-use tidewatch::client::{Client, ClientError};
-use tidewatch::folder::Folder;
-use tidewatch::folder::tokens::{Role, Tokens};
-use tidewatch::runtime::Runtime;
+use tidewatch_client::{Client, ClientError};
 use tidewatch_node::Node;
+use tidewatch_server::api;
+use tidewatch_server::api::Listener;
+use tidewatch_server::runtime::Runtime;
+use tidewatch_storage::folder::Folder;
+use tidewatch_storage::folder::tokens::{Role, Tokens};
 
 fn write(node: &Client, updates: Value) {
     node.post::<Value>("/v1/observed", &json!({"updates": updates})).unwrap();
@@ -527,11 +528,11 @@ fn a_trend_counts_a_backlog_where_it_was_measured_as_json_and_as_csv() {
 }
 
 fn ticket(node: &Client) -> String {
-    let status = || node.get::<api::Status>("/v1/status").ok()?.observed_ticket;
+    let status = || node.get::<tidewatch_api_types::Status>("/v1/status").ok()?.observed_ticket;
     eventually("the node has read its log", status)
 }
 
-fn code(answer: Result<api::Saved, ClientError>) -> (u16, String) {
+fn code(answer: Result<tidewatch_api_types::Saved, ClientError>) -> (u16, String) {
     let Err(ClientError::Problem(problem)) = answer else { panic!("{answer:?}") };
     (problem.status, problem.code)
 }

@@ -28,7 +28,7 @@ fn no_liar_is_built_into_the_program() {
 /// crate of that name only passes calls on.
 #[test]
 fn the_opc_ua_server_has_no_rsa_that_leaks_timing() {
-    let (tree, ours) = (tree_of("tidewatch-opcua"), "crates/rsa)");
+    let (tree, ours) = (tree_of("tidewatch-opcua"), "crates/clients/rsa)");
     for rsa in tree.lines().filter(|line| line.starts_with("rsa v")) {
         assert!(rsa.starts_with("rsa v0.10.") || rsa.contains(ours), "it has {rsa}");
     }
@@ -39,4 +39,15 @@ fn the_opc_ua_server_has_no_rsa_that_leaks_timing() {
 fn route_quality_has_no_way_to_reach_a_vote_or_a_verdict() {
     assert_eq!(built_into("tidewatch-order"), ["order", "fleet"]);
     assert_eq!(built_into("tidewatch-ledger"), ["ledger", "fleet"]);
+}
+
+#[test]
+fn the_bridges_reach_a_node_only_through_its_client() {
+    for bridge in ["tidewatch-mqtt", "tidewatch-opcua"] {
+        let crates = built_into(bridge);
+        assert!(crates.contains(&"client".into()), "{bridge} has {crates:?}");
+        for daemon in ["server", "storage", "transport"] {
+            assert!(!crates.contains(&daemon.into()), "{bridge} has {daemon}");
+        }
+    }
 }

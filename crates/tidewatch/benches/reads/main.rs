@@ -15,9 +15,9 @@ use std::{env, fs, thread};
 
 use serde_json::{Value, json};
 use support::{Fleet, TIDEWATCH, decide, lockout, output_of, until};
-use tidewatch::api::Time;
-use tidewatch::disk::{OBSERVED_HISTORY, OBSERVED_INDEX};
-use tidewatch::folder::Folder;
+use tidewatch_api_types::Time;
+use tidewatch_storage::disk::{OBSERVED_HISTORY, OBSERVED_INDEX};
+use tidewatch_storage::folder::Folder;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -67,7 +67,7 @@ fn run(fleet: &Fleet, node: usize, line: &str) {
 
 /// One member of 480 runs, alone, so its reads are stale ones.
 fn history(authors: usize, hours: u32, earlier: Option<&String>) {
-    let (mut fleet, node, now) = (Fleet::found(480), 479, tidewatch::clock::wall());
+    let (mut fleet, node, now) = (Fleet::found(480), 479, tidewatch_host::clock::wall());
     let folder = Folder::new(fleet.folder(node));
     fleet.configure(node, |config| config.history.fleet_mb = 20_000);
     past::write(&folder, authors, (now.before(HOUR * hours), now));

@@ -7,8 +7,6 @@ use std::thread;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewatch::disk::{Log, OBSERVED_LOG, Segments};
-use tidewatch::folder::Folder;
 use tidewatch_fleet::{MemberId, Signature, StartId, Timestamp};
 use tidewatch_observed::Value;
 use tidewatch_observed::record::{self, Opening};
@@ -19,6 +17,8 @@ use tidewatch_observed::state::effort::Effort;
 use tidewatch_observed::state::holding::Holding;
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::state::vector::stream;
+use tidewatch_storage::disk::{Log, OBSERVED_LOG, Segments};
+use tidewatch_storage::folder::Folder;
 use tidewatch_workload::{Change, Instruments, Mix};
 
 const UPDATES_S: f64 = 5000.0;

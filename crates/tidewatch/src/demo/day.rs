@@ -6,13 +6,13 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::Result;
+use tidewatch_api_types::Changes;
+use tidewatch_server::signing_page;
+use tidewatch_storage::folder::register::Source;
 
 use super::fleet::Fleet;
 use super::say;
 use super::scenes::Narration;
-use crate::api::Changes;
-use crate::folder::register::Source;
-use crate::signing_page;
 
 const REGISTER: [(&str, &str); 3] = [
     ("turbines.csv", include_str!("../../../../examples/register/turbines.csv")),

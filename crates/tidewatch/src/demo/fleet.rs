@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
+use tidewatch_api_types::{NodeState, Status};
+use tidewatch_client::{self as client, Client};
+use tidewatch_storage::folder::trial::{self, Addresses, Listing, Rates};
+use tidewatch_storage::folder::{Config, Folder};
 
 use super::day;
 use super::sky::Sky;
-use crate::api::{NodeState, Status};
-use crate::client::{self, Client};
-use crate::folder::trial::{self, Addresses, Listing, Rates};
-use crate::folder::{Config, Folder};
 
 /// The first node's port, for its API and its peers alike. The others follow it.
 const FIRST_PORT: u16 = 7401;

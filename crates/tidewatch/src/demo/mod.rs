@@ -16,12 +16,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use rustix::process::getpgrp;
 use rustix::termios::tcgetpgrp;
+use tidewatch_api_types::NodeState;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::fleet::Fleet;
 use self::scenes::Narration;
-use crate::api::NodeState;
 
 /// The scenes that Enter plays, in turn, and how each scene is announced.
 const STORY: [(&str, &str); 9] = [

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tidewatch_api_types::{Draft, NodeState, Outcome, Record};
+use tidewatch_cli::keystore::Key;
+use tidewatch_cli::signing::Signer;
+use tidewatch_client::ClientError;
 
 use super::fleet::{Fleet, Node};
 use super::say;
-use crate::api::{Draft, NodeState, Outcome, Record};
-use crate::cli::signing::Signer;
-use crate::client::ClientError;
-use crate::keystore::Key;
 
 const POLL: Duration = Duration::from_millis(250);
 

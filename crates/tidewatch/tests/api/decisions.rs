@@ -5,9 +5,9 @@ use std::{fs, thread};
 use jiff::SignedDuration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::disk::{DATABASE, SPARE_DATABASE};
-use tidewatch::folder::Folder;
 use tidewatch_fleet::{Hash, SecretKey};
+use tidewatch_storage::disk::{DATABASE, SPARE_DATABASE};
+use tidewatch_storage::folder::Folder;
 
 use crate::commands::run;
 use crate::http::{Answer, Caller, time};

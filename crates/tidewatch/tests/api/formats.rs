@@ -6,7 +6,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use serde_json::{Map, Value, json};
-use tidewatch::release::THIS;
+use tidewatch_host::release::THIS;
 
 use crate::commands::run;
 use crate::http::Caller;

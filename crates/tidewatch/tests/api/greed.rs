@@ -6,7 +6,7 @@ use std::net::TcpStream;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
-use tidewatch::folder::tokens::{Role, Tokens};
+use tidewatch_storage::folder::tokens::{Role, Tokens};
 
 use crate::http::Caller;
 use crate::support::{Fleet, lockout, until};

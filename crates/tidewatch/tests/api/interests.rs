@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::client::Client;
-use tidewatch::folder::{Config, Interests};
+use tidewatch_client::Client;
+use tidewatch_storage::folder::{Config, Interests};
 
 use crate::support::{Fleet, until};
 

@@ -3,7 +3,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
-use tidewatch::client::Client;
+use tidewatch_client::Client;
 
 use crate::http::Caller;
 use crate::support::{Fleet, Process, lockout, output_of, own_address, repository, until};

@@ -9,14 +9,16 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::api::{self, Draft, Listener};
-use tidewatch::disk::{DECISION_LOG, Log};
-use tidewatch::folder::Folder;
-use tidewatch::keystore::Key;
-use tidewatch::runtime::{Runtime, Step};
+use tidewatch_api_types::Draft;
+use tidewatch_cli::keystore::Key;
 use tidewatch_fleet::{Crypto, MemberId, Purpose, StartId, codec};
 use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request, start_under};
 use tidewatch_node::{Input, Record};
+use tidewatch_server::api;
+use tidewatch_server::api::Listener;
+use tidewatch_server::runtime::{Runtime, Step};
+use tidewatch_storage::disk::{DECISION_LOG, Log};
+use tidewatch_storage::folder::Folder;
 
 use crate::commands::run;
 use crate::support::{Fleet, Process, TIDEWATCH, eventually, lockout, until};

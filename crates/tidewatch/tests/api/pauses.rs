@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tidewatch::folder::tokens::{Role, Tokens};
+use tidewatch_storage::folder::tokens::{Role, Tokens};
 
 use crate::greed::{get, hold, issue};
 use crate::http::Caller;

@@ -1,5 +1,5 @@
 use serde_json::{Value, json};
-use tidewatch::client::ClientError;
+use tidewatch_client::ClientError;
 
 use crate::support::Fleet;
 

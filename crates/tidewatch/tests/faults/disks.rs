@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tidewatch::api::{Lockouts, Record, Status};
-use tidewatch::client::ClientError;
-use tidewatch::disk::{DATABASE, DECISION_LOG};
+use tidewatch_api_types::{Lockouts, Record, Status};
+use tidewatch_client::ClientError;
+use tidewatch_storage::disk::{DATABASE, DECISION_LOG};
 
 use crate::load::Load;
 use crate::support::{Fleet, TIDEWATCH, eventually, output_of, until};

@@ -9,11 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use crate::support::{Fleet, TIDEWATCH, until};
 use serde_json::{Value as Json, json};
-use tidewatch::disk::{Log, OBSERVED_LOG};
-use tidewatch::folder::Folder;
-use tidewatch::runtime::Runtime;
 use tidewatch_fleet::{Crypto, MemberId, SecretKey, StartId};
 use tidewatch_node::Node;
 use tidewatch_observed::history::{Item, Page};
@@ -26,6 +22,11 @@ use tidewatch_observed::state::run::Run;
 use tidewatch_observed::state::snapshot::{Manifest, Snapshot};
 use tidewatch_observed::state::vector::{self, Place, STARTS_MAX, VersionVector};
 use tidewatch_observed::{Action, Source, Value, record, state};
+use tidewatch_server::runtime::Runtime;
+use tidewatch_storage::disk::{Log, OBSERVED_LOG};
+use tidewatch_storage::folder::Folder;
+
+use crate::support::{Fleet, TIDEWATCH, until};
 
 const LIAR: MemberId = MemberId(0);
 const HONEST: usize = 1;
@@ -59,7 +60,7 @@ impl Liar {
     fn first(&self, start: StartId, op: Op) -> Snapshot {
         let define = Step::Define(Definition::new([].into_iter(), "fleet/wind"));
         let steps = vec![define, Step::Apply(0, op)];
-        let batch = Batch::new(Default::default(), tidewatch::clock::wall(), steps).pack();
+        let batch = Batch::new(Default::default(), tidewatch_host::clock::wall(), steps).pack();
         self.sign(start, Contribution::default().fold(Owner::Checked, start, &batch).unwrap())
     }
 

@@ -8,8 +8,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::api::{OrderPage, Outcome, Record, Status};
-use tidewatch::client::Client;
+use tidewatch_api_types::{OrderPage, Outcome, Record, Status};
+use tidewatch_client::Client;
 use tidewatch_fleet::Hash;
 
 use crate::support::{Fleet, eventually, until};

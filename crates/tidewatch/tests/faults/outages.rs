@@ -4,8 +4,8 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tidewatch::api::{Lockouts, Outcome, Record, Status};
-use tidewatch::client::{Client, ClientError};
+use tidewatch_api_types::{Lockouts, Outcome, Record, Status};
+use tidewatch_client::{Client, ClientError};
 
 use crate::load::Load;
 use crate::support::{Fleet, decide, eventually, lockout};

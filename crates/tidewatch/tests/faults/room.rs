@@ -7,10 +7,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::client::ClientError;
-use tidewatch::disk::{Arrivals, Keeper, Retention, Room, Segments};
+use tidewatch_client::ClientError;
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 use tidewatch_observed::{Label, Parcel, Part};
+use tidewatch_storage::disk::{Arrivals, Keeper, Retention, Room, Segments};
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewatch::folder::Folder;
 use tidewatch_fleet::{Hash, Height, MemberId, Timestamp, codec, trial};
 use tidewatch_node::{Effect, Events, Input, Record, State, Status, TICK};
+use tidewatch_storage::folder::Folder;
 
 use crate::host::Host;
 

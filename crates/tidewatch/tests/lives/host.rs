@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use tidewatch::disk::{Databases, DiskError, DiskNote, Writer};
-use tidewatch::folder::Folder;
-use tidewatch::runtime;
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::Request;
 use tidewatch_node::archive::{Archive, Task};
 use tidewatch_node::{Boot, Config, Effect, Input, Node, Ticket};
+use tidewatch_server::runtime;
+use tidewatch_storage::disk::{Databases, DiskError, DiskNote, Writer};
+use tidewatch_storage::folder::Folder;
 
 pub struct Host {
     pub node: Node,

@@ -10,10 +10,10 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tidewatch::files;
-use tidewatch::folder::{self, Folder};
 use tidewatch_fleet::{Crypto, Genesis, Hash, RULES, RULES_NEWEST, trial};
+use tidewatch_host::files;
 use tidewatch_ledger::{Act, Approval, Approved, Decision, Motion, Refounding, Request, Retracted};
+use tidewatch_storage::folder::{self, Folder};
 
 use crate::fleet::{Fleet, VOTERS};
 use crate::shelf::{Kept, Kind, TIDEWATCH, run};

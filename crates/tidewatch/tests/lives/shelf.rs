@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidewatch::folder::Folder;
 use tidewatch_fleet::Hash;
+use tidewatch_storage::folder::Folder;
 
 pub const TIDEWATCH: &str = env!("CARGO_BIN_EXE_tidewatch");
 

@@ -1,12 +1,12 @@
 //! What a refounding can make a node believe, when the node itself knows better.
 
 use serde_json::{Value, json};
-use tidewatch::files;
-use tidewatch::folder::{Folder, read_genesis};
 use tidewatch_fleet::{Crypto, Height, MemberId, SecretKey, StartId, Stewards};
+use tidewatch_host::files;
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Ledger, Origin, Proposal, Refounding, Request,
 };
+use tidewatch_storage::folder::{Folder, read_genesis};
 
 use crate::office::Office;
 use crate::support::lockout;

@@ -3,7 +3,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::folder::Config;
+use tidewatch_storage::folder::Config;
 
 use crate::office::{Office, REFUSED};
 use crate::support::{lockout, own_address, until};

@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use tidewatch::api::Record;
+use tidewatch_api_types::Record;
 use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, trial};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, Request};
 

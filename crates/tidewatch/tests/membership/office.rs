@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewatch::client::Client;
-use tidewatch::folder::{Config, Folder};
+use tidewatch_client::Client;
+use tidewatch_storage::folder::{Config, Folder};
 
 use crate::support::{
     Process, TIDEWATCH, decide, eventually, lockout, output_of, own_address, until,

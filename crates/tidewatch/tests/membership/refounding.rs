@@ -2,14 +2,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch::client::ClientError;
-use tidewatch::clock::Clock;
-use tidewatch::disk::{DECISION_LOG, Log};
-use tidewatch::folder::Folder;
-use tidewatch::runtime;
+use tidewatch_client::ClientError;
 use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, codec};
+use tidewatch_host::clock::Clock;
 use tidewatch_ledger::{Decision, Origin, Proposal, REFOUNDING_STEP, Refounding, Request};
 use tidewatch_node::{Record, first_record};
+use tidewatch_server::runtime;
+use tidewatch_storage::disk::{DECISION_LOG, Log};
+use tidewatch_storage::folder::Folder;
 
 use crate::office::Office;
 use crate::support::{Process, TIDEWATCH, lockout, until};

@@ -5,12 +5,12 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tidewatch::folder::Folder;
-use tidewatch::transport::{Station, Transport};
 use tidewatch_fleet::codec;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Summary};
 use tidewatch_node::{Input, Lane, TICK};
+use tidewatch_storage::folder::Folder;
+use tidewatch_transport::{Station, Transport};
 
 use crate::support::{Fleet, TIDEWATCH, decide, output_of, until};
 

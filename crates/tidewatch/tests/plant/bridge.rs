@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::folder::tokens::{Role, Tokens};
+use tidewatch_storage::folder::tokens::{Role, Tokens};
 
 use crate::opcua::{sam_runs, with_register};
 use crate::support::plant::{example, mosquitto};
@@ -446,7 +446,7 @@ fn a_turbine_that_the_register_lacks_is_never_called_free() {
 
 /// A plant's word, with the present time.
 fn dated(mut word: Value) -> String {
-    word["timestamp"] = tidewatch::clock::wall().0.into();
+    word["timestamp"] = tidewatch_host::clock::wall().0.into();
     word.to_string()
 }
 

@@ -10,7 +10,7 @@ use fantoccini::{ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewatch::folder::trial::Listing;
+use tidewatch_storage::folder::trial::Listing;
 use tokio::runtime::Runtime;
 use url::Url;
 

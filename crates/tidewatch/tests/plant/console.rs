@@ -2,8 +2,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::folder::tokens::{Role, Tokens};
-use tidewatch::folder::trial::Listing;
+use tidewatch_storage::folder::tokens::{Role, Tokens};
+use tidewatch_storage::folder::trial::Listing;
 
 use crate::browser::{Browser, ENTER, ESCAPE, TAB};
 use crate::demo::Demo;

@@ -4,7 +4,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewatch::folder::trial::{Listing, Manifest};
+use tidewatch_storage::folder::trial::{Listing, Manifest};
 
 use crate::support::{Process, TIDEWATCH, client, output_of, until};
 

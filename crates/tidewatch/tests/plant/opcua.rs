@@ -5,7 +5,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::folder::tokens::{Role, Tokens};
+use tidewatch_storage::folder::tokens::{Role, Tokens};
 
 use crate::support::plant::{example, opcua_bridge, trust_the_refused, turbine};
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, output_of, own_address, until};

@@ -16,12 +16,12 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewatch::api::Changes;
-use tidewatch::client::Client;
 use tidewatch::demo::sky::Sky;
-use tidewatch::folder::register::Source;
-use tidewatch::folder::trial::{self, Addresses, Listing, Rates};
-use tidewatch::folder::{Config, Folder};
+use tidewatch_api_types::Changes;
+use tidewatch_client::Client;
+use tidewatch_storage::folder::register::Source;
+use tidewatch_storage::folder::trial::{self, Addresses, Listing, Rates};
+use tidewatch_storage::folder::{Config, Folder};
 
 pub const TIDEWATCH: &str = env!("CARGO_BIN_EXE_tidewatch");
 
@@ -139,7 +139,7 @@ pub fn decide(node: &Client, decision: Value) -> Value {
 
 fn example_register() -> Option<Changes> {
     let register = Some(repository().join("examples/register"));
-    let signing_origin = Some(tidewatch::signing_page::serve_on_loopback().unwrap());
+    let signing_origin = Some(tidewatch_server::signing_page::serve_on_loopback().unwrap());
     Source { register, domain: Some("localhost".into()), signing_origin }.read().unwrap()
 }
 

@@ -1,0 +1,67 @@
+//! Alarms, as the API lists them.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::Hash;
+use utoipa::ToSchema;
+
+use crate::Time;
+
+/// Whether this node hears a member. Unlike the ledger, this differs from node to node.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Contact {
+    pub name: String,
+    pub dark: bool,
+    /// Null if not since this node started.
+    pub last_heard: Option<Time>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Alarms {
+    /// Unless it is true, some may be missing, and a vessel may seem dark because this node is.
+    /// For some seconds after a start, a pause or a cut, even a live node may not know who is silent.
+    pub current: bool,
+    pub as_of: Time,
+    pub alarms: Vec<Alarm>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AlarmKind {
+    /// People are recorded aboard, and their platform has taken back, or never gave, its word.
+    NotIsolated,
+    /// People are recorded aboard, and for ten seconds its isolation has been `unknown`.
+    IsolationUnknown,
+    /// Someone has a lock on a turbine that they were not sent to, or on two.
+    StrayLock,
+    VesselDark,
+    Overdue,
+    /// The fleet before a refounding had a lockout or people on it, which nobody has accounted for.
+    Held,
+    /// Someone said NOT isolated, and the order refused it: it named no turbine, or its node was out of
+    /// the fleet. It stands until that is said again and counts, or for twelve hours.
+    Unheeded,
+    /// One member has barred over 16 turbines of other platforms with no enrolled person's signature. It
+    /// may be captured.
+    MassBar,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    pub kind: AlarmKind,
+    /// For `unheeded` it may be just what was given: an id, or a name that no register has. For `mass_bar` it is
+    /// the first of the turbines.
+    pub turbine: String,
+    /// Only `unheeded` and `mass_bar` may have none.
+    #[schema(value_type = Option<String>)]
+    pub lockout: Option<Hash>,
+    pub crew: Option<String>,
+    /// Those with a lock on.
+    pub people: Vec<String>,
+    pub vessel: Option<String>,
+    /// For `unheeded` and `mass_bar`: the member at which NOT isolated was said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
+    pub since: Option<Time>,
+    /// For people.
+    pub detail: String,
+}

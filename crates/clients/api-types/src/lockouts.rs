@@ -1,0 +1,180 @@
+//! Lockouts, with their dispatches and personal locks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::{self as ledger};
+use utoipa::ToSchema;
+
+use crate::{Contact, IsolationState, Time};
+
+/// Never paged: a turbine missing from half a list would look free.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Lockouts {
+    /// Unless it is true, a turbine that is not listed may be locked out all the same.
+    pub current: bool,
+    pub as_of: Time,
+    pub position: u64,
+    pub lockouts: Vec<Lockout>,
+    /// The turbines that have a crew, and that are known to be isolated.
+    /// Empty unless `current`. One whose word is being taken back is left out at once.
+    pub safe_to_board: Vec<String>,
+    /// By turbine, for each lockout.
+    #[serde(default)]
+    pub isolation_states: BTreeMap<String, IsolationState>,
+    /// The turbines for which this node's own word of `true` is pending. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub being_isolated: Vec<String>,
+    /// The names of the register's turbines, if they were asked for and there is a register.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registered: Option<BTreeSet<String>>,
+    /// Only with `registered=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub for_bridges: Option<ForBridges>,
+}
+
+/// The same on every node at one position.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Lockout {
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub turbine: String,
+    /// The person who may release it or, in a trial fleet, the member.
+    pub holder: String,
+    /// In a trial fleet, the name of that member's token.
+    pub holder_token: Option<String>,
+    /// Its first hundred bytes. The record has it whole.
+    pub reason: Option<String>,
+    pub since: Time,
+    pub due: Option<Time>,
+    pub dispatch: Option<Dispatch>,
+    /// People's own. While one is on, the turbine can't be cleared or released.
+    pub locks: Vec<Lock>,
+    /// While it has one, it is not safe to board, takes no crew and can't be released. Left out if
+    /// there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
+    /// Always true under rules 8. Whatever it says, no turbine is safe without a word or a proving.
+    pub needs_isolation: bool,
+    pub isolation: Option<Isolation>,
+    /// It may have lapsed. No word of `false` has followed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proved_dead: Option<ProvedDead>,
+    /// The person who has said that it is not isolated, until a supervisor has signed that it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported_by: Option<String>,
+    /// The position of its last word of `false`, which the next `true` must name as `after`.
+    /// A refounding that counts as one adds 10^12 to it, and to all later ones.
+    pub retraction: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Dispatch {
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub crew: String,
+    /// The person who may clear it or, in a trial fleet, the member.
+    pub dispatcher: String,
+    pub dispatcher_token: Option<String>,
+    pub since: Time,
+    pub due: Time,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Lock {
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub person: String,
+    pub since: Time,
+}
+
+/// What the fleet before a refounding had on the turbine, and this one had no place for.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub kind: HoldKind,
+    pub crew: Option<String>,
+    /// The person who may end it or, in a trial fleet, the member.
+    pub owner: String,
+    pub owner_token: Option<String>,
+    pub due: Option<Time>,
+}
+
+/// What it was there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldKind {
+    Lockout,
+    Dispatch,
+    Lock,
+}
+
+/// A platform's latest word.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Isolation {
+    pub isolated: bool,
+    pub by: String,
+    pub time: Time,
+    /// The bridge that heard it from the plant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+}
+
+/// A supervisor's word from the worksite, which a controller has countersigned.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ProvedDead {
+    pub by: String,
+    pub countersigned_by: String,
+    pub since: Time,
+    /// It counts for nothing after this.
+    pub until: Time,
+}
+
+impl From<ledger::ProvedDead> for ProvedDead {
+    fn from(ledger::ProvedDead { by, countersigned_by, since, until }: ledger::ProvedDead) -> Self {
+        ProvedDead { by, countersigned_by, since: since.into(), until: until.into() }
+    }
+}
+
+/// One lockout, with what a controller must know before acting for its people.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Situation {
+    pub current: bool,
+    pub as_of: Time,
+    pub lockout: Lockout,
+    pub isolation_state: IsolationState,
+    /// Never true unless `current`. Each person must still hang their own lock.
+    pub safe_to_board: bool,
+    /// Its holder, its dispatcher, everyone with a lock on, and the owners of its holds.
+    pub people: Vec<Whereabouts>,
+    /// The members of its crew who have no lock on.
+    pub without_lock: Vec<String>,
+    /// It goes up whenever a crew or a lock comes, so it shows a visit that is over.
+    pub arrivals: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Whereabouts {
+    pub person: String,
+    pub full_name: String,
+    /// They have a lock on.
+    pub aboard: bool,
+    pub crew: Option<String>,
+    pub vessel: Option<Contact>,
+    /// When they last signed anything that was ordered,
+    pub last_signed: Option<Time>,
+    /// and at which node.
+    pub last_signed_at: Option<Contact>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ForBridges {
+    /// The answer has all that any node had called final so long before it. Null until the node has been live.
+    pub proof_age_ms: Option<u64>,
+    /// The later of the node's clock and the fleet's agreed time.
+    pub time: Time,
+    /// The turbines with a retraction that nothing has answered, whether or not they are locked out.
+    pub retracted: BTreeSet<String>,
+}

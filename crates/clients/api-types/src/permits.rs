@@ -1,0 +1,39 @@
+//! A permit to board.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::Hash;
+use utoipa::ToSchema;
+
+use crate::{Time, lockouts};
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Permit {
+    pub turbine: String,
+    pub crew: String,
+    /// Those who had a lock on.
+    pub people: Vec<String>,
+    /// Always true: every permit rests on its platform's word or on a proving.
+    pub isolated: bool,
+    /// Only for a platform's word. If false, a person gave the word and no plant bore it out at `checked`.
+    /// The code does not prove this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plant_heard: Option<bool>,
+    /// Their word, if it rests on people's. It is void after that has lapsed.
+    pub proved_dead: Option<lockouts::ProvedDead>,
+    /// When the lockout last changed.
+    pub time: Time,
+    /// When this node found it safe to board. The code does not prove this.
+    pub checked: Time,
+    /// After this, check again at a live node before anyone steps across.
+    pub board_by: Time,
+    pub position: u64,
+    /// The decision that left things so.
+    #[schema(value_type = String)]
+    pub id: Hash,
+    /// Show it wherever the permit is shown.
+    pub notice: String,
+    /// What the QR code holds, and `tidewatch permit verify` takes.
+    pub code: String,
+    /// The QR code, as an SVG document.
+    pub svg: String,
+}

@@ -1,0 +1,125 @@
+//! `tidewatch register`: the turbines, crews and people, and people's keys.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tidewatch_api_types::{Changes, Register};
+use tidewatch_host::files;
+use tidewatch_ledger::PersonalKey;
+use tidewatch_storage::folder::register::Source;
+
+use super::decide::{EXIT_CODES, Terms};
+use super::print;
+use super::read::View;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the turbines, crews and people, and the keys that wait to be enrolled.
+    Show(View),
+    /// Add, replace or remove a few rows. It takes two controllers.
+    #[command(after_help = EXIT_CODES)]
+    Change {
+        #[command(flatten)]
+        source: Source,
+        #[arg(long, value_name = "NAME")]
+        remove_turbine: Vec<String>,
+        #[arg(long, value_name = "NAME")]
+        remove_crew: Vec<String>,
+        #[arg(long, value_name = "NAME")]
+        remove_person: Vec<String>,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// The first step of an enrolment: tell the fleet of a person's new key.
+    #[command(after_help = EXIT_CODES)]
+    Offer(Enrolment),
+    /// The second, at another node. The new key signs it, and two controllers who watch that.
+    #[command(after_help = EXIT_CODES)]
+    Enrol(Enrolment),
+    /// Take away a lost key. Its owner or any controller may. Their locks stay on.
+    #[command(after_help = EXIT_CODES)]
+    Revoke {
+        person: String,
+        #[command(flatten)]
+        terms: Terms,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Enrolment {
+    person: String,
+    /// The .pub file from `tidewatch new person`, or the key as `register show --json` gives it.
+    #[arg(value_parser = public_key)]
+    public_key: PersonalKey,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+pub(super) fn public_key(given: &str) -> Result<PersonalKey> {
+    let text = if given.ends_with(".pub") { files::read(Path::new(given))? } else { given.into() };
+    text.trim().parse().context("give a .pub file, or a public key")
+}
+
+impl Enrolment {
+    fn body(&self, kind: &str) -> Value {
+        json!({"kind": kind, "person": self.person, "key": self.public_key.to_string()})
+    }
+}
+
+pub fn command(command: &Command) -> Result<ExitCode> {
+    match command {
+        Command::Show(view) => view.show("/v1/register", show).map(|()| ExitCode::SUCCESS),
+        Command::Change { source, remove_turbine, remove_crew, remove_person, terms } => {
+            let changes = Changes {
+                remove_turbines: remove_turbine.clone(),
+                remove_crews: remove_crew.clone(),
+                remove_people: remove_person.clone(),
+                ..source.read()?.unwrap_or_default()
+            };
+            terms.propose(|_, _| Ok(json!({"kind": "register", "changes": changes}).into()))
+        }
+        Command::Offer(it) => it.terms.propose_unsigned(it.body("offer_key")),
+        Command::Enrol(it) => it.terms.propose(|_, _| Ok(it.body("enrol").into())),
+        Command::Revoke { person, terms } => {
+            terms.propose(|_, _| Ok(json!({"kind": "revoke", "person": person}).into()))
+        }
+    }
+}
+
+fn show(Register { current, turbines, crews, people, offers, signing_origin, .. }: Register) {
+    if !current {
+        print::line(
+            "NOT CURRENT: rows may have changed, and keys been revoked, since this node was live.",
+        );
+    }
+    let or_dash = |name: Option<String>| name.unwrap_or("-".into());
+    let turbines = turbines.into_iter().map(|it| {
+        [it.name, format!("{:.5}, {:.5}", it.latitude, it.longitude), or_dash(it.platform)]
+    });
+    print::table(["TURBINE", "POSITION", "PLATFORM"], turbines);
+    print::line("");
+    print::table(["CREW", "VESSEL"], crews.into_iter().map(|it| [it.name, or_dash(it.vessel)]));
+    print::line("");
+    let people = people.into_iter().map(|it| {
+        let key =
+            it.key.and_then(|key| key.parse::<PersonalKey>().ok()).map(|key| key.fingerprint());
+        [
+            it.name,
+            it.full_name,
+            format!("{:?}", it.role).to_lowercase(),
+            or_dash(it.crew),
+            or_dash(key),
+        ]
+    });
+    print::table(["PERSON", "FULL NAME", "ROLE", "CREW", "KEY"], people);
+    print::line(print::plain(&match signing_origin {
+        Some(origin) => format!("The signing page is at {origin}."),
+        None => "There is no signing page, so only key files can free a turbine.".into(),
+    }));
+    for offer in offers {
+        let (key, person, via) = (offer.fingerprint, offer.person, offer.via);
+        print::line(print::plain(&format!("Key {key} was offered for {person} at {via}.")));
+    }
+}

@@ -1,0 +1,389 @@
+//! A day's work on a turbine, as commands. Each finds the id that its decision must cite from what
+//! a person has to hand.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::{Value, json};
+use tidewatch_api_types::{Lockout, Lockouts, Record, Register};
+use tidewatch_client::ClientError;
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::is_same_name;
+
+use super::decide::{Ask, EXIT_CODES, Lookup, Terms};
+use super::print;
+use super::signing::Named;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Lock out a turbine.
+    #[command(after_help = EXIT_CODES)]
+    Lockout {
+        /// Its name, such as T042.
+        turbine: String,
+        #[command(flatten)]
+        work: Work,
+    },
+    /// Send a crew to a turbine that is locked out.
+    #[command(after_help = EXIT_CODES)]
+    Dispatch {
+        /// The turbine, or its lockout's id.
+        lockout: String,
+        /// Its name, such as C3.
+        crew: String,
+        #[command(flatten)]
+        work: Work,
+    },
+    /// Hang your own lock on a turbine's lockout, before you board.
+    #[command(after_help = EXIT_CODES)]
+    LockOn(OnLockout),
+    /// Take your own lock off, once you have left.
+    #[command(after_help = EXIT_CODES)]
+    LockOff {
+        /// The turbine, or the lock's id.
+        lock: String,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Put another crew in the place of one, with no gap.
+    #[command(after_help = EXIT_CODES)]
+    Relieve {
+        /// The crew that is there, or its dispatch's id.
+        dispatch: String,
+        /// The crew that takes its place.
+        crew: String,
+        #[command(flatten)]
+        work: Work,
+    },
+    /// Record that a crew has left its turbine.
+    #[command(after_help = EXIT_CODES)]
+    Clear {
+        /// The crew, or its dispatch's id.
+        dispatch: String,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// End a lockout that has no crew aboard and no lock on.
+    #[command(after_help = EXIT_CODES)]
+    Release(OnLockout),
+    /// Hand your lockout, or your dispatch, to someone who signs for it.
+    #[command(after_help = EXIT_CODES)]
+    Handover {
+        /// The turbine or, with --dispatch, the crew; or the id.
+        grant: String,
+        to: String,
+        // Off, since a name is taken for a turbine's. Give it to hand over a crew's dispatch
+        // instead. It picks what is meant, and has no gain to measure. See
+        // journal/design/locks-that-belong-to-people.md.
+        #[arg(long)]
+        dispatch: bool,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Act for people who can't be reached. It takes two controllers and a reason.
+    #[command(after_help = EXIT_CODES)]
+    Override {
+        #[command(flatten)]
+        on: OnLockout,
+        /// Take off these people's locks.
+        #[arg(long, value_name = "PERSON", value_delimiter = ',')]
+        remove: Vec<String>,
+        /// Give this person the lockout and its dispatch.
+        #[arg(long, value_name = "PERSON")]
+        to: Option<String>,
+        /// End the lockout and its dispatch. Every lock must be in --remove.
+        // Off, since it frees the turbine. It spares a release of its own, so give it when nobody
+        // is left at work there. The gain was not measured. See
+        // journal/design/locks-that-belong-to-people.md.
+        #[arg(long, conflicts_with = "to")]
+        release: bool,
+    },
+    /// End a hold that a refounding left on a turbine, once you know who is there.
+    #[command(after_help = EXIT_CODES)]
+    EndHold {
+        /// Its id, as `tidewatch lockouts` shows it.
+        hold: String,
+        /// Act for an owner who can't be reached. It takes two controllers and a reason.
+        // Off, since a hold is its owner's to end. It picks who signs, and has no gain to measure.
+        // See journal/bugs/refounding-1-the-order-is-kept.md.
+        #[arg(long = "override")]
+        overrides: bool,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Have a pending decision of yours refused. If it was ordered first, it stands.
+    #[command(after_help = EXIT_CODES)]
+    Withdraw {
+        #[command(flatten)]
+        what: Withdrawn,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Sign that you have isolated a turbine and proved it dead. A controller countersigns.
+    #[command(after_help = EXIT_CODES)]
+    ProveDead {
+        #[command(flatten)]
+        on: OnLockout,
+        /// For how long people may board on your word: 720 at most.
+        #[arg(long = "for", value_name = "MINUTES")]
+        minutes: u32,
+        /// If it has been said to be NOT isolated: the position of that, as `tidewatch lockouts
+        /// TURBINE` showed it before you made sure.
+        #[arg(long, value_name = "POSITION")]
+        after: Option<u64>,
+    },
+    /// Give this platform's word that a turbine is isolated under its lockout. A key must be a supervisor's.
+    #[command(after_help = EXIT_CODES)]
+    Isolated {
+        turbine: String,
+        /// Say that it is NOT isolated. With your key, any node will do. It need not be current,
+        /// nor the turbine locked out.
+        // Off, since the command's own word is "isolated". Give it the moment that this is in
+        // doubt. It picks what is meant, and has no gain to measure. See
+        // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
+        #[arg(long)]
+        no_longer: bool,
+        /// Your name in the register, for a node that is too far behind to know your key. Only rules 6 need it.
+        #[arg(long, requires = "no_longer")]
+        person: Option<String>,
+        /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed
+        /// it before you made sure again.
+        #[arg(long, value_name = "POSITION", conflicts_with = "no_longer")]
+        after: Option<u64>,
+        #[command(flatten)]
+        terms: Terms,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct OnLockout {
+    /// The turbine, or its lockout's id.
+    lockout: String,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Withdrawn {
+    /// The id of a decision that this node shows as pending, or of a draft.
+    id: Option<String>,
+    /// Every try at taking your lock off this turbine, at whichever node it waits.
+    #[arg(long, value_name = "TURBINE")]
+    lock_off: Option<String>,
+    /// Every try of yours at clearing this crew.
+    #[arg(long, value_name = "CREW")]
+    clear: Option<String>,
+    /// Every try of yours at releasing this turbine.
+    #[arg(long, value_name = "TURBINE")]
+    release: Option<String>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Work {
+    /// Raise an alarm if it is still live after this long. A crew's default is 720.
+    #[arg(long, value_name = "MINUTES")]
+    due_in: Option<u32>,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+impl Work {
+    fn propose(&self, ask: impl FnOnce(&Lookup) -> Result<Ask>) -> Result<ExitCode> {
+        self.terms.propose(|lookup, _| {
+            let mut ask = ask(lookup)?;
+            ask.body["due_in_s"] = json!(self.due_in.map(|minutes| u64::from(minutes) * 60));
+            Ok(ask)
+        })
+    }
+}
+
+pub fn command(command: &Command) -> Result<ExitCode> {
+    match command {
+        Command::Lockout { turbine, work } => {
+            work.propose(|_| Ok(json!({"kind": "lockout", "turbine": turbine}).into()))
+        }
+        Command::Dispatch { lockout, crew, work } => work.propose(|lookup| {
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "dispatch", "lockout": id, "crew": crew}))
+        }),
+        Command::LockOn(OnLockout { lockout, terms }) => terms.propose_for_each(|lookup, person| {
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
+        }),
+        Command::LockOff { lock, terms } => terms.propose_for_each(|lookup, person| {
+            Cited::LockOf(person).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
+        }),
+        Command::Relieve { dispatch, crew, work } => work.propose(|lookup| {
+            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "relieve", "dispatch": id, "crew": crew}))
+        }),
+        Command::Clear { dispatch, terms } => terms.propose(|lookup, _| {
+            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "clear", "dispatch": id}))
+        }),
+        Command::Release(OnLockout { lockout, terms }) => terms.propose(|lookup, _| {
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "release", "lockout": id}))
+        }),
+        Command::Handover { grant, to, dispatch, terms } => terms.propose(|lookup, _| {
+            let cited = if *dispatch { Cited::Dispatch } else { Cited::Lockout };
+            cited.ask(lookup, grant, |id| json!({"kind": "handover", "grant": id, "to": to}))
+        }),
+        Command::Override { on, remove, to, release } => on.terms.propose(|lookup, _| {
+            Cited::Lockout.ask(lookup, &on.lockout, |id| {
+                json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release})
+            })
+        }),
+        Command::EndHold { hold, overrides, terms } => terms.propose(|_, _| {
+            Ok(json!({"kind": "end_hold", "hold": hold, "overrides": overrides}).into())
+        }),
+        Command::Withdraw { what: Withdrawn { id: Some(id), .. }, terms } => terms.withdraw(id),
+        Command::Withdraw { what, terms } => terms.propose(|lookup, person| {
+            let person = person.context("only its owner can withdraw it here: give --key")?;
+            let all = [(Cited::LockOf(person), &what.lock_off), (Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
+            let (cited, given) = all.into_iter().find_map(|(cited, it)| Some((cited, it.as_ref()?))).context("say what to withdraw")?;
+            cited.ensure_is_present(lookup, given)?;
+            cited.ask(lookup, given, |id| json!({"kind": "withdraw", "decision": id, "its_end": true}))
+        }),
+        Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
+            let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
+            Cited::Lockout.ask(lookup, &on.lockout, |id| {
+                json!({"kind": "prove_dead", "lockout": id, "person": person, "lasts_s": lasts_s, "after": after})
+            })
+        }),
+        Command::Isolated { turbine, no_longer: true, person, terms, .. } => {
+            terms.retract(turbine, person.as_deref())
+        }
+        Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, person| {
+            Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after, "signed": person.is_some()}))
+        }),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Cited<'a> {
+    Lockout,
+    Dispatch,
+    LockOf(&'a str),
+}
+
+impl Cited<'_> {
+    fn ask(self, lookup: &Lookup, given: &str, body: impl FnOnce(Hash) -> Value) -> Result<Ask> {
+        let id = self.find(lookup, given)?;
+        let named = match self {
+            _ if print::is_start_of(given, id) => None,
+            Cited::Dispatch => Some(Named::Crew(given.into())),
+            Cited::Lockout | Cited::LockOf(_) => Some(Named::Turbine(given.into())),
+        };
+        if named.is_some() {
+            self.ensure_one_row(lookup, given)?;
+        }
+        Ok(Ask { body: body(id), named })
+    }
+
+    /// To withdraw the end of a grant that is long over would leave the present grant's end standing.
+    fn ensure_is_present(self, lookup: &Lookup, given: &str) -> Result<()> {
+        let Lockouts { current, .. } = lookup.client.get("/v1/lockouts?stale=true")?;
+        ensure!(
+            current || print::is_start_of(given, self.find(lookup, given)?),
+            "this node is not current, so it can't be sure what {given} means now. Give an id"
+        );
+        Ok(())
+    }
+
+    /// That only one of two rows has a live grant does not show that it was the one meant.
+    fn ensure_one_row(self, lookup: &Lookup, given: &str) -> Result<()> {
+        let Register { turbines, crews, .. } = match lookup.client.get("/v1/register?stale=true") {
+            Err(ClientError::Problem(it)) if it.code == "no_register" => return Ok(()),
+            register => register?,
+        };
+        let mut rows: Vec<_> = match self {
+            Cited::Dispatch => crews.into_iter().map(|it| it.name).collect(),
+            Cited::Lockout | Cited::LockOf(_) => turbines.into_iter().map(|it| it.name).collect(),
+        };
+        rows.retain(|it| is_same_name(it, given));
+        let is_one = rows.len() < 2 || rows.iter().any(|it| it == given);
+        ensure!(is_one, "{given} could mean {}. Give the register's name", rows.join(" or "));
+        Ok(())
+    }
+
+    fn find(self, lookup: &Lookup, given: &str) -> Result<Hash> {
+        if let Ok(id) = given.parse() {
+            return Ok(id);
+        }
+        let quick: Lockouts = lookup.client.get("/v1/lockouts?stale=true")?;
+        let is_current = quick.current;
+        self.among(quick, given).or_else(|absent| {
+            // An earlier run may have ended the very grant that it named.
+            match lookup.earlier.and_then(|earlier| self.cited_by(earlier, given)) {
+                Some(id) => Ok(id),
+                // Even a current view may be too old to say that there is none.
+                None if is_current => self.among(lookup.client.get("/v1/lockouts")?, given),
+                None => Err(absent),
+            }
+        })
+    }
+
+    fn cited_by(self, Record { subject, signed_by, .. }: &Record, given: &str) -> Option<Hash> {
+        let (id, name) = match self {
+            Cited::Lockout => (subject.lockout?, subject.turbine.as_ref()),
+            Cited::Dispatch => {
+                (subject.dispatch?, subject.relieved.as_ref().or(subject.crew.as_ref()))
+            }
+            Cited::LockOf(person) => {
+                let lock = subject.lock.filter(|_| signed_by.iter().any(|it| it == person));
+                (lock?, subject.turbine.as_ref())
+            }
+        };
+        (print::is_start_of(given, id) || is_same_name(name?, given)).then_some(id)
+    }
+
+    /// In an old view a name may mean a grant that has ended. The fleet then refuses the request, so
+    /// the request never acts on any grant but the one that a current view would have given.
+    fn among(
+        self,
+        Lockouts { current, as_of, lockouts, .. }: Lockouts,
+        given: &str,
+    ) -> Result<Hash> {
+        let live = lockouts.iter().filter_map(|lockout| self.id_and_name(lockout));
+        let mut found =
+            live.filter(|&(id, name)| print::is_start_of(given, id) || is_same_name(name, given));
+        let (what, as_of) = (self.noun(), print::time(as_of));
+        match (found.next(), found.next(), self) {
+            (Some((id, name)), None, _) => {
+                if !current && !print::is_start_of(given, id) {
+                    eprintln!(
+                        "NOTE: this node is not current. {} means the {what} {}, as of {as_of}. If that \
+                         has ended since, the fleet will refuse this.",
+                        print::plain(name),
+                        print::short(id)
+                    );
+                }
+                Ok(id)
+            }
+            (Some(_), Some(_), _) => Err(anyhow!("{given} could mean two things. Give a whole id")),
+            _ if !current => Err(anyhow!(
+                "this node is not current, and as of {as_of} it knew of no such {what} for {given}. \
+                 Give a whole id, or use a live node"
+            )),
+            (.., Cited::Lockout) => Err(anyhow!("{given} has no final, live lockout")),
+            (.., Cited::Dispatch) => Err(anyhow!("{given} is not a crew that is aboard a turbine")),
+            (.., Cited::LockOf(person)) => Err(anyhow!("{person} has no lock on {given}")),
+        }
+    }
+
+    fn noun(self) -> &'static str {
+        match self {
+            Cited::Lockout => "lockout",
+            Cited::Dispatch => "dispatch",
+            Cited::LockOf(_) => "lock",
+        }
+    }
+
+    fn id_and_name(self, lockout: &Lockout) -> Option<(Hash, &str)> {
+        match self {
+            Cited::Lockout => Some((lockout.id, &lockout.turbine)),
+            Cited::Dispatch => lockout.dispatch.as_ref().map(|it| (it.id, it.crew.as_str())),
+            Cited::LockOf(person) => {
+                let lock = lockout.locks.iter().find(|lock| lock.person == person)?;
+                Some((lock.id, &lockout.turbine))
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Whether a turbine is isolated, not isolated or unknown, as clients are told it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewatch_api_types::record::name;
+use tidewatch_api_types::{FleetLacks, Isolated, IsolationState, WhyUnknown};
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Ledger, Lockout};
+use tidewatch_node::presence::{Doubt, Silence, platform_of};
+use tidewatch_node::{Isolation, Node, PROOF_WAIT, Status};
+use tidewatch_storage::folder::tokens::Bearer;
+use tokio::time::{Instant, sleep};
+
+use super::freshness::{Staleness, Tense};
+use super::{Api, Problem, Time};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+const NO_REGISTER: &str =
+    "This is a trial fleet. It has no register, so it calls no turbine safe and gives no permit.";
+const OLD_RULES: &str = "No turbine is safe until the stewards have moved the fleet to rules 8. \
+                         Each lockout then needs a new word.";
+
+pub(super) fn isolation_state(
+    ledger: &Ledger,
+    lockout: &Lockout,
+    isolation: Isolation,
+) -> IsolationState {
+    let (member, word) = (|id| name(ledger.roster(), id), lockout.isolation.as_ref());
+    let known = |state, detail: &str| {
+        let (why, since, rests_on, plant_heard, fleet_lacks) = Default::default();
+        let detail = detail.into();
+        IsolationState { state, why, since, rests_on, plant_heard, fleet_lacks, detail }
+    };
+    let unknown =
+        |why, detail: &str| IsolationState { why: Some(why), ..known(Isolated::Unknown, detail) };
+    match isolation {
+        Isolation::NoRegister => IsolationState {
+            fleet_lacks: Some(FleetLacks::Register),
+            ..unknown(WhyUnknown::NoWord, NO_REGISTER)
+        },
+        Isolation::OldRules => IsolationState {
+            fleet_lacks: Some(FleetLacks::Rules8),
+            ..unknown(WhyUnknown::NoWord, OLD_RULES)
+        },
+        Isolation::Isolated { by, is_plant_heard } => {
+            let mut detail = format!("{} says that it is isolated.", member(by));
+            if !is_plant_heard {
+                detail += " That is a person's word, and NO PLANT IS HEARD.";
+            }
+            IsolationState {
+                since: word.map(|it| it.said.into()),
+                rests_on: Some(member(by)),
+                plant_heard: Some(is_plant_heard),
+                ..known(Isolated::Isolated, &detail)
+            }
+        }
+        Isolation::ProvedDead(it) => {
+            let (by, second, until) = (it.by, it.countersigned_by, Time::from(it.until));
+            let detail = format!("{by} proved it dead, and {second} countersigned, until {until}.");
+            let (since, rests_on) = (Some(it.since.into()), Some(by));
+            IsolationState { since, rests_on, ..known(Isolated::Isolated, &detail) }
+        }
+        Isolation::NotIsolated if !lockout.is_barred() => {
+            known(Isolated::NotIsolated, "A word that it is NOT isolated is pending.")
+        }
+        Isolation::NotIsolated => {
+            let by = lockout.reported_by.clone().or(word.map(|it| member(it.by)));
+            let (who, at) = (by.as_deref().unwrap_or_default(), lockout.retraction.unwrap_or(0));
+            let detail = match word {
+                Some(_) => format!("{who} says that it is NOT isolated, at position {at}."),
+                None => format!(
+                    "{who} said before this lockout that it is NOT isolated. That stands at position {at}."
+                ),
+            };
+            let since = Some(word.map_or(lockout.since, |it| it.said).into());
+            IsolationState { since, rests_on: by, ..known(Isolated::NotIsolated, &detail) }
+        }
+        Isolation::NoWord if platform_of(ledger, &lockout.turbine).is_none() => {
+            unknown(WhyUnknown::NoWord, "It has no platform to give a word, so prove it dead.")
+        }
+        Isolation::NoWord => {
+            let after = lockout.retraction.map(|it| format!(" since position {it}"));
+            let after = after.unwrap_or_default();
+            let mut detail = format!("Its platform has NOT said that it is isolated{after}.");
+            if ledger.is_unchecked(&lockout.turbine) {
+                detail += " Its first word under rules 7 must be given by hand.";
+            }
+            unknown(WhyUnknown::NoWord, &detail)
+        }
+        Isolation::Lapsed { since } => IsolationState {
+            since: Some(since.into()),
+            ..unknown(WhyUnknown::Lapsed, "It was proved dead for a time that is over.")
+        },
+        Isolation::Unknown { platform, why, since, .. } => {
+            let (why, detail) = explain(why, &member(platform));
+            let (since, rests_on) = (Some(since.into()), Some(member(platform)));
+            IsolationState { since, rests_on, ..unknown(why, &detail) }
+        }
+    }
+}
+
+fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
+    let (why, detail) = match silence {
+        Silence::NotCurrent => {
+            (WhyUnknown::NotCurrent, "This node is not live, so it can't tell whether {} is heard.")
+        }
+        Silence::Awaited => (WhyUnknown::NotCurrent, "This node has yet to hear from {}."),
+        Silence::PlatformSilent => (WhyUnknown::PlatformSilent, "Its platform {} is not heard."),
+        Silence::Doubt(Doubt::BridgeSilent) => (
+            WhyUnknown::BridgeSilent,
+            "A bridge to its plant at {} is not heard. If that bridge is gone for good, give the word by hand.",
+        ),
+        Silence::Doubt(Doubt::PlantSilent) => (
+            WhyUnknown::PlantSilent,
+            "Its plant is silent at {}, or has said nothing that counts since a gap. See its bridge's log. \
+             While the bridge is not listening, only a proving counts.",
+        ),
+        Silence::Doubt(Doubt::Retracting) => {
+            (WhyUnknown::Retracting, "{} holds a word that it is NOT isolated.")
+        }
+        Silence::Doubt(Doubt::DiskLost) => (
+            WhyUnknown::DiskLost,
+            "{} has lost its disk, and its operator must give the word again.",
+        ),
+    };
+    (why, detail.replace("{}", platform))
+}
+
+impl Api {
+    /// A plain read waits for all that any node had called final, and then for the signs that are on their
+    /// way, for the lockouts that are `of_interest` and have a crew. With the client's own deadline,
+    /// `patience`, the node need not be live.
+    pub(super) async fn read_isolation<T: Send + 'static>(
+        &self,
+        (bearer, staleness, patience): (&Bearer, Staleness, Option<Instant>),
+        of_interest: impl FnOnce(&Node) -> BTreeSet<Hash> + Send + 'static,
+        read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        if staleness.stale {
+            return self.read(Tense::Present, staleness, read).await;
+        }
+        let deadline = patience.unwrap_or_else(|| Instant::now() + PROOF_WAIT);
+        match patience {
+            Some(_) => self.prove_by(bearer, deadline).await?,
+            None => self.prove_latest().await?,
+        }
+        // One proof wakes all the reads that wait for it, and they must not all come at once.
+        let first = self.node.with(move |node, now, _| awaited(node, now, of_interest(node)));
+        let mut ids = self.limits.in_turn(Some(&bearer.name), first).await?;
+        while !ids.is_empty() && Instant::now() + LOOK_EVERY < deadline {
+            sleep(LOOK_EVERY).await;
+            let again = self.node.with(move |node, now, _| awaited(node, now, ids));
+            ids = self.limits.in_turn(Some(&bearer.name), again).await?;
+        }
+        let staleness = Staleness { stale: patience.is_some() };
+        self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
+    }
+}
+
+fn awaited(node: &Node, now: Now, ids: BTreeSet<Hash>) -> BTreeSet<Hash> {
+    let crewed =
+        node.ledger().lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));
+    let isolation = node.isolation(now);
+    crewed.filter(|it| isolation(it).is_awaited()).map(|it| it.id).collect()
+}

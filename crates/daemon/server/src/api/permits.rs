@@ -1,0 +1,160 @@
+//! A permit to print or show.
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::StatusCode;
+use qrcode::render::svg;
+use serde::{Deserialize, Serialize};
+use tidewatch_api_types::Permit;
+use tidewatch_fleet::{Hash, SumKey};
+use tidewatch_ledger::{self as ledger, Proof};
+use tidewatch_storage::folder::tokens::Bearer;
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+use super::extract::{Json, Path, Query};
+use super::freshness::{Patience, Staleness, Tense, persist};
+use super::{Api, Problem, Time, lockouts, proofs};
+use crate::permit;
+
+/// A permit for a lockout as it stands, which can be checked with no network.
+///
+/// It is given only by a live node, for a turbine that is safe to board. The answer is held back
+/// as a read of lockouts is, and while the lockout's last change awaits its certificate.
+/// `proof_wait` is for all of that, and for the node to be live.
+#[utoipa::path(
+    get, path = "/v1/lockouts/{id}/permit", tag = "proofs",
+    params(("id" = String, Path, description = "Its turbine, or its id."), Patience, Staleness),
+    responses((status = OK, body = Permit)),
+)]
+pub async fn permit(
+    State(api): State<Api>,
+    Extension(bearer): Extension<Bearer>,
+    Path(given): Path<String>,
+    Query(staleness): Query<Staleness>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<Permit>, Problem> {
+    let (only, patience) = (lockouts::only(given.clone()), patience.deadline()?);
+    api.read_isolation((&bearer, staleness, patience), only, |_, _, _| Ok(())).await?;
+    persist(patience, || issue(&api, &given, patience)).await
+}
+
+async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json<Permit>, Problem> {
+    let current = Staleness { stale: false };
+    let last_change = || {
+        let given = given.to_owned();
+        api.read(Tense::Present, current, move |node, _, now| {
+            let lockout = lockouts::find(node, &given)?;
+            match node.isolation(now)(lockout) {
+                known if node.boardable(now)(lockout) => {
+                    let time = node.alarm_time(now);
+                    Ok((
+                        lockout.changed_at,
+                        time,
+                        lockout.basis(time),
+                        node.ledger().permitted(lockout),
+                        super::isolation_state::isolation_state(node.ledger(), lockout, known)
+                            .plant_heard,
+                    ))
+                }
+                known if known.allows_boarding() => Err(not_safe()),
+                other if other.is_awaited() && Some(Instant::now()) < patience => {
+                    Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
+                }
+                other => Err(refusal(
+                    super::isolation_state::isolation_state(node.ledger(), lockout, other).detail,
+                )),
+            }
+        })
+    };
+    let (position, ..) = last_change().await?;
+    let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
+    let id = entries.await??.first().ok_or_else(not_safe)?.proposal.id();
+    let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
+        return Err(not_safe());
+    };
+    let (latest, checked, basis, permitted, plant_heard) = last_change().await?;
+    if latest != position {
+        return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
+    }
+    let permit = ledger::Permit::of(*proof);
+    let leaf = permit.leaf.clone();
+    let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
+    // The code must name the very word or proving that the turbine is safe on now.
+    if Some(&boarding.isolated) != basis.as_ref() {
+        return Err(refusal("the word that its last change rested on has ended: give one again"));
+    }
+    if let Some(moved) = boarding.people.iter().find(|it| !permitted.contains(it)) {
+        return Err(refusal(format!(
+            "{moved} has left its crew since its last change. They must take their lock off first"
+        )));
+    }
+    let board_by = checked.after(permit::BOARD_WITHIN);
+    let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
+    let code = permit::encode(permit, board_by);
+    let qr = permit::qr(&code).map_err(|it| Problem::unprocessable("too_large", it))?;
+    Ok(Json(Permit {
+        turbine,
+        crew: boarding.crew,
+        people: boarding.people,
+        isolated: true,
+        plant_heard,
+        proved_dead: match boarding.isolated {
+            ledger::Basis::ProvedDead(it) => Some(it.into()),
+            _ => None,
+        },
+        time: leaf.agreed_time.into(),
+        checked: checked.into(),
+        board_by: board_by.into(),
+        position,
+        id,
+        notice: permit::NOTICE.into(),
+        svg: qr.render::<svg::Color>().build(),
+        code,
+    }))
+}
+
+/// What a phone keeps, to check the permits of one epoch with no network.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Attesters {
+    #[schema(value_type = String)]
+    pub fleet: Hash,
+    pub epoch: u64,
+    pub as_of: Time,
+    /// In the order of their ids, from 0.
+    pub members: Vec<Attester>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Attester {
+    pub weight: u32,
+    /// BLS12-381, a compressed point of G2.
+    #[schema(value_type = String)]
+    pub key: SumKey,
+}
+
+/// The keys and weights that this epoch's certificates are checked against, on this node's word.
+#[utoipa::path(
+    get, path = "/v1/attesters", tag = "proofs", params(Staleness),
+    responses((status = OK, body = Attesters)),
+)]
+pub async fn attesters(
+    State(api): State<Api>,
+    Query(staleness): Query<Staleness>,
+) -> Result<Json<Attesters>, Problem> {
+    api.read(Tense::Past, staleness, |node, status, _| {
+        let (fleet, roster) = (node.ledger().fleet(), node.ledger().roster());
+        let members = roster.iter().map(|(_, it)| Attester { weight: it.weight, key: it.sum_key });
+        let (epoch, as_of) = (roster.epoch, status.as_of.into());
+        Ok(Json(Attesters { fleet, epoch, as_of, members: members.collect() }))
+    })
+    .await
+}
+
+fn not_safe() -> Problem {
+    refusal("it has no crew, or is held")
+}
+
+fn refusal(detail: impl std::fmt::Display) -> Problem {
+    Problem::new(StatusCode::CONFLICT, "not_safe_to_board", detail)
+}

@@ -1,0 +1,125 @@
+//! A register as a folder of three CSV files. A column that is not known is ignored, so that an
+//! export from an asset system can be used as it is. But it may be a misspelling of one that is
+//! missing, so then the file is refused. [`Changes::amendment`] says what a blank means.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use tidewatch_api_types::{Changes, Person};
+use tidewatch_fleet::Genesis;
+use tidewatch_ledger::{Ledger, Register, is_same_name};
+
+use super::sheet::{Cell, Columns, Sheet};
+
+const FILES: [&str; 3] = ["turbines.csv", "crews.csv", "people.csv"];
+
+const TURBINES: Columns = &[
+    ("name", Cell::Name),
+    ("turbine", Cell::Instead("name")),
+    ("unit_id", Cell::Instead("name")),
+    ("latitude", Cell::Degrees),
+    ("longitude", Cell::Degrees),
+    ("platform", Cell::Word),
+    // It has no effect. It is read so that an old sheet's row still equals the stored row.
+    ("needs_isolation", Cell::Flag),
+];
+const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
+const PEOPLE: Columns = &[
+    ("name", Cell::Name),
+    ("full_name", Cell::Text),
+    ("role", Cell::Word),
+    ("crew", Cell::Text),
+    ("key", Cell::Text),
+];
+
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct Source {
+    /// A folder with turbines.csv, crews.csv and people.csv.
+    #[arg(long, value_name = "FOLDER")]
+    pub register: Option<PathBuf>,
+    /// What every node's console is served at or under.
+    #[arg(long, requires = "register")]
+    pub domain: Option<String>,
+    /// Where the signing page is served, such as https://sign.example.net. No node may hold it.
+    /// Without one, no passkey can take a lock off, free a turbine or enrol a key.
+    #[arg(long, value_name = "URL")]
+    pub signing_origin: Option<String>,
+}
+
+impl Source {
+    pub fn read(&self) -> Result<Option<Changes>> {
+        let pinned = Changes { signing_origin: self.signing_origin.clone(), ..Changes::default() };
+        let Some(dir) = &self.register else {
+            return Ok(self.signing_origin.as_ref().map(|_| pinned));
+        };
+        let [turbines, crews, people] = files_in(dir)?;
+        let people: Vec<Person> = rows(people, PEOPLE, &["crew", "key"], |_| false)?;
+        let has_people =
+            |crew: &str| people.iter().flat_map(|it| &it.crew).any(|it| is_same_name(it, crew));
+        let crews = rows(crews, CREWS, &["vessel"], has_people)?;
+        let turbines = rows(turbines, TURBINES, &["platform"], |_| false)?;
+        let changes = Changes { turbines, crews, people, domain: self.domain.clone(), ..pinned };
+        let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
+        ensure!(rows > 0, "{} has no rows in turbines.csv, crews.csv or people.csv", dir.display());
+        Ok(Some(changes))
+    }
+}
+
+/// Each of `FILES`, in any case. One may be missing, unless another file might be meant for it.
+fn files_in(dir: &Path) -> Result<[Option<PathBuf>; 3]> {
+    let cannot = || format!("can't read the folder {}", dir.display());
+    let (mut found, mut others) = ([None, None, None], Vec::new());
+    for entry in fs::read_dir(dir).with_context(cannot)? {
+        let entry = entry.with_context(cannot)?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        match FILES.iter().position(|file| file.eq_ignore_ascii_case(&name)) {
+            Some(at) => {
+                let twin = found[at].replace(entry.path());
+                ensure!(twin.is_none(), "{} has two of {}. Keep one", dir.display(), FILES[at]);
+            }
+            None => others.push(name),
+        }
+    }
+    for (missing, _) in FILES.iter().zip(&found).filter(|(_, path)| path.is_none()) {
+        let stem = missing.trim_end_matches(".csv").trim_end_matches('s');
+        let might_be = |name: &&String| {
+            let name = name.to_lowercase();
+            !name.starts_with('.') && (name.starts_with(stem) || name.ends_with(".csv"))
+        };
+        if let Some(other) = others.iter().find(might_be) {
+            bail!(
+                "{} has no {missing}, but it has {other}. Save that as {missing}, or move it away",
+                dir.display()
+            );
+        }
+    }
+    Ok(found)
+}
+
+/// The `optional` columns may be left out only if no column is unknown.
+fn rows<T: DeserializeOwned>(
+    path: Option<PathBuf>,
+    known: Columns,
+    optional: &[&str],
+    is_referred_to: impl Fn(&str) -> bool,
+) -> Result<Vec<T>> {
+    let Some(path) = path else { return Ok(Vec::new()) };
+    let sheet = Sheet::read(&path, known)?;
+    let rows = sheet.rows(is_referred_to)?;
+    sheet.rule_out_misspelling(optional)?;
+    Ok(rows)
+}
+
+/// Has the fleet start with this register.
+pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
+    let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
+    ensure!(rows > 0, "--signing-origin needs --register");
+    let register = Register::default().amended(&changes.amendment_of(None)?, &genesis.roster());
+    genesis.inheritance = Some(Ledger::endow(register.context("the register is unsound")?));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;
