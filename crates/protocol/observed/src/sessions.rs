@@ -7,6 +7,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use crate::standing::FastClocks;
 use crate::state::dictionary::SHARED;
+use crate::state::facts;
 use crate::{Action, Content, Replica, Source, Update, Value, View};
 
 /// After the node's name.
@@ -57,13 +58,15 @@ pub fn listed(view: &View, node: &str) -> List {
     List { sessions, written: reading.map(|it| it.time.max(it.source.time.unwrap_or_default())) }
 }
 
+/// For a key that its author was free to write, so that what comes before the first stroke is that author's name.
+pub(crate) fn is_a_list(key: &str) -> bool {
+    let is_own = !key.starts_with(SHARED) && !facts::is_hidden(key);
+    is_own && key.find('/').is_some_and(|at| key[at..].starts_with(SESSIONS_KEY))
+}
+
 /// The members that have written a list. It reads no entry, so it is cheap whatever liars wrote.
 pub fn listers(view: &View) -> MemberSet {
-    let lists = view.snapshots().iter().filter(|it| {
-        let key = view.roster.get(it.author).map(|it| format!("{}{SESSIONS_KEY}", it.name));
-        key.is_some_and(|key| !view.keys(&key, "", 1).is_empty())
-    });
-    lists.map(|it| it.author).collect()
+    view.listers().iter().filter(|&it| view.roster.get(it).is_some()).collect()
 }
 
 impl Heard {

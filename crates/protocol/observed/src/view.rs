@@ -49,6 +49,8 @@ pub struct View {
     pub overdue: MemberSet,
     /// By writer, the removers whose floors it has yet to reach here. They are worked out when first needed.
     unmet_floors: OnceLock<BTreeMap<MemberId, MemberSet>>,
+    /// The authors that have a list of sessions. A node asks four times a second, so once known they are kept current.
+    listers: OnceLock<MemberSet>,
 }
 
 impl View {
@@ -59,7 +61,7 @@ impl View {
         };
         let (snapshots, authors) = holdings.into_iter().flat_map(branches).unzip();
         let (excerpts, set_back, delayed, period) = Default::default();
-        let (behind, overdue, unmet_floors) = Default::default();
+        let (behind, overdue, unmet_floors, listers) = Default::default();
         View {
             roster,
             snapshots,
@@ -71,6 +73,7 @@ impl View {
             period,
             overdue,
             unmet_floors,
+            listers,
         }
     }
 
@@ -79,6 +82,7 @@ impl View {
         self.unmet_floors.take();
         self.snapshots.splice(old.clone(), new.iter().cloned());
         self.authors.splice(old, new.iter().map(|_| (author, holding.facts.clone())));
+        self.review_lister(author);
     }
 
     pub(crate) fn set_excerpts(&mut self, author: MemberId, shown: Option<Vec<Arc<Snapshot>>>) {
@@ -87,6 +91,25 @@ impl View {
             Some(shown) => self.excerpts.insert(author, shown),
             None => self.excerpts.remove(&author),
         };
+        self.review_lister(author);
+    }
+
+    pub(crate) fn listers(&self) -> &MemberSet {
+        let authors = self.authors.iter().map(|it| it.0);
+        self.listers.get_or_init(|| authors.filter(|&it| self.has_a_list(it)).collect())
+    }
+
+    fn review_lister(&mut self, author: MemberId) {
+        let has_a_list = self.listers.get().is_some() && self.has_a_list(author);
+        if let Some(listers) = self.listers.get_mut() {
+            _ = if has_a_list { listers.insert(author) } else { listers.remove(author) };
+        }
+    }
+
+    fn has_a_list(&self, author: MemberId) -> bool {
+        let wholes = self.snapshots_of(author);
+        let mut shown = wholes.iter().chain(self.excerpts.get(&author).into_iter().flatten());
+        !wholes.is_empty() && shown.any(|it| it.contribution.keys.has_a_list)
     }
 
     pub(crate) fn set_delays(&mut self, set_back: MemberSet, delayed: (MemberSet, Duration)) {

@@ -9,6 +9,7 @@ use super::Flaw;
 use super::pack::{Pack, Unpack};
 use super::page::Page;
 use super::{excerpt, facts};
+use crate::sessions::is_a_list;
 
 /// Bounds what a lying author can make every node keep. Deleted keys count too.
 pub const KEYS_MAX: usize = 220_000;
@@ -125,6 +126,8 @@ pub struct Dictionary {
     /// A bit for each of their slots, so that a fold need not read a key.
     shared_slots: Vec<u64>,
     urgent: OnceLock<Vec<Slot>>,
+    /// One of the keys is its author's list of sessions.
+    pub(crate) has_a_list: bool,
 }
 
 impl Dictionary {
@@ -280,6 +283,7 @@ impl Dictionary {
             sorted,
             shared: start..start + count,
             shared_slots,
+            has_a_list: self.has_a_list || keys.iter().any(|key| is_a_list(key)),
         })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberSet, Roster, Timestamp};
 use tidewatch_observed::history::{Item, Query};
-use tidewatch_observed::sessions::{Heard, listed, listing};
+use tidewatch_observed::sessions::{Heard, listed, listers, listing};
 use tidewatch_observed::standing::Standing;
 use tidewatch_observed::{Client, Coverage, Quality, Reading, Source};
 
@@ -366,6 +366,20 @@ fn an_export_looks_for_the_outage_of_a_key_that_was_deleted_later_also_after_a_l
         network.restart_on(0, Disk::default());
         network.run(60.0);
     }
+}
+
+#[test]
+fn a_view_that_is_kept_current_names_each_member_that_has_written_a_list_of_sessions() {
+    let mut network = Network::ring(3, &[1]);
+    let mut view = network.nodes[2].replica.view();
+    spread(&mut network, (1, None), &[set("p002/a/$sessions", 1), set("fleet/$sessions", 1)]);
+    network.nodes[2].replica.update(&mut view);
+    assert!(listers(&view).is_empty());
+    let list = listing("p001", &[1].into(), &Default::default(), network.now().wall);
+    spread(&mut network, (0, None), &[list]);
+    network.nodes[2].replica.update(&mut view);
+    assert_eq!(Vec::from_iter(listers(&view).iter()), [id(0)]);
+    assert_eq!(listers(&view), listers(&network.nodes[2].replica.view()));
 }
 
 fn lose_a_disk_with_an_unheard_write(mut network: Network) {
