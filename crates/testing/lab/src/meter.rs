@@ -1,5 +1,6 @@
 //! What each node costs, read from the kernel and not from the node.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -34,6 +35,33 @@ pub struct Usage {
     pub resident_bytes: u64,
     pub written_bytes: u64,
     pub stored_bytes: u64,
+    /// By name. Threads that share a name are added up.
+    #[serde(default)]
+    pub threads: BTreeMap<String, ThreadUsage>,
+}
+
+/// The scheduler's totals for a thread. A record has many, so each is written as a bare array.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "[u64; 4]", into = "[u64; 4]")]
+pub struct ThreadUsage {
+    pub run_us: u64,
+    /// It was ready to run, and had no core.
+    pub queued_us: u64,
+    pub switches: u64,
+    /// How many such threads were in an uninterruptible sleep at this moment, as in a flush.
+    pub blocked: u64,
+}
+
+impl From<[u64; 4]> for ThreadUsage {
+    fn from([run_us, queued_us, switches, blocked]: [u64; 4]) -> Self {
+        Self { run_us, queued_us, switches, blocked }
+    }
+}
+
+impl From<ThreadUsage> for [u64; 4] {
+    fn from(usage: ThreadUsage) -> Self {
+        [usage.run_us, usage.queued_us, usage.switches, usage.blocked]
+    }
 }
 
 impl Meter {
@@ -65,8 +93,24 @@ impl Usage {
             resident_bytes: stat.rss * procfs::page_size(),
             written_bytes: process.io().map_or(0, |io| io.write_bytes),
             stored_bytes: stored_bytes(data),
+            threads: threads(&process),
         })
     }
+}
+
+/// A node votes on its main thread, which has the program's name.
+fn threads(process: &Process) -> BTreeMap<String, ThreadUsage> {
+    let mut threads = BTreeMap::<_, ThreadUsage>::new();
+    for task in process.tasks().into_iter().flatten().flatten() {
+        let (Ok(stat), Ok(scheduler)) = (task.stat(), task.schedstat()) else { continue };
+        let name = if task.tid == task.pid { "voting".into() } else { stat.comm };
+        let usage = threads.entry(name).or_default();
+        usage.run_us += scheduler.sum_exec_runtime / 1000;
+        usage.queued_us += scheduler.run_delay / 1000;
+        usage.switches += scheduler.pcount;
+        usage.blocked += u64::from(stat.state == 'D');
+    }
+    threads
 }
 
 fn seconds(ticks: u64) -> Seconds {
@@ -82,4 +126,23 @@ fn stored_bytes(folder: &Path) -> u64 {
         Err(_) => 0,
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_busy_threads_processor_time_is_found_under_its_name() {
+        let spin = || {
+            let (process, pause) = (Process::myself().unwrap(), Duration::from_millis(1));
+            let spent = (0..100_000).map(|_| threads(&process)["spinner"]);
+            spent.inspect(|_| thread::sleep(pause)).find(|usage| usage.run_us >= 5_000)
+        };
+        let spinner = thread::Builder::new().name("spinner".into()).spawn(spin).unwrap();
+        assert!(spinner.join().unwrap().unwrap().switches > 0);
+    }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use crate::Seconds;
-use crate::meter::{Meter, Usage};
+use crate::meter::{Meter, ThreadUsage, Usage};
 use crate::record::{Record, State};
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -25,6 +25,7 @@ pub struct Cost {
     /// In a round: the mean and the most of all that nodes reported.
     pub bodies: MeanAndBusiest,
     pub cores: MeanAndBusiest,
+    pub threads: BTreeMap<String, ThreadCost>,
     pub memory_mb: MeanAndBusiest,
     pub disk_mb: MeanAndBusiest,
     pub disk_written_kb_per_s: MeanAndBusiest,
@@ -36,6 +37,42 @@ pub struct Cost {
     pub machine_cores: f64,
     pub stolen_cores: f64,
     pub socket_drops_per_s: f64,
+}
+
+/// One thread of the mean node, in each second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ThreadCost {
+    pub run_ms: f64,
+    /// Ready to run, and kept waiting for a core.
+    pub queued_ms: f64,
+    /// Estimated from the share of meters that found the thread blocked.
+    pub disk_ms: f64,
+    pub switches: f64,
+}
+
+/// The time between two meters of one process, with what each meter read.
+type Step<'a> = (Seconds, &'a Usage, &'a Usage);
+
+impl ThreadCost {
+    fn by_name<'a>(steps: impl Iterator<Item = &'a Step<'a>> + Clone) -> BTreeMap<String, Self> {
+        let node_seconds: Seconds = steps.clone().map(|step| step.0).sum();
+        let mut costs = BTreeMap::<&str, Self>::new();
+        for (seconds, before, after) in steps {
+            for (name, after) in &after.threads {
+                let before = before.threads.get(name).copied().unwrap_or_default();
+                // A thread that ends takes its totals with it.
+                let rate = |total: fn(&ThreadUsage) -> u64| {
+                    total(after).saturating_sub(total(&before)) as f64 / node_seconds
+                };
+                let cost = costs.entry(name).or_default();
+                cost.run_ms += rate(|usage| usage.run_us) / 1e3;
+                cost.queued_ms += rate(|usage| usage.queued_us) / 1e3;
+                cost.disk_ms += 1e3 * after.blocked as f64 * seconds / node_seconds;
+                cost.switches += rate(|usage| usage.switches);
+            }
+        }
+        costs.into_iter().map(|(name, cost)| (name.into(), cost)).collect()
+    }
 }
 
 /// A vessel pays for its bytes, and takes less than a platform if it can.
@@ -79,7 +116,7 @@ fn intervals<'a>(
 
 impl Cost {
     pub fn of(record: &Record, during: &Range<Seconds>, counts: impl Fn(usize) -> bool) -> Self {
-        let mut steps: BTreeMap<usize, Vec<(Seconds, &Usage, &Usage)>> = BTreeMap::new();
+        let mut steps: BTreeMap<usize, Vec<Step>> = BTreeMap::new();
         for pair in record.machines.iter().flat_map(|machine| intervals(&machine.meters, during)) {
             let before: HashMap<_, _> =
                 pair[0].nodes.iter().map(|usage| (usage.node, usage)).collect();
@@ -139,6 +176,7 @@ impl Cost {
             connections: MeanAndBusiest::of(peers),
             bodies: MeanAndBusiest::of(bodies.into_iter()),
             cores: rate(|usage| usage.cpu),
+            threads: ThreadCost::by_name(steps.values().flatten()),
             memory_mb: peak(|usage| usage.resident_bytes),
             disk_mb: peak(|usage| usage.stored_bytes),
             disk_written_kb_per_s: rate(|usage| usage.written_bytes as f64 / 1e3),

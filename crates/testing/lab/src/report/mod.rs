@@ -240,6 +240,27 @@ mod tests {
     }
 
     #[test]
+    fn a_threads_cost_is_the_mean_nodes_and_a_restarted_node_is_left_out() {
+        let usage = |node, cpu, totals: [u64; 4]| Usage {
+            node,
+            cpu,
+            threads: [("voting".into(), totals.into())].into(),
+            ..Usage::default()
+        };
+        let meter = |at, nodes| Meter { at, nodes, ..Meter::default() };
+        let before = (0..3).map(|node| usage(node, 1.0, [10_000, 0, 20, 0])).collect();
+        let after = vec![
+            usage(0, 2.0, [70_000, 400_000, 120, 1]),
+            usage(1, 2.0, [30_000, 0, 80, 0]),
+            usage(2, 0.5, [900_000, 0, 999, 0]),
+        ];
+        let machine =
+            Machine { meters: vec![meter(0.0, before), meter(2.0, after)], ..Machine::default() };
+        let report = Report::of(&Record { machines: vec![machine], ..good_record() });
+        assert!(report.to_string().contains(" 20.0/100/500/40\n"), "{report}");
+    }
+
+    #[test]
     fn a_run_in_which_the_lab_lagged_is_invalid() {
         let slow = Lag { p99_ms: 150.0, worst_ms: 150.0 };
         let reasons = |record| Report::of(&record).invalid.len();

@@ -2,12 +2,14 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::cost::MeanAndBusiest;
+use super::cost::{MeanAndBusiest, ThreadCost};
 use super::waits::Spread;
 use super::{Figures, Report};
 use crate::Seconds;
 
 const EXAMPLE_CHARS_MAX: usize = 200;
+/// A thread that runs for less of each second is left to `report.json`.
+const THREAD_SHOWN_MS: f64 = 0.5;
 
 type Column = (&'static str, fn(&Figures) -> String);
 
@@ -21,7 +23,7 @@ const WAITS: [Column; 10] = [
     ("read", |f| spread(&f.plain_read)),
     ("update age", |f| spread(&f.update_age)),
     ("saved/s", |f| format!("{:.0}", f.updates_saved_per_s)),
-    ("rejoin", |f| seconds(f.rejoin.worst)),
+    ("rejoin", |f| finishing(&f.rejoin)),
 ];
 
 const COSTS: [Column; 10] = [
@@ -53,12 +55,29 @@ pub fn spread(spread: &Spread) -> String {
     if spread.missed > 0 { figures + "+" } else { figures }
 }
 
+/// When half had finished, when nine in ten had, and when the last had.
+fn finishing(spread: &Spread) -> String {
+    match spread.count {
+        0 => "-".into(),
+        _ => [spread.p50, spread.p90, spread.worst].map(seconds).join("/"),
+    }
+}
+
+fn thread(ThreadCost { run_ms, queued_ms, disk_ms, switches }: ThreadCost) -> String {
+    format!("{run_ms:.1}/{queued_ms:.0}/{disk_ms:.0}/{switches:.0}")
+}
+
 fn among(among: MeanAndBusiest, decimals: usize) -> String {
     format!("{:.decimals$}/{:.decimals$}", among.mean, among.busiest)
 }
 
 impl Report {
-    fn table(&self, f: &mut Formatter, corner: &str, columns: &[Column]) -> fmt::Result {
+    fn table(
+        &self,
+        f: &mut Formatter,
+        corner: &str,
+        columns: &[(&str, impl Fn(&Figures) -> String)],
+    ) -> fmt::Result {
         let heading = [corner].into_iter().chain(columns.iter().map(|column| column.0));
         let mut rows = vec![heading.map(String::from).collect::<Vec<_>>()];
         for figures in &self.phases {
@@ -74,6 +93,20 @@ impl Report {
             writeln!(f)?;
         }
         Ok(())
+    }
+
+    fn threads(&self, f: &mut Formatter) -> fmt::Result {
+        let mut threads = Vec::from_iter(&self.whole_run.cost.threads);
+        threads.retain(|(_, cost)| cost.run_ms >= THREAD_SHOWN_MS);
+        threads.sort_by(|a, b| b.1.run_ms.total_cmp(&a.1.run_ms));
+        let columns = Vec::from_iter(threads.into_iter().map(|(name, _)| {
+            let cell = |f: &Figures| f.cost.threads.get(name).copied().map_or("-".into(), thread);
+            (name.as_str(), cell)
+        }));
+        match columns.is_empty() {
+            true => Ok(()),
+            false => self.table(f, "run/queued/disk ms/switches", &columns),
+        }
     }
 
     fn lab(&self, f: &mut Formatter) -> fmt::Result {
@@ -123,6 +156,7 @@ impl Display for Report {
         )?;
         self.table(f, "p50/p99/max s", &WAITS)?;
         self.table(f, "mean/busiest", &COSTS)?;
+        self.threads(f)?;
         if self.has_farms {
             self.table(f, "a vessel", &VESSEL)?;
         }

@@ -39,6 +39,7 @@ pub struct Spread {
     pub count: usize,
     pub missed: usize,
     pub p50: Option<Seconds>,
+    pub p90: Option<Seconds>,
     pub p99: Option<Seconds>,
     pub worst: Option<Seconds>,
 }
@@ -55,6 +56,7 @@ impl Spread {
             count: waits.len(),
             missed: waits.iter().filter(|wait| wait.missed).count(),
             p50: percentile(50),
+            p90: percentile(90),
             p99: percentile(99),
             worst: percentile(100),
         }
