@@ -158,6 +158,7 @@ class SmallPhone(Phone):
         self.tap("#confirm")
 
     def lock_out(self, turbine):
+        self.tab("work")
         self.fill("#turbine", turbine)
         self.tap("#lock-out")
 
@@ -356,6 +357,7 @@ def the_checker_goes_by_the_time_to_board_and_not_by_the_grant(site):
 def a_search_that_can_find_nothing_is_refused(site):
     phone = site.open()
     site.run("lockout T1 @sam")
+    phone.tab("record")
     phone.tap("#open-record")
     for person, words in ("Berg", 'no person "Berg"'), ("Ada Berg", "0 decisions in all"), ("Sam", "1 decision in all"):
         phone.fill("#record [name=person]", person)
@@ -493,6 +495,7 @@ def a_permit_after_a_lapsed_proving(site):
 
 def a_lost_node_promises_nothing(site):
     phone = site.open(register=False)
+    phone.tab("fleet")
     phone.shows("#members", "In reach")
     phone.lock_out("T1")
     phone.rewrite("drafts", "Response.json({ message: 'Request Timeout' }, { status: 408 })")
@@ -503,6 +506,7 @@ def a_lost_node_promises_nothing(site):
 
     site.kill("p001")
     phone.shows("#state", "No contact")
+    phone.tab("fleet")
     phone.says("#members", "Unknown", never="In reach")
     phone.lock_out("T2")
     phone.says("#caution", "may not be saved", never="pending")
@@ -518,6 +522,7 @@ def a_lost_node_promises_nothing(site):
 def a_late_refusal_and_an_old_record(site):
     phone = site.open(register=False)
     site.run("lockout T1")
+    phone.tab("record")
     phone.tap("#open-record")
     phone.tap("#record-search")
     phone.shows("#record-note", "1 decision")
@@ -528,6 +533,7 @@ def a_late_refusal_and_an_old_record(site):
         phone.shows("#state", "No contact")
         site.start("p001")
         until("the page to find its node", lambda: "No contact" not in phone.text("#state"))
+        phone.tab("record")
         phone.tap("#open-record")
         phone.check("expected no old results", lambda: not phone.text("#found, #record-note"), "#record")
         phone.tap("#record-search")
@@ -554,6 +560,7 @@ def readings_show_their_doubts(site):
     alarms = ["BEARING_TEMPERATURE_HIGH", "CONVERTER_FAULT", "DOOR_OPEN", "FIRE"]
     site.write(*({"key": "p002/alarms", "insert": it} for it in alarms), at="p002")
     site.write({"key": "p002/energy", "set": 1234567.89}, {"key": "p002/starts", "add": 1}, at="p002")
+    phone.tab("telemetry")
     phone.shows("#watched", "p002")
     phone.fill("#watched", "p002")
     for value, quality in (10, "good"), (9999, "bad"), (11, "good"), (12, "good"):
@@ -577,6 +584,7 @@ def a_trend_shows_its_doubts(site):
 
     site.write(*(reading(n, *((50, "uncertain") if 20 <= n < 25 else (10, "good"))) for n in range(40, 0, -1)))
     phone.evaluate("uPlot = new Proxy(uPlot, { construct: (Plot, all) => (window.drawn = new Plot(...all)) })")
+    phone.tab("telemetry")
     phone.press("Plot p001/speed")
     phone.shows("#trend-note", "40 readings")
     phone.says("#trend-note", "5 readings are uncertain")
@@ -596,6 +604,7 @@ def a_trend_shows_its_doubts(site):
 def a_short_outage_is_a_short_gap(site):
     phone = site.open(register=False)
     site.write({"key": "p002/speed", "set": 1}, at="p002")
+    phone.tab("telemetry")
     phone.shows("#watched", "p002")
     phone.fill("#watched", "p002")
     phone.shows("#telemetry", "speed 1")

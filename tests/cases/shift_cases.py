@@ -88,7 +88,9 @@ def crew_that_was_relieved_is_searched_for(_, trigger):
         if trigger:
             fleet.run("relieve C4 C3 @sam")
         phone.shows("#lockouts", "Locks on: bo")
+        phone.tab("record")
         phone.shows("#order", "Crew C3 relieves" if trigger else "Crew C4 relieves")
+        phone.tab("work")
         phone.shows("#lockouts", f"Crew {'C3' if trigger else 'C4'} dispatched")
         phone.fill("#turbine", "C4")
         said = until("a verdict", lambda: "C4" in (it := phone.text("#verdict")) and it)

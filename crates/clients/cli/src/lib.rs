@@ -2,11 +2,13 @@
 
 pub mod backup;
 pub mod decide;
+pub mod declaring;
 pub mod doctor;
 pub mod init;
 pub mod keystore;
 mod lockouts;
 pub mod membership;
+pub mod muster;
 pub mod observed;
 mod paths;
 pub mod permit;

@@ -13,14 +13,18 @@ use clap::builder::{OsStringValueParser, TypedValueParser};
 use serde_json::Value;
 use tidewatch_api_types::{Changes, Draft, Record, Register, Signing};
 use tidewatch_client::{Client, ClientError};
-use tidewatch_fleet::{Crypto, Purpose, Timestamp};
+use tidewatch_fleet::{Crypto, Hash, Purpose, Timestamp};
 use tidewatch_host::clock;
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Consent, Decision, PersonalKey, Request, Retracted, is_same_name, words,
+    CLOCK_ERROR_MAX, Consent, Decision, Declaration, PersonalKey, Request, Retracted, Says,
+    is_same_name, words,
 };
 
 use super::print;
 use crate::keystore::Key;
+
+/// A clock that shows an earlier time was never set.
+const START_OF_2026: Timestamp = Timestamp(1_767_225_600_000);
 
 #[derive(Debug, Default, clap::Args)]
 pub struct Keys {
@@ -98,8 +102,24 @@ impl Signer {
             "the node dated the draft {}, well ahead of this machine's clock. Check both clocks",
             print::time(at.into())
         );
-        let challenge = draft.request.challenge(draft.fleet, draft.via);
-        let signature = self.key.sign(&Crypto::new(draft.fleet), Purpose::Consent, challenge)?;
+        self.sign_challenge(draft.fleet, draft.request.challenge(draft.fleet, draft.via))
+    }
+
+    pub fn sign_declaration(&self, declaration: &Declaration, fleet: Hash) -> Result<Signing> {
+        let (Declaration { says, at, .. }, now) = (declaration, clock::wall());
+        // A date ahead would let the node keep it for later. No clock may hold up a roll call.
+        ensure!(
+            *at <= now.after(CLOCK_ERROR_MAX)
+                || now < START_OF_2026
+                || matches!(says, Says::RollCall { .. }),
+            "nothing was signed: the node dated it {}, well ahead of this machine's clock. Check both clocks",
+            print::time((*at).into())
+        );
+        self.sign_challenge(fleet, declaration.id(fleet))
+    }
+
+    fn sign_challenge(&self, fleet: Hash, challenge: Hash) -> Result<Signing> {
+        let signature = self.key.sign(&Crypto::new(fleet), Purpose::Consent, challenge)?;
         Ok(Signing {
             person: self.person.clone(),
             key: None,
@@ -113,7 +133,6 @@ impl Signer {
 /// and none on a clock that was plainly never set.
 fn is_credible(date: Timestamp, now: Timestamp, decision: &Decision) -> bool {
     const GROSS: Duration = Duration::from_secs(30 * 24 * 3600);
-    const START_OF_2026: Timestamp = Timestamp(1_767_225_600_000);
     match decision {
         Decision::Retraction(_) => true,
         _ if decision.protects() => date <= now.after(GROSS) || now < START_OF_2026,
@@ -209,7 +228,6 @@ fn agrees(asked: &Value, drafted: &Value) -> bool {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use tidewatch_fleet::Hash;
 
     use super::*;
 

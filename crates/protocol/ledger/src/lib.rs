@@ -12,6 +12,7 @@ mod chain;
 mod checkpoint;
 mod consent;
 mod decision;
+mod declaration;
 mod edition;
 mod entry;
 mod grown;
@@ -44,6 +45,10 @@ pub use chain::Chain;
 pub use checkpoint::{Certificate, CertificateError, Checkpoint, Listing, PIECE_BYTES};
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
+pub use declaration::{
+    Declaration, Declared, Declarers, Place, ROLL_CALLS_NAMED_MAX, SIGHTED_MAX, Says,
+    SignedDeclaration, Topic,
+};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
 pub use ledger::deadlines::{deadlines, judging_time};

@@ -7,8 +7,8 @@ use tidewatch_fleet::Hash;
 
 use crate::passkey::opening;
 use crate::{
-    Amendment, Assertion, Crew, Passkey, Person, PersonalKey, PersonalSignature, Request, Role,
-    Turbine, words,
+    Amendment, Assertion, Crew, Declaration, Declared, Passkey, Person, PersonalKey,
+    PersonalSignature, Request, Role, Turbine, words,
 };
 
 pub const DOMAIN: &str = "fleet.example";
@@ -61,6 +61,13 @@ impl Phone {
         let assertion = Assertion::pack(challenge, &data, &client, &signature);
         PersonalSignature::Passkey(assertion.expect("it is as the standard says"))
     }
+}
+
+/// As if this person's signature had been checked.
+pub fn declared(declaration: Declaration, person: &str) -> Declared {
+    let (id, seal) = (declaration.id(Hash::ZERO), Hash::of("trial seal", &declaration));
+    let Declaration { says, at, node } = declaration;
+    Declared { says, at, node, person: person.into(), id, seal }
 }
 
 pub fn person(index: usize) -> String {

@@ -217,7 +217,7 @@ fn short(id: Hash) -> String {
 }
 
 /// A liar can sign any number as a time. One past the year 9999 is shown as that year's end.
-fn time(Timestamp(millis): Timestamp) -> String {
+pub(crate) fn time(Timestamp(millis): Timestamp) -> String {
     let time = millis.try_into().ok().and_then(|it| jiff::Timestamp::from_millisecond(it).ok());
     time.unwrap_or(jiff::Timestamp::MAX).strftime("%Y-%m-%d %H:%M:%SZ").to_string()
 }

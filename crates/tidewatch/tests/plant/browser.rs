@@ -171,6 +171,14 @@ impl Browser {
         eventually(&format!("{selector} to take a click"), || self.runtime.block_on(click()).ok());
     }
 
+    #[track_caller]
+    pub fn tab(&self, name: &str) {
+        let open = format!(
+            "(it => (it?.click(), !!it?.checkVisibility()))(document.querySelector('#to-{name}'))"
+        );
+        until(&format!("the tab {name}"), || self.evaluate(&open) == true);
+    }
+
     pub fn download(&self, name: &str) -> Option<PathBuf> {
         Some(self.home.path().join(name)).filter(|path| path.exists())
     }

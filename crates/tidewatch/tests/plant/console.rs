@@ -30,7 +30,9 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     let mut demo = Demo::start(&["--round-trip-ms", "100"]);
     let ashore = signed_in(&demo.nodes[0], 1440, 1160);
     let aboard = signed_in(&demo.nodes[12], 820, 1180);
+    ashore.tab("fleet");
     ashore.shows("#margin", "4 to spare");
+    ashore.tab("work");
     until("no alarm", || ashore.texts("#alarms li").is_empty());
 
     // By keyboard alone. A second Enter cancels; it does not confirm.
@@ -62,6 +64,7 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.shows("#alarms", "This node is cut off");
     assert!(aboard.has("#alarms", " s old") && aboard.has("#verdict", "Unknown"));
     assert_eq!(aboard.texts("#alarms li").len(), 1);
+    ashore.tab("fleet");
     let [alarms, dark] = eventually("an alarm for the three", || {
         let shown = ashore.texts_at_once(["#alarms li", "#chart .dark"]);
         shown[0].iter().any(|it| it.contains("3 members out of reach")).then_some(shown)
@@ -75,9 +78,11 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.shows("#outcome", "Pending");
     let winner = json!({"kind": "lockout", "turbine": "T007", "reason": "blade inspection"});
     assert_eq!(decide(&client(&demo.nodes[3]), winner)["status"], "final");
+    ashore.tab("record");
+    ashore.shows("#order", "T007");
+    ashore.tab("work");
     ashore.fill("#turbine", "");
     ashore.shows("#lockouts", "T007");
-    ashore.shows("#order", "T007");
     ashore.screenshot("ashore-in-a-cut");
     assert!(aboard.has("#outcome", "Pending"));
     aboard.screenshot("pending");
@@ -87,13 +92,18 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.click("#confirm");
     aboard.shows("#outcome", "That is still pending");
     aboard.press(ESCAPE);
-    assert!(!aboard.has("#lockouts, #order", "T007") && aboard.has("#verdict", "Unknown"));
+    aboard.tab("record");
+    assert!(aboard.has("#order", "T042") && !aboard.has("#order", "T007"));
+    aboard.tab("work");
+    assert!(!aboard.has("#lockouts", "T007") && aboard.has("#verdict", "Unknown"));
     aboard.screenshot("aboard-in-a-cut");
 
     demo.process.type_line("heal");
     aboard.shows("#verdict", "Locked out");
     aboard.shows("#lockouts", "held by p004");
+    aboard.tab("record");
     aboard.shows("#order li.lost", "Lock out T007");
+    aboard.tab("work");
     aboard.shows("#pending", "Nothing is pending");
     until("the alarms to end", || {
         [&ashore, &aboard].iter().all(|page| !page.has("#alarms li", ""))
@@ -104,9 +114,11 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.fill("#turbine", "T042");
     aboard.shows("#verdict", "No lockout");
 
+    ashore.tab("telemetry");
     ashore.shows("#telemetry", "WROT/RotSpd");
-    let trend = ashore.evaluate("document.querySelector('#telemetry polyline').points.length");
-    assert!(trend.as_u64().unwrap() > 1);
+    let trend = "document.querySelector('#telemetry polyline').points.length";
+    until("a trend", || ashore.evaluate(trend).as_u64().unwrap() > 1);
+    ashore.tab("fleet");
 
     demo.process.type_line("fork p003");
     ashore.shows("#alarms", "p003 signed two conflicting messages");
@@ -114,9 +126,11 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     ashore.screenshot("a-forker");
     ashore.click("#alarms button");
     until("the alarm to end", || !ashore.has("#alarms", "p003"));
-    for (whose, file) in
-        [("against p003", "equivocation-p003.json"), ("of entry 1", "final-1.json")]
-    {
+    for (tab, whose, file) in [
+        ("fleet", "against p003", "equivocation-p003.json"),
+        ("record", "of entry 1", "final-1.json"),
+    ] {
+        ashore.tab(tab);
         let proof = eventually(file, || {
             ashore.click(&format!("button[aria-label='Download the proof {whose}']"));
             ashore.download(file)
@@ -154,6 +168,7 @@ fn a_page_whose_node_hangs_stops_calling_turbines_free() {
     page.click("#confirm");
     page.shows("#outcome", "Final");
     page.shows("#verdict", "Locked out");
+    page.tab("record");
     page.shows("#order-note", "position 1 ");
 }
 
@@ -184,8 +199,13 @@ fn hostile_text_stays_text_and_a_viewer_only_views() {
     page.sign_in("a guess");
     page.shows("#sign-in-problem", "token");
     page.sign_in(&tokens.issue("visitor", Role::Viewer).unwrap());
+    page.tab("record");
     page.shows("#order", &format!("{markup}\\u{{202e}}lanif"));
+    assert!(!page.has("main img", ""));
+    page.tab("telemetry");
     page.shows("#telemetry", markup);
+    assert!(!page.has("main img", ""));
+    page.tab("work");
     page.shows("#lockouts", "T1");
     assert!(!page.has("main img, #lockouts button, #lock-out", ""));
 
@@ -198,6 +218,7 @@ fn a_thousand_members_fit_one_screen_and_raise_one_alarm() {
     let mut fleet = Fleet::found(1000);
     fleet.start(0);
     let page = signed_in(&fleet.nodes[0], 1440, 1100);
+    page.tab("fleet");
     until("the whole chart", || page.texts("#chart .member").len() == 1000);
     assert_eq!(page.texts("#alarms li").len(), 1);
     page.shows("#margin", "666 short of a quorum");

@@ -6,6 +6,7 @@ mod browser;
 mod clients;
 mod console;
 mod demo;
+mod muster;
 mod opcua;
 mod package;
 mod phone;

@@ -73,11 +73,13 @@ impl Phone {
 
     /// Gives all the passkeys that the phone has afterwards.
     fn offer_key(&self, person: &str, held: &[&Value]) -> Vec<Value> {
+        self.page.tab("fleet");
         self.tap("New passkey");
         self.choose("person", person);
         self.page.click("#confirm");
         let (_, passkeys) = self.touch(held);
         self.ends("Final");
+        self.page.tab("work");
         passkeys
     }
 
@@ -167,6 +169,7 @@ fn enrol(fleet: &Fleet, phones: [&Phone; 2], passkeys: &mut Passkeys, person: &'
     let [first, second] = phones;
     let passkey = first.offer_key(person, &[]).remove(0);
 
+    second.page.tab("fleet");
     second.tap(&format!("Enrol {person}"));
     second.reads(&format!("signs for {person}"));
     second.sign(&passkey);
@@ -187,6 +190,7 @@ fn enrol(fleet: &Fleet, phones: [&Phone; 2], passkeys: &mut Passkeys, person: &'
         });
     }
     second.ends("Final");
+    second.page.tab("work");
     passkeys.insert(person, passkey);
 }
 
@@ -302,6 +306,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.shows("#lockouts", "No turbine is locked out");
 
     // The audit.
+    desk.page.tab("record");
     desk.press("#open-record");
     desk.page.fill("#record [name=turbine]", "t42");
     desk.page.fill("#record [name=person]", "bo");
@@ -318,6 +323,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.click("#record-close");
 
     // A new turbine, and a lost phone.
+    desk.page.tab("fleet");
     desk.tap("Add a turbine");
     for (field, text) in
         [("#name", "T099"), ("#latitude", "54.5"), ("#longitude", "6.25"), ("#platform", "none")]
@@ -335,6 +341,7 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.shows("#register-note", "7 turbines · 2 crews · 6 of 7 have a key");
 
     // A release that a stall holds up is withdrawn.
+    desk.page.tab("work");
     desk.page.fill("#turbine", "T099");
     desk.press("#lock-out");
     desk.agree("Lock out T099.", sam);
@@ -350,7 +357,9 @@ fn a_working_day_with_passkeys_on_a_phone() {
     desk.page.shows("#outcome", "Pending");
     fleet.start(V002);
     desk.ends("Final");
+    desk.page.tab("record");
     desk.page.shows("#order li.lost", "Release T099");
+    desk.page.tab("work");
     desk.page.shows("#verdict", "Locked out");
 
     [P001, P002, V002].into_iter().for_each(|node| fleet.kill(node));
@@ -419,6 +428,7 @@ fn a_new_passkey_leaves_the_enrolled_one_working() {
     assert_eq!(held.len(), 2);
     deck.tap("Lock off ada");
     deck.agree("Take my lock OFF T043.", enrolled.expect("the phone keeps the enrolled key"));
+    deck.page.tab("record");
     deck.page.shows("#order", "Lock of ada off T043");
 }
 

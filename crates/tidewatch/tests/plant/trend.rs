@@ -43,6 +43,7 @@ fn a_reading_shows_its_unit_and_doubts_and_its_trend_shows_a_gap_as_a_gap() {
 
     let page = Browser::open(&fleet.nodes[0], 1280, 900);
     page.sign_in(&fleet.nodes[0].token);
+    page.tab("telemetry");
     page.shows("#telemetry strong", "rpm");
     page.shows("#telemetry .badge", "stale, 20 min");
     page.shows("#telemetry .badge", "bad, ");
@@ -72,6 +73,7 @@ fn a_reading_shows_its_unit_and_doubts_and_its_trend_shows_a_gap_as_a_gap() {
     write(&fleet, 3, (0..15).rev().map(|ago| reading("fleet/speed", ago, "good")).collect());
     let page = Browser::open(&fleet.nodes[3], 1280, 900);
     page.sign_in(&fleet.nodes[3].token);
+    page.tab("telemetry");
     page.click("#watched option[value=fleet]");
     page.click("button[aria-label='Plot fleet/speed']");
     page.shows("#trend-note", "History is missing");
@@ -93,6 +95,7 @@ fn small_numbers_are_shown_whole_at_their_own_times_and_found_by_any_part_of_the
     fleet.client(2).post::<Value>("/v1/observed", &updates).unwrap();
     let page = Browser::open(&fleet.nodes[0], 1280, 900);
     page.sign_in(&fleet.nodes[0].token);
+    page.tab("telemetry");
     page.shows("#watched", "p003");
     page.fill("#find-key", "p003/T042");
     page.shows("#telemetry strong", "1.23457e-7 bar");

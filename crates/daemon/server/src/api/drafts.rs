@@ -144,22 +144,29 @@ fn key_of(signing: &Signing) -> Option<PersonalKey> {
     signing.key.as_ref()?.parse().ok()
 }
 
-fn signer_of<'a>(signing: &Signing, register: Option<&'a Register>) -> Result<&'a Person, Refusal> {
+pub(super) fn signer_of<'a>(
+    signing: &Signing,
+    register: Option<&'a Register>,
+) -> Result<&'a Person, Refusal> {
     let register = register.ok_or(Refusal::NoRegister)?;
     let key = key_of(signing);
     let owner = register.people().find(|it| key.is_some() && it.key == key);
     owner.map_or_else(|| register.person(&signing.person), Ok)
 }
 
-fn signature_of(signing: &Signing, draft: &Draft) -> Result<PersonalSignature, Problem> {
+pub(super) fn signature_of(
+    signing: &Signing,
+    id: Hash,
+    lines: &[String],
+) -> Result<PersonalSignature, Problem> {
     let bytes = |text: &String| BASE64URL_NOPAD.decode(text.as_bytes()).map_err(Problem::invalid);
     match (signing.signature, &signing.passkey) {
         (Some(signature), None) => Ok(PersonalSignature::File(signature)),
         (None, Some(PasskeyAnswer { authenticator_data, client_data, signature })) => {
             let parts = (bytes(authenticator_data)?, bytes(client_data)?, bytes(signature)?);
             let pack = |challenge| Assertion::pack(challenge, &parts.0, &parts.1, &parts.2);
-            let assertion = pack(words::challenge(draft.id, &draft.words))
-                .or_else(|| pack(draft.id))
+            let assertion = pack(words::challenge(id, lines))
+                .or_else(|| pack(id))
                 .or_else(|| Assertion::whole(&parts.0, &parts.1, &parts.2));
             let misfit = || explain(Refusal::BadSignature { person: signing.person.clone() }, None);
             assertion.map(PersonalSignature::Passkey).ok_or_else(misfit)
@@ -218,7 +225,7 @@ pub async fn create(
     unless_forgotten(&api, may_repeat, begin(api.clone(), bearer, asked, key)).await
 }
 
-fn carries_signatures(bearer: &Bearer) -> Result<(), Problem> {
+pub(super) fn carries_signatures(bearer: &Bearer) -> Result<(), Problem> {
     match bearer.role {
         tokens::Role::Person | tokens::Role::Operator => Ok(()),
         _ => Err(Problem::forbidden("this token's role may not propose decisions")),
@@ -478,7 +485,7 @@ async fn add_signature(
         }
         (_, Err(refusal)) => return Err(explain(refusal, register)),
     };
-    let signed = match signature_of(&signing, draft) {
+    let signed = match signature_of(&signing, draft.id, &draft.words) {
         // A NOT isolated counts without one.
         Err(_) if held.retracts && draft.decision.is_none() => {
             return propose(api, held, draft, request).await;

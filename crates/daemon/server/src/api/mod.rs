@@ -12,6 +12,7 @@ mod client_socket;
 mod connections;
 mod console;
 mod decisions;
+mod declarations;
 mod drafts;
 mod export;
 pub mod extract;
@@ -28,6 +29,7 @@ mod listen;
 mod listening;
 mod lockouts;
 mod metrics;
+mod muster;
 mod observed;
 mod order;
 mod outages;
@@ -91,6 +93,8 @@ pub struct Api {
     history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
+    declarations: Arc<declarations::Declarations>,
+    trails: Arc<tokio::sync::Mutex<muster::Trails>>,
     late: Arc<late::Notes>,
     new_alarms: tokio::sync::watch::Sender<paging::NewAlarms>,
     traffic: tokio::sync::watch::Sender<Traffic>,
@@ -130,6 +134,8 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         history: Arc::default(),
         limits: Arc::default(),
         drafts: Arc::default(),
+        declarations: Arc::default(),
+        trails: Arc::default(),
         new_alarms: Default::default(),
         traffic: Default::default(),
         uplinks: config.uplinks().into(),
@@ -165,6 +171,11 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(drafts::draft))
         .routes(routes!(drafts::sign))
         .routes(routes!(drafts::withdraw))
+        .routes(routes!(declarations::declare))
+        .routes(routes!(muster::muster))
+        .routes(routes!(muster::transfer))
+        .routes(routes!(muster::roll_calls, muster::start_roll_call))
+        .routes(routes!(muster::end_roll_call))
         .routes(routes!(status::members))
         .routes(routes!(what_if::what_if))
         .routes(routes!(proofs::finality))

@@ -80,7 +80,11 @@ pub async fn write(
         let Json(Batch { updates, session }) = Json::parse(&body)?;
         let updates = updates.into_iter().map(TryInto::try_into);
         let updates = updates.collect::<Result<Vec<_>, _>>()?;
-        match updates.iter().find(|it| tidewatch_observed::sessions::forges_a_list(it)) {
+        let is_the_nodes = |it: &&tidewatch_observed::Update| {
+            tidewatch_observed::sessions::forges_a_list(it)
+                || super::declarations::is_reserved(&it.key)
+        };
+        match updates.iter().find(is_the_nodes) {
             Some(it) => Err(Problem::invalid(format!("only the node itself writes {:?}", it.key))),
             None => Ok((updates, session)),
         }

@@ -82,7 +82,7 @@ pub fn explain(refusal: Refusal, register: Option<&ledger::Register>) -> Problem
     Problem { nearest: nearest.into(), ..Problem::unprocessable(refusal.code(), detail) }
 }
 
-fn nearest<'a>(given: &str, known: impl Iterator<Item = &'a String>) -> Vec<String> {
+pub(super) fn nearest<'a>(given: &str, known: impl Iterator<Item = &'a String>) -> Vec<String> {
     // Comparing takes the product of two lengths, and this is on the node's thread.
     let given: String = given.chars().take(64).collect();
     let (typed, wanted) = (given.to_ascii_uppercase(), canonical(&given));

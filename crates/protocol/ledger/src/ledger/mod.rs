@@ -231,6 +231,12 @@ impl Ledger {
     }
 
     /// The keys that wait to be enrolled.
+    /// Who may sign a declaration. A fleet with no register has nobody.
+    pub fn declarers(&self) -> Option<crate::Declarers> {
+        let ended_keys = self.work.ended_keys.clone();
+        Some(crate::Declarers::new(self.first_fleet(), self.register()?.clone(), ended_keys))
+    }
+
     pub fn offers(&self) -> impl Iterator<Item = &Offer> {
         self.work.offers.iter().filter(|offer| self.agreed_time <= offer.until)
     }

@@ -6,7 +6,7 @@
 
 pub(crate) mod annex;
 mod authority;
-mod ended_keys;
+pub(crate) mod ended_keys;
 mod retracting;
 mod rules7;
 pub(crate) mod supplement;

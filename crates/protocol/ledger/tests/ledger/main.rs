@@ -2,6 +2,7 @@ mod alarms;
 mod authority;
 mod bars;
 mod boarding;
+mod declarations;
 mod expulsions;
 mod fleet;
 mod forwards;

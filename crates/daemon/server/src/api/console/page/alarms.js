@@ -158,6 +158,6 @@ function equivocation() {
     kind: "advice",
     endedBy: names.map(acknowledgement),
     headline: `${someOf(names)} signed two conflicting messages and lost the vote.`,
-    detail: "The proof is under Members.",
+    detail: "The proof is in the Fleet tab.",
   };
 }

@@ -3,10 +3,11 @@
 import { badge, button, byId, element, legible, setText, showList, showRows } from "./dom.js";
 import { download } from "./node.js";
 import { showPaths } from "./paths.js";
+import { openTab } from "./tabs.js";
 import { watch } from "./telemetry.js";
 import { view } from "./view.js";
 
-const MEMBERS_SHOWN = 5;
+const MEMBERS_SHOWN = 20;
 /** A larger fleet is drawn as bare cells, without names. */
 const NAMED_MAX = 40;
 
@@ -63,8 +64,13 @@ function showChart(members) {
   const cells = members.map(({ name, look, vessel }) => ({ name, look, vessel, named }));
   showList(chart, cells, ({ name, look, vessel }) =>
     element(`i.member.${look}.${vessel ? "vessel" : ""}`,
-      { title: legible(name), onclick: () => watch(name) },
+      { title: legible(name), onclick: () => showTelemetryOf(name) },
       named && element("span", name)));
+}
+
+function showTelemetryOf(name) {
+  watch(name);
+  openTab("telemetry");
 }
 
 /** Those who need attention come first. */

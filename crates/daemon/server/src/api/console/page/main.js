@@ -5,6 +5,7 @@ import { byId, setText } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { isolation, lockOut } from "./forms.js";
 import { refreshMore, showLockouts, showMore } from "./lockouts.js";
+import { refreshMuster, showMuster, startMuster } from "./muster.js";
 import { complaint, read, session } from "./node.js";
 import { keepChecker, keepRoster } from "./offline.js";
 import { showOrder, showPending } from "./order.js";
@@ -13,20 +14,22 @@ import { propose, showCaution } from "./propose.js";
 import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
 import { refreshRequests, showRequests } from "./requests.js";
+import { isShown, offerTab, onTabChange, showTabs } from "./tabs.js";
 import { refreshTelemetry, showTelemetry, watch } from "./telemetry.js";
 import { refreshTrend } from "./trend.js";
 import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, trust, view } from "./view.js";
 import { refreshWhatIf } from "./what-if.js";
 
 /** Alarms first: if a later panel fails to draw, the page still says how far to trust it. */
-const PANELS = [
-  showAlarms, showPermit, showCaution, showLockouts, showMore, showRequests, showPending, showOrder, showRegister, showFleet,
-  showTelemetry,
-];
+const PANELS = [showAlarms, showPermit, showCaution, showMore, showRequests, showRegister, showMuster];
+/** These are drawn only while their tab is shown. */
+const TABS = { work: [showLockouts, showPending], fleet: [showFleet], telemetry: [showTelemetry], record: [showOrder] };
 
 function draw() {
   const trusted = trust();
   for (const show of PANELS) show(trusted);
+  for (const [tab, panels] of Object.entries(TABS)) if (isShown(tab)) for (const show of panels) show(trusted);
+  showTabs();
 }
 
 let keptEpoch = null;
@@ -67,6 +70,9 @@ async function signIn() {
     if (byId("ask").reportValidity()) propose(isolation({ turbine: byId("turbine").value.trim() }, false));
   };
 
+  for (const tab of Object.keys(TABS)) offerTab(tab);
+  onTabChange(draw);
+  startMuster(draw);
   watch(node);
   keep(refreshLockouts, 1000, draw);
   keep(refreshMore, 1000, draw);
@@ -74,9 +80,10 @@ async function signIn() {
   keep(refreshTrend, 1000, () => {});
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);
+  keep(refreshMuster, 2000, draw);
   keep(refreshMembers, 2000, draw);
-  keep(refreshWhatIf, 1000, () => {});
-  keep(refreshTelemetry, 1000, draw);
+  keep(() => isShown("fleet") && refreshWhatIf(), 1000, () => {});
+  keep(() => isShown("telemetry") && refreshTelemetry(), 1000, draw);
   keep(keepNewRoster, 5000, draw);
   keepChecker().catch(console.info);
   setInterval(draw, 500);

@@ -11,7 +11,7 @@ import { briefly, clock, describe } from "./words.js";
 /** @typedef {[kind: string, word: string, sentence: string]} Outcome */
 /** @typedef {Record<string, any>} Answer As the API gives it. */
 
-export const FIND_OUT = "Look under Pending and in the order, at this same node once it is live.";
+export const FIND_OUT = "Look under Pending and in the Record tab, at this same node once it is live.";
 const WARN = "Other nodes may still call the turbine safe: warn the crew by radio, and say it again at another node.";
 
 /**

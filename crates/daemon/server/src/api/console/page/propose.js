@@ -49,7 +49,7 @@ function offerAlso(id, work) {
   byId(id).onclick = (event) => event.defaultPrevented || work();
 }
 
-function open(fields) {
+export function open(fields) {
   const self = (opened = {
     isShowing: () => opened === self && byId("propose").open,
     tell(...outcome) {
@@ -100,13 +100,15 @@ function field({ name, label, options, type = "text", optional = type === "check
     : element("input", { ...common, ...range, type, step: "any", autocomplete: "off", spellcheck: false }));
 }
 
+export const answersTo = (fields) =>
+  Object.fromEntries(fields.map(({ name, type }) => [name, type === "checkbox" ? byId(name).checked : byId(name).value.trim()]));
+
 /** Takes one of `forms.js`. */
-export function propose({ fields = [], words, decision, caution, needsReason }) {
+export function propose({ fields = [], words, decision, caution, needsReason = false, isAskedAgain = false }) {
   const reasonField = { name: "reason", label: needsReason ? "Reason" : "Reason (optional)", optional: !needsReason };
   const asked = [...fields, reasonField];
   const self = open(asked);
-  const answers = () => Object.fromEntries(asked.map(({ name, type }) =>
-    [name, type === "checkbox" ? byId(name).checked : byId(name).value.trim()]));
+  const answers = () => answersTo(asked);
   const ask = () => {
     setText("question", `${words(answers())}?`);
     self.offer(view.register ? "Continue" : words(answers()), confirm);
@@ -138,6 +140,11 @@ export function propose({ fields = [], words, decision, caution, needsReason }) 
   ask();
   // A repeated Enter must not confirm what has not been read.
   byId(fields[0]?.name ?? "dismiss").focus();
+  // Its form was filled in the first time, so only the signature is left.
+  if (isAskedAgain) {
+    self.offer();
+    confirm();
+  }
 }
 
 /** The node may be lost or cut off while the form is open. */

@@ -1,0 +1,218 @@
+// @ts-check
+// The Muster tab: the totals for each place, each person's row, and the roll call.
+
+import { declare } from "./declare.js";
+import { badge, button, byId, element, setText, showList, showRows } from "./dom.js";
+import { lockOff } from "./forms.js";
+import { complaint, read } from "./node.js";
+import { propose } from "./propose.js";
+import { isShown, offerTab, openTab } from "./tabs.js";
+import { LEASE_MS, moment, msSince, now, view } from "./view.js";
+import { clock, count, someOf, span } from "./words.js";
+
+/** @typedef {import("./outcome.js").Answer} Answer */
+/** @typedef {{ kind: string, name: string | null }} Place */
+
+const PEOPLE_SHOWN = 200;
+const PLACES_SHOWN = 120;
+/** As many as one signature covers. */
+const TICKED_MAX = 100;
+/** A first count reads the end of the order from the node's disk. */
+const ANSWER_MS_MAX = 60_000;
+const SOURCES = /** @type {Record<string, string>} */ ({ dispatch: "Crew dispatched", lock_on: "Lock on", lock_off: "Lock off" });
+
+const find = /** @type {HTMLInputElement} */ (byId("muster-find"));
+const show = (/** @type {string} */ id, /** @type {unknown} */ isWanted) => void (/** @type {HTMLElement} */ (byId(id)).hidden = !isWanted);
+const register = () => /** @type {Answer} */ (view).register;
+
+/** @type {Answer | null} */
+let muster = null;
+let [answered, problem, place] = [moment(), "", ""];
+/** @type {Answer[]} */
+let rollCalls = [];
+/** @type {Set<string>} The people whom the next sighting will name. */
+const ticked = new Set();
+let draw = () => {};
+/** Of several reads under way, only the last is shown. */
+let turns = 0;
+
+const filter = () => ({ limit: PEOPLE_SHOWN, ...(find.value.trim() && { find: find.value.trim() }), ...(place && { place }) });
+
+export async function refreshMuster() {
+  if (!register()) return;
+  if (!isShown("muster")) return void (rollCalls = (await read("roll-calls")).roll_calls);
+  const turn = ++turns;
+  try {
+    const answer = await read("muster", filter(), ANSWER_MS_MAX);
+    if (turn !== turns) return;
+    [muster, rollCalls, answered, problem] = [answer, answer.roll_calls, moment(), ""];
+  } catch (error) {
+    problem = complaint(error);
+    throw error;
+  }
+}
+
+const refreshNow = () => void refreshMuster().then(draw, console.info);
+
+/** @param {() => void} redraw */
+export function startMuster(redraw) {
+  draw = redraw;
+  find.oninput = refreshNow;
+  const on = (/** @type {string} */ id, /** @type {() => void} */ work) => void (/** @type {HTMLElement} */ (byId(id)).onclick = work);
+  on("roll-call", () => openTab("muster"));
+  on("muster-seen", () => sight([...ticked]));
+  on("muster-all", () => {
+    const wasEmpty = ticked.size === 0;
+    ticked.clear();
+    if (wasEmpty) for (const { person } of muster?.people.slice(0, TICKED_MAX) ?? []) ticked.add(person);
+    draw();
+  });
+  on("start-roll-call", () => {
+    const again = rollCalls.length > 0;
+    declare({
+      title: again ? "Start the roll call again, from nobody?" : "Start a roll call?",
+      fields: [{ name: "reason", label: "Reason (optional)", optional: true }],
+      path: "roll-calls",
+      body: ({ reason }) => ({ reason: reason || undefined, again }),
+      saved: refreshNow,
+    });
+  });
+  on("end-roll-call", () => declare({
+    title: "End the roll call?",
+    fields: muster?.unaccounted ? [{ name: "anyway", label: "End it, though people are unaccounted for", type: "checkbox" }] : [],
+    path: "roll-calls/end",
+    body: ({ anyway }) => ({ anyway }),
+    saved: refreshNow,
+  }));
+}
+
+/**
+ * Opens the form for a sighting of these people.
+ * @param {string[]} people
+ */
+export function sight(people) {
+  const { members, status } = /** @type {Answer} */ (view);
+  const names = (/** @type {Answer[]} */ rows) => rows.map(({ name }) => name);
+  const [vessels, platforms] = [true, false].map((wanted) => names(members.filter((/** @type {Answer} */ it) => it.vessel === wanted)));
+  const places = new Set([status.name, "ashore", ...vessels, ...names(register().turbines), ...platforms]);
+  declare({
+    title: `Where do you see ${someOf(people)}?`,
+    fields: [{ name: "place", label: "Place", options: [...[...places].map((it) => [it, it]), ["unknown", "I do not know: take back a mistake"]] }],
+    path: "transfers",
+    body: ({ place: to }) => ({ people, to }),
+    saved() {
+      ticked.clear();
+      refreshNow();
+    },
+  });
+}
+
+/** @param {Place} place */
+const nameOf = ({ kind, name }) => (kind === "left_turbine" ? `Left ${name}` : name ?? (kind === "ashore" ? "Ashore" : "Unknown"));
+
+/** To the minute, so that a row is not drawn again each second. */
+function age(/** @type {string} */ time) {
+  const milliseconds = now() - Date.parse(time);
+  return milliseconds < 60_000 ? "under 1 min" : milliseconds < 120_000 ? "1 min" : span(milliseconds);
+}
+
+/** @param {{ current: boolean }} trusted */
+export function showMuster(trusted) {
+  offerTab("muster", Boolean(register()) && {});
+  show("roll-call", rollCalls.length > 0);
+  const started = rollCalls.map(({ by, node, started: at, reason }) => `${by} at ${node}, ${clock(at, now())}${reason ? `: ${reason}` : ""}`);
+  setText("roll-call", `Roll call. Started by ${started.join(", and by ")}`);
+  if (!isShown("muster")) return;
+
+  const isCurrent = trusted.current && muster?.current && msSince(answered) <= 2 * LEASE_MS;
+  showList(byId("muster-total"), muster ? [{ ...headline(muster), isCurrent }] : [], (/** @type {Answer} */ { kind, words }) =>
+    element(`strong.${isCurrent ? kind : kind || "warning"}`, isCurrent ? words : `Last known: ${words}`));
+  showRows("muster-doubts", [
+    problem,
+    !muster && !problem && "Counting…",
+    muster && !isCurrent && "This view is not current. Anyone may have moved since.",
+    muster?.unheard.length > 0 && `Sightings made at ${someOf(muster?.unheard)} may be missing.`,
+  ]);
+  show("end-roll-call", rollCalls.length > 0);
+  setText("start-roll-call", rollCalls.length > 0 ? "Start again…" : "Start a roll call…");
+  setText("muster-seen", ticked.size > 0 ? `I see these ${ticked.size}…` : "I see these…");
+  setText("muster-all", ticked.size > 0 ? "Untick all" : "Tick all");
+  /** @type {HTMLButtonElement} */ (byId("muster-seen")).disabled = ticked.size === 0;
+  if (muster) showLists(muster);
+}
+
+/** @param {Answer} muster */
+function headline({ total, unaccounted, places }) {
+  if (unaccounted > 0) return { kind: "danger", words: `${unaccounted} of ${total} unaccounted for` };
+  if (unaccounted === 0) return { kind: "", words: `All ${total} accounted for` };
+  const at = (/** @type {string[]} */ ...kinds) =>
+    places.reduce((/** @type {number} */ sum, /** @type {Answer} */ it) => sum + (kinds.includes(it.place.kind) ? it.people : 0), 0);
+  const offshore = at("turbine", "left_turbine", "vessel", "platform");
+  return { kind: "", words: `${offshore} offshore, ${at("ashore")} ashore, ${at("unknown")} unknown` };
+}
+
+/** @param {Answer} muster */
+function showLists({ places, people, more, unheard }) {
+  // Vessels and the shore gather people from everywhere, so no long list of turbines may push them off the screen.
+  const rank = (/** @type {Answer} */ it) => Number(!it.place.kind.includes("turbine")) * 2 + Number(it.unaccounted > 0);
+  const ranked = places.toSorted((/** @type {Answer} */ a, /** @type {Answer} */ b) => rank(b) - rank(a));
+  const key = (/** @type {Answer} */ it) => it.place.name ?? it.place.kind;
+  showRows("muster-places", [
+    ...ranked.slice(0, PLACES_SHOWN).map((/** @type {Answer} */ it) =>
+      ({ ...it, key: key(it), isChosen: key(it) === place, isUnheard: unheard.includes(it.place.name) })),
+    places.length > PLACES_SHOWN && `${count(places.length - PLACES_SHOWN, "more place")}. Type a name to find its people.`,
+  ], placeTile);
+  showRows("muster-people", [
+    ...people.map((/** @type {Answer} */ it) => ({ ...it, age: it.source && age(it.source.time), isTicked: ticked.has(it.person) })),
+    more > 0 && `${more} more. Choose a place, or type a name or a crew.`,
+    people.length === 0 && "Nobody matches.",
+  ], personRow);
+}
+
+/** @param {Answer} count */
+function placeTile({ place: where, key, people, unaccounted, locks, isChosen, isUnheard }) {
+  const choose = () => {
+    place = isChosen ? "" : key;
+    refreshNow();
+  };
+  return element("li", element(`button.place.${unaccounted > 0 ? "missing" : ""}`, { type: "button", ariaPressed: isChosen, onclick: choose },
+    element("span", nameOf(where)),
+    element("strong", people),
+    element("small", [unaccounted > 0 && `${unaccounted} unaccounted`, locks > 0 && `${count(locks, "lock")} on`, isUnheard && "not heard"].filter(Boolean).join(" · "))));
+}
+
+/** @param {Answer} evidence */
+const sourceOf = ({ kind, by, node }) => SOURCES[kind] ?? `${by} at ${node}`;
+
+/** @param {Answer} row */
+function personRow({ person, full_name, crew, place: where, source, disagrees, accounted, locks, age: howOld, isTicked }) {
+  const tick = (/** @type {Event} */ { target }) => {
+    const box = /** @type {HTMLInputElement} */ (target);
+    box.checked &&= ticked.size < TICKED_MAX;
+    if (box.checked) ticked.add(person);
+    else ticked.delete(person);
+    draw();
+  };
+  const doubt = (/** @type {Answer} */ it) =>
+    badge("warning", it.kind === "sighting" ? `${sourceOf(it)} says ${nameOf(it.place)}` : `Lock still on ${it.place.name}`);
+  return element("li.person",
+    element("label.name",
+      element("input.operator", { type: "checkbox", checked: isTicked, onchange: tick, value: person }),
+      element("strong", full_name), element("small", person)),
+    element("span.crew", crew && `Crew ${crew}`),
+    element("strong.where", nameOf(where)),
+    element("small.source", source ? `${sourceOf(source)}, ${howOld} ago` : "No record"),
+    element("span.marks",
+      accounted === false && badge("danger", "Unaccounted"),
+      accounted === true && badge("final", "Accounted for"),
+      ...disagrees.map(doubt),
+      ...locks.flatMap((/** @type {Answer} */ lock) => lockOffMarks(person, lock))));
+}
+
+/** @type {(person: string, lock: Answer) => (HTMLElement | false)[]} */
+function lockOffMarks(person, { id, turbine, lock_off: tried }) {
+  if (!tried) return [];
+  if (tried.state === "pending") return [badge("pending", `Lock-off of ${turbine} pending`)];
+  const again = button("Ask again…", `Ask again for the lock-off of ${person}`, () => propose({ ...lockOff({ turbine }, { id, person }), isAskedAgain: true }));
+  return [badge("refused", `Lock-off of ${turbine} ${tried.state === "expired" ? "expired" : "out of time"}`), element("span.operator", again)];
+}

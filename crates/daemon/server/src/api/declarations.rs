@@ -1,0 +1,302 @@
+//! Drafting, saving and reading people's declarations. `tidewatch_ledger`'s `declaration` says why they can be believed.
+//!
+//! A node keeps those that were signed at it under its own name, so no other member can delete one. Their keys have
+//! the word "alarm" in them, which makes them urgent: every node takes them live, whatever its interests.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures_util::future::join_all;
+use tidewatch_api_types::{DeclarationDraft, DeclarationSigning, SavedDeclaration};
+use tidewatch_fleet::{Now, Timestamp};
+use tidewatch_ledger::{
+    CLOCK_ERROR_MAX, Declaration, Declared, Declarers, Refusal, Says, SignedDeclaration, Topic,
+};
+use tidewatch_node::Node;
+use tidewatch_observed::{Action, Content, Update, Value, View};
+use tokio::sync::Mutex;
+
+use super::access::Proposer;
+use super::drafts::{carries_signatures, signature_of, signer_of};
+use super::extract::Json;
+use super::observed::aside;
+use super::register::explain;
+use super::{Api, Problem};
+use crate::runtime::Sender;
+
+/// After the node's name. No client writes there.
+const FOLDER: &str = "$alarms/";
+/// It has a share of the node's room of its own, so declarations crowd out nothing else.
+const WRITER: &str = "$declarations";
+const DRAFT_LIFE: Duration = Duration::from_secs(600);
+/// Of one member's on one topic, the newest. It is twice the people that a register can hold.
+const READ_MAX: usize = 32_768;
+/// Of one member's in one read. The rest of its declarations wait for the next, so a forger holds up no reader.
+const FAILURES_MAX: usize = 256;
+/// With one new declaration. Any more are deleted with the next.
+const DELETED_MAX: usize = 256;
+
+/// What has been checked so far, for each topic.
+#[derive(Default)]
+pub struct Declarations([Arc<Mutex<Checked>>; 3]);
+
+#[derive(Default)]
+struct Checked {
+    declarers: Option<Arc<Declarers>>,
+    /// By key. A declaration never changes, so no key is read twice until the register changes.
+    by_key: HashMap<String, Option<Arc<Declared>>>,
+}
+
+/// The declarations on one topic that count.
+#[derive(Default)]
+pub(super) struct Found {
+    /// Oldest first.
+    pub all: Vec<Arc<Declared>>,
+    /// The members of whom some were left unread.
+    pub unread: Vec<String>,
+    /// This node's own keys that count for nothing any more.
+    lapsed: Vec<String>,
+}
+
+/// This node's time, for declarations.
+#[derive(Clone, Copy)]
+struct Date {
+    now: Timestamp,
+    /// Later than `now` if the machine has been frozen in a cut.
+    guess: Timestamp,
+    /// Otherwise it is the wall clock's, which may be anything.
+    is_the_fleets: bool,
+}
+
+impl Date {
+    fn of(node: &Node, now: Now) -> Date {
+        let (is_the_fleets, guess) = (node.has_been_live(), node.fleet_time(now));
+        Date {
+            now: if is_the_fleets { node.time_reached(now) } else { guess },
+            guess,
+            is_the_fleets,
+        }
+    }
+
+    fn is_before(self, at: Timestamp) -> bool {
+        self.is_the_fleets && at > self.now.max(self.guess).after(CLOCK_ERROR_MAX)
+    }
+
+    fn is_past(self, at: Timestamp, life: Duration) -> bool {
+        self.is_the_fleets && self.now > at.after(life)
+    }
+}
+
+/// Whether a client's write would touch a declaration.
+pub(super) fn is_reserved(key: &str) -> bool {
+    key.split_once('/').is_some_and(|(owner, path)| owner != "fleet" && path.starts_with(FOLDER))
+}
+
+fn folder(node: &str, topic: Topic) -> String {
+    format!("{node}/{FOLDER}{}/", topic.name())
+}
+
+/// The newest sort first.
+fn key_of(topic: Topic, Declared { node, at, id, .. }: &Declared) -> String {
+    format!("{}{:016x}-{:.12}", folder(node, topic), !at.0, id.to_string())
+}
+
+/// The date that [`key_of`] put into a key.
+fn date_in(key: &str) -> Option<Timestamp> {
+    let (digits, _) = key.rsplit_once('/')?.1.split_once('-')?;
+    Some(Timestamp(!u64::from_str_radix(digits, 16).ok()?))
+}
+
+impl Checked {
+    /// Also gives the members of whom something was new.
+    fn read(
+        &mut self,
+        view: &View,
+        topic: Topic,
+        (own, date): (&str, Date),
+    ) -> (Found, Vec<String>) {
+        let (mut found, mut with_news) = (Found::default(), Vec::new());
+        let Some(declarers) = &self.declarers else { return (found, with_news) };
+        let mut before = std::mem::take(&mut self.by_key);
+        for (_, member) in view.roster.iter() {
+            let (mut failures, mut has_news) = (0, false);
+            for key in view.keys(&folder(&member.name, topic), "", READ_MAX) {
+                let (key, declared) = match before.remove_entry(key) {
+                    Some(known) => known,
+                    None if failures == FAILURES_MAX => {
+                        found.unread.push(member.name.clone());
+                        break;
+                    }
+                    None => {
+                        // A key that has been deleted may still be listed.
+                        let Some(reading) = view.get(key) else { continue };
+                        let signed =
+                            parse(reading.content).filter(|it| it.declaration.topic() == topic);
+                        let checked = signed.map(|it| declarers.check(it).ok());
+                        failures += usize::from(matches!(checked, Some(None)));
+                        let declared = checked.flatten().filter(|it| key_of(topic, it) == key);
+                        has_news |= declared.is_some();
+                        (key.into(), declared.map(Arc::new))
+                    }
+                };
+                if date_in(&key).is_some_and(|at| date.is_past(at, topic.life())) {
+                    found.lapsed.extend((member.name == own).then(|| key.clone()));
+                } else {
+                    // One that is dated ahead would outrank all that follow. A roll call only makes people be looked for.
+                    let counts =
+                        |it: &&Arc<Declared>| topic == Topic::RollCalls || !date.is_before(it.at);
+                    found.all.extend(declared.as_ref().filter(counts).cloned());
+                }
+                self.by_key.insert(key, declared);
+            }
+            with_news.extend(has_news.then(|| member.name.clone()));
+        }
+        found.all.sort_by_key(|it| (it.at, it.id));
+        (found, with_news)
+    }
+}
+
+fn parse(content: Content) -> Option<SignedDeclaration> {
+    let Content::Register(Value::Text(text)) = content else { return None };
+    serde_json::from_str::<SignedDeclaration>(&text)
+        .ok()
+        .filter(|it| it.declaration.is_within_limits())
+}
+
+impl Api {
+    /// Every member's declarations that have reached this node, in any state. A fleet with no register has none.
+    pub(super) async fn declared(&self, topic: Topic) -> Result<Found, Problem> {
+        let view =
+            self.node.telemetry().with(|replica, now, _| replica.read(now.uptime, "")).await?;
+        self.declared_in(view.into(), topic).await
+    }
+
+    /// The same, up to some seconds late. It is for steady polling, since it has the node open no telemetry early.
+    pub(super) async fn declared_at_a_glance(&self, topic: Topic) -> Result<Found, Problem> {
+        match self.node.telemetry().glance().view {
+            Some(view) => self.declared_in(view, topic).await,
+            None => self.declared(topic).await,
+        }
+    }
+
+    async fn declared_in(&self, view: Arc<View>, topic: Topic) -> Result<Found, Problem> {
+        let mut checked = self.declarations.0[topic as usize].clone().lock_owned().await;
+        let known = checked.declarers.clone();
+        let look = self.node.with(move |node, now, _| {
+            let register = node.ledger().register();
+            let known =
+                known.filter(|it| register.is_some_and(|own| Arc::ptr_eq(own, it.register())));
+            let renewed = known.is_none().then(|| node.ledger().declarers().map(Arc::new));
+            (renewed, own_name(node), Date::of(node, now))
+        });
+        let (renewed, own, date) = look.await?;
+        if let Some(declarers) = renewed {
+            *checked = Checked { declarers, by_key: HashMap::new() };
+        }
+        let (found, with_news) = aside(move || checked.read(&view, topic, (&own, date))).await?;
+        // Nothing is shown before it is flushed. With a failed disk it is shown all the same, since people need it.
+        let folders = Vec::from_iter(with_news.iter().map(|it| folder(it, topic)));
+        join_all(folders.iter().map(|it| self.node.telemetry().keep(it))).await;
+        Ok(found)
+    }
+
+    /// It is dated now, or just after the declaration that it `follows` if this node's time is behind that.
+    pub(super) async fn draft_declaration(
+        &self,
+        says: Says,
+        follows: Option<Timestamp>,
+    ) -> Result<Json<DeclarationDraft>, Problem> {
+        let noted = self.signing_origin.clone();
+        let draft = self.node.with(move |node, now, _| {
+            node.ledger().register().ok_or_else(|| explain(Refusal::NoRegister, None))?;
+            let earliest = follows.map(|it| it.after(Duration::from_millis(1)));
+            let at = Date::of(node, now).now.max(earliest.unwrap_or_default());
+            let (declaration, fleet) =
+                (Declaration { says, at, node: own_name(node) }, node.ledger().first_fleet());
+            Ok(Json(DeclarationDraft {
+                id: declaration.id(fleet),
+                words: declaration.words(),
+                declaration,
+                fleet,
+                expires_at: at.after(DRAFT_LIFE).into(),
+                signing_origin: noted.latest(node),
+            }))
+        });
+        draft.await?
+    }
+}
+
+fn own_name(node: &Node) -> String {
+    node.latest_roster().get(node.me()).map(|it| it.name.clone()).unwrap_or_default()
+}
+
+/// Sign a declaration: a sighting, a roll call or the acknowledgement of an alarm.
+///
+/// It is flushed before the answer, in any state of the node, and reaches the others as observed state. It is never
+/// ordered, and grants nothing. To send it again is harmless.
+#[utoipa::path(
+    post, path = "/v1/declarations", tag = "muster", request_body = DeclarationSigning,
+    responses((status = OK, body = SavedDeclaration)),
+)]
+pub async fn declare(
+    State(api): State<Api>,
+    Proposer(bearer): Proposer,
+    Json(DeclarationSigning { declaration, signing }): Json<DeclarationSigning>,
+) -> Result<Json<SavedDeclaration>, Problem> {
+    carries_signatures(&bearer)?;
+    let look = api.node.with(|node, now, _| {
+        let only_here = node.state(now) != tidewatch_node::State::Live;
+        (
+            node.ledger().declarers(),
+            node.ledger().first_fleet(),
+            own_name(node),
+            Date::of(node, now),
+            only_here,
+        )
+    });
+    let (declarers, fleet, own, date, only_here) = look.await?;
+    let declarers = declarers.ok_or_else(|| explain(Refusal::NoRegister, None))?;
+    if declaration.node != own {
+        let node = &declaration.node;
+        return Err(Problem::invalid(format!(
+            "`declaration.node` is {node:?}, so only that node takes it"
+        )));
+    }
+    if !declaration.is_within_limits() {
+        return Err(Problem::invalid("`declaration.says` names more than a draft may"));
+    }
+    if date.is_past(declaration.at, DRAFT_LIFE) || date.is_before(declaration.at) {
+        let detail = "`declaration.at` is over ten minutes ago, or is ahead. Ask for a new draft";
+        return Err(Problem::new(StatusCode::CONFLICT, Refusal::Expired.code(), detail));
+    }
+
+    let register = Some(&**declarers.register());
+    let person = signer_of(&signing, register).map_err(|it| explain(it, register))?.name.clone();
+    let signature = signature_of(&signing, declaration.id(fleet), &declaration.words())?;
+    let (topic, signed) =
+        (declaration.topic(), SignedDeclaration { declaration, person, signature });
+    let text = serde_json::to_string(&signed).map_err(Problem::invalid)?;
+    let declared = declarers.check(signed).map_err(|it| explain(it, register))?;
+
+    let found = api.declared_at_a_glance(topic).await?;
+    let key = key_of(topic, &declared);
+    let deletion = |key| Update { key, action: Action::Delete };
+    let outdated = match topic {
+        Topic::Sightings => api.outdated_sightings(found.all, date.now).await?,
+        _ => Vec::new(),
+    };
+    let outdated = outdated.iter().filter(|it| it.node == own).map(|it| key_of(topic, it));
+    let needless = found.lapsed.into_iter().chain(outdated);
+    // What has been checked is remembered after its deletion.
+    let view = api.node.telemetry().glance().view;
+    let needless = needless
+        .filter(|it| *it != key && view.as_ref().is_some_and(|view| view.get(it).is_some()));
+    let mut updates = Vec::from_iter(needless.take(DELETED_MAX).map(deletion));
+    updates.push(Update { key, action: Action::Set(Value::Text(text)) });
+    let sender = Sender { token: WRITER.into(), key: None, ticket: None };
+    api.node.telemetry().write(sender, || Ok::<_, Problem>((updates, None))).await?;
+    Ok(Json(SavedDeclaration { id: declared.id, signed_by: declared.person, only_here }))
+}

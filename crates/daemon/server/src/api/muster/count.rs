@@ -1,0 +1,220 @@
+//! Each person's place, from what is known of them. It is a function of its input, and reads no clock.
+//!
+//! The latest of a sighting, a lock going on and a crew's dispatch gives the place. A lock coming off says only that the
+//! person has left that turbine, so it never overrides a sighting somewhere else. Only a sighting answers a roll call.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_api_types::{
+    Evidence, EvidenceKind, Headcount, LockOff, LockOffState, Mustered, MusteredLock, Place,
+    PlaceKind,
+};
+use tidewatch_fleet::{Hash, Roster, Timestamp};
+use tidewatch_ledger::{self as ledger, Declared, Person, Register, Says, canonical};
+
+use super::roll_call::UnderWay;
+use super::trails::{Step, Trail};
+
+/// Two nodes' sightings this close together may be in either order.
+const SAME_TIME: Duration = Duration::from_secs(60);
+/// A sighting is kept for so long after the next, which a node behind a cut may not have yet.
+const OUTDATED_AFTER: Duration = Duration::from_secs(3600);
+
+pub struct LockOn {
+    pub id: Hash,
+    pub turbine: String,
+    pub since: Timestamp,
+}
+
+/// What the live lockouts and the pending proposals say of people.
+#[derive(Default)]
+pub struct Work {
+    /// By person.
+    pub locks: HashMap<String, Vec<LockOn>>,
+    /// By the crew's canonical name: its turbine, and since when.
+    pub dispatches: HashMap<String, (String, Timestamp)>,
+    /// By lock.
+    pub pending_lock_offs: HashMap<Hash, LockOff>,
+}
+
+pub struct Known<'a> {
+    pub roster: &'a Roster,
+    pub work: &'a Work,
+    pub trails: &'a HashMap<String, Trail>,
+    /// Oldest first.
+    pub sightings: &'a [Arc<Declared>],
+    pub roll_calls: &'a UnderWay,
+}
+
+/// For each person, oldest first.
+fn by_person(sightings: &[Arc<Declared>]) -> HashMap<&str, Vec<(&Declared, &ledger::Place)>> {
+    let mut all = HashMap::<_, Vec<_>>::new();
+    for sighting in sightings {
+        if let Says::Sighting { people, place, .. } = &sighting.says {
+            people
+                .iter()
+                .for_each(|it| all.entry(it.as_str()).or_default().push((&**sighting, place)));
+        }
+    }
+    all
+}
+
+/// When any of these people was last sighted.
+pub fn last_sighted(sightings: &[Arc<Declared>], people: &[String]) -> Option<Timestamp> {
+    let names_one = |it: &&Arc<Declared>| matches!(&it.says, Says::Sighting { people: seen, .. } if seen.iter().any(|it| people.contains(it)));
+    sightings.iter().rfind(names_one).map(|it| it.at)
+}
+
+/// The sightings that no muster needs any more.
+pub fn outdated<'a>(
+    sightings: &'a [Arc<Declared>],
+    roll_calls: &UnderWay,
+    now: Timestamp,
+) -> impl Iterator<Item = &'a Declared> + use<'a> {
+    let mut needed = HashSet::new();
+    for own in by_person(sightings).values() {
+        let settled = own.iter().rposition(|(it, _)| it.at.after(OUTDATED_AFTER) < now);
+        needed.extend(own[settled.unwrap_or(0)..].iter().map(|(it, _)| it.id));
+        // A roll call's answers, and whatever takes one back.
+        let answered = own.iter().position(|(it, _)| roll_calls.is_answered_by(it));
+        needed.extend(own[answered.unwrap_or(own.len())..].iter().map(|(it, _)| it.id));
+    }
+    sightings.iter().map(Arc::as_ref).filter(move |it| !needed.contains(&it.id))
+}
+
+impl Known<'_> {
+    /// The unaccounted come first, and then those who are furthest from safety.
+    pub fn everyone(&self, register: &Register) -> Vec<Mustered> {
+        let sightings = by_person(self.sightings);
+        let vessels = self.roster.members.iter().filter(|it| it.address.is_none());
+        let vessels = HashSet::from_iter(vessels.map(|it| it.name.as_str()));
+        let mustered = |it: &Person| {
+            self.muster(it, sightings.get(it.name.as_str()).map_or(&[], Vec::as_slice), &vessels)
+        };
+        let mut all = Vec::from_iter(register.people().map(mustered));
+        all.sort_by(|a, b| {
+            (a.accounted, &a.place, &a.person).cmp(&(b.accounted, &b.place, &b.person))
+        });
+        all
+    }
+
+    fn muster(
+        &self,
+        person: &Person,
+        sightings: &[(&Declared, &ledger::Place)],
+        vessels: &HashSet<&str>,
+    ) -> Mustered {
+        let sighted = |&(it, place): &(&Declared, &ledger::Place)| Evidence {
+            kind: EvidenceKind::Sighting,
+            place: place_of(place, |name| vessels.contains(name)),
+            time: it.at.into(),
+            by: Some(it.person.clone()),
+            node: Some(it.node.clone()),
+        };
+        let (locks, trail) = (self.work.locks.get(&person.name), self.trails.get(&person.name));
+        let locked = locks
+            .into_iter()
+            .flatten()
+            .map(|it| ordered(EvidenceKind::LockOn, &it.turbine, it.since));
+        let was_locked = trail.and_then(|it| it.lock_on.as_ref());
+        let was_locked = was_locked.map(|it| ordered(EvidenceKind::LockOn, &it.turbine, it.time));
+        let sent = person.crew.as_ref().and_then(|it| self.work.dispatches.get(&canonical(it)));
+        let sent = sent.map(|(turbine, since)| ordered(EvidenceKind::Dispatch, turbine, *since));
+
+        // Of those with one time, the last in this list is taken.
+        let all = sent
+            .into_iter()
+            .chain(was_locked)
+            .chain(locked.clone())
+            .chain(sightings.last().map(sighted));
+        let latest = all.max_by_key(|it| it.time);
+        let left = trail.and_then(|it| it.last_word(latest.as_ref(), locks));
+        let source = left.map(|it| ordered(EvidenceKind::LockOff, &it.turbine, it.time)).or(latest);
+        let place = source.as_ref().map_or(UNKNOWN, |it| it.place.clone());
+
+        let last = sightings.last().map(|it| it.0);
+        let is_a_rival = |(it, _): &&(&Declared, _)| {
+            last.is_some_and(|last| it.node != last.node && it.at.after(SAME_TIME) >= last.at)
+        };
+        let is_sighted = source.as_ref().is_some_and(|it| it.kind == EvidenceKind::Sighting);
+        let rival = sightings.iter().rfind(is_a_rival).filter(|_| is_sighted).map(sighted);
+        let standing =
+            sightings.iter().rev().take_while(|(_, place)| **place != ledger::Place::Unknown);
+        let lock = |it: &LockOn| {
+            let expired = trail.and_then(|trail| trail.expired.get(&it.id));
+            let expired =
+                expired.map(|&asked| LockOff { state: LockOffState::Expired, asked: asked.into() });
+            let lock_off = self.work.pending_lock_offs.get(&it.id).copied().or(expired);
+            MusteredLock { id: it.id, turbine: it.turbine.clone(), lock_off }
+        };
+        Mustered {
+            person: person.name.clone(),
+            full_name: person.full_name.clone(),
+            crew: person.crew.clone(),
+            disagrees: locked.chain(rival).filter(|it| it.place != place).collect(),
+            accounted: (self.roll_calls.newest())
+                .map(|_| standing.into_iter().any(|(it, _)| self.roll_calls.is_answered_by(it))),
+            locks: locks.into_iter().flatten().map(lock).collect(),
+            place,
+            source,
+        }
+    }
+}
+
+impl Trail {
+    /// Its lock-off, if that is the last that is known of the person.
+    fn last_word(&self, latest: Option<&Evidence>, locks: Option<&Vec<LockOn>>) -> Option<&Step> {
+        let off = self.lock_off.as_ref()?;
+        let is_locked_again = locks.into_iter().flatten().any(|it| it.turbine == off.turbine);
+        // With no lock-on to date the visit by, a sighting elsewhere may be from before it.
+        let may_be_before =
+            |it: &Evidence| it.place == turbine(&off.turbine) || self.lock_on.is_none();
+        let is_last = latest.is_none_or(|it| may_be_before(it) && it.time <= off.time.into());
+        (is_last && !is_locked_again).then_some(off)
+    }
+}
+
+const UNKNOWN: Place = Place { kind: PlaceKind::Unknown, name: None };
+
+fn turbine(name: &str) -> Place {
+    Place { kind: PlaceKind::Turbine, name: Some(name.into()) }
+}
+
+pub fn place_of(place: &ledger::Place, is_a_vessel: impl Fn(&str) -> bool) -> Place {
+    match place {
+        ledger::Place::Turbine(name) => turbine(name),
+        ledger::Place::Member(name) => Place {
+            kind: if is_a_vessel(name) { PlaceKind::Vessel } else { PlaceKind::Platform },
+            name: Some(name.clone()),
+        },
+        ledger::Place::Ashore => Place { kind: PlaceKind::Ashore, name: None },
+        ledger::Place::Unknown => UNKNOWN,
+    }
+}
+
+fn ordered(kind: EvidenceKind, name: &str, time: Timestamp) -> Evidence {
+    let place = match kind {
+        EvidenceKind::LockOff => Place { kind: PlaceKind::LeftTurbine, name: Some(name.into()) },
+        _ => turbine(name),
+    };
+    Evidence { kind, place, time: time.into(), by: None, node: None }
+}
+
+pub fn headcounts(everyone: &[Mustered]) -> Vec<Headcount> {
+    let mut all = BTreeMap::<Place, [usize; 3]>::new();
+    for person in everyone {
+        let [people, unaccounted, _] = all.entry(person.place.clone()).or_default();
+        *people += 1;
+        *unaccounted += usize::from(person.accounted == Some(false));
+        person.locks.iter().for_each(|it| all.entry(turbine(&it.turbine)).or_default()[2] += 1);
+    }
+    let count = |(place, [people, unaccounted, locks]): (_, [usize; 3])| Headcount {
+        place,
+        people,
+        unaccounted,
+        locks,
+    };
+    all.into_iter().map(count).collect()
+}

@@ -1,0 +1,250 @@
+//! What one person signs outside the order: that they have seen people, or an alarm.
+//!
+//! A *declaration* travels as observed state, so it is saved in a cut and no rule depends on it. Any member can write
+//! anything there, so each reader checks the person's signature for itself, against its own register.
+//!
+//! A signature can't be used again. It covers the date, the one node that may publish it, and the alarm or roll call
+//! that it answers. Readers go by those, and never by when a copy was written. So a copy says nothing new.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Crypto, Hash, Purpose, Statement, Timestamp};
+
+use crate::edition::Edition;
+use crate::passkey::host_of;
+use crate::work::ended_keys::EndedKeys;
+use crate::{PersonalKey, PersonalSignature, Refusal, Register, Role, words};
+
+/// With the longest names and a passkey's signature, a sighting still fits one value of observed state.
+pub const SIGHTED_MAX: usize = 100;
+/// That one declaration names. Only nodes that are cut off from each other start more than one.
+pub const ROLL_CALLS_NAMED_MAX: usize = 8;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Declaration {
+    pub says: Says,
+    pub at: Timestamp,
+    /// The member at which it was signed. It counts only among that member's keys.
+    pub node: String,
+}
+
+/// New kinds go at the end: the position is part of what is signed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Says {
+    /// `alarm` must name one occurrence of one alarm. `about` is the sentence that the signer reads.
+    Acknowledgement {
+        alarm: String,
+        about: String,
+    },
+    /// It answers the roll calls that have these [seals](Declared::seal).
+    Sighting {
+        people: Vec<String>,
+        place: Place,
+        answers: Vec<Hash>,
+    },
+    /// It takes the place of the roll calls that have these [ids](Declaration::id).
+    RollCall {
+        reason: Option<String>,
+        replaces: Vec<Hash>,
+    },
+    EndOfRollCall {
+        ends: Vec<Hash>,
+        unaccounted: usize,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    Turbine(String),
+    /// A vessel or a platform.
+    Member(String),
+    Ashore,
+    /// It takes back a sighting that was a mistake.
+    Unknown,
+}
+
+/// The declarations that are read together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Topic {
+    Acknowledgements,
+    Sightings,
+    RollCalls,
+}
+
+impl Topic {
+    pub fn name(self) -> &'static str {
+        match self {
+            Topic::Acknowledgements => "acknowledgements",
+            Topic::Sightings => "sightings",
+            Topic::RollCalls => "roll-calls",
+        }
+    }
+
+    /// An older declaration counts for nothing, so its node may delete it.
+    pub fn life(self) -> Duration {
+        match self {
+            Topic::Acknowledgements | Topic::Sightings => 30 * DAY,
+            Topic::RollCalls => 7 * DAY,
+        }
+    }
+}
+
+impl Declaration {
+    /// What a key file signs.
+    pub fn id(&self, fleet: Hash) -> Hash {
+        Hash::of("declaration", &(fleet, self))
+    }
+
+    pub fn topic(&self) -> Topic {
+        match self.says {
+            Says::Acknowledgement { .. } => Topic::Acknowledgements,
+            Says::Sighting { .. } => Topic::Sightings,
+            Says::RollCall { .. } | Says::EndOfRollCall { .. } => Topic::RollCalls,
+        }
+    }
+
+    /// A passkey signs these too, so a change of one letter voids the signatures that are still in force.
+    pub fn words(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        match &self.says {
+            Says::Acknowledgement { alarm, about } => {
+                lines.push(format!("I have seen alarm {alarm}, and will see to it."));
+                lines.push(about.clone());
+            }
+            Says::Sighting { people, place, answers } => {
+                let people = people.join(", ");
+                lines.push(match place {
+                    Place::Turbine(name) => format!("I have SEEN {people} on turbine {name}."),
+                    Place::Member(name) => format!("I have SEEN {people} on {name}."),
+                    Place::Ashore => format!("I have SEEN {people} ashore."),
+                    Place::Unknown => format!("I do NOT know where these people are: {people}."),
+                });
+                if !answers.is_empty() && *place != Place::Unknown {
+                    lines.push("They are accounted for in the roll call.".into());
+                }
+            }
+            Says::RollCall { reason, replaces } => {
+                lines.push(
+                    "START a roll call. Everyone is unaccounted for until they are seen.".into(),
+                );
+                if !replaces.is_empty() {
+                    lines.push("The roll call that is under way starts AGAIN from nobody.".into());
+                }
+                lines.extend(reason.as_ref().map(|reason| format!("Reason: {reason}")));
+            }
+            Says::EndOfRollCall { unaccounted: 0, .. } => {
+                lines.push("END the roll call. Everyone is accounted for.".into());
+            }
+            Says::EndOfRollCall { unaccounted, .. } => {
+                lines.push(format!("END the roll call, with {unaccounted} UNACCOUNTED FOR."));
+            }
+        }
+        lines.push(format!("Signed at {}, {}.", self.node, words::time(self.at)));
+        lines
+    }
+
+    pub fn is_within_limits(&self) -> bool {
+        match &self.says {
+            Says::Acknowledgement { .. } => true,
+            Says::Sighting { people, answers, .. } => {
+                people.len() <= SIGHTED_MAX && answers.len() <= ROLL_CALLS_NAMED_MAX
+            }
+            Says::RollCall { replaces: named, .. } | Says::EndOfRollCall { ends: named, .. } => {
+                named.len() <= ROLL_CALLS_NAMED_MAX
+            }
+        }
+    }
+}
+
+/// As it travels, and not yet checked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedDeclaration {
+    pub declaration: Declaration,
+    pub person: String,
+    pub signature: PersonalSignature,
+}
+
+/// A declaration whose signature holds. Only [`Declarers::check`] makes one.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Declared {
+    pub says: Says,
+    pub at: Timestamp,
+    pub node: String,
+    pub person: String,
+    pub id: Hash,
+    /// A hash that takes in the signature. Nobody could name it before the person had signed.
+    pub seal: Hash,
+}
+
+/// Who may declare, as of one position of the order.
+pub struct Declarers {
+    crypto: Crypto,
+    fleet: Hash,
+    register: Arc<Register>,
+    ended_keys: EndedKeys,
+}
+
+impl Declarers {
+    pub(crate) fn new(fleet: Hash, register: Arc<Register>, ended_keys: EndedKeys) -> Declarers {
+        Declarers { crypto: Crypto::new(fleet), fleet, register, ended_keys }
+    }
+
+    pub fn register(&self) -> &Arc<Register> {
+        &self.register
+    }
+
+    /// What a revoked key signed stops counting, since a thief can date it at will. A roll call is the exception:
+    /// it only makes people be looked for, and must not vanish with its starter's phone.
+    pub fn check(&self, signed: SignedDeclaration) -> Result<Declared, Refusal> {
+        let seal = Hash::of("signed declaration", &signed);
+        let SignedDeclaration { declaration, person, signature } = signed;
+        let (id, at) = (declaration.id(self.fleet), declaration.at);
+        let holds = |key| self.holds(&signature, key, id, &declaration);
+        let enrolled = self.register.person(&person).ok().filter(|it| it.name == person);
+        let is_signed = enrolled.and_then(|it| it.key.as_ref()).is_some_and(holds)
+            || matches!(declaration.says, Says::RollCall { .. })
+                && (self.ended_keys.of(&person, at, Edition::Rules8).into_iter())
+                    .any(|(key, ended)| at <= *ended && holds(key));
+        if !is_signed {
+            return Err(Refusal::BadSignature { person });
+        }
+        let is_a_supervisor = enrolled.is_some_and(|it| it.role >= Role::Supervisor);
+        if matches!(declaration.says, Says::EndOfRollCall { .. }) && !is_a_supervisor {
+            return Err(Refusal::NotSupervisor);
+        }
+        let Declaration { says, node, .. } = declaration;
+        Ok(Declared { says, at, node, person, id, seal })
+    }
+
+    /// A passkey counts only on the signing page, since a captured node's console could show other words.
+    fn holds(
+        &self,
+        signature: &PersonalSignature,
+        key: &PersonalKey,
+        id: Hash,
+        of: &Declaration,
+    ) -> bool {
+        match (signature, key) {
+            (&PersonalSignature::File(signature), &PersonalKey::File(key)) => self
+                .crypto
+                .verify(&Statement { key, purpose: Purpose::Consent, digest: id, signature }),
+            (PersonalSignature::Passkey(assertion), PersonalKey::Passkey(key)) => {
+                let page = self.register.signing_origin();
+                let page = page.filter(|it| assertion.was_made_at(it, Edition::Rules8));
+                page.and_then(host_of).is_some_and(|host| {
+                    assertion.holds(key, host, words::challenge(id, &of.words()), Edition::Rules8)
+                })
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! A declaration counts only with its person's signature over just that.
+
+use tidewatch_fleet::{Hash, Timestamp};
+use tidewatch_ledger::trial::{Phone, SIGNING_ORIGIN};
+use tidewatch_ledger::{
+    Act, Amendment, Declaration, Place, Refusal, Says, SignedDeclaration, words,
+};
+
+use crate::fleet::{Fleet, MINUTE};
+use crate::site::founding;
+
+fn with_phones() -> Fleet {
+    let mut rows = Amendment { signing_origin: Some(SIGNING_ORIGIN.into()), ..founding() };
+    rows.people.iter_mut().for_each(|it| it.key = Some(Phone::of(&it.name).key()));
+    Fleet::with(&rows)
+}
+
+fn sighting(person: &str, answers: Vec<Hash>) -> Says {
+    Says::Sighting { people: vec![person.into()], place: Place::Ashore, answers }
+}
+
+fn signed(fleet: &Fleet, person: &str, says: Says, at: Timestamp) -> SignedDeclaration {
+    let declaration = Declaration { says, at, node: "p001".into() };
+    let (id, lines) = (declaration.id(fleet.ledger.first_fleet()), declaration.words());
+    let signature = Phone::pack(words::challenge(id, &lines), Phone::of(person).answer(id, &lines));
+    SignedDeclaration { declaration, person: person.into(), signature }
+}
+
+fn check(fleet: &Fleet, signed: SignedDeclaration) -> Result<(), Refusal> {
+    fleet.ledger.declarers().unwrap().check(signed).map(drop)
+}
+
+#[test]
+fn a_declarations_signature_holds_for_no_other_date_node_subject_person_or_roll_call() {
+    let fleet = &with_phones();
+    let original = signed(fleet, "ada", sighting("bo", vec![]), Timestamp(1000));
+    assert_eq!(check(fleet, original.clone()), Ok(()));
+    let changes: [fn(&mut SignedDeclaration); 5] = [
+        |it| it.declaration.at = Timestamp(1001),
+        |it| it.declaration.node = "p002".into(),
+        |it| it.declaration.says = sighting("sam", vec![]),
+        |it| it.declaration.says = sighting("bo", vec![Hash([1; 32])]),
+        |it| it.person = "sam".into(),
+    ];
+    for change in changes {
+        let mut copy = original.clone();
+        change(&mut copy);
+        assert!(matches!(check(fleet, copy), Err(Refusal::BadSignature { .. })));
+    }
+}
+
+#[test]
+fn a_passkey_declares_nothing_at_a_console_or_under_other_words() {
+    let fleet = &with_phones();
+    let honest = signed(fleet, "ada", sighting("bo", vec![]), Timestamp(1000));
+    let (id, phone) = (honest.declaration.id(fleet.ledger.first_fleet()), Phone::of("ada"));
+    let lines = ["I have SEEN ada ashore.".to_string()];
+    let misled = Phone::pack(words::challenge(id, &lines), phone.answer(id, &lines));
+    for signature in [phone.sign_at_a_console(id), misled] {
+        assert!(check(fleet, SignedDeclaration { signature, ..honest.clone() }).is_err());
+    }
+}
+
+#[test]
+fn anyone_starts_a_roll_call_and_only_a_supervisor_ends_it() {
+    let fleet = &with_phones();
+    let by = |person, says| check(fleet, signed(fleet, person, says, Timestamp(1000)));
+    let end = || Says::EndOfRollCall { ends: vec![], unaccounted: 0 };
+    assert_eq!(by("ada", Says::RollCall { reason: None, replaces: vec![] }), Ok(()));
+    assert_eq!((by("ada", end()), by("sam", end())), (Err(Refusal::NotSupervisor), Ok(())));
+}
+
+#[test]
+fn of_what_an_ended_key_declared_only_an_earlier_roll_call_still_counts() {
+    let fleet = &mut with_phones();
+    let before = fleet.ledger.agreed_time();
+    let removal = Amendment { remove_people: vec!["sam".into()], ..Amendment::default() };
+    fleet.enact(Act::Register(removal.into())).unwrap();
+    let counts = |says, at| check(fleet, signed(fleet, "sam", says, at)).is_ok();
+    let start = || Says::RollCall { reason: None, replaces: vec![] };
+    assert!(counts(start(), before));
+    assert!(!counts(start(), fleet.ledger.agreed_time().after(MINUTE)));
+    assert!(!counts(sighting("bo", vec![]), before));
+    assert!(!counts(Says::EndOfRollCall { ends: vec![], unaccounted: 0 }, before));
+}
