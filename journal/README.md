@@ -215,6 +215,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 
 ## Measuring
 
+- [Where the time goes](design/where-the-time-goes.md)
 - [The baseline](design/baseline.md)
 - [Satellite links without netem](design/link-emulator.md)
 - [One link model, with weather](design/one-link-model-with-weather.md)
