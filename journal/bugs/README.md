@@ -14,6 +14,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [A change of the register could be half signed, and never completed](in-0.3.0/a-draft-with-no-room-for-its-signatures.md)
 - [A `false` that a change of the site loses](in-0.3.0/a-false-that-a-change-of-site-loses.md)
 - [A node that jumps to a second order is live on it for a moment](in-0.3.0/a-jump-to-a-second-order.md)
+- [A word counted between two repeats of a plant's `false`](in-0.3.0/a-word-between-two-falses.md)
 - [A bridge that was killed retracts a running turbine once more](in-0.3.0/a-killed-bridge-retracts-once-more.md)
 - [The stewards could write a revoked key again from an old sheet](in-0.3.0/a-revoked-key-from-an-old-sheet.md)
 - [A saved update can stay on one disk for over half a minute in a fade](in-0.3.0/a-saved-update-on-one-disk-for-over-half-a-minute.md)
@@ -21,7 +22,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [console-27: a permit that nobody had seen was said to have changed](in-0.3.0/console-27-a-permit-ahead-of-its-page.md)
 - [console-28: the checker called a fresh permit too old](in-0.3.0/console-28-a-fresh-permit-was-too-old.md)
 - [Five ways in which the MQTT bridge's connections failed its plant](in-0.3.0/mqtt-connections-that-lose-a-false.md)
-- [Nine of 2,500 fresh stories of boarding fail (open)](in-0.3.0/nine-fresh-stories-of-boarding-fail.md)
+- [Nine of 2,500 fresh stories of boarding failed](in-0.3.0/nine-fresh-stories-of-boarding-fail.md)
 - [outside-11: a SCADA client that sent its issuer's certificate could never be trusted](in-0.3.0/outside-11-a-scada-client-with-a-chain.md)
 - [outside-4: a whole write was dropped with its connection](in-0.3.0/outside-4-a-write-was-dropped-with-its-connection.md)
 - [outside-9: a configured address that the machine lacked took the node out of the fleet](in-0.3.0/outside-9-an-address-that-the-machine-lacks.md)

@@ -11,7 +11,9 @@ import shutil
 import signal
 import sys
 import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest import mock
 
 import boarding_cases
 import bridges
@@ -347,6 +349,95 @@ def word_by_hand_gives_no_permit_between_a_plants_falses_after_its_broker_restar
 
     got = permits_while(site, "T042", give_words)
     return not any(got.values()), f"the plant said NOT isolated throughout, and plain reads got {got}"
+
+
+@pair
+def word_by_hand_gives_no_permit_between_a_plants_falses_after_its_bridge_restarts(site, trigger):
+    """The plant would repeat its `false` 9 s after each restart. The control's bridge keeps running."""
+    with_a_bridge(site)
+    send_crew(site, "T042")
+
+    def give_words(_):
+        for how in signal.SIGTERM, signal.SIGKILL:
+            site.publish("isolated/T042", FALSE, "-q", "1")
+            until("the retraction", lambda: seen(site, "T042")["state"] == "not_isolated")
+            if trigger:
+                site.end("bridge", how)
+                site.start_bridge(*WORDS)
+            time.sleep(2)
+            supervisor_gives_the_word(site, "T042", "p001")
+            time.sleep(4)
+
+    got = permits_while(site, "T042", give_words)
+    return not any(got.values()), f"the plant said NOT isolated throughout, and plain reads got {got}"
+
+
+@pair
+def true_does_not_overrule_a_false_of_another_topic_when_the_bridge_restarts(site, trigger):
+    """T042/breaker has just said false, and T042 says true every second. The control's bridge keeps running."""
+    with_a_bridge(site)
+    lockout = send_crew(site, "T042")["id"]
+    site.publish("isolated/T042/breaker", FALSE, "-q", "1")
+    until("the retraction", lambda: seen(site, "T042")["state"] == "not_isolated")
+    if trigger:
+        restart_bridge(site)
+
+    def answer_each_retraction(_):
+        for _ in range(8):
+            after = situation(site, "T042", "p001")["lockout"]["retraction"]
+            site.publish("isolated/T042", json.dumps({"lockout": lockout, "after": after, "isolated": True}).encode())
+            time.sleep(1)
+
+    got = permits_while(site, "T042", answer_each_retraction)
+    return not any(got.values()), f"the breaker's topic last said false, and plain reads got {got}"
+
+
+@pair
+def former_platforms_running_bridge_lets_go_of_a_turbine_whose_plant_has_left(site, trigger):
+    """The plant's last message at the former broker is a `false`. The control's bridge is restarted after the move."""
+    with_a_bridge(site)
+    site.publish("isolated/T042", FALSE, "-q", "1")
+    put_row(site, "T042", "p002")
+    if not trigger:
+        restart_bridge(site)
+    send_crew(site, "T042")
+    time.sleep(35)
+    site.must("isolated", "T042", node="p002")
+    time.sleep(10)
+    it = seen(site, "T042")
+    return it["safe"], f"the plant left 45 s ago, and the new platform gave its word. p003 has {it}"
+
+
+@pair
+def former_platforms_running_bridge_bars_no_turbine_that_left_over_a_month_ago(site, trigger):
+    """Both platforms share a broker. The control's first bridge is restarted after the move."""
+    site.found(4, register=True)
+    (clock := site.dir / "clock").write_text("+0\n")
+    for node in site.nodes:
+        site.end(node, signal.SIGTERM)
+        site.spawn(node, [edges.BIN / "tidewatch", "run", "--dir", f"fleet/{node}"], edges.faked(clock))
+        site.await_live(node)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    put_row(site, "T042", "p002")
+    if not trigger:
+        restart_bridge(site)
+    start_another_bridge(site, "second", "p002", *WORDS)
+    send_crew(site, "T042")
+    month_s = 31 * 86400
+    clock.write_text(f"+{month_s}\n")
+    later = datetime.now(UTC) + timedelta(seconds=month_s - 600)
+    time.sleep(3)
+    with mock.patch.dict(os.environ, edges.faked(clock)):
+        people.enact(site, "set-time")
+    time.sleep(10)
+    site.publish("isolated/T042", FALSE, "-q", "1")
+    until("the retraction", lambda: seen(site, "T042")["state"] == "not_isolated")
+    if datetime.fromisoformat(situation(site, "T042")["lockout"]["isolation"]["time"]) < later:
+        raise edges.Unplayable("the month has not passed")
+    time.sleep(5)
+    plant_answers(site, "T042")
+    return becomes_safe(site, "T042", "its plant says isolated")
 
 
 # The nodes

@@ -2,7 +2,7 @@
 
 Rules 8 and the one gate for "safe to board" were meant to leave no wrong "safe". Someone who had written neither then tried to break both, on real processes, with the
 changes and slips of an ordinary site. The stories are in `tests/cases/site_changes.py`. Each figure is from one run at b808efd8, and each control held.
-[The known issues](../../../docs/known-issues.md) say which faults are still open.
+All are mended by now: see [a word between two repeats](a-word-between-two-falses.md) and [the upgrade](the-upgrade-ends-unheeded-alarms.md).
 
 ## What broke
 

@@ -1,9 +1,36 @@
-# Nine of 2,500 fresh stories of boarding fail (open)
+# Nine of 2,500 fresh stories of boarding failed
 
-`boarding 81000000 --count 2500` was run on the code with all eight cures. The stories are simulated. None of the failures has been traced, so each may be a fault of the product or of the oracle.
+`boarding 81000000 --count 2500` was run on the code with all eight cures. The stories are simulated. One showed a fault of the product, and eight a fault of the oracle.
 
-- **One story is wrongly safe.** In seed 81000439 a node calls a turbine safe 69 s after its OPC UA plant began to say `false`. The shrunk story respells the turbine's row between two jobs.
-- **Eight stories are never safe again** by their plant's word. In each, an MQTT bridge moves to the other platform while its plant runs. Under rules 8 a `false` from another platform counts as a person's, which may be the cause.
+## Seed 81000439: a proving counted while its plant said `false`
+
+The shrunk story respells the turbine's row, and an OPC UA plant speaks. Both were wrong leads: they only set the timing. We printed which sign of the platform each node of the chain held.
+
+| Second | What happened |
+|---|---|
+| 134 | The plant begins to say `false`. The platform objects in a sign every 3 s, and all five nodes hold each. |
+| 172 | A new lockout is final. All five hold the platform's objection to it. |
+| 173 | The platform's signs stop reaching the third node of the chain, which had them by pushes and so followed nobody. The two nodes behind it starve too. |
+| 202 | The objection that those three hold is 30 s old, and lapses. |
+| 203 | A proving is final. The last node says safe, and only now asks for the platform's sign. |
+
+A reader asked for an overdue sign only if a word or a proving rested on it, which is too late for an objection. **A reader now asks for the next sign of every member that objects to a live lockout.**
+The test is `a_proving_does_not_count_at_a_far_node_while_the_plant_has_long_said_false`. It fails with that one line taken out.
+
+## Eight stories that were never safe again
+
+In each, an MQTT bridge moves to a platform that has never had the turbine, and its plant's `false` is ordered from there. The manual says that only a supervisor answers such a bar, and the oracle demanded that the plant's word do so.
+The product is right: otherwise the turbine's own plant would lift, within seconds, any bar that a script gave at another node.
+
+The oracle was replaced by a stricter one.
+
+- If the order has granted a bridge's retraction at a node that was never the platform, the healing gives a supervisor's word. The judge now also **forbids** safe on any lesser word.
+- The rule `Running` held only provings, and only against the turbine's own platform. It now holds words too, against every node at which the manual says that a `false` counts.
+- The simulated bridge with no `--turbine` reported every turbine by name, which the real bridge does not. It now follows its node's register. Five of the eight stories had such a bridge.
+
+The test is `a_supervisor_answers_a_false_that_a_bridge_brought_to_the_wrong_platform`, with all eight seeds.
+
+## The stories as they were printed
 
 ```text
 seed 81000097: NeverSafe at 297.0s: it took over 60s for the plant's word to make it safe

@@ -100,7 +100,15 @@ impl IsolationWord {
     pub fn give(&mut self, sight: Option<&Sight>) {
         self.take_answers();
         self.ask(sight);
-        self.caller.to.reporter.hears(&self.caller.turbine, self.speaker.hearing());
+        self.report();
+    }
+
+    pub fn report(&self) {
+        let Caller { to, turbine, .. } = &self.caller;
+        match self.speaker.is_reported(uptime()) {
+            true => to.reporter.hears(turbine, self.speaker.hearing()),
+            false => to.reporter.forget(turbine),
+        }
     }
 
     /// Gives the node's last refusal, if with that a stranger's retraction is set aside.

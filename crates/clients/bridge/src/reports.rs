@@ -134,6 +134,11 @@ impl Reporter {
         }
     }
 
+    /// Leaves a turbine out of its reports.
+    pub(super) fn forget(&self, turbine: &str) {
+        self.known().turbines.remove(turbine);
+    }
+
     pub(super) fn begin_session(&self) -> u32 {
         let id = rand::random();
         self.known().sessions.insert(id, Instant::now());

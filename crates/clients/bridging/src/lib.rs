@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use self::debt::Receipt;
 pub use self::sight::{Bar, Locked, Sight};
 pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker};
-pub use self::topic::{Message, Said, Topic, is_recent};
+pub use self::topic::{Memory, Message, Said, Topic, is_recent};
 pub use self::variable::{Reading, Span, Variable};
 
 /// No node counts on a word that is older.

@@ -129,8 +129,11 @@ pub struct Speaker {
     debt: Debt,
     /// How often the node has refused the present retraction, if the turbine is not known to be its own.
     stranger: Option<u32>,
-    /// The order has granted its last retraction, as it does for a turbine that has lately left this platform.
+    /// The order has granted a retraction for the plant's present run of `false`, as it does for a turbine that
+    /// has lately left this platform.
     is_heeded: bool,
+    /// When the plant last said `false`, whatever it has said since.
+    last_false: Duration,
     awaited: Vec<Awaited>,
     isolating: Turn,
     following: Turn,
@@ -185,6 +188,17 @@ impl Speaker {
         }
     }
 
+    /// The register has given the turbine to another platform.
+    pub fn disown(&mut self) {
+        self.stranger.get_or_insert(0);
+    }
+
+    /// Whether its [`hearing`](Speaker::hearing) belongs in the report. A node signs every `false` of a turbine
+    /// that is reported, so a stranger is reported only while a `false` that the order has heeded still counts.
+    pub fn is_reported(&self, now: Duration) -> bool {
+        self.stranger.is_none() || self.is_heeded && now < self.last_false + WORD_LIFE + SAVE_WAIT
+    }
+
     /// Says whether the plant's word has changed.
     pub fn hear(&mut self, now: Duration, heard: Heard) -> bool {
         match heard {
@@ -226,13 +240,13 @@ impl Speaker {
         let is_repeat = self.false_at().is_some_and(|at| now <= at + SILENCE);
         if !is_repeat {
             self.debt.owe(now);
-            self.stranger = self.stranger.and(Some(0));
+            (self.stranger, self.is_heeded) = (self.stranger.and(Some(0)), false);
             self.end_connection();
         } else if self.stranger < Some(REFUSALS_MAX) {
             self.debt.repeat(now);
         }
         self.word = Some(Word::False { at: now, is_repeat });
-        (self.said_after, self.is_connected) = (now, true);
+        (self.said_after, self.last_false, self.is_connected) = (now, now, true);
         !is_repeat
     }
 
@@ -345,9 +359,9 @@ impl Speaker {
         self.false_at().filter(|_| self.stranger.is_none() || self.is_heeded).is_some_and(|at| {
             match bar {
                 Bar::Stands => false,
-                // It may have said so last before it was switched off.
-                Bar::Suspended => now < at + WORD_LIFE,
-                Bar::Lifted => true,
+                Bar::Lifted if self.stranger.is_none() => true,
+                // It may have said so last before it was switched off, or moved to its new platform's broker.
+                Bar::Suspended | Bar::Lifted => now < at + WORD_LIFE,
             }
         })
     }
@@ -360,6 +374,7 @@ impl Speaker {
             && live.lacks_word()
             && !live.is_reported
             && sight.is_current
+            && self.stranger.is_none()
             && hearing.isolated.is_some()
             && now < self.said_after + WORD_LIFE;
         let connection = told.filter(|_| is_due && told == hearing.connection)?;
@@ -370,7 +385,7 @@ impl Speaker {
         match answer {
             Answer::Retracted(receipt) => {
                 self.debt.answer(now, receipt);
-                self.is_heeded = false;
+                self.is_heeded &= receipt != Receipt::Refused;
                 if let Receipt::Saved(id) = receipt {
                     self.expect(id, true);
                 } else if let Some(refusals) = self.stranger.as_mut()
@@ -406,6 +421,7 @@ impl Speaker {
             self.awaited[at].position = Some(position);
             self.is_heeded |= self.awaited[at].is_retraction;
         } else if self.awaited.remove(at).is_retraction {
+            self.is_heeded &= fate != Fate::Refused;
             self.debt.owe_again(now, fate == Fate::Refused);
         }
     }

@@ -11,8 +11,8 @@
 //! It stays the plant's last word until that topic says something else, or the turbine's own topic has a will.
 //! A `true` overrules it only once it is no longer repeated.
 //!
-//! A plant may have changed its word while the broker was lost, so that retracts nothing. But it may also be
-//! between two repeats of its `false`. So the turbine has no connection until that plant has had time to speak.
+//! A bridge that has just subscribed, after its own start or a lost broker, may be between two repeats of a
+//! `false`. So a turbine whose plant was ever heard has no connection until that plant has had time to speak.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,6 +25,8 @@ use crate::{Heard, SILENCE, WORD_LIFE};
 const OTHER_TOPICS_MAX: usize = 32;
 /// Stands for the turbine's own topic. No message can have a wildcard for its topic.
 const OWN_TOPIC: &str = "+";
+/// Stands for other topics that are not told apart.
+const SOME_TOPIC: &str = "#";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Said {
@@ -47,14 +49,24 @@ pub struct Message {
     pub probed: Option<Duration>,
 }
 
+/// What a bridge must still know of a turbine after a restart.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Memory {
+    /// A message has come at the turbine's own topic.
+    pub is_heard: bool,
+    /// The last message of another topic was a `false` for this turbine.
+    pub is_false_elsewhere: bool,
+}
+
 #[derive(Debug, Clone, Default)]
 pub struct Topic {
+    is_heard: bool,
     /// Since when the turbine is known to have a plant, whose silence counts.
     plant_since: Option<Duration>,
     subscribed_at: Option<Duration>,
     /// Something has been heard since then that gives the turbine a connection.
     is_connected: bool,
-    /// The topics whose last message before the broker was lost was a `false`, and that have had none since.
+    /// The topics that may be repeating a `false`, and that have had no message since the subscription.
     false_before_gap: BTreeSet<String>,
     /// The last message at its own topic was a `false`.
     is_false: bool,
@@ -73,21 +85,34 @@ pub fn is_recent(timestamp: Timestamp, now: Timestamp) -> bool {
 
 impl Topic {
     /// A turbine that the bridge was told of by name has a plant. Any other has a plant once that is heard.
-    pub fn new(now: Duration, is_named: bool) -> Topic {
-        Topic { plant_since: is_named.then_some(now), ..Topic::default() }
+    pub fn new(now: Duration, is_named: bool, memory: Memory) -> Topic {
+        let Memory { is_heard, is_false_elsewhere } = memory;
+        let awaited = [is_heard.then_some(OWN_TOPIC), is_false_elsewhere.then_some(SOME_TOPIC)];
+        Topic {
+            is_heard,
+            plant_since: is_named.then_some(now).or(is_heard.then_some(now)),
+            false_before_gap: awaited.into_iter().flatten().map(String::from).collect(),
+            ..Topic::default()
+        }
+    }
+
+    pub fn memory(&self) -> Memory {
+        let mut topics = self.false_elsewhere.keys().chain(&self.false_before_gap);
+        Memory { is_heard: self.is_heard, is_false_elsewhere: topics.any(|it| it != OWN_TOPIC) }
     }
 
     /// Call it in every round while subscribed. All that reached the broker `until` then has come.
     pub fn listen(&mut self, now: Duration, until: Duration) -> Option<Heard> {
-        if now >= *self.subscribed_at.get_or_insert(now) + SILENCE {
-            self.false_before_gap.clear();
-        }
+        let is_late = now >= *self.subscribed_at.get_or_insert(now) + SILENCE;
+        let has_kept_quiet =
+            is_late && std::mem::take(&mut self.false_before_gap).contains(OWN_TOPIC);
         if self.may_be_false() {
             return None;
         }
         let is_new = !std::mem::replace(&mut self.is_connected, true);
         // A word by hand that was given beside such messages ends with them.
-        if self.no_value_at.take_if(|at| now >= *at + WORD_LIFE).is_some() {
+        let has_stopped = self.no_value_at.take_if(|at| now >= *at + WORD_LIFE).is_some();
+        if has_stopped || has_kept_quiet && is_new {
             return Some(Heard::Silence);
         }
         let until = self.plant_since.map_or(Some(until), |since| is_new.then_some(since))?;
@@ -95,17 +120,18 @@ impl Topic {
     }
 
     pub fn lose_broker(&mut self) -> Heard {
-        let Topic { plant_since, counted, is_false, false_elsewhere, mut false_before_gap, .. } =
+        let Topic { is_heard, plant_since, counted, false_elsewhere, mut false_before_gap, .. } =
             std::mem::take(self);
         false_before_gap
-            .extend(false_elsewhere.into_keys().chain(is_false.then(|| OWN_TOPIC.into())));
-        *self = Topic { plant_since, counted, false_before_gap, ..Topic::default() };
+            .extend(false_elsewhere.into_keys().chain(is_heard.then(|| OWN_TOPIC.into())));
+        *self = Topic { is_heard, plant_since, counted, false_before_gap, ..Topic::default() };
         Heard::Gap
     }
 
     /// Takes a message at the turbine's own topic.
     pub fn hear(&mut self, now: Now, message: Message) -> Option<Heard> {
         let Message { said, is_retained, probed } = message;
+        self.is_heard = true;
         self.plant_since.get_or_insert(now.uptime);
         let is_old = is_retained && probed.is_none() || self.is_copy(now, said);
         if said != Said::False && is_old {
@@ -149,7 +175,8 @@ impl Topic {
             return (self.false_elsewhere.is_empty() && !self.is_false).then_some(Heard::Silence);
         }
         let has_room = self.false_elsewhere.len() < OTHER_TOPICS_MAX;
-        let topic = if has_room || self.false_elsewhere.contains_key(topic) { topic } else { "#" };
+        let topic =
+            if has_room || self.false_elsewhere.contains_key(topic) { topic } else { SOME_TOPIC };
         self.false_elsewhere.insert(topic.into(), now);
         self.is_connected = true;
         Some(Heard::False)

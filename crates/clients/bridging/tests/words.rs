@@ -44,7 +44,7 @@ impl Rig {
             is_reported: false,
         };
         let (topic, speaker, receipt) =
-            (Topic::new(now, false), Speaker::new(7), Receipt::Saved(PROPOSAL));
+            (Topic::new(now, false, Memory::default()), Speaker::new(7), Receipt::Saved(PROPOSAL));
         let mut rig = Rig {
             now,
             topic,
@@ -476,6 +476,47 @@ fn silence_counts_for_a_turbine_that_is_named_or_was_once_heard() {
     assert_eq!(quiet(&mut Rig::new()), 0);
     assert_eq!(quiet(Rig::new().say(TRUE)), 40);
     let mut named = Rig::new();
-    named.topic = Topic::new(named.now, true);
+    named.topic = Topic::new(named.now, true, Memory::default());
     assert_eq!(quiet(&mut named), 40);
+}
+
+impl Rig {
+    fn restart(&mut self) -> &mut Rig {
+        (self.topic, self.speaker) =
+            (Topic::new(self.now, false, self.topic.memory()), Speaker::new(99));
+        self
+    }
+}
+
+#[test]
+fn a_restarted_bridge_has_no_connection_until_a_plant_that_it_has_heard_has_had_time_to_speak() {
+    let mut rig = Rig::new();
+    assert!(rig.restart().wait(1).speaker.hearing().connection.is_some());
+    assert_eq!(rig.say(TRUE).wait(1).restart().wait(19).speaker.hearing().connection, None);
+    assert!(rig.wait(2).speaker.hearing().connection.is_some());
+    assert!(rig.restart().wait(1).say(TRUE).wait(1).is_vouched_for());
+}
+
+#[test]
+fn no_true_counts_after_a_restart_until_another_topics_false_has_had_time_to_repeat() {
+    let mut rig = Rig::new();
+    let answer = rig.say_elsewhere("T042/breaker", true).wait(1).answer_the_retraction();
+    rig.restart().wait(5).restart();
+    (0..19).for_each(|_| assert!(!rig.wait(1).say(answer).is_vouched_for()));
+    assert!(rig.wait(2).say(answer).wait(1).is_vouched_for());
+    assert!(!rig.topic.memory().is_false_elsewhere);
+}
+
+#[test]
+fn a_turbine_that_has_left_is_reported_only_while_a_false_that_the_order_heeded_counts() {
+    let mut rig = Rig::new();
+    rig.speaker.disown();
+    let is_reported = |rig: &mut Rig| rig.speaker.is_reported(rig.now);
+    assert!(!is_reported(rig.say(TRUE).wait(2)));
+    assert!(is_reported(rig.repeat(FALSE, 9)));
+    assert!(!is_reported(rig.wait(25)));
+    rig.live.word = Some(true);
+    assert_eq!(rig.wait(60).live.word, Some(true));
+    rig.receipt = Receipt::Refused;
+    (0..9).for_each(|_| assert!(!is_reported(rig.say(FALSE)) && !is_reported(rig.wait(10))));
 }

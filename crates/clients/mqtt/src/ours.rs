@@ -21,6 +21,8 @@ pub struct Ours<'a> {
     named: &'a [String],
     /// They come from the node's register, which may be old.
     names: Mutex<Vec<String>>,
+    /// Every name that has been among them since the start.
+    ever: Mutex<BTreeSet<String>>,
 }
 
 /// The turbines for which a `false` at some topic counts, besides those that the whole topic names.
@@ -42,20 +44,32 @@ impl Others {
 
 impl<'a> Ours<'a> {
     pub fn new(platform: &'a str, named: &'a [String]) -> Ours<'a> {
-        Ours { platform, named, names: Mutex::default() }
+        Ours { platform, named, names: Mutex::default(), ever: Mutex::default() }
     }
 
     fn known(&self) -> MutexGuard<'_, Vec<String>> {
         self.names.lock().expect("no holder panics")
     }
 
-    /// Reads the register. Gives the turbines that are new, and no other spelling of one that was there.
+    /// Reads the register, and forgets the turbines that it gives to other platforms. Gives the turbines that
+    /// are new, and no other spelling of one that was there.
     pub fn look_up(&self, node: &Client) -> Result<Vec<String>> {
         let is_ours =
             |it: &Turbine| it.platform.as_deref() == Some(self.platform) || self.is_named(&it.name);
         let mut found = match node.get::<Register>("/v1/register?stale=true") {
             Err(ClientError::Problem(problem)) if problem.status == 404 => self.named.to_vec(),
-            register => register?.turbines.into_iter().filter(is_ours).map(|it| it.name).collect(),
+            register => {
+                let (ours, others): (Vec<_>, Vec<_>) =
+                    register?.turbines.into_iter().partition(is_ours);
+                let fits = |name: &str, row: &Turbine| is_same_name(&row.name, name);
+                let has_moved = |name: &String| {
+                    !ours.iter().any(|row| fits(name, row))
+                        && others.iter().any(|row| row.platform.is_some() && fits(name, row))
+                };
+                let moved = Vec::from_iter(self.names().into_iter().filter(has_moved));
+                self.known().retain(|name| !moved.contains(name));
+                ours.into_iter().map(|it| it.name).collect()
+            }
         };
         found.retain(|turbine| {
             if self.has(turbine) {
@@ -63,7 +77,7 @@ impl<'a> Ours<'a> {
             }
             let is_new = self.meant_by(turbine).is_empty();
             self.known().push(turbine.clone());
-            is_new
+            self.ever.lock().expect("no holder panics").insert(turbine.clone()) && is_new
         });
         Ok(found)
     }

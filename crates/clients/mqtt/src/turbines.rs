@@ -14,7 +14,7 @@ use tidewatch_bridge::{
     IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime,
 };
 use tidewatch_bridging::{
-    self as bridging, Heard, Hearing, Said, Speaker, Topic, WORD_LIFE, is_recent,
+    self as bridging, Heard, Hearing, Memory, Said, Speaker, Topic, WORD_LIFE, is_recent,
 };
 use tidewatch_fleet::Now;
 use tidewatch_host::clock;
@@ -38,6 +38,10 @@ const PREFIX_LEVELS_MAX: usize = 16;
 const NOTE_WAIT: Duration = Duration::from_secs(1);
 /// For the node's first answer. Without it, another platform's turbine looks like a slip for this platform's.
 const VIEW_WAIT: Duration = Duration::from_secs(5);
+
+/// How the notes spell a [`Memory`]. Any other note, as of a damaged file, means both.
+const HEARD: &str = "heard";
+const FALSE_ELSEWHERE: &str = "false at another topic";
 
 const STOPPING: &str = "the bridge is stopping";
 
@@ -72,7 +76,7 @@ pub struct Isolations<'a> {
     /// The connection to the broker, and until when all that reached it has come.
     broker: Hearing,
     probes: Probes,
-    /// The turbines whose plants this start or an earlier one has heard, so that their silence counts.
+    /// The [`Memory`] of each of its own turbines, for the next start.
     heard: Notebook,
     /// The turbines whose word has changed in this round.
     changed: BTreeSet<String>,
@@ -109,7 +113,11 @@ impl<'a> Isolations<'a> {
 
     fn add_plant(&mut self, turbine: &str) -> String {
         let word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
-        let topic = Topic::new(uptime(), self.ours.is_named(turbine) || self.heard.has(turbine));
+        let memory = self.heard.get(turbine).map_or(Memory::default(), |note| Memory {
+            is_heard: note != FALSE_ELSEWHERE,
+            is_false_elsewhere: note != HEARD,
+        });
+        let topic = Topic::new(uptime(), self.ours.is_named(turbine), memory);
         let mut plant = Plant { topic, word, has_said_false: false };
         plant.listen(self.broker);
         let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
@@ -126,6 +134,7 @@ impl<'a> Isolations<'a> {
     /// A `false` under another topic may have come before these turbines were known to be this platform's.
     fn gain(&mut self, view: Option<&View>) {
         let mut new = self.ours.names();
+        self.gained.retain(|turbine| new.contains(turbine));
         new.retain(|turbine| self.gained.insert(turbine.clone()));
         if new.is_empty() {
             return;
@@ -149,7 +158,12 @@ impl<'a> Isolations<'a> {
         let view = self.to.watch.view();
         self.gain(view.as_deref());
         let changed = std::mem::take(&mut self.changed);
-        self.plants.values_mut().for_each(|it| it.listen(self.broker));
+        for (turbine, plant) in &mut self.plants {
+            plant.listen(self.broker);
+            if self.ours.has(turbine) {
+                self.heard.set(turbine, note_of(plant.topic.memory()).as_ref());
+            }
+        }
         // After a pause, its retraction or the end of the connection may be right behind a new word.
         let sight = |it: &String| Some(view.as_ref().filter(|_| !changed.contains(it))?.sight(it));
         let words = self.plants.iter_mut().map(|(turbine, it)| (turbine, &mut it.word));
@@ -162,10 +176,12 @@ impl<'a> Isolations<'a> {
         strangers.sort_by_key(|(_, word)| (!word.asking().0, word.asking().1));
         let (mut dropped, mut asking) = (Vec::new(), 0);
         for (turbine, word) in strangers {
+            word.speaker().disown();
             dropped.extend(word.take_answers().map(|why| (turbine.as_str(), why.to_string())));
             if asking < STRANGERS_ASKING_MAX {
                 word.ask(sight(turbine).as_ref());
             }
+            word.report();
             asking += usize::from(word.asking().0);
         }
         writer.note_dropped(&dropped);
@@ -250,7 +266,10 @@ impl<'a> Isolations<'a> {
         if self.plants.len() >= WORDS_MAX {
             let Isolations { plants, ours, to, .. } = self;
             plants.retain(|turbine, it| {
-                ours.has(turbine) || it.word.speaker().is_retracting() || to.owed.notes.has(turbine)
+                it.word.speaker().is_reported(now.uptime)
+                    || ours.has(turbine)
+                    || it.word.speaker().is_retracting()
+                    || to.owed.notes.has(turbine)
             });
         }
         let has_room = self.plants.len() < WORDS_MAX;
@@ -278,12 +297,9 @@ impl<'a> Isolations<'a> {
         let (is_retained, probed) = (message.retention.is_flagged(), self.probes.published_after);
         for turbine in &meant {
             let told = bridging::Message { said, is_retained, probed };
-            let (turbine, plant) = self.tell(turbine, name, |it| it.hear(now, told));
+            let plant = self.tell(turbine, name, |it| it.hear(now, told));
             if is_false && matches!(&others, Others::Mentioned(it) if !it.is_empty()) {
                 plant.word.speaker().set_aside();
-            }
-            if ours.has(&turbine) {
-                self.heard.set(&turbine, Some(&"heard".into()));
             }
         }
 
@@ -297,13 +313,22 @@ impl<'a> Isolations<'a> {
         turbine: &str,
         name: &str,
         hear: impl FnOnce(&mut Topic) -> Option<Heard>,
-    ) -> (String, &mut Plant) {
+    ) -> &mut Plant {
         let (turbine, plant) = self.plant_of(turbine);
         let heard = hear(&mut plant.topic);
         if plant.hear(name, heard) {
             self.changed.insert(turbine.clone());
         }
-        self.plant_of(&turbine)
+        self.plant_of(&turbine).1
+    }
+}
+
+fn note_of(memory: Memory) -> Option<String> {
+    match (memory.is_heard, memory.is_false_elsewhere) {
+        (false, false) => None,
+        (true, false) => Some(HEARD.into()),
+        (false, true) => Some(FALSE_ELSEWHERE.into()),
+        (true, true) => Some(format!("{HEARD}, and {FALSE_ELSEWHERE}")),
     }
 }
 

@@ -134,3 +134,40 @@ fn a_platform_whose_full_disk_never_saved_its_dead_bridge_stands_by_no_word() {
 fn a_word_by_hand_answers_a_false_that_was_repeated() {
     with_each_bridge(&[(20, PlantRuns(0, 2)), (20, PlantIsolates(0)), (2, BY_HAND)]);
 }
+
+#[test]
+fn a_proving_does_not_count_at_a_far_node_while_the_plant_has_long_said_false() {
+    let acts = [
+        (20, NextJob(0, Change::Unchanged, 0)),
+        (25, PlantRuns(0, 2)),
+        (12, PlantRepeats(0)),
+        (0, NextJob(0, Change::Respelt(1), 35)),
+        (77, PlantRuns(0, 0)),
+        (35, NextJob(0, Change::Unchanged, 0)),
+        (18, Give(0, 2, Giver::Provers(30), 15, Fate::Left)),
+    ];
+    holds(story(81_000_439, Shape::Chain, &[Source::OpcUa], &acts));
+}
+
+#[test]
+fn a_supervisor_answers_a_false_that_a_bridge_brought_to_the_wrong_platform() {
+    with_each_bridge(&[(20, PlantRuns(0, 0)), (20, BridgeMoves(0))]);
+    with_each_bridge(&[(20, BridgeMoves(0)), (20, PlantRuns(0, 0))]);
+    for seed in [97, 174, 264, 900, 928, 1144, 1874, 2237] {
+        holds(Story::drawn(81_000_000 + seed));
+    }
+}
+
+#[test]
+fn no_word_or_proving_counts_while_the_plant_says_false_at_the_turbines_former_platform() {
+    for giver in [Giver::Supervisor, Giver::Provers(60)] {
+        let moved = (20, NextJob(0, Change::Moved, 0));
+        with_each_bridge(&[moved, (20, PlantRuns(0, 0)), (70, Give(0, 1, giver, 0, Fate::Left))]);
+    }
+}
+
+#[test]
+fn no_word_counts_while_the_plant_says_false_to_a_bridge_at_the_wrong_platform() {
+    let word = (70, Give(0, 0, Giver::Supervisor, 0, Fate::Left));
+    with_each_bridge(&[(20, BridgeMoves(0)), (20, PlantRuns(0, 0)), word]);
+}

@@ -14,7 +14,7 @@ use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
-use super::{Archive, Keyed, Packed};
+use super::{Archive, Keyed, Packed, Search};
 use crate::sync::{Answer, Want};
 use crate::wire::Exhibit;
 
@@ -31,6 +31,7 @@ pub enum Task {
     Remember(String, Keyed),
     /// Of this node's own proposals, which have been judged.
     Find(Vec<Hash>),
+    FindRefusals(Box<Search>),
     /// A client waits for the entry at this position.
     Hurry(u64),
     /// A client waits for all this member's keyed entries up to this position, which is that of one.
@@ -66,6 +67,7 @@ pub enum Report {
     Read(Request<Want>, Answer),
     /// Each with whether it was granted.
     Found(Vec<(Hash, bool)>),
+    Refusals(Box<Search>),
     Remembered(String),
     /// The certified order, of this length, does not begin with what this node had ordered.
     Diverged(u64),
@@ -126,6 +128,10 @@ impl Archive {
             Task::Find(ids) => {
                 let verdict = |id| Some((id, self.find(&id).ok()??.refusal.is_none()));
                 return Some(Report::Found(ids.into_iter().filter_map(verdict).collect()));
+            }
+            Task::FindRefusals(mut search) => {
+                self.go_on_with(&mut search);
+                return Some(Report::Refusals(search));
             }
             Task::Hurry(position) => self.hurry(position),
             Task::Withhold(position) => self.shown_max = position,

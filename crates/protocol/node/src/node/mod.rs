@@ -4,6 +4,7 @@ mod alarm_clock;
 mod deciding;
 mod lag;
 mod observing;
+mod old_refusals;
 mod presence;
 mod proposing;
 mod provenance;
@@ -41,6 +42,7 @@ pub use timekeeping::ClockStep;
 
 use self::alarm_clock::AlarmClock;
 use self::lag::Lag;
+use self::old_refusals::OldRefusals;
 use self::proving::Looked;
 use self::vouching::Vouching;
 use crate::agreement::Agreement;
@@ -98,6 +100,7 @@ pub struct Node {
     is_time_confirmed: bool,
     roll_call: RollCall,
     presence: Presence,
+    old_refusals: OldRefusals,
     witness: Witness,
 
     mesh: Mesh,
@@ -230,6 +233,7 @@ impl Node {
             return;
         }
         self.announce_rules(now, out);
+        self.repeat_old_refusals(now, out);
         self.release_retractions(now);
         self.keep_for_others(now, out);
         self.notice_cut(now);

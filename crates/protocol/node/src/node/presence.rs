@@ -161,7 +161,10 @@ impl Node {
         if self.presence.is_due(now.uptime) {
             let mut presence = std::mem::take(&mut self.presence);
             // Another's may cost a check of a person's signature, and is on its way to the order anyway.
-            let retracted = self.retracted_by(self.rivals().filter(|it| it.author() == self.me));
+            let retracted = match self.may_owe_old_refusals() {
+                true => self.ledger().lockouts().map(|it| it.id).collect(),
+                false => self.retracted_by(self.rivals().filter(|it| it.author() == self.me)),
+            };
             let world = self.world(now);
             let is_open = |id: &_| self.proposals.is_open(id);
             presence.watches.review(now.uptime, (world.ledger, self.me, world.is_live), is_open);

@@ -10,6 +10,7 @@ use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
+use super::old_refusals::OldRefusals;
 use super::watching::watches_at_start;
 use super::{Config, Node};
 use crate::agreement::Agreement;
@@ -65,6 +66,7 @@ impl Node {
             witness: Witness::load(&archive),
             vouching: Default::default(),
             presence: Presence::start(watches, now.wall, seed),
+            old_refusals: OldRefusals::of_a_fleet_founded_on(genesis.rules),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),

@@ -73,6 +73,19 @@ impl Node {
         }
     }
 
+    /// For a word that has nobody to be refused to. If the order refuses it, that raises an alarm.
+    pub(super) fn retract_unscreened(
+        &mut self,
+        now: Now,
+        request: Request,
+        out: &mut Vec<Effect>,
+    ) -> Result<Hash, ProposeError> {
+        self.hear_not_isolated(now, &request, out);
+        request.validate()?;
+        self.mend_log(out);
+        self.owe(now, request, None, SENT_MAX, out)
+    }
+
     /// Puts the turbine's name in place of the id of a grant that is live, or pending here.
     pub(super) fn name_its_turbine(&self, request: &mut Request) {
         let Decision::Retraction(Retracted::Lockout(id)) = request.decision else { return };

@@ -7,6 +7,7 @@ use tidewatch_ledger::Chain;
 use tidewatch_mesh::{Owed, Path};
 
 use super::Node;
+use super::old_refusals::OldRefusals;
 use crate::Effect;
 use crate::archive::{Report, Task};
 use crate::rounds::DIRECT_MEMBERS_MAX;
@@ -154,6 +155,7 @@ impl Node {
                 self.inquiry(now).take_up(peer, news);
             }
             Report::Found(all) => all.into_iter().for_each(|(id, it)| self.resolve(id, it)),
+            Report::Refusals(search) => self.old_refusals = OldRefusals::Searching(search),
             Report::Diverged(position) => self.log.diverge(position, out),
             Report::Remembered(key) => self.proposals.remembered(&key),
             report => self.sync.reported(

@@ -15,6 +15,8 @@ use tidewatch_ledger::is_same_name;
 pub const ANY_TURBINE: &str = "*";
 /// Ten reports, so that a busy machine raises no alarm.
 pub(super) const REPORT_COUNTS_FOR: Duration = Duration::from_secs(10);
+/// A plant repeats its word every ten seconds, so two may be lost.
+pub(super) const FALSE_COUNTS_FOR: Duration = Duration::from_secs(30);
 /// The other half of the minute is for the sign to reach every node, and be dated there.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 /// Twice as many as a bridge can speak for.
@@ -76,9 +78,13 @@ pub(super) struct Hearing {
     pub objects: bool,
 }
 
-/// The last report of each, with its turbines in the order of their names.
 #[derive(Default)]
-pub(super) struct Bridges(BTreeMap<String, Report>);
+pub(super) struct Bridges {
+    /// The last report of each, with its turbines in the order of their names.
+    reports: BTreeMap<String, Report>,
+    /// Until when each plant's last `false` counts. It outlasts a restart of its bridge.
+    running: BTreeMap<Listener, Duration>,
+}
 
 impl Report {
     /// Of this report alone. It copies nothing, so it can come before all other work.
@@ -111,8 +117,8 @@ impl Bridges {
     /// Says whether it is news. One that was overtaken on its way here is not.
     pub fn take(&mut self, now: Duration, report: &Report) -> Result<bool, ReportTooLarge> {
         report.check_size()?;
-        self.0.retain(|_, it| it.counts(now));
-        let all = || self.0.values().filter(|it| it.bridge != report.bridge).chain([report]);
+        self.reports.retain(|_, it| it.counts(now));
+        let all = || self.reports.values().filter(|it| it.bridge != report.bridge).chain([report]);
         let is_for_any = |it: &&Report| it.turbines.iter().any(|it| it.turbine == ANY_TURBINE);
         if all().map(|it| it.turbines.len()).sum::<usize>() > LISTENERS_MAX
             || all().map(|it| it.sessions.len()).sum::<usize>() > SESSIONS_MAX
@@ -120,7 +126,7 @@ impl Bridges {
         {
             return Err(ReportTooLarge);
         }
-        let is_news = match self.0.get(&report.bridge) {
+        let is_news = match self.reports.get(&report.bridge) {
             Some(last) => last.made_after <= report.made_after,
             None => !report.turbines.is_empty() || !report.sessions.is_empty(),
         };
@@ -132,24 +138,51 @@ impl Bridges {
                 first.connection.take_if(|_| first.turbine == again.turbine);
                 first.turbine == again.turbine
             });
-            self.0.insert(report.bridge.clone(), report);
+            self.note_running(now, &report);
+            self.reports.insert(report.bridge.clone(), report);
         }
         Ok(is_news)
     }
 
+    fn note_running(&mut self, now: Duration, report: &Report) {
+        let is_isolated = |it: &Listener| {
+            it.bridge == report.bridge
+                && report.of(&it.turbine).is_some_and(|line| line.isolated.is_some())
+        };
+        self.running.retain(|listener, until| now < *until && !is_isolated(listener));
+        for Listened { turbine, not_isolated, .. } in &report.turbines {
+            if let Some(left) = not_isolated.and_then(|age| FALSE_COUNTS_FOR.checked_sub(age))
+                && self.running.len() < 2 * LISTENERS_MAX
+            {
+                let listener = Listener { bridge: report.bridge.clone(), turbine: turbine.clone() };
+                self.running.insert(listener, now + left);
+            }
+        }
+    }
+
+    pub fn running(&self, now: Duration) -> impl Iterator<Item = &str> {
+        self.running.iter().filter(move |it| now < *it.1).map(|it| it.0.turbine.as_str())
+    }
+
     pub fn sessions(&self, now: Duration) -> BTreeSet<u32> {
-        self.0.values().filter(|it| it.counts(now)).flat_map(|it| &it.sessions).copied().collect()
+        self.reports
+            .values()
+            .filter(|it| it.counts(now))
+            .flat_map(|it| &it.sessions)
+            .copied()
+            .collect()
     }
 
     /// Whether a bridge that still reports has a line of its own for this turbine.
     pub fn name(&self, now: Duration, turbine: &str) -> bool {
-        let mut lines = self.0.values().filter(|it| it.counts(now)).flat_map(|it| &it.turbines);
+        let mut lines =
+            self.reports.values().filter(|it| it.counts(now)).flat_map(|it| &it.turbines);
         lines.any(|it| it.turbine != ANY_TURBINE && is_same_name(&it.turbine, turbine))
     }
 
     /// None if that listener is silent.
     pub fn hearing(&self, now: Duration, listener: &Listener) -> Option<Hearing> {
-        let report = self.0.get(&listener.bridge).filter(|report| report.counts(now))?;
+        let report = self.reports.get(&listener.bridge).filter(|report| report.counts(now))?;
         let &Listened { connection, isolated, quiet, not_isolated, .. } =
             report.of(&listener.turbine)?;
         let quiet = quiet.saturating_add(now.saturating_sub(report.made_after));

@@ -61,7 +61,8 @@ pub struct Body {
     pub beacons: Vec<Tag>,
     /// Orders the signs that cite one head.
     pub serial: u64,
-    /// In order, one for each lockout that rests on the author, and for each plant that bears out a person's word.
+    /// In order: one for each lockout that rests on the author or that it objects to, and one for each plant
+    /// that bears out a person's word.
     pub words: Vec<Word>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,
@@ -77,7 +78,8 @@ pub type Word = (Tag, Result<u8, Doubt>);
 /// Why a platform does not stand by the order's last word on a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
-    /// It holds a retraction that the order lacks, or its plant has just said "not isolated".
+    /// It holds a retraction that the order lacks, or its plant has just said "not isolated". This is an
+    /// *objection*, which any member may make.
     Retracting,
     BridgeSilent,
     /// A bridge reports and is not listening, or there has been no word since a gap.
@@ -102,6 +104,10 @@ impl Sign {
         let verdicts = Vec::from_iter(words.iter().map(|(tag, quiet_s)| (tag, quiet_s.err())));
         let hash = Hash::of("gist of a sign", &(verdicts, is_list_outdated, list_written));
         Gist(std::array::from_fn(|at| hash.0[at]))
+    }
+
+    pub(super) fn objections(&self) -> impl Iterator<Item = Tag> {
+        self.body.words.iter().filter(|it| it.1 == Err(Doubt::Retracting)).map(|it| it.0)
     }
 
     pub fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {

@@ -1,6 +1,6 @@
 //! The latest sign of each member, and how long it counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
@@ -23,6 +23,8 @@ const EARLY_KEPT_FOR: Duration = Duration::from_secs(5);
 pub(super) struct Signs {
     pub beacons: Beacons,
     held: BTreeMap<MemberId, Held>,
+    /// Each lockout that a held sign objects to, with that sign's author.
+    objections: BTreeSet<(Tag, MemberId)>,
     /// Those that cite no head known here, by neighbour and author, so that a liar's replay of an old
     /// one can't push out one that is only a moment ahead.
     early: BTreeMap<(MemberId, MemberId), (Sign, Duration)>,
@@ -54,6 +56,10 @@ impl Signs {
         };
         let rank = (date.head, sign.body.serial);
         if self.held.get(&author).is_none_or(|it| rank > (it.date.head, it.sign.body.serial)) {
+            for tag in self.held.get(&author).into_iter().flat_map(|it| it.sign.objections()) {
+                self.objections.remove(&(tag, author));
+            }
+            self.objections.extend(sign.objections().map(|tag| (tag, author)));
             self.held.insert(author, Held { sign, date, came_at });
         }
     }
@@ -114,6 +120,13 @@ impl Signs {
             Ok(Err(doubt)) => Said::Doubt(doubt),
             Err(_) => Said::NotYet,
         }
+    }
+
+    /// The members whose signs still count, and object to this lockout.
+    pub fn objectors(&self, now: Duration, lockout: Tag) -> impl Iterator<Item = MemberId> {
+        let all = self.objections.range((lockout, MemberId(0))..);
+        let all = all.take_while(move |it| it.0 == lockout).map(|it| it.1);
+        all.filter(move |&author| self.recent(now, author, SOURCE_SPAN).is_some())
     }
 
     fn seems_within(&self, now: Duration, held: &Held, span: Duration) -> bool {

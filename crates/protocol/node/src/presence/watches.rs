@@ -19,14 +19,13 @@ use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{Ledger, has_same_readings, is_same_name, skeleton};
 
 use super::bridges::{
-    ANY_TURBINE, Bridges, LISTENERS_MAX, Listener, Report, ReportTooLarge, TURBINE_BYTES_MAX,
+    ANY_TURBINE, Bridges, FALSE_COUNTS_FOR, LISTENERS_MAX, Listener, Report, ReportTooLarge,
+    TURBINE_BYTES_MAX,
 };
 use super::duties::rows_of;
 use super::message::Doubt;
 use super::watch::{Ended, Watch};
 
-/// A plant repeats its word every ten seconds, so two may be lost.
-const FALSE_COUNTS_FOR: Duration = Duration::from_secs(30);
 /// A report gives ages in whole seconds.
 const ROUNDING: Duration = Duration::from_secs(1);
 /// Watches and their links. Past so many, those of names that nothing rests on are given up.
@@ -183,6 +182,11 @@ impl Watches {
 
     pub fn is_named_by_a_bridge(&self, now: Duration, turbine: &str) -> bool {
         self.bridges.name(now, turbine)
+    }
+
+    /// The names under which bridges have lately reported a `false`, and no `true` since.
+    pub fn running(&self, now: Duration) -> impl Iterator<Item = &str> {
+        self.bridges.running(now)
     }
 
     /// Says whether it has told of a listener that was not known.

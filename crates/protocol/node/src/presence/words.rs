@@ -1,7 +1,11 @@
 //! The words of isolation in a sign: which this node lists, and what it makes of others'.
 //!
-//! A word is unknown unless its platform is heard to stand by it. A proving rests on nobody, but the
-//! turbine's own platform can contradict it. No other member can, or one liar could void them all.
+//! A word is unknown unless its platform is heard to stand by it. A proving rests on nobody.
+//!
+//! **Neither counts while a plant says "not isolated", whichever node hears that plant.** The order has only
+//! the first of a plant's repeats, and a new retraction would come seconds after the word. So that node
+//! *objects* in its signs for as long as the plant goes on, and every reader keeps up with an objector's signs.
+//! A liar gains nothing by objecting, since the order grants any member's NOT isolated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,14 +13,14 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp};
 use tidewatch_ledger::Lockout;
 
-use super::duties::{Duty, Giver};
+use super::duties::{Duty, Giver, platform_of};
 use super::message::{Doubt, Tag};
 use super::signs::{Said, VESSEL_SPAN};
 use super::{DELAY_MAX, Presence, World, source_interval};
 
 /// A platform has a few turbines. Past half so many lockouts, the rest are unknown.
 pub(super) const WORDS_MAX: usize = 2048;
-/// A sign may list lockouts that have yet to be final here.
+/// A sign may list lockouts that have yet to be final here, or other platforms' that it objects to.
 pub(super) const WORDS_AHEAD_MAX: usize = 16;
 
 const RETRACTING: Said = Said::Doubt(Doubt::Retracting);
@@ -59,6 +63,10 @@ impl Presence {
                 words.insert(Tag::of_plant(lockout), Ok(0));
             }
         }
+        let running = watches.running(now).filter_map(|it| world.ledger.lockout_on(it));
+        let is_anothers = |it: &&Lockout| platform_of(world.ledger, &it.turbine) != Some(world.me);
+        let objections = running.filter(is_anothers).take(most.min(WORDS_AHEAD_MAX));
+        words.extend(objections.map(|it| (it.id.into(), Err(Doubt::Retracting))));
         self.words = words.into_iter().collect();
     }
 
@@ -67,12 +75,16 @@ impl Presence {
         2 * self.duties.of(author).count() + WORDS_AHEAD_MAX
     }
 
-    /// What the turbine's platform says, if that bears on this lockout.
+    /// What bears on this lockout's word or proving: an objection, or else what its platform says of its word.
     fn source(&self, world: &World, lockout: &Lockout) -> Option<(MemberId, Said)> {
+        last_word_at(lockout)?;
+        let tag = lockout.id.into();
+        let own = (self.said(world, world.me, tag) == RETRACTING).then_some(world.me);
+        if let Some(objector) = own.or_else(|| self.signs.objectors(world.now, tag).next()) {
+            return Some((objector, RETRACTING));
+        }
         let Duty { platform, word, .. } = Duty::of(world.ledger, lockout)?;
-        let said = self.said(world, platform, lockout.id.into());
-        let contradicts = lockout.proved_dead.is_some() && said == RETRACTING;
-        (word.is_some() || contradicts).then_some((platform, said))
+        word.map(|_| (platform, self.said(world, platform, tag)))
     }
 
     /// Whether the platform still stands by its word is for [`Presence::silence`] to say.
@@ -102,6 +114,8 @@ impl Presence {
             // Nothing tells a platform that has nothing to say from one whose signs find no relay.
             let proved = lockout.proved_dead.as_ref().and(self.duties.lockouts.get(&id));
             wanted.extend(proved.map(|it| it.platform).filter(is_overdue));
+            // An objection must still be held when a word or a proving comes.
+            wanted.extend(self.signs.objectors(now, id.into()).filter(is_overdue));
             let at = self.word_seen_at(lockout).unwrap_or(now);
             seen.extend(last_word_at(lockout).map(|agreed| (id, (agreed, at))));
         }
@@ -114,12 +128,12 @@ impl Presence {
         (last_word_at(lockout) == Some(agreed)).then_some(seen_at)
     }
 
-    /// Whether its platform speaks against this lockout's proving.
+    /// Whether a member objects to this lockout's proving.
     pub fn is_contradicted(&self, world: &World, lockout: &Lockout) -> bool {
         self.source(world, lockout).is_some_and(|it| it.1 == RETRACTING)
     }
 
-    /// The platform that this lockout rests on, if that is not heard to stand by it.
+    /// The member that objects to this lockout's word, or its platform if that is not heard to stand by the word.
     pub fn silence(&self, world: &World, lockout: &Lockout) -> Option<(MemberId, Silence)> {
         let (platform, said) = self.source(world, lockout).filter(|it| it.1 != Said::Stands)?;
         let is_new = |since: Option<Duration>, span| since.is_none_or(|at| world.now < at + span);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tidewatch_bridging::{
-    Answer, Ask, Bar, Fate, Heard, Hearing, Locked, Message, Reading, Receipt, Said, Sight, Span,
-    Speaker, Topic, Variable,
+    Answer, Ask, Bar, Fate, Heard, Hearing, Locked, Memory, Message, Reading, Receipt, Said, Sight,
+    Span, Speaker, Topic, Variable,
 };
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::{Decision, Request, Retracted, is_same_name};
-use tidewatch_node::presence::{ANY_TURBINE, Listened, Report};
+use tidewatch_node::presence::{ANY_TURBINE, Listened, Report, platform_of};
 use tidewatch_node::{Isolation, Known, ProposeError, State};
 
 use super::Source;
@@ -30,6 +30,7 @@ pub struct Bridge {
     source: Source,
     name: String,
     has_note: bool,
+    memory: Memory,
     starts: u32,
     process: Option<Process>,
 }
@@ -61,9 +62,9 @@ struct Session {
 
 impl Bridge {
     pub fn new(turbine: usize, source: Source) -> Bridge {
-        let (host, plant, do_notes_fail, has_note, starts, process) = Default::default();
+        let (host, plant, do_notes_fail, has_note, memory, starts, process) = Default::default();
         let name = spelling(turbine, 0);
-        Bridge { host, plant, do_notes_fail, source, name, has_note, starts, process }
+        Bridge { host, plant, do_notes_fail, source, name, has_note, memory, starts, process }
     }
 
     pub fn is_mqtt(&self) -> bool {
@@ -85,7 +86,7 @@ impl Bridge {
         self.starts += 1;
         let mut process = Process {
             speaker: Speaker::new(self.starts << 20),
-            topic: Topic::new(now, self.source == Source::Mqtt),
+            topic: Topic::new(now, self.source == Source::Mqtt, self.memory),
             variable: Variable::default(),
             session: None,
             sessions: self.starts << 20,
@@ -130,6 +131,7 @@ impl Bridge {
         };
         let seen = self.sight(nodes).filter(|_| process.has_token);
         process.sight = seen.map(|it| (it, now)).or(process.sight);
+        self.follow_register(&mut process, nodes);
         let mut has_changed = false;
         if self.is_mqtt() {
             let shown = process.sight(now).filter(|it| it.is_current).and_then(|it| it.lockout);
@@ -150,11 +152,23 @@ impl Bridge {
         self.process = Some(process);
     }
 
-    fn keep_note(&mut self, now: Duration, Process { speaker, session, .. }: &mut Process) {
+    /// A bridge that was given no name speaks for what its node's register gives the platform.
+    fn follow_register(&self, process: &mut Process, nodes: &Nodes) {
+        if self.source == Source::MqttForAny
+            && let Some((node, _)) = nodes.running(self.host).filter(|_| process.has_token)
+        {
+            match platform_of(node.ledger(), &self.name).is_some_and(|it| it != node.me()) {
+                true => process.speaker.disown(),
+                false => process.speaker.adopt(nodes.now()),
+            }
+        }
+    }
+
+    fn keep_note(&mut self, now: Duration, Process { speaker, session, topic, .. }: &mut Process) {
         let is_needed = speaker.needs_note(now)
             || speaker.is_retracting() && (self.has_note || !self.is_mqtt());
         if !self.do_notes_fail {
-            self.has_note = is_needed;
+            (self.has_note, self.memory) = (is_needed, topic.memory());
         }
         if speaker.is_with_the_node() || self.has_note {
             session.iter_mut().for_each(|it| it.unacknowledged.clear());
@@ -298,7 +312,8 @@ impl Bridge {
             said_after: it.probed.unwrap_or(it.since),
             ..Hearing::default()
         });
-        let mut turbines = vec![listened(&self.name, hearing)];
+        let is_reported = process.speaker.is_reported(now);
+        let mut turbines = Vec::from_iter(is_reported.then(|| listened(&self.name, hearing)));
         turbines.extend(self.is_mqtt().then(|| listened(ANY_TURBINE, broker)));
         let start = nodes.process(self.host);
         let mut post = |turbines, made_after| {

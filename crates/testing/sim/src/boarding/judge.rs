@@ -18,7 +18,7 @@ const BEAT: Duration = Duration::from_secs(10);
 pub enum Rule {
     /// A NOT isolated bars its turbine until someone who is entitled to has knowingly answered it.
     Denied,
-    /// Nothing proves a turbine dead while its plant keeps saying that it runs.
+    /// No word or proving counts while the plant keeps saying that it runs, at any node that heeds it.
     Running,
     /// With no proving, a lockout needs its own platform's word. A fleet with no register has neither.
     NoWord,
@@ -119,7 +119,8 @@ impl Case<'_> {
         if let Some(denial) = self.record.denials.iter().find(|it| self.bars(it, source)) {
             return Err((Rule::Denied, format!("nobody has answered {denial:?}")));
         }
-        if is_proved { self.check_plant_has_stopped() } else { self.check_word() }?;
+        self.check_plant_has_stopped()?;
+        source.into_iter().try_for_each(|_| self.check_word())?;
         source.into_iter().try_for_each(|host| self.check_hearing(host))?;
         self.check_permit(is_proved)
     }
@@ -200,7 +201,7 @@ impl Case<'_> {
 
     fn check_plant_has_stopped(&self) -> Verdict {
         let run = self.record.run.filter(|it| {
-            it.host == self.platform()
+            self.record.is_heeded_at(it.host)
                 && self.now <= it.last_heard + BEAT
                 && !self.has_word_by_hand(it.host, it.last_heard)
                 && self.is_old(it.first_heard.max(self.open_since(it.host, true)))

@@ -244,6 +244,10 @@ impl Play<'_> {
             }
             for (foreman, record) in self.foremen.iter_mut().zip(&mut self.truth.turbines) {
                 foreman.learn(&entry, record);
+                if entry.refusal.is_none() {
+                    let (id, host) = (entry.proposal.id(), entry.proposal.author().index());
+                    self.needs_a_person |= record.takes_for_a_persons(self.nodes.now(), id, host);
+                }
             }
             self.note(|| {
                 let (request, host) = (entry.proposal.request(), entry.proposal.author().index());

@@ -45,6 +45,8 @@ pub struct Record {
     pub has_crew: bool,
     pub words: Vec<Word>,
     pub denials: Vec<Denial>,
+    /// Those that its bridge has proposed.
+    retractions: Vec<Hash>,
     /// By host.
     pub ears: Vec<Ear>,
     /// When the bridge was last dead, or shut out by its node.
@@ -155,7 +157,7 @@ impl Truth {
         let hosts = story.shape.weights().len();
         let record = |&site: &Site| {
             let ears = vec![Ear::default(); hosts];
-            let (moves, has_crew, words, denials, bridge_failed_at, run, unreported) =
+            let (moves, has_crew, words, denials, retractions, bridge_failed_at, run, unreported) =
                 Default::default();
             Record {
                 site,
@@ -163,6 +165,7 @@ impl Truth {
                 has_crew,
                 words,
                 denials,
+                retractions,
                 ears,
                 bridge_failed_at,
                 run,
@@ -245,7 +248,22 @@ impl Record {
         }
     }
 
+    /// For each proposal that is granted. The manual lets no plant answer what its bridge has retracted at a
+    /// node that has never been the turbine's platform. Says whether this is such a retraction.
+    pub fn takes_for_a_persons(&mut self, now: Duration, id: Hash, host: usize) -> bool {
+        let is_so = host != 0 && self.moves.is_empty() && self.retractions.contains(&id);
+        let denial = Denial { id: Some(id), ..Denial::new(Some(Denier::Keyless), host, now) };
+        self.denials.extend(is_so.then_some(denial));
+        is_so
+    }
+
+    /// Whether the manual promises that a `false` counts at this host.
+    pub fn is_heeded_at(&self, host: usize) -> bool {
+        host == 0 || !self.moves.is_empty() || self.site.source != Source::MqttForAny
+    }
+
     pub fn bridge_retracts(&mut self, id: Hash) {
+        self.retractions.push(id);
         let carried = self.denials.iter_mut().filter(|it| it.by.is_none());
         carried.for_each(|it| _ = it.id.get_or_insert(id));
     }

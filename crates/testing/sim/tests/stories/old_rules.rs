@@ -1,7 +1,7 @@
 //! Older rules can keep a word that a NOT isolated should have ended, so no node calls a turbine safe under them.
 
 use tidewatch_fleet::{RULES_NEWEST, Rules};
-use tidewatch_ledger::Retracted;
+use tidewatch_ledger::{Entry, Retracted};
 use tidewatch_node::Isolation;
 
 use super::*;
@@ -83,5 +83,89 @@ fn an_unsigned_word_that_overrules_an_operator_under_rules_6_makes_nothing_safe(
     assert_all_say(&fleet, &Isolation::OldRules);
     move_to_the_newest_rules(&mut fleet)?;
     assert_all_say(&fleet, &Isolation::NoWord);
+    Ok(())
+}
+
+/// A host that is not the platform signs an operator's NOT isolated in a cut, and rules 7 then refuse it.
+fn say_in_vain(fleet: &mut Fleet, turbine: &str) -> Outcome {
+    const SPEAKER: usize = 3;
+    fleet.cut(&[SPEAKER].into());
+    fleet.run(seconds(40))?;
+    let retraction = Decision::Retraction(Retracted::Turbine(turbine.into()));
+    let _unsaved = fleet.propose(SPEAKER, Request::by("olga", retraction).by_hand());
+    fleet.heal();
+    fleet.run(seconds(60))?;
+    assert_eq!(retractions(fleet), [false]);
+    Ok(())
+}
+
+/// Whether each was granted.
+fn retractions(fleet: &Fleet) -> Vec<bool> {
+    let all = fleet
+        .audit()
+        .order()
+        .filter(|it| matches!(it.proposal.decision(), Decision::Retraction(_)));
+    all.map(|it| it.refusal.is_none()).collect()
+}
+
+fn restart(fleet: &mut Fleet, host: usize) -> Outcome {
+    fleet.hosts[host].crash();
+    fleet.start(host);
+    fleet.run(seconds(40))
+}
+
+#[test]
+fn a_not_isolated_that_rules_7_refused_bars_its_turbine_after_the_move_and_is_repeated_no_more()
+-> Outcome {
+    let (mut fleet, _) = at_work(7)?;
+    say_in_vain(&mut fleet, TURBINE)?;
+    move_to_the_newest_rules(&mut fleet)?;
+    assert_all_say(&fleet, &Isolation::NotIsolated);
+    let lockout = fleet.hosts[1].node().unwrap().ledger().lockout_on(TURBINE).unwrap();
+    assert!(lockout.reported_by.as_ref().is_some_and(|it| it.contains("olga")));
+    let before = retractions(&fleet);
+    (0..4).try_for_each(|host| restart(&mut fleet, host))?;
+    assert_eq!(retractions(&fleet), before);
+    Ok(())
+}
+
+#[test]
+fn a_platform_that_has_lost_its_disk_repeats_a_refused_not_isolated() -> Outcome {
+    let (mut fleet, _) = at_work(7)?;
+    say_in_vain(&mut fleet, TURBINE)?;
+    fleet.hosts[PLATFORM].crash();
+    fleet.replace_disk(PLATFORM, Backup::default());
+    fleet.start(PLATFORM);
+    fleet.run(seconds(120))?;
+    move_to_the_newest_rules(&mut fleet)?;
+    let by_the_platform = |it: &&Entry| it.proposal.author() == fleet.hosts[PLATFORM].member;
+    let last = fleet.audit().order().filter(by_the_platform).last().unwrap();
+    assert!(matches!(last.proposal.decision(), Decision::Retraction(_)) && last.refusal.is_none());
+    Ok(())
+}
+
+#[test]
+fn a_not_isolated_that_named_no_turbine_under_rules_7_is_still_unheeded_after_the_move() -> Outcome
+{
+    let (mut fleet, _) = at_work(7)?;
+    say_in_vain(&mut fleet, "W999")?;
+    move_to_the_newest_rules(&mut fleet)?;
+    restart(&mut fleet, 3)?;
+    assert_eq!(retractions(&fleet), [false; 2]);
+    for host in &fleet.hosts {
+        let unheeded = host.node().unwrap().ledger().unheeded();
+        assert!(unheeded.map(|(_, it)| (&*it.turbine, &*it.speaker)).eq([("W999", "olga")]));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refused_not_isolated_that_a_person_has_made_good_is_not_repeated() -> Outcome {
+    let (mut fleet, _) = at_work(7)?;
+    say_in_vain(&mut fleet, TURBINE)?;
+    let retraction = Decision::Retraction(Retracted::Turbine(TURBINE.into()));
+    grant(&mut fleet, Request::by("operator", retraction).by_hand())?;
+    move_to_the_newest_rules(&mut fleet)?;
+    assert_eq!(retractions(&fleet), [false, true]);
     Ok(())
 }
