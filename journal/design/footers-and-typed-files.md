@@ -14,7 +14,7 @@ A crew needs only a name, so no rule can tell every footer from a row.
 | Refuse every row that has only a name | Sheets of crews with no vessel, which are common, stop opening. |
 | **Both, narrowed** | Chosen. A known label with only numbers beside it is passed over, with a note. Any other last row that has only a name is refused, unless it is an identifier such as `C3`, is made like a name above it, or people belong to it. |
 
-**What is left.** Below crews named `Alpha` and `Bravo`, a one-word footer that is not on the list still becomes a crew. A real crew with an odd name, no vessel and no people is refused if it comes last, until its row says `none`.
+**Names that are plain words.** At first any two words counted as alike, so below `Alpha` and `Bravo` a footer such as `Yhteensä` became a crew. Now only numbered names are alike. The cost is that a real crew with no number, no vessel and no people is refused if it comes last, until its row says `none`.
 
 ## Encodings
 

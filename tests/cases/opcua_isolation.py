@@ -158,7 +158,8 @@ def gateway_story(site, booleans, share_a_folder):
     if within(30, lambda: is_safe(site)):
         return False, f"T042's own boolean has never been true, and {seen(site)}"
     if share_a_folder:
-        return "T042" in retracted(site) and "its own folder or namespace" in site.log("opcua"), seen(site)
+        reads_the_false = "T042" in booleans.values()
+        return ("T042" in retracted(site)) == reads_the_false and "its own folder or namespace" in site.log("opcua"), seen(site)
     return retracted(site) == ["T042"] and site.isolation("T044")[0] == "isolated", seen(site, "T044")
 
 
@@ -328,8 +329,20 @@ add_cases(
 )
 
 
-def true_of_a_server_that_never_sets_a_service_level_counts(site):
-    safe_by_its_server(site, level=0)
+def true_of_a_server_that_is_first_met_in_maintenance_does_not_count(site):
+    site.found(4, register=True)
+    start_server(site, level=0)
+    follow(site, source(site))
+    site.crew_sent("T042", "C3")
+    until("the warning", lambda: "has_no_service_level" in site.log("opcua") or is_safe(site))
+    if within(15, lambda: is_safe(site)):
+        return False, f"in maintenance, {seen(site)}"
+    have(site, "service_level(255)")
+    return within(30, lambda: is_safe(site)), f"after the maintenance, {seen(site)}"
+
+
+def true_of_a_server_that_is_declared_to_have_no_service_level_counts(site):
+    safe_by_its_server(site, WORD + "has_no_service_level = true\n", level=0)
     return not within(10, lambda: not is_safe(site)), seen(site)
 
 
@@ -375,7 +388,8 @@ CASES |= {
         name_that_is_empty_for_a_moment_bars_no_neighbour,
         word_by_hand_counts_beside_a_bad_value_until_the_server_dies,
         true_counts_only_once_the_server_takes_a_subscription,
-        true_of_a_server_that_never_sets_a_service_level_counts,
+        true_of_a_server_that_is_first_met_in_maintenance_does_not_count,
+        true_of_a_server_that_is_declared_to_have_no_service_level_counts,
         false_retracts_after_the_servers_certificate_has_expired,
     )
 }

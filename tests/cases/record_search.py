@@ -47,6 +47,7 @@ def search_for_an_unknown_name_or_a_backward_span_is_refused(site):
         ("as a file", search(site, "/v1/order.csv", person="Okafor"), (422, "unknown_person")),
         ("by the command", (command[0], 'no person "Okafor"' in command[1]), (1, True)),
         ("an unknown turbine", search(site, turbine="T999"), (422, "unknown_turbine")),
+        ("the same after a position", search(site, turbine="T999", after=1), (422, "unknown_turbine")),
         ("an unknown crew beside a known turbine", search(site, turbine="T042", crew="C9"), (422, "unknown_crew")),
         ("a backward span", search(site, **backward), (400, "invalid_request")),
         ("a turbine with no decisions", search(site, turbine="t-43"), []),
@@ -61,8 +62,10 @@ def search_finds_a_removed_turbine_and_a_token_that_the_register_lacks(site):
         site.must(step, "T044", *keys("sam"), node="p001")
     site.must("isolated", "T043", "--no-longer", "--token", site.token("night-desk", "operator"), node="p001")
     site.must("register", "change", "--remove-turbine", "T044", *keys("cat", "cy"), node="p001")
+    last = site.get("/v1/order", "p001")["entries"][-1]["position"]
     return people.expect(
         ("the turbine", search(site, turbine="T044"), ["lockout", "release", "register"]),
+        ("the token after its last decision", search(site, person="night-desk", after=last - 1), []),
         ("the token", search(site, person="night-desk"), ["isolation"]),
         ("both, which no decision has", search(site, turbine="T044", person="night-desk"), []),
     )

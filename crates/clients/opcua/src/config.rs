@@ -53,6 +53,11 @@ pub struct Source {
     pub isolated: Option<Address>,
     /// A string beside `isolated` that holds the turbine's name. Without it no `true` counts.
     pub turbine: Option<Address>,
+    /// The server leaves its `ServiceLevel` at 0, or hides it.
+    // Off, since a level of 0 means "in maintenance". Set it only for a server that never shows another
+    // level, which gives no word without it. See journal/design/what-an-opc-ua-bridge-cannot-check.md.
+    #[serde(default)]
+    pub has_no_service_level: bool,
     /// It was taken from a file with a slip, and without its `turbine`.
     #[serde(skip)]
     pub is_salvaged: bool,
@@ -156,6 +161,7 @@ impl Config {
                 nodes: Vec::new(),
                 isolated: Some(field(source, "isolated")?),
                 turbine: None,
+                has_no_service_level: false,
                 is_salvaged: true,
             })
         };

@@ -2,14 +2,11 @@
 //!
 //! A server whose program has stopped may go on answering with its last values, and call them good. The standard gives it
 //! two ways to disown them: its state and its service level. Some servers never set a level and leave it at 0, which
-//! also means "in maintenance". So the bridge remembers, across restarts, which servers have ever set a level.
-
-use std::path::Path;
+//! also means "in maintenance". Nothing that a server sends tells the two apart, so its source's settings must.
 
 use anyhow::Result;
 use opcua::client::Session;
 use opcua::types::{AttributeId, DataValue, ServerState, StatusCode, VariableId};
-use tidewatch_bridge::Notebook;
 
 use crate::browse;
 use crate::config::Source;
@@ -33,27 +30,13 @@ pub enum Health {
     Down,
 }
 
-/// The `url` of each server that has shown a service level above 0.
-pub struct Levels(Notebook);
-
-impl Levels {
-    pub fn open(pki: &Path, sources: &[Source]) -> Levels {
-        let urls = Vec::from_iter(sources.iter().map(|it| it.url.clone()));
-        Levels(Notebook::open(pki.join("levels.json"), "a bridge's list of servers", &urls))
-    }
-
-    pub async fn health(&self, source: &Source, session: &Session) -> Result<Health> {
-        let read =
-            async |id: VariableId| browse::read(session, &id.into(), AttributeId::Value).await;
-        let (state, level) = tokio::try_join!(
-            read(VariableId::Server_ServerStatus_State),
-            read(VariableId::Server_ServiceLevel)
-        )?;
-        if number(&level) > Some(0) {
-            self.0.set(&source.url, Some(&"sets a service level".into()));
-        }
-        Ok(judge(&state, &level, self.0.has(&source.url)))
-    }
+pub async fn health_of(source: &Source, session: &Session) -> Result<Health> {
+    let read = async |id: VariableId| browse::read(session, &id.into(), AttributeId::Value).await;
+    let (state, level) = tokio::try_join!(
+        read(VariableId::Server_ServerStatus_State),
+        read(VariableId::Server_ServiceLevel)
+    )?;
+    Ok(judge(&state, &level, !source.has_no_service_level))
 }
 
 fn number(data: &DataValue) -> Option<i32> {
@@ -68,6 +51,7 @@ fn judge(state: &DataValue, level: &DataValue, sets_a_level: bool) -> Health {
         _ if has_failed || number(state).is_some_and(|it| !running.contains(&it)) => Health::Down,
         Some(200..) => Health::Sound,
         Some(2..) => Health::Degraded,
+        Some(1) => Health::Down,
         _ if sets_a_level => Health::Down,
         _ => Health::Sound,
     }
@@ -94,7 +78,7 @@ mod tests {
     }
 
     #[test]
-    fn a_server_that_has_never_set_a_service_level_is_judged_by_its_state() {
+    fn a_server_that_is_declared_to_have_no_service_level_is_judged_by_its_state() {
         let by = |state: DataValue| judge(&state, &DataValue::value_only(0u8), false);
         assert_eq!(by(DataValue::value_only(ServerState::Running as i32)), Sound);
         assert_eq!(by(DataValue::value_only(ServerState::Suspended as i32)), Down);

@@ -19,8 +19,8 @@ use tidewatch_bridging::{Heard, Hearing, Reading, Sight, Speaker, Variable, WORD
 use crate::changes::Changes;
 use crate::config::{Address, Source};
 use crate::grants::SAMPLE_EVERY;
-use crate::health::{Health, Levels};
-use crate::naming::{NO_TURBINE, Naming};
+use crate::health::{Health, health_of};
+use crate::naming::{NEVER_NAMED, NO_TURBINE, Naming};
 use crate::strays::Strays;
 use crate::{browse, status};
 
@@ -47,11 +47,10 @@ impl<'a> Follower<'a> {
         to: &'a Outlets,
         strays: &'a Strays<'a>,
         source: &'a Source,
-        sources: &'a [Source],
+        naming: Naming<'a>,
     ) -> Self {
         let word = IsolationWord::on(&source.name, Speaker::new(rand::random()), to);
         let (variable, changes, has_unplaced_false, warned) = Default::default();
-        let naming = Naming::of(source, sources);
         let mut follower = Follower {
             to,
             strays,
@@ -91,8 +90,10 @@ impl<'a> Follower<'a> {
             Some("the settings have a slip, which the bridge logged as it started")
         } else if self.is_no_row() {
             Some("its `name` is not in the register")
+        } else if self.source.turbine.is_none() {
+            Some(NO_TURBINE)
         } else {
-            self.source.turbine.is_none().then_some(NO_TURBINE)
+            self.naming.is_unconfirmed().then_some(NEVER_NAMED)
         }
     }
 
@@ -116,7 +117,7 @@ impl<'a> Follower<'a> {
     /// that the register lacks is refused, and stays owed.
     fn place_false(&mut self) {
         let is_no_row = self.is_no_row();
-        self.strays.set_doubt(&self.source.name, is_no_row || self.naming.agrees() == Some(false));
+        self.strays.set_doubt(&self.source.name, is_no_row || self.naming.is_in_doubt());
         if std::mem::take(&mut self.has_unplaced_false) && self.naming.agrees() != Some(true)
             || is_no_row && self.word.speaker().is_retracting()
         {
@@ -152,21 +153,17 @@ impl<'a> Follower<'a> {
         self.word.note(false);
     }
 
-    pub async fn follow(
-        &mut self,
-        session: &Session,
-        address: &Address,
-        levels: &Levels,
-    ) -> Result<Infallible> {
+    pub async fn follow(&mut self, session: &Session, address: &Address) -> Result<Infallible> {
         let id = address.resolve(session).await?;
         loop {
             let (sight, asked) = (self.sight(), uptime());
             let data = browse::read(session, &id, AttributeId::Value).await?;
             // The session may end at the next question.
             self.hear_if_false(reading(&data), sight);
-            let naming = self.naming.check(session, &id).await;
+            let is_true = reading(&data) == Reading::Good(true);
+            let naming = self.naming.check(session, &id, is_true, &self.to.watch).await;
             let (named, health) =
-                tokio::try_join!(address.resolve(session), levels.health(self.source, session))?;
+                tokio::try_join!(address.resolve(session), health_of(self.source, session))?;
             ensure!(named == id, "it has numbered its namespaces anew");
             let is_sound = health == Health::Sound && naming.is_ok();
             self.hear_changes(is_sound);
@@ -219,7 +216,10 @@ impl<'a> Follower<'a> {
             [Err(why), _] => format!("{why:#}. No true counts"),
             [_, Err(why)] => format!("no true counts without a subscription: {why:#}"),
             _ if health != Health::Sound => {
-                format!("no true counts, since its server's state or service level is {health:?}")
+                format!(
+                    "no true counts, since its server's state or service level is {health:?}. \
+                    If the server never sets a level, give its source has_no_service_level = true"
+                )
             }
             _ if reading(data) == Reading::Unreadable => {
                 format!("it gives no good boolean for its isolation: {}", data.status())

@@ -33,15 +33,17 @@ use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use tidewatch_api_types::ANY_TURBINE;
 use tidewatch_api_types::text;
-use tidewatch_bridge::{self as bridge, Outlets, Owed, Reporter, Watch, Writer, for_ever};
+use tidewatch_bridge::{
+    self as bridge, Notebook, Outlets, Owed, Reporter, Watch, Writer, for_ever,
+};
 use tidewatch_client::Connection;
 use tidewatch_fleet::Hash;
 use tidewatch_host::logging;
 
 use self::audit::Audit;
 use self::config::Config;
-use self::health::Levels;
 use self::identity::Identity;
+use self::naming::Naming;
 use self::strays::Strays;
 use self::undecodable::Undecodable;
 
@@ -92,7 +94,8 @@ fn run(args: &Args) -> Result<()> {
     let owed = Owed::open(pki.join("owed.json"), &speaking)?;
     let to =
         &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
-    let (strays, levels) = (&Strays::new(to), &Levels::open(pki, sources));
+    let strays = &Strays::new(to);
+    let named = &Notebook::open(pki.join("named.json"), "a bridge's list of named servers", &[]);
     // Salvaged settings may have lost a source. No sound source has this name.
     strays.set_doubt("/", *is_salvaged);
 
@@ -114,16 +117,17 @@ fn run(args: &Args) -> Result<()> {
             let writer = writer.setting_aside();
             let (mut odd, mut audit) = (Undecodable::default(), Audit::default());
             let run = move || {
-                let kept = (&mut odd, &mut audit, levels);
+                let kept = (&mut odd, &mut audit);
                 block_on(readings::follow(source, identity, &keys, &writer, kept))
             };
             if !source.nodes.is_empty() {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word = isolation::Follower::new(to, strays, source, sources);
+            let mut word =
+                isolation::Follower::new(to, strays, source, Naming::of(source, sources, named));
             let run = move || {
-                let follow = async |session: &_| word.follow(session, variable, levels).await;
+                let follow = async |session: &_| word.follow(session, variable).await;
                 let failure = block_on(async {
                     tokio::select! {
                         biased;

@@ -2,13 +2,15 @@
 //!
 //! A boolean names no turbine, and one slip in a `url`, an address or a `name` would give its word to another. So the
 //! server must name its turbine in a string beside the boolean, and that string must agree with the source's `name`.
-//! No other source's string may be beside that boolean too.
+//! No other source's string may be beside that boolean too, nor any string that holds another turbine's name.
+//! A source is in doubt until its server has named its turbine once, since its `name` may be a neighbour's.
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
-use opcua::types::{AttributeId, BrowseDirection, NodeId, StatusCode, Variant};
+use opcua::types::{AttributeId, BrowseDirection, DataTypeId, NodeId, StatusCode, Variant};
 use tidewatch_api_types::Quality;
-use tidewatch_ledger::has_same_readings;
+use tidewatch_bridge::{Notebook, Watch};
+use tidewatch_ledger::{has_same_readings, is_same_name};
 
 use crate::config::Source;
 use crate::{browse, status};
@@ -18,11 +20,22 @@ pub const NO_TURBINE: &str = "its [[source]] has no `turbine`. Give the server a
     turbine's name beside the boolean, add its address as in turbine = \"nsu=urn:example;s=Name\", \
     and restart the bridge";
 
+pub const NEVER_NAMED: &str =
+    "its server has never been reached, so nothing shows that its `name` is right";
+
+const OWN_FOLDER: &str = "so nothing shows whose boolean that is. \
+    Give each turbine its own folder or namespace at the server";
+
 /// Of one source, across its sessions.
 pub struct Naming<'a> {
     source: &'a Source,
     /// All of the bridge's sources, this one among them.
     sources: &'a [Source],
+    /// The `url` at which each source's server has ever named its turbine.
+    named: &'a Notebook,
+    /// No neighbour's name was beside the boolean when this session last looked.
+    is_alone: bool,
+    was_true: bool,
     /// The string, once this session has found it.
     string: Option<NodeId>,
     /// By the last name that the server gave. A controller that is starting may give none for a moment, and that
@@ -31,12 +44,13 @@ pub struct Naming<'a> {
 }
 
 impl<'a> Naming<'a> {
-    pub fn of(source: &'a Source, sources: &'a [Source]) -> Naming<'a> {
-        Naming { source, sources, string: None, agrees: source.turbine.is_none().then_some(false) }
+    pub fn of(source: &'a Source, sources: &'a [Source], named: &'a Notebook) -> Naming<'a> {
+        let agrees = source.turbine.is_none().then_some(false);
+        Naming { source, sources, named, is_alone: false, was_true: false, string: None, agrees }
     }
 
     pub fn lose_session(&mut self) {
-        self.string = None;
+        (self.string, self.is_alone) = (None, false);
     }
 
     /// `None` until the server has been asked.
@@ -44,13 +58,58 @@ impl<'a> Naming<'a> {
         self.agrees
     }
 
-    /// Fails unless the server names the source's turbine now.
-    pub async fn check(&mut self, session: &Session, boolean: &NodeId) -> Result<()> {
+    /// Neither this process nor an earlier one has heard the server name the source's turbine.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.agrees.is_none()
+            && self.named.get(&self.source.name).as_ref() != Some(&self.source.url)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.agrees == Some(false) || self.is_unconfirmed()
+    }
+
+    /// Fails unless the server names the source's turbine now, and no other turbine beside the boolean.
+    pub async fn check(
+        &mut self,
+        session: &Session,
+        boolean: &NodeId,
+        is_true: bool,
+        watch: &Watch,
+    ) -> Result<()> {
+        let checked = self.compare(session, boolean, is_true, watch).await;
+        if checked.is_ok() || self.agrees == Some(false) {
+            self.named.set(&self.source.name, checked.is_ok().then_some(&self.source.url));
+        }
+        checked
+    }
+
+    async fn compare(
+        &mut self,
+        session: &Session,
+        boolean: &NodeId,
+        is_true: bool,
+        watch: &Watch,
+    ) -> Result<()> {
+        // A neighbour's string may have been empty at the last look, so each new `true` takes another look.
+        self.is_alone &= std::mem::replace(&mut self.was_true, is_true) || !is_true;
         let given = self.read(session, boolean).await;
         self.agrees.get_or_insert(false);
         let given = given?;
         let agrees = *self.agrees.insert(has_same_readings(&given, &self.source.name));
         ensure!(agrees, "its server calls it {given:.64}. Check its `name`, `url` and addresses");
+        if !self.is_alone {
+            let Some(view) = watch.view() else {
+                ensure!(!is_true, "the node has yet to give its register");
+                return Ok(());
+            };
+            let strings = strings_beside(session, boolean).await?;
+            let is_a_neighbour = |it: &&String| view.is_registered(it) && !is_same_name(it, &given);
+            if let Some(neighbour) = strings.iter().find(is_a_neighbour) {
+                self.agrees = Some(false);
+                bail!("a string beside its `isolated` names {neighbour:.64}, {OWN_FOLDER}");
+            }
+            self.is_alone = true;
+        }
         Ok(())
     }
 
@@ -86,15 +145,30 @@ impl<'a> Naming<'a> {
                 rival.filter(|it| *it != string && it.namespace == boolean.namespace)
                 && parents(session, &rival).await?.is_ok_and(|it| is_beside(&it))
             {
-                bail!(
-                    "the `turbine` of {} is beside its `isolated` too, so nothing shows whose boolean \
-                    that is. Give each turbine its own folder or namespace at the server",
-                    other.name
-                );
+                bail!("the `turbine` of {} is beside its `isolated` too, {OWN_FOLDER}", other.name);
             }
         }
         Ok(string)
     }
+}
+
+/// The values of the strings in the boolean's folders and namespace.
+async fn strings_beside(session: &Session, boolean: &NodeId) -> Result<Vec<String>> {
+    let (string_type, mut strings) = (Variant::from(NodeId::from(DataTypeId::String)), Vec::new());
+    for parent in parents(session, boolean).await?? {
+        let siblings = browse::children(session, &parent).await??.into_iter();
+        for id in siblings.map(|it| it.node_id.node_id) {
+            if id.namespace == boolean.namespace
+                && browse::read(session, &id, AttributeId::DataType).await?.value.as_ref()
+                    == Some(&string_type)
+                && let Some(Variant::String(text)) =
+                    browse::read(session, &id, AttributeId::Value).await?.value
+            {
+                strings.push(text.to_string());
+            }
+        }
+    }
+    Ok(strings)
 }
 
 /// The inner error is of this node alone.

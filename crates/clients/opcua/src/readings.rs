@@ -26,7 +26,7 @@ use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
 use crate::config::Source;
 use crate::grants::{self, Grant, QUEUE_CHANGES, SAMPLE_EVERY};
-use crate::health::{Health, Levels};
+use crate::health::{Health, health_of};
 use crate::identity::Identity;
 use crate::pulse::Pulse;
 use crate::undecodable::Undecodable;
@@ -49,14 +49,14 @@ pub async fn follow(
     identity: &Identity,
     keys: &str,
     writer: &Writer,
-    (undecodable, audit, levels): (&mut Undecodable, &mut Audit, &Levels),
+    (undecodable, audit): (&mut Undecodable, &mut Audit),
 ) -> Result<Infallible> {
     let mut has_subscribed = false;
     let mut job = async |session: &Session| {
-        let health = levels.health(source, session).await?;
+        let health = health_of(source, session).await?;
         ensure!(health != Health::Down, NOT_RUNNING);
         let check_health = async || {
-            let now = levels.health(source, session).await?;
+            let now = health_of(source, session).await?;
             ensure!(now != Health::Down, NOT_RUNNING);
             ensure!(now == health, "its service level is now {now:?}, which takes a new session");
             Ok(())

@@ -153,12 +153,13 @@ impl Filter {
                 .is_some_and(|(own, given)| is_same_name(own, given))
         };
         let members: Vec<_> = people().filter(is_of_it).map(|it| it.name.clone()).collect();
-        let register = register.as_ref().filter(|_| is_first_page);
-        let mut unlisted = register.map_or(Vec::new(), |it| self.unlisted(it, &namesakes));
+        let mut unlisted = register.as_ref().map_or(Vec::new(), |it| self.unlisted(it, &namesakes));
         let mut found = OrderPage { entries: Vec::new(), next: Some(after) };
         for pages_read in 0.. {
             let has_room = pages_read < PAGES_READ_MAX && found.entries.len() < PAGE_RECORDS_MAX;
-            let Some(after) = found.next.filter(|_| has_room || !unlisted.is_empty()) else {
+            let Some(after) =
+                found.next.filter(|_| has_room || is_first_page && !unlisted.is_empty())
+            else {
                 break;
             };
             let OrderPage { entries, next } = whole_page(api, after, staleness).await?;
@@ -171,7 +172,16 @@ impl Filter {
             entries.retain(|it| self.admits(it, &namesakes, &members));
             found.entries.extend(entries.into_iter().map(|it| it.record));
         }
-        unlisted.pop().map_or(Ok(found), |(_, refusal)| Err(refusal))
+        for (name, refusal) in unlisted.into_iter().rev() {
+            if is_first_page {
+                return Err(refusal);
+            }
+            // A decision before `after` may name it, so the last page searches from the start.
+            if found.next.is_none() {
+                Box::pin(name.page(api, 0, staleness)).await?;
+            }
+        }
+        Ok(found)
     }
 
     /// The last position, from `after` on, that was agreed before `from`.

@@ -131,7 +131,7 @@ impl Sheet {
             ensure!(
                 footers::is_an_identifier(&name)
                     || rows[..at].iter().any(|above| footers::are_alike(&self.name(above), &name)),
-                "{}: {name:?} may be a footer, since it is unlike the names above it and has nothing \
+                "{}: {name:?} may be a footer, since it is not numbered like the names above it and has nothing \
                  beside it. Delete that line, or give its vessel or platform (`none` only if it has none)",
                 place(row)
             );

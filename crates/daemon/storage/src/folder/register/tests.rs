@@ -136,7 +136,12 @@ fn a_last_line_that_is_unlike_the_rows_is_refused_by_its_line() {
     for footer in
         ["Exported 2027-01-10", "Page 1 of 1", "End of report,", "Yhteensä", "Total 2", "2"]
     {
-        for rows in ["name,vessel\nC3,v001\nC4,v002", "name,vessel\nC3,\nC4,"] {
+        for rows in [
+            "name,vessel\nC3,v001\nC4,v002",
+            "name,vessel\nC3,\nC4,",
+            "name,vessel\nAlpha,v001\nBravo,v002",
+            "name\nAlpha\nNight shift",
+        ] {
             let refusal = crews(&format!("{rows}\n{footer}\n")).unwrap_err();
             let name = format!("{:?} may be a footer", footer.trim_end_matches(','));
             assert!(refusal.starts_with("line 4 of") && refusal.contains(&name), "{refusal}");
@@ -152,6 +157,7 @@ fn a_crew_is_not_taken_for_a_footer_if_it_is_like_the_others_or_has_a_vessel_or_
         ("Row 1\nRow 2", "Row 2"),
         ("C3,\nB0n0,", "B0n0"),
         ("Standby", "Standby"),
+        ("Alpha,\nBravo,none", "Bravo"),
         ("C3,\nTotal,v001", "Total"),
         ("C3,\nStandby,none", "Standby"),
         ("C3,\nNight shift,", "Night shift"),

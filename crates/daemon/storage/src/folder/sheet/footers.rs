@@ -32,7 +32,7 @@ pub fn is_an_identifier(name: &str) -> bool {
         && name.chars().all(|it| it.is_alphanumeric() || "-_".contains(it))
 }
 
-/// Whether two names are made alike, as `Team 3` and `Crew 12` are.
+/// Whether two names are made alike, as `Team 3` and `Crew 12` are. Any two words would be, so that takes a number.
 pub fn are_alike(one: &str, other: &str) -> bool {
     let pattern = |name: &str| {
         let class = |it: char| match it {
@@ -44,7 +44,7 @@ pub fn are_alike(one: &str, other: &str) -> bool {
         classes.dedup();
         classes
     };
-    pattern(one) == pattern(other)
+    one.contains(char::is_numeric) && pattern(one) == pattern(other)
 }
 
 fn words(text: &str) -> impl Iterator<Item = String> {
