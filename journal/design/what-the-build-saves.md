@@ -63,3 +63,11 @@ The next run of the same length peaked at 69 MB on average and 76 at most, progr
 
 We expected thin LTO to give most of what fat LTO does. It gave nothing that we could measure. We also
 expected a handful of hot crates to account for the gain from one codegen unit, and they gave under half.
+
+## A quick first build
+
+`scripts/demo` made a release build, which takes about 30 minutes of processor. It now uses the `demo` profile, which optimises only the arithmetic of keys and hashes.
+On a busy machine that took 9.9 minutes of processor. The demo's 13 real nodes then took 1.5 cores in all, and a lockout was final in 1.6 to 2.5 s.
+
+The simulated tests could likewise leave the `dev` profile. Twelve seeds of `swarm` took 50.6 s of processor in `dev` and 33.9 s in the `swarm` profile, and the profile of a story is flat.
+A second build would use up half of that gain, so the tests stay in `dev`.

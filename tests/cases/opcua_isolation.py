@@ -159,7 +159,8 @@ def gateway_story(site, booleans, share_a_folder):
         return False, f"T042's own boolean has never been true, and {seen(site)}"
     if share_a_folder:
         reads_the_false = "T042" in booleans.values()
-        return ("T042" in retracted(site)) == reads_the_false and "its own folder or namespace" in site.log("opcua"), seen(site)
+        is_explained = "its own folder or namespace" in site.log("opcua")
+        return ("T042" in retracted(site)) == reads_the_false and is_explained, seen(site)
     return retracted(site) == ["T042"] and site.isolation("T044")[0] == "isolated", seen(site, "T044")
 
 

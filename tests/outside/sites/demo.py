@@ -9,7 +9,7 @@ from client import until
 from .common import Program
 
 README = Path(__file__).resolve().parents[3] / "README.md"
-PRINTED_AS = "target/release/tidewatch "
+PRINTED_AS = "target/demo/tidewatch "
 # A user with no privilege, not even in the check's own namespaces.
 AS_A_USER = "unshare", "--user", "--map-user=1000", "--map-group=1000"
 STORY_S = 300

@@ -15,7 +15,7 @@ fn the_readme_takes_a_turbine_from_lockout_to_a_permit() {
     let demo = Demo::start(&["--register", "--nodes", "4", "--round-trip-ms", "0"]);
     let state = demo.dir.ancestors().nth(2).unwrap();
     let block = README.split("```").find(|block| block.contains("tidewatch lockout")).unwrap();
-    let script = block.strip_prefix("sh").unwrap().replace("target/release/tidewatch", TIDEWATCH);
+    let script = block.strip_prefix("sh").unwrap().replace("target/demo/tidewatch", TIDEWATCH);
     let printed =
         output_of(Command::new("bash").args(["-ec", &script]).env("XDG_STATE_HOME", state));
 
@@ -47,14 +47,14 @@ fn no_library_needs_a_later_rust_than_the_readme_names() {
     }
 }
 
-/// A release build takes minutes. This `cargo` hands over the programs that the tests have built.
+/// A build takes minutes. This `cargo` hands over the programs that the tests have built.
 #[test]
 fn the_demo_script_builds_all_that_the_demo_runs_and_needs_no_root() {
     let lay_out = r#"
-        mkdir -p scripts bin built target/release
+        mkdir -p scripts bin built target/demo
         cp "$0/scripts/demo" scripts; cp "$1" "$1-lab" built
         echo '#!/bin/sh
-            for word; do [ ! -f built/$word ] || mv built/$word target/release; done' >bin/cargo
+            for word; do [ ! -f built/$word ] || mv built/$word target/demo; done' >bin/cargo
         chmod -R a+rwx ."#;
     let dir = TempDir::new_in("/tmp").unwrap();
     let mut command = Command::new("sh");
