@@ -1,9 +1,8 @@
 # Builds programs from this repository's history, for the scripts that upgrade a fleet.
 #
+# The cases that begin on 0.2.0 need `build_commit $RELEASE_0_2_0 released tidewatch`.
 # PROFILE=dev builds them as the tests' are built, which is quicker.
 
-STEPPING_STONE=6a5435635eede5013f305881db20f27dea321842
-RELEASE_0_1_0=da2b0bdf72f548007961ee34d7afe43d5719e41c
 RELEASE_0_2_0=749c493a024221855a55695f4637884a74d5208e
 RELEASE_0_3_0=4959347af498f4f284361cf4a16e98d06d47c35b
 

@@ -63,3 +63,8 @@ upgrading, 5.0 s while rolling back, 4.7 s while upgrading again, and 5.5 s as t
 A column for each value's format moved the archive's pages about, and the test that cuts the file at every half page
 failed. SQLite had read the missing half of a page as zeros, taken 256 writes without complaint, and then found none of them.
 The weakness was old, and the test had missed it by the luck of the layout. A file that ends inside a page is now treated as damaged.
+
+## Wire 9 and the stepping stone are gone
+
+From 0.4.0 a fleet of 0.1.0 or 0.2.0 passes through 0.3.0. That removed wire 9, the stepping stone's build, the `successions` command that it ran, and its story in `tests/outside`.
+Seventeen cases went too, none of which CI played: twelve needed the stepping stone, and five needed a link between 0.2.0 and this release. The pinned folders of disks 8 and 9 stay, with every case that opens them.

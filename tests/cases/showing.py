@@ -3,14 +3,12 @@
 python3 tests/cases showing
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 import interests
 from edges import until, within
-from leads_cases import ask, islands, reaches, save, shown, twin_of
+from leads_cases import islands, reaches, save, shown
 from outside import Fleet
 
 Verdict = tuple[bool, str]
@@ -76,38 +74,10 @@ def an_alarm_whose_batch_can_not_be_fetched_is_in_doubt_until_it_comes(fleet: Fl
     return within(90, lambda: not shown(vessel, key).get("in_doubt")), f"after the cut it shows {shown(vessel, key)}"
 
 
-def the_last_release_has_the_same_digest_of_a_backups_doubts(fleet: Fleet) -> Verdict:
-    new, fleet.programs = fleet.programs, Path(os.environ["EARLIER"], "released")
-    old, reader, *others, original, vessel = fleet.found(7, vessels=1, clocks=False)
-    fleet.programs, key = new, f"{original.name}/gas"
-    for node in reader, original:
-        node.restart()
-        fleet.recover()
-    save(original, {"key": key, "set": 1})
-    reaches(fleet.nodes, key, 1)
-    twin = twin_of(original)
-    islands(fleet, [old, reader, *others, twin], [original, vessel])
-    time.sleep(15)
-    twin.start()
-    shown(twin, key)
-    save(twin, {"key": key, "set": 0})
-    save(original, {"key": key, "set": 90})
-    reaches([vessel], key, 90)
-    original.kill()
-    islands(fleet)
-    until("the doubt", lambda: all(shown(it, key).get("in_doubt") for it in (reader, twin)))
-
-    def digests() -> set[str]:
-        return {ask(it, "/v1/status")["observed_digest"] for it in (old, reader, twin, vessel)}
-
-    return within(60, lambda: len(digests()) == 1), f"their digests are {digests()}"
-
-
 STORIES = (
     an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet,
     an_alarm_shown_as_a_cut_begins_reaches_the_fleet,
     an_alarm_whose_batch_can_not_be_fetched_is_in_doubt_until_it_comes,
-    the_last_release_has_the_same_digest_of_a_backups_doubts,
 )
 CASES = {it.__name__: it for it in STORIES}
 

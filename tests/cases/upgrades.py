@@ -145,7 +145,6 @@ def assert_one_order(fleet, names, then):
 
 def what_was_stored_opens_whole(program):
     with handed_over(program) as (fleet, then):
-        closings = [json.loads((fleet.folder / name / "successions.json").read_text()) for name in PLATFORMS]
         fleet.start("p001")
         assert_holds_what_it_did(fleet, "p001", then)
         assert fleet.get("p001", "/v1/status")["pending"] > 0
@@ -154,10 +153,6 @@ def what_was_stored_opens_whole(program):
         for name in PLATFORMS:
             assert_holds_what_it_did(fleet, name, then)
         assert_one_order(fleet, PLATFORMS, then)
-        # What a stepping stone that missed the change has this program do for it.
-        fleet.run(VESSEL, "successions --help")
-        successions = json.loads(fleet.run(VESSEL, f"successions --dir {VESSEL}"))
-        assert successions in closings, successions
         repeated = fleet.run("p002", "lockout T1 @sam --idempotency-key first --json")
         assert json.loads(repeated)["id"] == then["order"][0]["id"]
         fleet.call("p001", "/v1/observed", {"updates": [{"key": "fleet/n", "add": 1}]}, "once")
@@ -181,7 +176,7 @@ def a_vessel_that_was_dark_waits_untouched_and_then_makes_up_the_quorum(program)
     with handed_over(program) as (fleet, then):
         before = contents()
         fleet.start(VESSEL)
-        until("its advice", lambda: "Install the stepping stone" in (fleet.folder / f"{VESSEL}.log").read_text())
+        until("its advice", lambda: "release 0.3.0 first" in (fleet.folder / f"{VESSEL}.log").read_text())
         time.sleep(5)
         assert contents() == before
         names = [VESSEL, *PLATFORMS[:3]]

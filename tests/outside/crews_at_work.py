@@ -55,7 +55,7 @@ class PackagedPlant(Plant):
 class Crews:
     """The plant trusts its own sensor, so it answers every NOT isolated with a `true` that names it."""
 
-    def __init__(self, trial, office, people_may_retract=True):
+    def __init__(self, trial, office):
         self.trial, self.office, self.barred_since, self.is_over = trial, office, {}, threading.Event()
         for _ in range(STORIES_TAKEN):
             next(trial.stories)
@@ -71,8 +71,7 @@ class Crews:
             self.expect_safe(turbine, "before the upgrade")
         self.says[self.running] = False
         self.bar(self.running, SILENCE_S)
-        if people_may_retract:
-            self.await_bar(office, self.reported, self.report(office, self.reported))
+        self.await_bar(office, self.reported, self.report(office, self.reported))
 
     def talk(self):
         while not self.is_over.wait(PLANT_GAP_S):
@@ -134,17 +133,9 @@ class Crews:
         lockout = grant(kind="lockout", turbine=turbine)
         grant(kind="dispatch", lockout=lockout, crew=story_crew(next(self.trial.stories)))
 
-    def give_first_word(self, began_before_rules_7):
-        """After rules 6 a turbine waits for one word by hand, and then its plant serves again."""
-        turbine, probe = self.sound, self.trial.record.probe
+    def give_first_word(self):
+        turbine = self.sound
         self.lock_out_again(turbine)
-        if began_before_rules_7:
-            self.lock_out_again(self.reported)
-            is_safe_unasked = until(lambda: is_safe(self.office, turbine), 5 * PLANT_GAP_S)
-            probe("new rules", f"its plant alone makes {turbine} safe to board", is_safe_unasked, False)
-            give_word(self.trial, turbine)
-            self.expect_safe(turbine, "after a word by hand")
-            self.lock_out_again(turbine)
         self.expect_safe(turbine, "on its plant's word under rules 8")
 
     def end(self):

@@ -1,8 +1,8 @@
 """Takes a loaded fleet of an earlier release to this one by docs/upgrades.md, and holds the record against every check.
 
-    scripts/try-upgrade 0.2.0|0.3.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
+    scripts/try-upgrade 0.3.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
 
-It is played like `stepping_stone.py`. One vessel is dark throughout, and one platform is cut off while rules 8 come in.
+One vessel is dark throughout, and one platform is cut off while rules 8 come in.
 Half way, the two releases run side by side for longer than any silence takes to show.
 """
 
@@ -18,7 +18,7 @@ from faults import FINAL_WITHIN_S
 from membership import AGREED_WITHIN_S
 from people import story_turbine
 from sites.common import comes_to, is_safe
-from stepping_stone import (
+from upgrading import (
     away,
     begin_work,
     bring_in_rules_8,
@@ -57,9 +57,7 @@ def upgrade(trial, chosen):
         crews.expect_none_safe(office)
         bring_in_rules_8(trial, office, late, chosen.kills)
         crews.note_the_move()
-        began_before_rules_7 = chosen.old.version == "0.2.0"
-        if not began_before_rules_7:
-            crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
+        crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
@@ -69,7 +67,7 @@ def upgrade(trial, chosen):
     crews.await_bar(vessel, crews.reported_in_the_dark, report)
     proofs.try_proof(trial, "moved up", proof)
     try_permit(trial, permit["code"])
-    crews.give_first_word(began_before_rules_7)
+    crews.give_first_word()
     give_word(trial, story_turbine(0))
     for node, before in histories.items():
         try_history(trial, node, before)
@@ -81,4 +79,4 @@ def upgrade(trial, chosen):
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main(upgrade, __doc__, packages=2) else 1)
+    sys.exit(0 if main(upgrade, __doc__) else 1)

@@ -37,7 +37,6 @@ OF_FULL_SIZE = {"power": "", "timetable": ""}
 OF_SITES = {
     "refounding": {"refounded": "M13"},
     "upgrade": {"upgraded": "K7", "new rules": "M14"},
-    "stepping stone": {"upgraded": "K7", "moved up": "K8", "new rules": "K8 M14"},
     "node by node": {"upgraded": "K7", "moved up": "K7", "new rules": "M14"},
     "mqtt": {"plant's state": "T4", "plant's word": "T5"},
     "opcua": {"plant's reading": "T3", "plant's state": "T4", "plant's word": "T5", "sessions": "T6"},

@@ -53,7 +53,7 @@ pub enum Item<'a> {
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
     // Formats 10 and 11 only append kinds of message and record, so older bytes read as they are.
-    wire: &[Format { version: 11, translation: None }, WIRE_10, WIRE_9],
+    wire: &[Format { version: 11, translation: None }, WIRE_10],
     disk: &[
         Format { version: 11, translation: None },
         Format { version: 10, translation: None },
@@ -65,14 +65,6 @@ pub const THIS: Release = Release {
 };
 
 const WIRE_10: Format = Format { version: 10, translation: None };
-
-const WIRE_9: Format = Format {
-    version: 9,
-    translation: Some(Translation {
-        write: |_, bytes| tidewatch_node::wire::in_format_9(bytes),
-        read: |_, bytes| Some(bytes.into()),
-    }),
-};
 
 const FORMAT_8: Format = Format {
     version: 8,

@@ -2,7 +2,7 @@
 //!
 //! Its events are of rules 5, which this program can't read and never signs under, so they are left
 //! out, with all that only says where they led. The node starts from the log's certified ledger. The
-//! stepping stone has made that the closing one, and any other node fetches a later one from the fleet.
+//! stepping stone of 0.3.0 has made that the closing one, and any other node fetches a later one from the fleet.
 
 use std::sync::Arc;
 

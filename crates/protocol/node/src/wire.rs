@@ -135,15 +135,6 @@ impl Message {
     }
 }
 
-/// For a link of wire format 9. A kind of message that it lacks becomes an offer of nothing.
-pub fn in_format_9(bytes: &[u8]) -> Vec<u8> {
-    let first_new_kind = codec::encode(&Message::Unrouted(Unrouted::Unfed))[0];
-    match bytes.first() {
-        Some(&kind) if kind >= first_new_kind => codec::encode(&Message::OfferNotes(Vec::new())),
-        _ => bytes.into(),
-    }
-}
-
 /// Sends messages, and charges them to the node's one budget.
 pub(crate) struct Post<'a> {
     pub now: Now,

@@ -186,7 +186,7 @@ fn a_folder_whose_fleet_is_still_on_rules_5_is_left_as_it_is_and_its_proof_holds
     let before = checksums(&office, "a");
     let mut run = Command::new(TIDEWATCH);
     let node = Process::start(run.arg("run").arg("--dir").arg(office.path("a")));
-    node.prints("Install the stepping stone");
+    node.prints("release 0.3.0 first");
     drop(node);
     office.run("proof verify a/proof.json --genesis a/genesis.json");
     assert_eq!(checksums(&office, "a"), before);

@@ -1,7 +1,7 @@
 //! `tidewatch run`: one node in the foreground, until it is told to stop.
 
 pub mod rotation;
-pub mod successions;
+mod successions;
 
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;

@@ -3,7 +3,6 @@
 //! This program has no rounds of those rules, so it leaves a folder alone until a certified chain of
 //! rosters shows that they are over. Until then the program that wrote the folder can still run it.
 
-use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,7 +14,6 @@ use tidewatch_storage::folder::{self, Folder};
 use tidewatch_transport::chain;
 use tracing::{debug, error, info};
 
-use super::Args;
 use crate::runtime::{STILL_ON_OLD_RULES, awaits_new_rules};
 
 /// For a handshake and an answer over a satellite.
@@ -23,16 +21,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// A fifth of the platforms may have been left behind, and others be dark.
 const ASKED_MAX: usize = 4;
 const REMIND_EVERY: Duration = Duration::from_secs(60);
-
-/// `tidewatch successions`. The stepping stone runs it, so its name, argument and output are fixed.
-pub fn command(args: &Args) -> Result<ExitCode> {
-    let chain = ask(&Folder::new(&args.dir))?;
-    // It has no need of any after the one that brings in these rules, and might not read them.
-    let all = chain.successions();
-    let last = all.iter().position(|it| it.rules() >= RULES);
-    println!("{}", serde_json::to_string(last.map_or(all, |last| &all[..=last]))?);
-    Ok(ExitCode::SUCCESS)
-}
 
 /// Returns once this program may take the folder. It writes nothing before that.
 pub fn await_new_rules(folder: &Folder) -> Result<()> {

@@ -504,8 +504,8 @@ pub fn has_unsaved_doubts(folder: &Folder) -> bool {
 }
 
 pub const STILL_ON_OLD_RULES: &str = "as far as this node knows, its fleet is on rules 5, which this \
-    release can't run. Nothing was changed. Install the stepping stone, which runs this folder as it \
-    is, and have the stewards bring in rules 6. upgrades.md has the steps";
+    release can't run. Nothing was changed. Put the earlier program back, and take the fleet through \
+    release 0.3.0 first. upgrades.md has the steps";
 
 /// Whether the folder must be left as it is, since its fleet may still be on rules that are gone.
 pub fn awaits_new_rules(folder: &Folder) -> Result<bool> {

@@ -1,10 +1,5 @@
-"""Takes a loaded fleet of release 0.1.0 to this one by docs/upgrades.md, and holds the record against every check.
+"""The rig on which a loaded fleet is upgraded. Each node has its own installation of the packages.
 
-    scripts/try-upgrade 0.1.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
-
-Each node has its own installation of the packages, and its commands are run from that. One vessel is dark throughout,
-and one platform is cut off while the rules change. One node is given the new package too soon, and one goes back.
-Rules 8 are brought in before the vessel returns.
 `--kills` says who is killed as the rules change: nobody, a few again and again, or all. Unless it is nobody, nodes are
 also killed as they first start on a package.
 """
@@ -25,9 +20,8 @@ from pathlib import Path
 import faults
 import proofs
 import verdict
-from boarding import their_platform, try_permit
+from boarding import their_platform
 from client import until
-from crews_at_work import Crews, give_word
 from faults import FINAL_WITHIN_S, stopped
 from fleet import Fleet
 from geo import FROM_A_SPARE_PORT, GeoFleet
@@ -36,11 +30,10 @@ from packages import Package, programs_of
 from people import SUPERVISORS, TECHNICIANS, story_crew, story_turbine
 from record import Record
 from sites import LightLoad
-from sites.common import Program, comes_to, contents, is_safe, save
+from sites.common import comes_to, save
 from sites.common import verdict as outcome_of
 from trial import Trial
 
-PAUSE_S_MAX = 120
 LIVE = r" is live\."
 # Together they are more than a segment of history holds.
 BULKY_BATCHES, BULKY_KEYS, BULKY_BYTES = 100, 50, 2000
@@ -53,15 +46,6 @@ class OldFleet(Fleet):
 
     def programs_at(self, node):
         return programs_of(node) if node else self.programs
-
-
-class OldLoad(LightLoad):
-    def wait_for_proof(self, node, chance):
-        """Release 0.1.0 has no `proof_wait`."""
-        while node.get("/v1/status").get("version", "0.1.0").startswith("0.1.0"):
-            if self.reads_end.wait(1):
-                return
-        super().wait_for_proof(node, chance)
 
 
 class OldGeoFleet(OldFleet, GeoFleet):
@@ -103,27 +87,6 @@ def install(trial, node, package, kills):
             pass
     trial.recover()
     comes_to(trial, "moved up", f"the command says that {node.name} is live", lambda: says(node, "status", LIVE), 1)
-
-
-def install_too_soon(trial, node, chosen):
-    chosen.new.unpack(node)
-    stop(node)
-    before = contents(node.folder)
-    program = Program(trial, *node.release, "run", "--dir", node.folder)
-    trial.record.probe("upgraded", "too soon, it says what to do", program.has_said("stepping stone"), True)
-    time.sleep(10)
-    program.kill()
-    trial.record.probe("upgraded", "that folder afterwards", contents(node.folder), before)
-    install(trial, node, chosen.stone, chosen.kills)
-
-
-def go_back(trial, node, old):
-    stop(node)
-    rolled = trial.fleet.command("roll-back", "--dir", node.folder, at=node)
-    trial.record.probe("upgraded", f"{node.name} is rolled back {rolled.stderr}", rolled.returncode, 0)
-    old.unpack(node)
-    node.start()
-    trial.recover()
 
 
 def close_a_segment(node):
@@ -174,13 +137,12 @@ def begin_work(trial, node):
 
 
 class Watch:
-    """When the order grew, and when each node began to run the new program."""
+    """When the order grew."""
 
     def __init__(self, trial, nodes):
-        self.trial, self.position, self.grew, self.moved, self.is_over = trial, 0, [], {}, threading.Event()
+        self.trial, self.position, self.grew, self.is_over = trial, 0, [], threading.Event()
         self.epoch = nodes[0].get("/v1/status")["epoch"]
-        self.follows_versions = "stone" in nodes[0].get("/v1/status")["version"]
-        self.has_closed, self.called_at = threading.Event(), None
+        self.has_closed = threading.Event()
         for node in nodes:
             threading.Thread(target=self.follow, args=[node], daemon=True).start()
 
@@ -192,9 +154,6 @@ class Watch:
                 self.grew.append(now)
             if status.get("epoch", 0) > self.epoch:
                 self.has_closed.set()
-            if self.follows_versions and "stone" not in status.get("version", "stone") and node not in self.moved:
-                self.moved[node] = now
-                self.trial.record.note("handover", node=node.name, since=self.called_at)
 
     def pause(self):
         times = [*self.grew, self.trial.record.now()]
@@ -204,16 +163,13 @@ class Watch:
 def pass_rules(trial, office, watch, kills, rules):
     fleet, chance, present = trial.fleet, trial.side_chance, trial.fleet.others(trial.away)
     motion = approve(trial, office, "rules", rules)
-    watch.called_at = trial.record.now()
     proposing = fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=office)
     trial.record.probe("new rules", f"the motion {proposing.stderr}", proposing.returncode, 0)
     trial.record.probe("new rules", "the epoch closes", watch.has_closed.wait(AGREED_WITHIN_S), True)
-    closed = trial.record.now()
     for _ in range({"none": 0, "some": 12, "all": 3}[kills]):
         time.sleep(chance.uniform(0, 1 if kills == "some" else 3))
         with stopped(chance.sample(present, 2) if kills == "some" else present):
             pass
-    return closed
 
 
 def is_warned(node):
@@ -239,86 +195,17 @@ def bring_in_rules_8(trial, office, late, kills):
     trial.record.probe("new rules", "status and doctor still ask for them", is_warned(office), [False, False])
 
 
-def bring_in_rules_6(trial, office, watch, kills):
-    present, closed = trial.fleet.others(trial.away), pass_rules(trial, office, watch, kills, 6)
-    comes_to(trial, "new rules", "nodes on the new program", lambda: len(watch.moved), len(present), PAUSE_S_MAX)
-    trial.recover()
-    granted(trial, office, kind="lockout", turbine=story_turbine(1))
-    trial.record.probe("new rules", "decisions paused for under two minutes", watch.pause() < PAUSE_S_MAX, True)
-    moved = [at - closed for at in watch.moved.values()]
-    trial.say(f"THE PAUSE was {watch.pause():.1f} s. Nodes handed over {min(moved):.1f} to {max(moved):.1f} s into it")
-
-
-def upgrade(trial, chosen):
-    fleet, probe = trial.fleet, trial.record.probe
-    *present, vessel = fleet.members
-    office, late, hasty = trial.chance.sample([node for node in fleet.members if not node.is_vessel], 3)
-    old, stone, new, kills = chosen.old, chosen.stone, chosen.new, chosen.kills
-    probe("moved up", "apt takes each step for an upgrade", old.is_older_than(stone) and stone.is_older_than(new), True)
-    proof, permit, ending = begin_work(trial, office)
-    crews = Crews(trial, office, people_may_retract=False)
-    with away(trial, "dark", vessel):
-        waiting = vessel.lock_out_unused_turbine()
-        # A satellite link would take minutes over these.
-        for node in [] if chosen.geo else [office, vessel]:
-            close_a_segment(node)
-        histories = {node: own_history(node) for node in present}
-        install_too_soon(trial, hasty, chosen)
-        go_back(trial, hasty, old)
-        trial.say("the stepping stone")
-        for node in present:
-            install(trial, node, stone, kills)
-            crews.restart_bridge_of(node)
-        comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(6)), len(present))
-        watch = Watch(trial, present)
-        with away(trial, "late", late):
-            bring_in_rules_6(trial, office, watch, kills)
-        trial.say(f"{late.name} comes back on the stepping stone")
-        trial.recover()
-        comes_to(trial, "new rules", f"{late.name} is on the new program", lambda: late in watch.moved, True)
-        watch.is_over.set()
-        fleet.programs = new.programs
-        trial.say("the new release")
-        for node in present:
-            shown = says(node, "status --json", f'"version":"{new.version}"')
-            probe("moved up", f"the old command shows {node.name}'s version", shown, 1)
-            comes_to(trial, "moved up", f"and that {node.name} is live", lambda: says(node, "status", LIVE), 1)
-            with crews.installing(node):
-                install(trial, node, new, kills)
-            crews.expect_none_safe(node)
-        bring_in_rules_8(trial, office, late, kills)
-        crews.note_the_move()
-    trial.say(f"{vessel.name} comes back on the old release")
-    reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
-    probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
-    histories[vessel] = own_history(vessel)
-    install(trial, vessel, new, kills)
-    probe("moved up", "what it saved meanwhile", vessel.outcome(waiting, FINAL_WITHIN_S), "final")
-    proofs.try_proof(trial, "moved up", proof)
-    try_permit(trial, permit["code"])
-    crews.give_first_word(began_before_rules_7=True)
-    give_word(trial, story_turbine(0))
-    for node, before in histories.items():
-        try_history(trial, node, before)
-        comes_to(trial, "moved up", f"safe to board at {node.name}", lambda: is_safe(node, story_turbine(0)), True)
-    try_permit(trial, until(lambda: vessel.permit(story_turbine(0)), AGREED_WITHIN_S)["code"])
-    for request in ending:
-        granted(trial, office, **request)
-    crews.end()
-
-
 def play(chosen, folder, story):
     record = Record()
     record.begin()
-    chosen.old, *between, chosen.new = (Package(path, folder) for path in chosen.packages)
-    chosen.stone = next(iter(between), None)
-    record.note("site", name="stepping stone" if chosen.stone else "node by node", is_loaded=True)
+    chosen.old, chosen.new = (Package(path, folder) for path in chosen.packages)
+    record.note("site", name="node by node", is_loaded=True)
     chosen.programs = chosen.old.programs
     if chosen.geo:
         chosen.programs = shutil.copytree(chosen.programs, folder / "with-the-lab", copy_function=os.link)
         (chosen.programs / "tidewatch-lab").symlink_to(chosen.lab.resolve())
     trial = Trial(chosen, folder, record, OldGeoFleet if chosen.geo else OldFleet)
-    trial.load = OldLoad(trial.fleet, chosen.seed)
+    trial.load = LightLoad(trial.fleet, chosen.seed)
     try:
         for node in trial.fleet.members:
             chosen.old.unpack(node)
@@ -352,9 +239,9 @@ def in_todays_words(record, version):
     return record
 
 
-def main(story=upgrade, about=__doc__, packages=3):
+def main(story, about):
     parser = argparse.ArgumentParser(prog="scripts/try-upgrade", description=about.splitlines()[0])
-    parser.add_argument("packages", type=Path, nargs=packages, help="in the order in which they are installed")
+    parser.add_argument("packages", type=Path, nargs=2, help="in the order in which they are installed")
     parser.add_argument("lab", type=Path, help="tidewatch-lab, for its links")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--nodes", type=int, default=13, help="at least 10, so that two may be away")
@@ -375,7 +262,3 @@ def main(story=upgrade, about=__doc__, packages=3):
     if clean:
         shutil.rmtree(folder)
     return clean
-
-
-if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
