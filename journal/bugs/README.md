@@ -19,6 +19,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [The stewards could write a revoked key again from an old sheet](in-0.3.0/a-revoked-key-from-an-old-sheet.md)
 - [A saved update can stay on one disk for over half a minute in a fade](in-0.3.0/a-saved-update-on-one-disk-for-over-half-a-minute.md)
 - [console-25: a search of the record was incomplete, and said that it was whole](in-0.3.0/console-25-a-search-that-was-not-whole.md)
+- [console-26: a barred turbine with no lockout could not be seen](in-0.3.0/console-26-a-bar-with-no-lockout-was-hidden.md)
 - [console-27: a permit that nobody had seen was said to have changed](in-0.3.0/console-27-a-permit-ahead-of-its-page.md)
 - [console-28: the checker called a fresh permit too old](in-0.3.0/console-28-a-fresh-permit-was-too-old.md)
 - [Five ways in which the MQTT bridge's connections failed its plant](in-0.3.0/mqtt-connections-that-lose-a-false.md)

@@ -721,11 +721,16 @@ CASES = [
     a_handover_at_a_node_whose_clock_is_ahead,
 ]
 
-if __name__ == "__main__":
+
+def play(cases):
     programs, names, broken = Path(sys.argv[1]).resolve(), sys.argv[2:], False
-    for case in [it for it in CASES if it.__name__ in names or not names]:
+    for case in [it for it in cases if it.__name__ in names or not names]:
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, contextlib.ExitStack() as ending:
             case(site := Site(programs, Path(folder), ending))
         print("BROKEN" if site.faults else "ok    ", case.__name__, *(f"\n  {it}" for it in site.faults), flush=True)
         broken |= bool(site.faults)
     sys.exit(broken)
+
+
+if __name__ == "__main__":
+    play(CASES)

@@ -23,6 +23,9 @@ pub struct Lockouts {
     /// By turbine, for each lockout.
     #[serde(default)]
     pub isolation_states: BTreeMap<String, IsolationState>,
+    /// The turbines that have no lockout, and that a person has said are NOT isolated. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub barred: Vec<Barred>,
     /// The turbines for which this node's own word of `true` is pending. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub being_isolated: Vec<String>,
@@ -32,6 +35,13 @@ pub struct Lockouts {
     /// Only with `registered=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub for_bridges: Option<ForBridges>,
+}
+
+/// Its next lockout needs a supervisor's word that names the NOT isolated.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Barred {
+    pub turbine: String,
+    pub reported_by: String,
 }
 
 /// The same on every node at one position.

@@ -1,7 +1,8 @@
 //! Lockouts, their people and their alarms, for a terminal.
 
 use tidewatch_api_types::{
-    Alarms, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts, Situation, Time,
+    Alarms, Barred, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts,
+    Situation, Time,
 };
 use tidewatch_fleet::Hash;
 
@@ -9,18 +10,22 @@ use super::print;
 use super::read::warn_unless_current;
 
 pub fn list(answer: Lockouts, whole_ids: bool) {
-    let Lockouts { current, as_of, lockouts, safe_to_board, isolation_states, .. } = answer;
+    let Lockouts { current, as_of, lockouts, safe_to_board, isolation_states, barred, .. } = answer;
     let id = |id: Hash| if whole_ids { id.to_string() } else { print::short(id) };
     warn_unless_current(current, as_of, "A turbine that is not listed may be locked out.");
+    let barred = barred.iter().map(|Barred { turbine, reported_by }| {
+        format!("{turbine} has no lockout, and {reported_by} said that it is NOT isolated.")
+    });
     if current && lockouts.is_empty() {
-        return print::line("No turbine is locked out.");
+        print::line("No turbine is locked out.");
+        return barred.for_each(|it| print::line(print::plain(&it)));
     }
     let holds = lockouts
         .iter()
         .flat_map(|it| it.holds.iter().map(|hold| held(&it.turbine, hold, id(hold.id))));
     let unknown = isolation_states.iter().filter(|(_, it)| unknown_since(it).is_some());
     let unknown = unknown.map(|(turbine, it)| format!("{turbine}: {}", said(it)));
-    let notes = Vec::from_iter(holds.chain(unknown));
+    let notes = Vec::from_iter(holds.chain(unknown).chain(barred));
     let rows = lockouts.into_iter().map(|lockout| {
         let locks: Vec<_> = lockout.locks.iter().map(|lock| lock.person.as_str()).collect();
         let locks = if locks.is_empty() { "-".into() } else { locks.join(",") };

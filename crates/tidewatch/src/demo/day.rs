@@ -52,6 +52,9 @@ const BOARDING: &[Step] = &[
     Type("v001", "clear C3 @sam"),
     Await("v001", "permit print T042 --svg permit.svg", "PERMIT"),
     Type("v001", "permit print T042 --svg permit.svg"),
+    Tell("The muster says where each person is, how that is known, and since when."),
+    Type("v001", "transfer sam eve --to v001 @sam"),
+    Type("v001", "muster"),
 ];
 
 const RELIEF: &[Step] = &[
@@ -76,6 +79,27 @@ const DARK: &[Step] = &[
     Type("v002", "clear C4 @sue"),
     Type("v002", "release T042 @sue"),
     Type("v002", "log --turbine T042"),
+];
+
+const ROLL_CALL: &[Step] = &[
+    Tell(
+        "Lightning is coming. The shore starts a roll call, and so does the dark vessel, which has it by radio.",
+    ),
+    Type("p001", "roll-call start --reason lightning @cat"),
+    Type("p001", "transfer bo cat cy --to ashore @cat"),
+    Await("v002", "muster", "ROLL CALL"),
+    Type("v002", "transfer ada --crew C4 --to v002 @sue"),
+    Type("v001", "roll-call start @sam"),
+    Type("v001", "transfer sam eve --to v001 @sam"),
+    Await("p001", "muster", "2 of 8"),
+    Type("p001", "muster --unaccounted"),
+];
+
+const ALL_CLEAR: &[Step] = &[
+    Tell("The two counts join."),
+    Await("p001", "muster", "All 8"),
+    Type("p001", "muster"),
+    Type("p001", "roll-call end @cat"),
 ];
 
 /// For each file of `REGISTER`: a turbine and two crews for each race, and a crew that no scene uses,
@@ -111,6 +135,14 @@ pub fn board(fleet: &Fleet) -> Result<Narration> {
 
 pub fn relieve(fleet: &Fleet) -> Result<Narration> {
     play(fleet, RELIEF)
+}
+
+pub fn call_the_roll(fleet: &Fleet) -> Result<Narration> {
+    play(fleet, ROLL_CALL)
+}
+
+pub fn end_the_roll_call(fleet: &Fleet) -> Result<Narration> {
+    play(fleet, ALL_CLEAR)
 }
 
 pub fn lose_vessel(fleet: &Fleet) -> Result<Narration> {

@@ -31,7 +31,7 @@ fn attempt(fleet: &Fleet, node: usize, line: &str) -> (bool, String) {
 }
 
 #[track_caller]
-pub fn run(fleet: &Fleet, node: usize, line: &str) -> String {
+fn run(fleet: &Fleet, node: usize, line: &str) -> String {
     let (has_succeeded, printed) = attempt(fleet, node, line);
     assert!(has_succeeded, "{line}: {printed}");
     printed

@@ -6,6 +6,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
+use tidewatch_api_types::Barred;
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{
     Dispatch, Hold, HoldKind, Isolation, Lock, Lockout, Lockouts, Situation, Whereabouts,
@@ -61,6 +62,7 @@ pub async fn lockouts(
             lockouts: ledger.lockouts().map(|it| shown_lockout(it, ledger.roster())).collect(),
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
             isolation_states: ledger.lockouts().map(state).collect(),
+            barred: barred(ledger).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
             for_bridges: registered.then(|| super::for_bridges::for_bridges(node, now)),
             registered: (ledger.register().filter(|_| registered))
@@ -68,6 +70,14 @@ pub async fn lockouts(
         }))
     })
     .await
+}
+
+/// A plant's bar is left out: the plant lifts it by itself, and every lockout needs a word anyway.
+fn barred(ledger: &ledger::Ledger) -> impl Iterator<Item = Barred> {
+    let unlocked = ledger.bars().filter(|(turbine, _)| ledger.lockout_on(turbine).is_none());
+    unlocked.filter_map(|(turbine, person)| {
+        Some(Barred { turbine: turbine.clone(), reported_by: person? })
+    })
 }
 
 /// The live lockout on a turbine, or the one that has a grant of this id.
@@ -87,7 +97,12 @@ pub(super) fn find<'a>(node: &'a Node, given: &str) -> Result<&'a ledger::Lockou
         _ => Problem::new(
             StatusCode::NOT_FOUND,
             "no_such_lockout",
-            format!("{given} has no final, live lockout"),
+            match barred(ledger).any(|it| is_same_name(&it.turbine, given)) {
+                true => {
+                    format!("{given} has no final, live lockout, and was said to be NOT isolated")
+                }
+                false => format!("{given} has no final, live lockout"),
+            },
         ),
     })
 }

@@ -41,6 +41,8 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("lockouts.js", SCRIPT),
     asset!("main.js", SCRIPT),
     asset!("muster.js", SCRIPT),
+    asset!("map.js", SCRIPT),
+    asset!("mine.js", SCRIPT),
     asset!("node.js", SCRIPT),
     asset!("offline.js", SCRIPT),
     asset!("order.js", SCRIPT),

@@ -59,6 +59,12 @@ export function lockOn({ id, turbine, dispatch }) {
   };
 }
 
+/** For someone who has signed in under their own name. */
+export function ownLockOn(lockout, person) {
+  const { words, decision, caution } = lockOn(lockout);
+  return { words: () => words({ person }), decision: () => decision({ person }), caution };
+}
+
 export const lockOff = ({ turbine }, { id, person }) => ({
   words: () => `Take the lock of ${person} off ${turbine}`,
   decision: () => ({ kind: "lock_off", lock: id }),

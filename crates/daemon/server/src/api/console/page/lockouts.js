@@ -1,8 +1,9 @@
 // Live lockouts and their crews, and the answer to "what about this turbine?"
 
 import { howOld, riskOf } from "./alarms.js";
-import { badge, button, byId, element, setText, showList, showRows } from "./dom.js";
+import { badge, button, byId, element, legible, setText, showList, showRows } from "./dom.js";
 import * as forms from "./forms.js";
+import { showMap } from "./map.js";
 import { read } from "./node.js";
 import { openPermit } from "./permit.js";
 import { propose } from "./propose.js";
@@ -11,77 +12,118 @@ import { showWhereabouts } from "./whereabouts.js";
 import { clock, count, provenBy } from "./words.js";
 
 /** Only lockouts with no people, no alarm and no word against them are ever left out. */
-const LOCKOUTS_SHOWN = 50;
+const LOCKOUTS_SHOWN = 100;
+/** A phone's card has room for each lock's button. A table's row leaves those to *More*. */
+const PHONE = matchMedia("(max-width: 40rem)");
+
+/** T9 comes before T10. */
+const byName = new Intl.Collator("en", { numeric: true }).compare;
+
+/** A name that was typed in order to lock it out hides no other turbine. */
+let actedOn = null;
+export const showAllBeside = (name) => void (actedOn = name?.toUpperCase());
+
+/** All that the table was last drawn from. The page is drawn far more often than any of this changes. */
+let drawnFrom = [];
 
 export function showLockouts(trusted) {
   const { current } = trusted;
-  const { lockouts, safe_to_board, isolation_states: states = {} } = view.ledger;
+  const { lockouts, safe_to_board, barred = [], isolation_states: states = {} } = view.ledger;
   const asked = byId("turbine").value.trim().toUpperCase();
-  const matching = lockouts
-    .filter((it) => it.turbine.toUpperCase().includes(asked) || isLike(it.turbine, asked) || isOn(it, asked))
-    .sort((one, other) => urgency(other) - urgency(one));
-  const shown = Math.max(LOCKOUTS_SHOWN, matching.filter(urgency).length);
-  const hidden = matching.length - shown;
-  const others = lockouts.length - matching.length;
-
   setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trusted)}`);
-  showList(byId("verdict"), asked ? [verdict(asked, lockouts, current)] : [], (said) => badge(...said));
-  showRows("lockouts", [
-    ...matching.slice(0, shown).map((lockout) => ({
+  const sources = [view.ledger, view.register, current, asked, actedOn, PHONE.matches];
+  if (sources.every((it, at) => it === drawnFrom[at])) return;
+  drawnFrom = sources;
+
+  const [sought, safe] = [search(asked), new Set(current ? safe_to_board : [])];
+  const alarms = Map.groupBy(view.alarms, ({ turbine }) => turbine);
+  const all = [
+    ...lockouts.map((lockout) => ({
       ...lockout,
       current,
-      isSafe: current && safe_to_board.includes(lockout.turbine),
+      isSafe: safe.has(lockout.turbine),
       state: states[lockout.turbine],
-      risks: risksOn(lockout),
+      risks: [...new Set(alarms.get(lockout.turbine)?.map(riskOf))],
       isPersonal: view.register !== null,
+      isOnAPhone: PHONE.matches,
     })),
+    ...barred.map((bar) => ({ ...bar, current, locks: [], risks: [], state: { state: "not_isolated" } })),
+  ];
+  const matches = new Set(all.filter((it) => it.turbine.toUpperCase().includes(asked) || sought.names(it.turbine) || sought.isOn(it)));
+  const listed = (asked === actedOn ? all : [...matches])
+    .toSorted((one, other) => matches.has(other) - matches.has(one) || urgency(other) - urgency(one) || byName(one.turbine, other.turbine));
+  const shown = Math.max(LOCKOUTS_SHOWN, listed.findLastIndex(urgency) + 1);
+  const [hidden, others] = [listed.length - shown, all.length - listed.length];
+
+  showList(byId("verdict"), asked ? [verdict(asked, sought, current)] : [], (said) => badge(...said));
+  showRows("lockouts", [
+    ...listed.slice(0, shown),
     hidden > 0 && `${hidden} more. Type a turbine's name to find it.`,
     others > 0 && `${count(others, "other lockout")}. Empty the field above to see all.`,
     current && lockouts.length === 0 && "No turbine is locked out.",
     !current && "There may be lockouts that are not shown here.",
-  ], row);
+  ], (it) => (it.id ? row(it) : barredRow(it)));
+  const looks = new Map(all.map((it) => [it.turbine, ["locked", "danger", "occupied", "occupied", "danger"][urgency(it)]]));
+  showMap(view.register?.turbines ?? [], { looks, current, sought: sought.turbine });
 }
-
-const risksOn = ({ turbine }) => [...new Set(view.alarms.filter((alarm) => alarm.turbine === turbine).map(riskOf))];
 
 /** Red alarms come first, then other alarms, then people, and then turbines that are not isolated. */
-function urgency(lockout) {
-  const [{ turbine, dispatch, locks, holds = [] }, risks] = [lockout, risksOn(lockout)];
+function urgency({ dispatch, locks, holds = [], risks, state }) {
   if (risks.length > 0) return risks.some(({ kind }) => kind === "danger") ? 4 : 3;
   if (dispatch || locks.length > 0 || holds.length > 0) return 2;
-  return view.ledger.isolation_states?.[turbine]?.state === "not_isolated" ? 1 : 0;
+  return state?.state === "not_isolated" ? 1 : 0;
 }
 
-/** By their name, their full name or whole words of that. */
-const isCalled = ({ name, full_name }, asked) => isLike(name, asked) || ` ${full_name.toUpperCase()} `.includes(` ${asked} `);
+let lastSearch = null;
 
-/** Whether this names a crew or a person that is recorded there: sent, with a lock on, or held for. */
-function isOn({ dispatch, locks, holds = [] }, asked) {
-  const crews = [dispatch, ...holds].map((it) => it?.crew).filter(Boolean);
-  const locked = [...locks.map(({ person }) => person), ...holds.filter(({ kind }) => kind === "lock").map(({ owner }) => owner)];
-  const people = view.register?.people.filter(({ name, crew }) => locked.includes(name) || crews.includes(crew)) ?? [];
-  const theirCrews = people.map(({ crew }) => crew).filter(Boolean);
-  return [...crews, ...theirCrews, ...locked].some((name) => isLike(name, asked)) || people.some((person) => isCalled(person, asked));
+/** What a name that was typed could mean. Comparing names is slow, so each is compared once. */
+function search(asked) {
+  const { register } = view;
+  if (lastSearch?.asked === asked && lastSearch.register === register) return lastSearch;
+  const compared = new Map();
+  const names = (name) => Boolean(asked && name) && (compared.get(name) ?? compared.set(name, isLike(name, asked)).get(name));
+  // By their name, their full name or whole words of that.
+  const people = register?.people.filter(({ name, full_name }) => names(name) || (asked && ` ${full_name.toUpperCase()} `.includes(` ${asked} `))) ?? [];
+  const meant = new Set([...people, ...register?.people.filter(({ crew }) => names(crew)) ?? []].map(({ name }) => name));
+  const theirCrews = new Set(people.map(({ crew }) => crew).filter(Boolean));
+  /** Whether it names a crew or a person that is recorded there: sent, with a lock on, or held for. */
+  const isOn = ({ dispatch, locks, holds = [] }) =>
+    [dispatch, ...holds].some((it) => names(it?.crew) || theirCrews.has(it?.crew))
+    || [...locks.map(({ person }) => person), ...holds.filter(({ kind }) => kind === "lock").map(({ owner }) => owner)]
+      .some((name) => names(name) || meant.has(name));
+  const turbine = register?.turbines.find(({ name }) => names(name))?.name;
+  const isCrew = register?.crews.some(({ name }) => names(name));
+  return (lastSearch = { asked, register, names, isOn, turbine, isCrew, isPerson: people.length > 0 });
+}
+
+/** With no register the fleet takes any name for a turbine's, so a slip would bar nothing and still be final. */
+export function doubtAbout(name) {
+  const [{ names, isOn }, { lockouts }] = [search(name.toUpperCase()), view.ledger];
+  if (view.register || lockouts.some(({ turbine }) => names(turbine))) return "";
+  const place = lockouts.find(isOn)?.turbine;
+  return place ? `${name} is a CREW, on ${place}. Give the turbine's name instead. `
+    : `No lockout has the name ${name}. Check it: under a wrong name this warns nobody. `;
 }
 
 /** Only a current view may say that a turbine has no lockout. */
-function verdict(asked, lockouts, current) {
-  const names = ({ turbine }) => turbine?.toUpperCase() === asked;
+function verdict(asked, sought, current) {
+  const { lockouts, barred = [] } = view.ledger;
+  const isAsked = ({ turbine }) => turbine?.toUpperCase() === asked;
   if (!current) {
-    return ["danger", lockouts.some(names) ? "Unknown: last known to be locked out" : "Unknown: this view is old"];
+    return ["danger", lockouts.some(isAsked) ? "Unknown: last known to be locked out" : "Unknown: this view is old"];
   }
-  if (lockouts.some(names)) return ["final", "Locked out"];
-  const like = lockouts.find(({ turbine }) => isLike(turbine, asked));
+  if (lockouts.some(isAsked)) return ["final", "Locked out"];
+  const like = lockouts.find(({ turbine }) => sought.names(turbine));
   if (like) return ["warning", `Did you mean ${like.turbine}? It is locked out`];
-  if (view.pending.some(({ kind, turbine }) => kind === "lockout" && isLike(turbine, asked))) {
+  const bar = barred.find(({ turbine }) => sought.names(turbine));
+  if (bar) return ["danger", `${bar.turbine} has no lockout, and was said to be NOT isolated`];
+  if (view.pending.some(({ kind, turbine }) => kind === "lockout" && sought.names(turbine))) {
     return ["pending", "Lockout pending, not in force"];
   }
-  const places = lockouts.filter((it) => isOn(it, asked)).map(({ turbine }) => turbine);
-  const { turbines, crews = [], people = [] } = view.register ?? {};
-  const isPerson = people.some((person) => isCalled(person, asked));
-  if (places.length > 0) return ["warning", `${asked} ${isPerson ? "has a lock or a crew" : "is"} on ${places.join(", ")}`];
-  if (!turbines || turbines.some(({ name }) => isLike(name, asked))) return ["normal", `No lockout under the name ${asked}`];
-  if (isPerson || crews.some(({ name }) => isLike(name, asked))) return ["normal", `${asked} is not recorded on any turbine`];
+  const places = lockouts.filter(sought.isOn).map(({ turbine }) => turbine);
+  if (places.length > 0) return ["warning", `${asked} ${sought.isPerson ? "has a lock or a crew" : "is"} on ${places.join(", ")}`];
+  if (!view.register || sought.turbine) return ["normal", `No lockout under the name ${asked}`];
+  if (sought.isPerson || sought.isCrew) return ["normal", `${asked} is not recorded on any turbine`];
   return ["warning", "Not in the register"];
 }
 
@@ -101,31 +143,50 @@ function isLike(one, other) {
   return skeleton(one) === skeleton(other) && gaps(one).every((it, at) => agree(it, gaps(other)[at]));
 }
 
+/** One line, unless something is amiss. A cell that is too narrow grows downwards. Only the holder and the reason are cut short. */
 function row(lockout) {
   const { turbine, holder, reason, since, dispatch, locks, holds = [], current, state, risks } = lockout;
   const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
-  const when = (time) => clock(time, now());
+  const isBoarded = dispatch || state?.state === "not_isolated";
   return element("li.lockout",
     element("strong.turbine", turbine),
-    element("span.what",
-      element("span", dispatch ? element("strong", `Crew ${dispatch.crew} dispatched`) : noCrew),
-      locks.length > 0 && element("span", `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
-      holds.length > 0 && element("strong", `Held since a refounding for ${holds.map(heldFor).join(", ")}`),
-      element("span.marks", (dispatch || state?.state === "not_isolated") && boarding(lockout), ...risks.map(({ kind, mark }) => badge(kind, mark))),
-      current && state?.state === "unknown" && element("small", `${state.detail}${state.since ? ` Unknown since ${when(state.since)}.` : ""}`),
-      current && state?.plant_heard === false && element("small", state.detail),
-      state?.state === "not_isolated" && !lockout.reported_by && element("small", state.detail),
-      lockout.proved_dead && element("small", provenBy(lockout.proved_dead)),
-      lockout.reported_by && element("small", `${lockout.reported_by} said that it is NOT isolated`),
-      element("small", `held by ${holder} since ${when(since)}`, reason && element("q", reason)),
-      dispatch && element("small", `dispatched by ${dispatch.dispatcher}, due ${when(dispatch.due)}`)),
-    current ? badge("final", "Locked out") : badge("warning", "Last known"),
-    element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout)), lifting(lockout)));
+    element("span.marks",
+      !current && badge("warning", "Last known"),
+      isBoarded ? boarding(lockout) : current && badge("normal", "Locked out"),
+      current && state?.plant_heard === false && Object.assign(badge("warning", "NO PLANT IS HEARD"), { title: state.detail }),
+      ...risks.map(({ kind, mark }) => badge(kind, mark))),
+    element("span.crew", dispatch ? element("span", `Crew ${dispatch.crew} dispatched`) : noCrew),
+    element("span.locks", locks.length > 0 && `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
+    element("small.held", { title: legible(facts(lockout)) }, `held by ${holder}`, dispatch ? `, due ${minute(dispatch.due)}` : ` since ${minute(since)}`, reason && element("q", reason)),
+    element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout)), lifting(lockout)),
+    ...notes(lockout).map((note) => element("small.note", note)));
+}
+
+const minute = (time) => clock(time, now()).replace(/:\d\d UTC$/, " UTC");
+
+function notes({ holds = [], current, state, isSafe, dispatch, locks, proved_dead: provedDead, reported_by: reporter }) {
+  const isAwaited = dispatch || locks.length > 0 || state?.why !== "no_word";
+  return [
+    holds.length > 0 && `Held since a refounding for ${holds.map(heldFor).join(", ")}`,
+    current && state?.state === "unknown" && isAwaited && `${state.detail}${state.since ? ` Unknown since ${clock(state.since, now())}.` : ""}`,
+    state?.state === "not_isolated" && !reporter && state.detail,
+    provedDead && provenBy(provedDead),
+    reporter && (provedDead && (isSafe || state?.state === "isolated")
+      ? `Before that proving, ${reporter} said that it was not isolated.` : `${reporter} said that it is NOT isolated`),
+  ].filter(Boolean);
+}
+
+/** It has no lockout, and the next one will be barred. */
+function barredRow({ turbine, reported_by: reporter, current }) {
+  return element("li.lockout",
+    element("strong.turbine", turbine),
+    element("span.marks", !current && badge("warning", "Last known"), badge("danger", "Do NOT board: not isolated")),
+    element("small.barred", `No lockout. ${reporter} said that it is NOT isolated, so its next lockout needs a new word.`));
 }
 
 const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
 
-function boarding({ isSafe, current, holds, state }) {
+export function boarding({ isSafe, current, holds, state }) {
   if (isSafe) return badge("final", "Safe to board");
   if (holds) return badge("danger", "Do NOT board: held");
   if (!current && state?.state !== "not_isolated") return badge("danger", "Do NOT board on this view");
@@ -160,12 +221,12 @@ function tokenActions(lockout) {
 
 /** The page does not know who holds the phone. The fleet refuses whoever may not. */
 function personalActions(lockout) {
-  const { turbine, dispatch, locks } = lockout;
+  const { turbine, dispatch, locks, isOnAPhone } = lockout;
   const offer = (label, form, detail) => action(lockout, label, () => form(lockout, detail));
   return [
     !dispatch && offer("Dispatch", forms.dispatch),
     offer("Lock on", forms.lockOn),
-    ...locks.map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
+    ...(isOnAPhone ? locks : []).map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
     locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : offer("Release", forms.release)),
     permitButton(lockout),
     button("More…", `More about ${turbine}`, () => openMore(lockout)),
@@ -196,16 +257,24 @@ export function showMore({ current }) {
   const lockout = view.ledger.lockouts.find((live) => live.id === id);
   showList(byId("more-actions"), lockout ? lessUsual(lockout) : [], ({ lockout, label, form, detail }) =>
     action(lockout, label, () => forms[form](lockout, detail)));
+  setText("more-facts", lockout ? facts(lockout) : "");
   if (!lockout) return showRows("people", [current ? "This lockout has ended." : "This view is old, and does not have this lockout."]);
   if (!situation) return showRows("people", ["The node has not yet said who is there."]);
   showWhereabouts("people", { ...situation, current: current && situation.current && msSince(asked) <= LEASE_MS });
 }
 
+function facts({ holder, since, dispatch, reason }) {
+  const when = (time) => clock(time, now());
+  const crew = dispatch ? ` Crew ${dispatch.crew} was dispatched by ${dispatch.dispatcher}, and is due ${when(dispatch.due)}.` : "";
+  return `Held by ${holder} since ${when(since)}.${crew}${reason ? ` Reason: ${reason}` : ""}`;
+}
+
 function lessUsual(lockout) {
-  const { turbine, dispatch } = lockout;
+  const { turbine, dispatch, locks } = lockout;
   const offer = (label, form, detail) => ({ lockout, label, form, detail });
   const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
   return [
+    ...(PHONE.matches ? [] : locks).map((lock) => offer(`Lock off ${lock.person}`, "lockOff", lock)),
     isPlatform && offer("Isolated", "isolation", true),
     offer("Not isolated", "isolation", false),
     offer("Proved dead", "proveDead"),

@@ -4,7 +4,9 @@ import { showAlarms } from "./alarms.js";
 import { byId, setText } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { isolation, lockOut } from "./forms.js";
-import { refreshMore, showLockouts, showMore } from "./lockouts.js";
+import { doubtAbout, refreshMore, showAllBeside, showLockouts, showMore } from "./lockouts.js";
+import { startMap } from "./map.js";
+import { showMine } from "./mine.js";
 import { refreshMuster, showMuster, startMuster } from "./muster.js";
 import { complaint, read, session } from "./node.js";
 import { keepChecker, keepRoster } from "./offline.js";
@@ -23,7 +25,7 @@ import { refreshWhatIf } from "./what-if.js";
 /** Alarms first: if a later panel fails to draw, the page still says how far to trust it. */
 const PANELS = [showAlarms, showPermit, showCaution, showMore, showRequests, showRegister, showMuster];
 /** These are drawn only while their tab is shown. */
-const TABS = { work: [showLockouts, showPending], fleet: [showFleet], telemetry: [showTelemetry], record: [showOrder] };
+const TABS = { work: [showMine, showLockouts, showPending], fleet: [showFleet], telemetry: [showTelemetry], record: [showOrder] };
 
 function draw() {
   const trusted = trust();
@@ -57,17 +59,30 @@ async function signIn() {
   byId("sign-in").remove();
   byId("console").hidden = false;
 
-  byId("sign-out").onclick = session.end;
+  byId("sign-out").onclick = () => session.end();
   byId("open-record").onclick = openRecord;
-  byId("turbine").oninput = byId("find-member").oninput = document.onvisibilitychange = draw;
+  byId("show-all").onclick = () => document.body.classList.add("sees-all");
+  byId("turbine").oninput = () => {
+    showAllBeside(null);
+    draw();
+  };
+  startMap((turbine) => {
+    byId("turbine").value = turbine;
+    byId("turbine").oninput();
+  });
+  byId("find-member").oninput = document.onvisibilitychange = draw;
   byId("watched").onchange = byId("find-key").oninput = () => watch(byId("watched").value);
   byId("what-if").oninput = () => setText("what-if-answer", "");
   byId("ask").onsubmit = (event) => {
     event.preventDefault();
-    if (mayPropose) propose(lockOut(byId("turbine").value.trim()));
+    if (!mayPropose) return;
+    showAllBeside(byId("turbine").value.trim());
+    propose(lockOut(byId("turbine").value.trim()));
   };
   byId("not-isolated").onclick = () => {
-    if (byId("ask").reportValidity()) propose(isolation({ turbine: byId("turbine").value.trim() }, false));
+    const turbine = byId("turbine").value.trim();
+    const form = isolation({ turbine }, false);
+    if (byId("ask").reportValidity()) propose({ ...form, caution: doubtAbout(turbine) + form.caution });
   };
 
   for (const tab of Object.keys(TABS)) offerTab(tab);
@@ -104,3 +119,4 @@ if (linked) {
 }
 if (session.token()) signIn();
 else byId("sign-in").hidden = false;
+setText("sign-in-problem", session.whyEnded());

@@ -136,6 +136,8 @@ export function showMuster(trusted) {
   show("end-roll-call", rollCalls.length > 0);
   setText("start-roll-call", rollCalls.length > 0 ? "Start again…" : "Start a roll call…");
   setText("muster-seen", ticked.size > 0 ? `I see these ${ticked.size}…` : "I see these…");
+  // Nobody sees the first hundred of a whole fleet.
+  show("muster-all", ticked.size > 0 || place || find.value.trim());
   setText("muster-all", ticked.size > 0 ? "Untick all" : "Tick all");
   /** @type {HTMLButtonElement} */ (byId("muster-seen")).disabled = ticked.size === 0;
   if (muster) showLists(muster);

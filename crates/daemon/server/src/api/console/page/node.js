@@ -5,10 +5,16 @@ const ANSWER_MS_MAX = 10_000;
 export const session = {
   token: () => sessionStorage.getItem("token"),
   begin: (token) => sessionStorage.setItem("token", token),
-  end() {
+  /** The next person at this screen sees nothing of the last one's. */
+  end(why = "") {
+    onpagehide = () => {
+      sessionStorage.clear();
+      sessionStorage.setItem("ended", why);
+    };
     sessionStorage.removeItem("token");
     location.reload();
   },
+  whyEnded: () => (session.token() ? "" : sessionStorage.getItem("ended") ?? ""),
 };
 
 /** The node answered, and said no. Any other error leaves it unknown what the node did. */

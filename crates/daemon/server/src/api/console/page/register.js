@@ -15,6 +15,8 @@ const ACTIONS = {
   "Remove a name": forms.removeRow,
 };
 
+let listedRegister = null;
+
 export function showRegister({ state }) {
   const { register } = view;
   // A node that answers leaves out those that have expired.
@@ -25,7 +27,8 @@ export function showRegister({ state }) {
   const { turbines, crews, people, offers } = register;
   const keyed = people.filter(({ key }) => key).length;
   setText("register-note", `${count(turbines.length, "turbine")} · ${count(crews.length, "crew")} · ${keyed} of ${people.length} have a key`);
-  showList(byId("turbines"), turbines.map(({ name }) => name), (value) => element("option", { value }));
+  if (register !== listedRegister) showList(byId("turbines"), turbines.map(({ name }) => name), (value) => element("option", { value }));
+  listedRegister = register;
   showList(byId("register-actions"), Object.keys(ACTIONS), (label) =>
     button(`${label}…`, label, () => propose(ACTIONS[label]())));
   showRows("offers", offers, offerRow);

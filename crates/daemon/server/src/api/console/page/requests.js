@@ -46,6 +46,14 @@ function store() {
 export function note(key, news) {
   if (notes.has(key) || news.words) notes.set(key, /** @type {Note} */ ({ ...notes.get(key), ...news }));
   if (news.id && news.id !== key) notes.delete(news.id);
+  // Once a NOT isolated has been said again and is final, the earlier try that failed no longer matters.
+  const said = notes.get(key);
+  if (said?.isRetraction && news.outcome?.[0] === "final") {
+    for (const [earlier, { isRetraction, words }] of notes) {
+      if (earlier === key) break;
+      if (isRetraction && words.toUpperCase() === said.words.toUpperCase()) notes.delete(earlier);
+    }
+  }
   store();
 }
 

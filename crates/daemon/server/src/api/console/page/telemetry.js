@@ -6,7 +6,7 @@ import { openTrend } from "./trend.js";
 import { now, view } from "./view.js";
 import { figure, span } from "./words.js";
 
-const VALUES_SHOWN = 12;
+const VALUES_SHOWN = 40;
 const TREND_POINTS_MAX = 60;
 /** Older than this, a value that has no limit of its own is marked as old. */
 const FRESH_MS = 30_000;
@@ -17,7 +17,12 @@ const SEARCH_EVERY_MS = 10_000;
 /** `trends` holds, for each key, the numbers seen since this member was chosen, or since the last that was not good. */
 let watched = null;
 
+/** No member's name has a space. */
+const EVERY = "every member";
 const authors = () => ["fleet", ...view.members.map(({ name }) => name)];
+const folderOf = ({ name }) => (name === EVERY ? "" : `${name}/`);
+/** Keys such as `p001/$sessions` are the nodes' own business. */
+const isAReading = ({ key }) => !key.includes("/$");
 
 /** What is typed may be any part of a key, and may begin with another member's name. */
 export function watch(chosen) {
@@ -33,9 +38,9 @@ async function search(asked) {
   if (asked.found && performance.now() - asked.found.at < SEARCH_EVERY_MS) return asked.found.keys;
   const keys = [];
   for (let page = { next: "" }; page.next != null && keys.length <= VALUES_SHOWN && asked === watched; ) {
-    page = await read("observed", { prefix: `${asked.name}/`, ...(page.next && { after: page.next }) });
-    const hasPart = (key) => key.slice(asked.name.length).toLowerCase().includes(asked.part.toLowerCase());
-    keys.push(...page.values.map(({ key }) => key).filter(hasPart));
+    page = await read("observed", { prefix: folderOf(asked), ...(page.next && { after: page.next }) });
+    const hasPart = (key) => key.slice(folderOf(asked).length).toLowerCase().includes(asked.part.toLowerCase());
+    keys.push(...page.values.filter(isAReading).map(({ key }) => key).filter(hasPart));
   }
   asked.found = { at: performance.now(), keys: keys.slice(0, VALUES_SHOWN + 1) };
   return asked.found.keys;
@@ -43,14 +48,15 @@ async function search(asked) {
 
 export async function refreshTelemetry() {
   const asked = watched;
-  const queries = asked.part ? (await search(asked)).map((key) => ({ key })) : [{ prefix: `${asked.name}/` }];
+  const queries = asked.part || asked.name === EVERY ? (await search(asked)).map((key) => ({ key })) : [{ prefix: `${asked.name}/` }];
   const readEach = (further, msMax) =>
     Promise.all(queries.map((query) => read("observed", { ...query, ...further }, msMax)));
   // A node is live before its telemetry has caught up, and may have an old disk's until then.
   const vouched = view.status.observed_caught_up
     && await readEach({ stale: false }, VOUCH_MS_MAX).catch(console.info);
   const pages = vouched || await readEach();
-  const [values, incomplete] = ["values", "incomplete"].map((field) => pages.flatMap((page) => page[field] ?? []));
+  const [all, incomplete] = ["values", "incomplete"].map((field) => pages.flatMap((page) => page[field] ?? []));
+  const values = all.filter(isAReading);
   Object.assign(asked, { values, incomplete: [...new Set(incomplete)], isBehind: !vouched });
   for (const { key, value, time, quality = "good" } of values.slice(0, VALUES_SHOWN)) {
     const trend = asked.trends.get(key) ?? [];
@@ -62,7 +68,7 @@ export async function refreshTelemetry() {
 }
 
 export function showTelemetry({ state }) {
-  showList(byId("watched"), authors(), (name) =>
+  showList(byId("watched"), [EVERY, ...authors()], (name) =>
     element("option", { value: name, selected: name === watched.name }, name));
 
   const values = watched.values ?? [];
@@ -71,14 +77,16 @@ export function showTelemetry({ state }) {
     const age = now() - Math.min(Date.parse(reading.time), Date.parse(reading.source_time ?? reading.time));
     const plotted = type !== "set" && typeof value !== "string";
     const shownAge = reading.age_unknown ? `age unknown, arrived ${span(age)}` : span(age);
-    return { key, value, unit, plotted, age: shownAge, doubt: doubt(reading, age, state), trend: watched.trends.get(key) ?? [] };
+    const label = key.slice(folderOf(watched).length);
+    return { key, label, value, unit, plotted, age: shownAge, doubt: doubt(reading, age, state), trend: watched.trends.get(key) ?? [] };
   });
   showRows("telemetry", [
     watched.isBehind && "This node has not caught up with these values. There may be later ones.",
     watched.incomplete?.length > 0 && `Values of ${watched.incomplete.join(", ")} may be missing here.`,
     ...tiles,
     values.length > VALUES_SHOWN && `Only the first ${VALUES_SHOWN} keys are shown. Type part of another.`,
-    watched.values?.length === 0 && `This node holds nothing under ${watched.name}/${watched.part && ` with “${watched.part}” in its key`}`,
+    watched.values?.length === 0 && `This node holds nothing under ${folderOf(watched) || "any name"}${watched.part && ` with “${watched.part}” in its key`}`,
+    watched.values?.length === 0 && watched.part && watched.name !== EVERY && `Choose “${EVERY}” to search them all.`,
   ], tile);
 }
 
@@ -108,10 +116,10 @@ function worded(value) {
   return typeof value === "number" ? figure(value) : String(value);
 }
 
-function tile({ key, value, unit, plotted, age, doubt, trend }) {
+function tile({ key, label, value, unit, plotted, age, doubt, trend }) {
   const plot = { type: "button", ariaLabel: legible(`Plot ${key}`), onclick: () => openTrend(key) };
   return element(doubt ? "li.tile.aged" : "li.tile",
-    element("small", { title: legible(key) }, key.slice(key.indexOf("/") + 1)),
+    element("small", { title: legible(key) }, label),
     element(typeof value === "number" ? "strong.number" : "strong", { title: legible(value) }, worded(value), unit && element("small", ` ${unit}`)),
     plotted ? element("button.plot", plot, sparkline(trend)) : sparkline([]),
     doubt ? badge("warning", doubt) : element("small", `${age} ago${range(trend)}`));

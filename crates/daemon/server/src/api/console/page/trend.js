@@ -4,7 +4,7 @@
 import { byId, element, legible, setText } from "./dom.js";
 import { complaint, download, read, readText } from "./node.js";
 import { now, trust } from "./view.js";
-import { clock, figure, span } from "./words.js";
+import { clock, count, figure, span } from "./words.js";
 
 /* global uPlot */
 
@@ -64,12 +64,12 @@ const fail = (error) => setText("trend-note", `The history could not be read${pl
 function draw({ buckets, units, bucket_s: bucketS, incomplete = [] }) {
   const total = (field) => buckets.reduce((sum, bucket) => sum + Number(bucket[field]), 0);
   setText("trend-note", [
-    `${total("count")} readings, in buckets of ${bucketS} s, as of ${clock(now(), now())}.`,
+    `${count(total("count"), "reading")}, in buckets of ${bucketS} s, as of ${clock(now(), now())}.`,
     !trust().current && "This node is not current, so there may be others.",
     incomplete.length > 0 && `Readings of ${incomplete.join(", ")} may be missing.`,
     total("gap") && `History is missing where it is hatched, for ${span(total("gap") * bucketS * 1000)} in all. So is any earlier reading that was sent only then.`,
-    total("bad") && `${total("bad")} bad or stale readings are left out.`,
-    total("uncertain") && `${total("uncertain")} readings are uncertain, and are drawn as rings.`,
+    total("bad") && `${count(total("bad"), "bad or stale reading")} ${total("bad") === 1 ? "is" : "are"} left out.`,
+    total("uncertain") && `${count(total("uncertain"), "reading")} ${total("uncertain") === 1 ? "is" : "are"} uncertain, and drawn as rings.`,
     units.length > 1 && `The unit changed (${units.map((unit) => unit || "none").join(", ")}), so the numbers can't be compared.`,
   ].filter(Boolean).join(" "));
 

@@ -124,7 +124,7 @@ export async function keep(refresh, everyMs, then) {
     try {
       await refresh();
     } catch (error) {
-      if (error instanceof Problem && error.status === 401) return session.end();
+      if (error instanceof Problem && error.status === 401) return session.end(`You were signed out: ${error.message}.`);
       console.info(error);
     }
     then();

@@ -1,0 +1,75 @@
+// @ts-check
+// The signed-in person's own turbine, and their next step. It is for a token that has the name of someone in the register.
+
+import { badge, button, byId, element, showList } from "./dom.js";
+import * as forms from "./forms.js";
+import { boarding } from "./lockouts.js";
+import { sight } from "./muster.js";
+import { openPermit } from "./permit.js";
+import { propose } from "./propose.js";
+import { view } from "./view.js";
+
+/** @typedef {import("./outcome.js").Answer} Answer */
+
+/** @returns {Answer | undefined} */
+function me() {
+  const { register, who } = /** @type {Answer} */ (view);
+  return register?.people.find((/** @type {Answer} */ { name }) => name === who.name);
+}
+
+/** @param {{ current: boolean }} trusted */
+export function showMine({ current }) {
+  const [person, { ledger, pending }] = [me(), /** @type {Answer} */ (view)];
+  const isInACrew = Boolean(person?.crew) || person?.role === "technician";
+  /** @type {HTMLElement} */ (byId("mine-panel")).hidden = !isInACrew;
+  document.body.classList.toggle("technician", person?.role === "technician");
+  if (!person || !isInACrew) return;
+
+  const cards = ledger.lockouts.flatMap((/** @type {Answer} */ lockout) => {
+    const lock = lockout.locks.find((/** @type {Answer} */ it) => it.person === person.name);
+    const isSent = Boolean(person.crew) && lockout.dispatch?.crew === person.crew;
+    if (!lock && !isSent) return [];
+    const isPending = pending.some((/** @type {Answer} */ it) =>
+      (lock ? it.kind === "lock_off" && it.lock === lock.id : it.kind === "lock_on" && it.lockout === lockout.id && it.person === person.name));
+    const isSafe = current && ledger.safe_to_board.includes(lockout.turbine);
+    return [{ lockout, lock, isSent, isPending, isSafe, current, state: ledger.isolation_states?.[lockout.turbine], person: person.name }];
+  });
+  const nowhere = current ? "You have no lock on, and your crew is not sent to any turbine." : "This view is old. It knows of no turbine of yours.";
+  showList(byId("mine"), cards.length > 0 ? cards : [{ nowhere, person: person.name }], card);
+}
+
+/**
+ * "Safe to board" is said only beside the person's own lock, since they need both.
+ * @param {Answer} card
+ * @returns {[step: string, first?: string]}
+ */
+function nextStep({ lock, isSent, isPending, isSafe }) {
+  if (isPending) return [lock ? "Your lock is coming off. Do NOT go back up." : "Your lock is not on yet. Wait, and do NOT board."];
+  if (!lock) return ["Put your lock on before you step across. If you have finished here, say where you are.", "on"];
+  if (!isSent) return ["Your lock is on, but your crew is not the one sent here. Leave, and take your lock off.", "off"];
+  if (!isSafe) return ["Your lock is on. Do NOT board. If you are aboard, call your supervisor."];
+  return ["Your lock is on. Check your permit, and board. Take your lock off once you have left.", "permit"];
+}
+
+/** @param {Answer} shown */
+function card(shown) {
+  const { nowhere, lockout, lock, isSent, isPending, isSafe, current, state, person } = shown;
+  const where = button("Say where I am…", "Say where I am", () => sight([person]));
+  if (nowhere) return element("li", element("p.step", nowhere), element("span.buttons.operator", where));
+  const [step, first] = nextStep(shown);
+  const mayBoard = isSafe && lock && isSent && !isPending;
+  const offer = (/** @type {string} */ name, /** @type {string} */ label, /** @type {() => void} */ work) =>
+    Object.assign(button(label, `${label.replace("…", "")}: ${lockout.turbine}`, work), { className: name === first ? "primary" : "" });
+  return element("li",
+    element("strong.turbine", lockout.turbine),
+    element("span.marks",
+      isSafe && !mayBoard ? badge("warning", "Not for you to board yet") : boarding({ isSafe, current, state, holds: lockout.holds }),
+      state?.plant_heard === false && badge("warning", "NO PLANT IS HEARD")),
+    element("p.step", step),
+    element("span.buttons.operator",
+      mayBoard && offer("permit", "My permit", () => openPermit(lockout)),
+      !lock && !isPending && offer("on", "Put my lock on…", () => propose(forms.ownLockOn(lockout, person))),
+      lock && offer("off", "Take my lock off…", () => propose(forms.lockOff(lockout, lock))),
+      where,
+      offer("not", "It is NOT isolated…", () => propose(forms.isolation(lockout, false)))));
+}
