@@ -1,54 +1,87 @@
-//! What signatures cost: `cargo bench -p tidewatch-fleet`. Each figure is the best of twenty tries.
+//! What signatures cost: `cargo bench -p tidewatch-fleet`. Each figure is the best and the middle of
+//! many tries. Every try is of a new round, so it finds nothing remembered but the fleet's keys.
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Statement, trial};
+use tidewatch_fleet::{
+    Crypto, Hash, Height, MemberId, Purpose, Round, SecretKey, Statement, Sum, trial,
+};
 
-fn main() {
-    batches();
-    let roster = trial::genesis(&[1; 1000]).roster();
-    time("check a proof of possession", || roster.members[0].keys().are_possessed());
-    for (name, crypto) in
-        [("BLS", Crypto::new(Hash::ZERO)), ("stand-in", Crypto::simulated(Hash::ZERO))]
-    {
-        let sign = |index: usize, contents: usize| {
-            let (key, content) = (trial::member_key(index), Hash::of("bench", &(index % contents)));
-            crypto.sign_sum(
-                &key,
-                MemberId(index as u16),
-                Purpose::Event,
-                Height::default(),
-                content,
-            )
-        };
-        let (key, height) = (trial::member_key(0), Height::default());
-        for purpose in [Purpose::Attestation, Purpose::Event] {
-            let sign = || crypto.sign_sum(&key, MemberId(0), purpose, height, Hash::ZERO);
-            let sum = sign();
-            time(&format!("{name}: sign an {purpose:?}"), sign);
-            time(&format!("{name}: check an {purpose:?}"), || crypto.check_sums(&roster, &[&sum]));
-        }
-        for (signers, contents) in [(22, 1), (480, 1), (1000, 1), (480, 5), (480, 20), (480, 480)] {
-            let terms: Vec<_> = (0..signers).map(|index| sign(index, contents)).collect();
-            let terms: Vec<_> = terms.iter().collect();
-            let (total, what) =
-                (crypto.add_sums(&terms), format!("{signers} under {contents} contents"));
-            time(&format!("{name}: add {what}"), || crypto.add_sums(&terms));
-            time(&format!("{name}: check {what}"), || {
-                crypto.check_sums(&roster, &[&total]).unwrap()
-            });
-        }
+const TRIES: Round = 30;
+/// The grid of 484 members.
+const SIDE: usize = 22;
+
+struct Fleet {
+    keys: Vec<SecretKey>,
+    /// The other members', which shares no memory with the node that is timed.
+    crypto: Crypto,
+}
+
+impl Fleet {
+    fn sign(&self, crypto: &Crypto, subject: (Purpose, Round), member: usize, body: usize) -> Sum {
+        let (height, body) = (Height { epoch: 0, round: subject.1 }, Hash::of("bench", &body));
+        crypto
+            .sign_sum(&self.keys[member], MemberId(member as u16), subject.0, height, body)
+            .into_inner()
+    }
+
+    /// Of the first `members`, who are spread over `bodies` in no order.
+    fn singles(&self, subject: (Purpose, Round), members: usize, bodies: usize) -> Vec<Sum> {
+        let body =
+            |member| (member + usize::from(Hash::of("body", &(subject.1, member)).0[0])) % bodies;
+        (0..members).map(|member| self.sign(&self.crypto, subject, member, body(member))).collect()
+    }
+
+    fn add(&self, terms: &[Sum]) -> Sum {
+        self.crypto.add_unchecked_sums(&Vec::from_iter(terms)).unwrap()
     }
 }
 
-fn time<T>(what: &str, work: impl Fn() -> T) {
-    let once = |_| {
+fn main() {
+    batches();
+    let roster = trial::genesis(&[1; SIDE * SIDE]).roster();
+    time("check a proof of possession", |_| (), |()| roster.members[0].keys().are_possessed());
+    let keys = (0..SIDE * SIDE).map(trial::member_key).collect();
+    let (fleet, node) = (Fleet { keys, crypto: Crypto::new(Hash::ZERO) }, Crypto::new(Hash::ZERO));
+    let check = |total: Sum| node.check_sums(&roster, &[&total]).unwrap();
+    for purpose in [Purpose::Attestation, Purpose::Event] {
+        time(&format!("sign an {purpose:?}"), |it| it, |it| fleet.sign(&node, (purpose, it), 0, 0));
+        let alone = |round| fleet.sign(&fleet.crypto, (purpose, TRIES + round), 0, 0);
+        time(&format!("check an {purpose:?}"), alone, check);
+    }
+    let line = |round| fleet.singles((Purpose::Event, round), SIDE, 1);
+    time("add a line of 22", line, |line| node.add_unchecked_sums(&Vec::from_iter(&line)));
+    for (signers, bodies) in [(330, 1), (330, 2), (330, 3), (330, 5), (330, 20), (330, 160)] {
+        let total = |round| fleet.add(&fleet.singles((Purpose::Event, round), signers, bodies));
+        time(&format!("check {signers} under {bodies} bodies"), total, check);
+    }
+    let totals = |round| {
+        let subjects = [
+            (Purpose::Event, 2 * round),
+            (Purpose::Event, 2 * round + 1),
+            (Purpose::Attestation, round),
+        ];
+        subjects.map(|it| {
+            fleet.add(&fleet.singles(it, 160, if it.0 == Purpose::Event { 2 } else { 1 }))
+        })
+    };
+    time("check two rounds and a certificate apart", totals, |all| all.map(check));
+    time("check them together", totals, |all| {
+        let terms = all.each_ref().map(|it| [it]);
+        node.check_totals(&terms.each_ref().map(|it| (&roster, &it[..]))).unwrap()
+    });
+}
+
+fn time<I, T>(what: &str, input: impl Fn(Round) -> I, work: impl Fn(I) -> T) {
+    let once = |input| {
         let start = Instant::now();
-        black_box(work());
+        black_box(work(input));
         start.elapsed()
     };
-    println!("{what:45} {:10.1?}", (0..20).map(once).min().unwrap_or_default());
+    let mut times = Vec::from_iter((0..TRIES).map(input).map(once));
+    times.sort_unstable();
+    println!("{what:45} {:10.1?} {:10.1?}", times[0], times[times.len() / 2]);
 }
 
 fn batches() {
@@ -64,10 +97,14 @@ fn batches() {
         }
     };
     let (key, statement) = (trial::member_key(0), sign(0));
-    time("Ed25519: sign", || crypto.sign(&key, Purpose::Stream, Hash::ZERO));
-    time("Ed25519: check alone", || Crypto::new(Hash::ZERO).verify(&statement));
+    time("Ed25519: sign", |_| (), |()| crypto.sign(&key, Purpose::Stream, Hash::ZERO));
+    time("Ed25519: check alone", |_| Crypto::new(Hash::ZERO), |it| it.verify(&statement));
     for count in [8, 31, 62, 250] {
         let statements: Vec<_> = (0..count).map(sign).collect();
-        time(&format!("Ed25519: check {count} together"), || crypto.verify_each(&statements));
+        time(
+            &format!("Ed25519: check {count} together"),
+            |_| (),
+            |()| crypto.verify_each(&statements),
+        );
     }
 }

@@ -9,36 +9,42 @@
 //! keys. Each height has two [`Bases`], A and B, and the signature on a message m is that on A plus
 //! m times that on B. Any number of messages then take the same pairings, and one multiplication each.
 //! No library has that scheme, so `sign` and `pairings_agree` put it together from `blst`'s calls.
+//!
+//! Several totals are checked with one final exponentiation, by the small-exponent test of Bellare, Garay
+//! and Rabin: each equation but the first is raised to a secret random weight. Without the weights, two false
+//! signatures could cancel. With them, each total that is accepted holds by itself, but for one chance in 2^64.
+//! That needs every point to be in its group of prime order. So each *total's* signature is tested for that.
+//! Its terms are not, since nothing vouches for a term, and keys are tested with their proofs of possession.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use blst::min_sig::{AggregateSignature, PublicKey as Point, Signature};
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 
-use crate::{Hash, MemberId, PublicKey, SecretKey, SumKey, SumSignature};
+use crate::recent::Recent;
+use crate::{Hash, MemberId, PublicKey, SecretKey, SumKey, SumSignature, curve};
 
 const SIGNING_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// Of a message's hash, as a number. Each bit costs the same, and a collision takes half as many.
 const FACTOR_BYTES: usize = 24;
-/// The rounds whose sums are still being checked.
-const BASES_KEPT: usize = 8;
+/// Hashes on the curve: the bases and the usual bodies of the rounds whose sums are still being checked.
+pub(crate) const POINTS_KEPT: usize = 28;
+/// Unpacked signatures: those of a round among 2,000 members. To unpack one costs as much as thirty additions.
+pub(crate) const SIGNATURES_KEPT: usize = 224;
 /// Up to so many bodies are cheaper to put together among the signatures, and to pair one by one.
-const PAIRED_BODIES_MAX: usize = 2;
+pub(crate) const PAIRED_BODIES_MAX: usize = 3;
 /// Keys are added in blocks of so many neighbouring members. It takes 2 kB for each member.
 const BLOCK: usize = 6;
 /// Of a packed point's first byte.
 const SIGN_BIT: u8 = 0x20;
 
-static ONE: LazyLock<blst::min_sig::SecretKey> = LazyLock::new(|| {
-    let big_endian: [u8; 32] = std::array::from_fn(|at| (at == 31).into());
-    blst::min_sig::SecretKey::from_bytes(&big_endian).expect("1 is a key")
-});
 static MINUS_GENERATOR: LazyLock<Point> = LazyLock::new(|| {
-    let mut packed = ONE.sk_to_pk().compress();
+    let big_endian: [u8; 32] = std::array::from_fn(|at| (at == 31).into());
+    let one = blst::min_sig::SecretKey::from_bytes(&big_endian).expect("1 is a key");
+    let mut packed = one.sk_to_pk().compress();
     packed[0] ^= SIGN_BIT;
     Point::uncompress(&packed).expect("a point's negative is a point")
 });
@@ -54,10 +60,6 @@ impl Secret {
     pub fn from_seed(seed: &[u8; 32]) -> Secret {
         let material = blake3::derive_key("tidewatch sum key", seed);
         Secret(blst::min_sig::SecretKey::key_gen(&material, &[]).expect("32 bytes are enough"))
-    }
-
-    fn sign(&self, message: Hash) -> Signature {
-        self.0.sign(&message.0, SIGNING_SUITE, &[])
     }
 
     /// The public half, and the proof that whoever holds this secret wants it to go with `owner`.
@@ -85,6 +87,13 @@ fn possession_message(key: &SumKey, owner: &PublicKey) -> Vec<u8> {
 /// A message, and the key of each signer, once for each time that it counts.
 pub(crate) type Signed<'a> = (Hash, Vec<(MemberId, &'a SumKey)>);
 
+/// That `signature` is the sum of all that is `signed`.
+pub(crate) struct Total<'a> {
+    pub signature: SumSignature,
+    pub bases: Option<Bases>,
+    pub signed: Vec<Signed<'a>>,
+}
+
 #[derive(Debug, Clone)]
 pub(crate) enum Scheme {
     Bls(Arc<Mutex<Keyring>>),
@@ -95,36 +104,31 @@ pub(crate) enum Scheme {
 
 impl Scheme {
     pub fn sign(&self, key: &SecretKey, bases: Option<Bases>, message: Hash) -> SumSignature {
-        match (self, bases) {
-            (Scheme::Bls(_), None) => SumSignature(key.bls.sign(message).compress()),
-            (Scheme::Bls(keyring), Some(bases)) => {
-                SumSignature(combine(lock(keyring).signed(key, bases), message).compress())
+        match self {
+            Scheme::Bls(keyring) => {
+                let mut keyring = lock(keyring);
+                let signature = curve::sign(&key.bls.0, &keyring.point_of(bases, message));
+                keyring.pack(signature)
             }
-            (Scheme::StandIn, _) => {
-                stand_in::write(stand_in::sign(&key.publics().sum_key, message))
-            }
+            Scheme::StandIn => stand_in::write(stand_in::sign(&key.publics().sum_key, message)),
         }
     }
 
-    /// Does the part of signing and checking on `bases` that no message bears on.
-    pub fn prepare(&self, key: &SecretKey, bases: Bases) {
-        if let Scheme::Bls(keyring) = self {
-            let mut keyring = lock(keyring);
-            keyring.signed(key, bases);
-            keyring.points_of(bases);
-        }
-    }
-
-    /// None if a term is malformed.
+    /// None if a term is malformed, or there is none.
     pub fn add<'a>(&self, terms: impl Iterator<Item = &'a SumSignature>) -> Option<SumSignature> {
         match self {
-            Scheme::Bls(_) => {
-                let terms: Vec<&[u8]> = terms.map(|term| term.0.as_slice()).collect();
-                if let [only] = terms[..] {
-                    return only.try_into().ok().map(SumSignature);
+            Scheme::Bls(keyring) => {
+                let terms = Vec::from_iter(terms);
+                if let [&only] = terms[..] {
+                    return Some(only);
                 }
-                let total = AggregateSignature::aggregate_serialized(&terms, false).ok()?;
-                Some(SumSignature(total.to_signature().compress()))
+                let mut keyring = lock(keyring);
+                let mut total =
+                    AggregateSignature::from_signature(&keyring.unpack(terms.first()?)?);
+                for term in &terms[1..] {
+                    total.add_signature(&keyring.unpack(term)?, false).ok()?;
+                }
+                Some(keyring.pack(total.to_signature()))
             }
             Scheme::StandIn => {
                 let add = |total: u128, term| Some(total.wrapping_add(stand_in::read(term)?));
@@ -133,51 +137,33 @@ impl Scheme {
         }
     }
 
-    pub fn holds(&self, signature: &SumSignature, bases: Option<Bases>, signed: &[Signed]) -> bool {
+    /// Whether each of them does.
+    pub fn hold(&self, totals: &[Total]) -> bool {
         match self {
-            Scheme::Bls(keyring) => {
-                pairings_agree(keyring, signature, bases, signed).unwrap_or(false)
-            }
-            Scheme::StandIn => {
+            Scheme::Bls(keyring) => pairings_agree(&mut lock(keyring), totals).unwrap_or(false),
+            Scheme::StandIn => totals.iter().all(|Total { signature, signed, .. }| {
                 let terms = signed.iter().flat_map(|(message, keys)| {
                     keys.iter().map(|(_, key)| stand_in::sign(key, *message))
                 });
                 stand_in::read(signature) == Some(terms.fold(0, u128::wrapping_add))
-            }
+            }),
         }
     }
 }
 
-/// None if a key or the signature is malformed.
-fn pairings_agree(
-    keyring: &Mutex<Keyring>,
-    signature: &SumSignature,
-    bases: Option<Bases>,
-    signed: &[Signed],
-) -> Option<bool> {
-    let signature = Signature::uncompress(&signature.0).ok()?;
-    let mut keyring = lock(keyring);
-    let pairs = signed.iter().map(|(message, signers)| Some((*message, keyring.add(signers)?)));
-    // The library refuses a key of zero. But liars whose keys cancel could then have an honest
-    // member add two sums that hold, and be blamed for a total that does not.
-    let is_nonzero = |(_, key): &(Hash, Point)| *key != Point::default();
-    let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
-    pairs.retain(is_nonzero);
-    let mut pairs = match (bases.map(|it| keyring.points_of(it)), &pairs[..]) {
-        (None, _) => Vec::from_iter(pairs.iter().map(|&(it, key)| (point_of(it), key))),
-        (Some(bases), few) if few.len() <= PAIRED_BODIES_MAX => {
-            Vec::from_iter(few.iter().map(|&(message, key)| (combine(bases, message), key)))
-        }
-        (Some(bases), _) => {
-            let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
-            let (factors, keys) =
-                (Vec::from_iter(factors.copied()), Vec::from_iter(pairs.iter().map(|it| it.1)));
-            let keys = [keys.add(), keys.mult(&factors, FACTOR_BYTES * 8)];
-            bases.into_iter().zip(keys.map(|it| it.to_public_key())).collect()
-        }
-    };
-    signature.validate(false).ok()?;
-    pairs.push((signature, *MINUS_GENERATOR));
+/// None if a key or a signature is malformed.
+fn pairings_agree(keyring: &mut Keyring, totals: &[Total]) -> Option<bool> {
+    let (mut pairs, mut signatures) = (Vec::new(), Vec::new());
+    for (at, total) in totals.iter().enumerate() {
+        let signature = keyring.unpack(&total.signature)?;
+        signature.validate(false).ok()?;
+        let weight = (at > 0).then(|| rand::random::<u64>().max(1).to_le_bytes());
+        let weigh = |point| weight.map_or(point, |it| curve::multiply(&point, &it).to_signature());
+        signatures.push(weigh(signature));
+        pairs.extend(keyring.pairs_of(total)?.into_iter().map(|(point, key)| (weigh(point), key)));
+    }
+    let signatures = AggregateSignature::aggregate(&Vec::from_iter(&signatures), false).ok()?;
+    pairs.push((signatures.to_signature(), *MINUS_GENERATOR));
     // A pairing with zero is one, and the library's loop can't take it.
     let (points, keys): (Vec<_>, Vec<_>) = pairs
         .into_iter()
@@ -188,26 +174,13 @@ fn pairings_agree(
     Some(points.is_empty() || blst_fp12::miller_loop_n(&keys, &points).final_exp() == one)
 }
 
-/// The first, plus the message times the second.
-fn combine([first, second]: [Signature; 2], message: Hash) -> Signature {
-    // The factor is public, so it does no harm that the time taken depends on it.
-    let mut total = [second].mult(&message.0[..FACTOR_BYTES], FACTOR_BYTES * 8);
-    total.add_aggregate(&AggregateSignature::from_signature(&first));
-    total.to_signature()
-}
-
-/// A message's hash on the curve. The library has no safe call for that, but to sign with the key 1.
-fn point_of(message: Hash) -> Signature {
-    ONE.sign(&message.0, SIGNING_SUITE, &[])
-}
-
-/// What is worth keeping from one signing or check to the next.
+/// What is worth keeping from one signing or check to the next. None of it is secret.
 #[derive(Default)]
 pub(crate) struct Keyring {
     blocks: Vec<Block>,
-    bases: VecDeque<(Bases, [Signature; 2])>,
-    /// The last bases that were signed, and by whom. Whoever learns these can sign anything on them.
-    signed: Option<((SumKey, Bases), [Signature; 2])>,
+    points: Recent<(Option<Bases>, Hash), Signature, POINTS_KEPT>,
+    /// They are on the curve, and may be outside its group.
+    unpacked: Recent<[u8; 48], Signature, SIGNATURES_KEPT>,
 }
 
 /// The keys of [`BLOCK`] members as last used. Unpacking one costs as much as fifty additions.
@@ -228,20 +201,51 @@ fn lock(keyring: &Mutex<Keyring>) -> MutexGuard<'_, Keyring> {
 }
 
 impl Keyring {
-    fn points_of(&mut self, bases: Bases) -> [Signature; 2] {
-        if let Some(&(_, points)) = self.bases.iter().find(|it| it.0 == bases) {
-            return points;
-        }
-        let points = bases.map(point_of);
-        self.bases.truncate(BASES_KEPT - 1);
-        self.bases.push_front((bases, points));
-        points
+    fn unpack(&mut self, SumSignature(packed): &SumSignature) -> Option<Signature> {
+        let known = self.unpacked.get(packed);
+        known.or_else(|| Some(self.unpacked.insert(*packed, Signature::uncompress(packed).ok()?)))
     }
 
-    fn signed(&mut self, key: &SecretKey, bases: Bases) -> [Signature; 2] {
-        let subject = (key.publics().sum_key, bases);
-        self.signed.take_if(|it| it.0 != subject);
-        self.signed.get_or_insert_with(|| (subject, bases.map(|it| key.bls.sign(it)))).1
+    fn pack(&mut self, signature: Signature) -> SumSignature {
+        let packed = signature.compress();
+        self.unpacked.insert(packed, signature);
+        SumSignature(packed)
+    }
+
+    /// What a signer multiplies by its key: a message's hash, or else the first base plus the message times the second.
+    fn point_of(&mut self, bases: Option<Bases>, message: Hash) -> Signature {
+        if let Some(point) = self.points.get(&(bases, message)) {
+            return point;
+        }
+        let point = match bases.map(|bases| bases.map(|it| self.point_of(None, it))) {
+            None => curve::hash(&message.0, SIGNING_SUITE),
+            Some([first, second]) => {
+                let mut point = curve::multiply(&second, &message.0[..FACTOR_BYTES]);
+                point.add_aggregate(&AggregateSignature::from_signature(&first));
+                point.to_signature()
+            }
+        };
+        self.points.insert((bases, message), point)
+    }
+
+    /// The pairings whose product is that of the total's signature with the generator, if it holds.
+    fn pairs_of(&mut self, Total { bases, signed, .. }: &Total) -> Option<Vec<(Signature, Point)>> {
+        let pairs = signed.iter().map(|(message, signers)| Some((*message, self.add(signers)?)));
+        // The library refuses a key of zero. But liars whose keys cancel could then have an honest
+        // member add two sums that hold, and be blamed for a total that does not.
+        let is_nonzero = |(_, key): &(Hash, Point)| *key != Point::default();
+        let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
+        pairs.retain(is_nonzero);
+        let Some(bases) = bases.filter(|_| pairs.len() > PAIRED_BODIES_MAX) else {
+            return Some(
+                pairs.into_iter().map(|(it, key)| (self.point_of(*bases, it), key)).collect(),
+            );
+        };
+        let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
+        let (factors, keys) =
+            (Vec::from_iter(factors.copied()), Vec::from_iter(pairs.iter().map(|it| it.1)));
+        let keys = [keys.add(), keys.mult(&factors, FACTOR_BYTES * 8)].map(|it| it.to_public_key());
+        Some(bases.map(|it| self.point_of(None, it)).into_iter().zip(keys).collect())
     }
 
     fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
@@ -318,6 +322,12 @@ mod stand_in {
 mod tests {
     use super::*;
     use crate::{Crypto, Height, Member, Purpose, Sum, trial};
+
+    impl Scheme {
+        fn holds(&self, signature: &SumSignature, bases: Option<Bases>, signed: &[Signed]) -> bool {
+            self.hold(&[Total { signature: *signature, bases, signed: signed.to_vec() }])
+        }
+    }
 
     #[test]
     fn keys_that_cancel_spoil_no_total_and_frame_nobody_else() {
@@ -480,16 +490,44 @@ mod tests {
         assert_eq!(verdict, BLST_SUCCESS);
     }
 
+    /// The scheme as its paper has it, from the library's own signing: the signature on A, plus m times that on B.
     #[test]
-    fn what_was_prepared_serves_only_its_own_key_and_round() {
-        let sign = |crypto: &Crypto, (id, round): (u16, _)| {
-            let (key, height) = (trial::member_key(id.into()), Height { epoch: 0, round });
-            crypto.sign_sum(&key, MemberId(id), Purpose::Event, height, Hash::ZERO)
+    fn a_beats_signature_is_that_on_the_first_base_plus_the_message_times_that_on_the_second() {
+        let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
+        for bases in [[1, 2], [2, 1], [1, 2]].map(|it| it.map(|byte| Hash([byte; 32]))) {
+            let [first, second] = bases.map(|it| key.bls.0.sign(&it.0, SIGNING_SUITE, &[]));
+            let mut expected = [second].mult(&MESSAGE.0[..FACTOR_BYTES], FACTOR_BYTES * 8);
+            expected.add_signature(&first, true).unwrap();
+            assert_eq!(
+                scheme.sign(&key, Some(bases), MESSAGE).0,
+                expected.to_signature().compress()
+            );
+        }
+    }
+
+    #[test]
+    fn totals_that_are_checked_together_must_each_hold_though_their_faults_cancel() {
+        let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
+        let stray = small::<48>().find_map(|it| Signature::uncompress(&it).ok()).unwrap();
+        let outside = SumSignature([stray].mult(&order(), 255).to_signature().compress());
+        let (keys, inside) = (key.publics(), proof_of(1));
+        let hold = |faults: [Option<SumSignature>; 3]| {
+            let totals =
+                [BASES[1], BASES[0], BASES[1]].into_iter().zip(faults).map(|(bases, fault)| {
+                    let terms = Vec::from_iter(
+                        fault.into_iter().chain([scheme.sign(&key, bases, MESSAGE)]),
+                    );
+                    let signed = vec![(MESSAGE, vec![(MemberId(0), &keys.sum_key)])];
+                    Total { signature: scheme.add(terms.iter()).unwrap(), bases, signed }
+                });
+            scheme.hold(&Vec::from_iter(totals))
         };
-        for signer in [(0, 5), (1, 5), (0, 6)] {
-            let prepared = Crypto::new(Hash::ZERO);
-            prepared.prepare_for_beats(&trial::member_key(0), Height { epoch: 0, round: 5 });
-            assert_eq!(sign(&prepared, signer), sign(&Crypto::new(Hash::ZERO), signer));
+        assert!(hold([None; 3]));
+        for fault in [inside, outside] {
+            let (plus, minus) = (Some(fault), Some(SumSignature(negated(fault.0))));
+            for faults in [[plus, minus, None], [None, plus, minus], [None, None, plus]] {
+                assert!(!hold(faults));
+            }
         }
     }
 }

@@ -3,27 +3,31 @@
 //! It counts what a real node would have done, though a simulated one has a stand-in for BLS and
 //! shares its Ed25519 verdicts with the whole fleet.
 
-use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::Statement;
-use crate::bls::Signed;
+use crate::bls::{Bases, PAIRED_BODIES_MAX, POINTS_KEPT, SIGNATURES_KEPT, Total};
 use crate::crypto::REMEMBERED_MAX;
+use crate::recent::Recent;
+use crate::{Hash, Statement, SumSignature};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Work {
     pub hashes_to_curve: usize,
-    /// Multiplications in the signatures' group.
-    pub bls_signings: usize,
-    /// Each unpacks a signature, checks its group, pairs it, and has a final exponentiation.
+    /// In the signatures' group, by a key or a message.
+    pub multiplications: usize,
+    /// Each has a pairing with the generator, and a final exponentiation.
     pub bls_checks: usize,
+    /// In those checks. The signature of each is tested for its group.
+    pub totals: usize,
+    /// Short multiplications, for the totals that share a check with an earlier one.
+    pub weighings: usize,
     /// Of a message with a key.
     pub pairings: usize,
-    /// Each body of a sum of events has its signers' key multiplied by its hash.
+    /// Each of a total's many bodies has its signers' key multiplied by its hash.
     pub keys_multiplied: usize,
     pub keys_added: usize,
-    /// Each must be unpacked first, which is most of the cost.
-    pub signatures_added: usize,
+    /// It is nearly all the cost of adding them.
+    pub signatures_unpacked: usize,
     pub ed25519_signings: usize,
     pub ed25519_checks_alone: usize,
     pub ed25519_checks_batched: usize,
@@ -36,8 +40,33 @@ pub(crate) struct Meter(Option<Arc<Mutex<Counts>>>);
 #[derive(Debug, Default)]
 struct Counts {
     work: Work,
-    /// The first bytes of the signatures that a real node would remember, the newer half first.
-    verified: [HashSet<[u8; 8]>; 2],
+    /// What a real node would remember, each by its first bytes.
+    verified: Recent<Mark, (), { REMEMBERED_MAX / 2 }>,
+    points: Recent<Mark, (), POINTS_KEPT>,
+    unpacked: Recent<Mark, (), SIGNATURES_KEPT>,
+}
+
+type Mark = [u8; 8];
+
+fn mark(bytes: &[u8]) -> Mark {
+    std::array::from_fn(|at| bytes[at])
+}
+
+impl Counts {
+    fn point_of(&mut self, bases: Option<Bases>, message: Hash) {
+        match bases {
+            _ if !self.points.note(mark(&message.0)) => {}
+            None => self.work.hashes_to_curve += 1,
+            Some(bases) => {
+                self.work.multiplications += 1;
+                bases.into_iter().for_each(|base| self.point_of(None, base));
+            }
+        }
+    }
+
+    fn unpack(&mut self, signature: &SumSignature) {
+        self.work.signatures_unpacked += usize::from(self.unpacked.note(mark(&signature.0)));
+    }
 }
 
 impl Meter {
@@ -55,41 +84,51 @@ impl Meter {
         }
     }
 
-    pub fn sum_signed(&self, has_bases: bool) {
-        self.count(|work| {
-            work.hashes_to_curve += if has_bases { 2 } else { 1 };
-            work.bls_signings += if has_bases { 3 } else { 1 };
-        });
+    pub fn sum_signed(&self, bases: Option<Bases>, message: Hash, signature: SumSignature) {
+        let Some(mut counts) = self.counts() else { return };
+        counts.point_of(bases, message);
+        counts.work.multiplications += 1;
+        counts.unpacked.note(mark(&signature.0));
     }
 
-    pub fn sums_added(&self, terms: usize) {
-        self.count(|work| work.signatures_added += if terms > 1 { terms } else { 0 });
+    pub fn sums_added<'a>(
+        &self,
+        terms: impl ExactSizeIterator<Item = &'a SumSignature>,
+        total: SumSignature,
+    ) {
+        let Some(mut counts) = self.counts().filter(|_| terms.len() > 1) else { return };
+        terms.for_each(|term| counts.unpack(term));
+        counts.unpacked.note(mark(&total.0));
     }
 
-    pub fn sum_checked(&self, has_bases: bool, signed: &[Signed]) {
-        self.count(|work| {
-            let (messages, multiplied) =
-                if has_bases { (2, signed.len()) } else { (signed.len(), 0) };
-            work.bls_checks += 1;
-            work.hashes_to_curve += messages;
-            work.pairings += messages;
-            work.keys_multiplied += multiplied;
+    pub fn sums_checked(&self, totals: &[Total]) {
+        let Some(mut counts) = self.counts() else { return };
+        counts.work.bls_checks += 1;
+        for (at, Total { signature, bases, signed }) in totals.iter().enumerate() {
+            counts.unpack(signature);
+            let pairings = match bases.filter(|_| signed.len() > PAIRED_BODIES_MAX) {
+                Some(bases) => {
+                    counts.work.keys_multiplied += signed.len();
+                    bases.map(|base| counts.point_of(None, base)).len()
+                }
+                None => {
+                    signed.iter().for_each(|(message, _)| counts.point_of(*bases, *message));
+                    signed.len()
+                }
+            };
+            let work = &mut counts.work;
+            work.totals += 1;
+            work.pairings += pairings;
+            work.weighings += if at > 0 { 1 + pairings } else { 0 };
             work.keys_added += signed.iter().map(|(_, keys)| keys.len()).sum::<usize>();
-        });
+        }
     }
 
     pub fn verified_alone(&self, statement: &Statement, holds: bool) {
         let Some(mut counts) = self.counts() else { return };
-        let mark = std::array::from_fn(|at| statement.signature.0[at]);
-        if holds && counts.verified.iter().any(|half| half.contains(&mark)) {
-            return;
+        if !holds || counts.verified.note(mark(&statement.signature.0)) {
+            counts.work.ed25519_checks_alone += 1;
         }
-        counts.work.ed25519_checks_alone += 1;
-        let [newer, older] = &mut counts.verified;
-        if newer.len() >= REMEMBERED_MAX / 2 {
-            *older = std::mem::take(newer);
-        }
-        newer.extend(holds.then_some(mark));
     }
 
     /// A batch that fails is checked again one by one.
@@ -108,7 +147,7 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Crypto, Hash, Height, MemberId, Purpose, trial};
+    use crate::{Crypto, Height, MemberId, Purpose, trial};
 
     fn work(crypto: &Crypto) -> Work {
         let roster = trial::genesis(&[1; 3]).roster();
@@ -129,13 +168,15 @@ mod tests {
     #[test]
     fn each_simulated_node_is_charged_what_a_real_one_would_do() {
         let expected = Work {
-            hashes_to_curve: 8,
-            bls_signings: 9,
+            hashes_to_curve: 2,
+            multiplications: 5,
             bls_checks: 1,
+            totals: 1,
+            weighings: 0,
             pairings: 2,
-            keys_multiplied: 2,
+            keys_multiplied: 0,
             keys_added: 3,
-            signatures_added: 3,
+            signatures_unpacked: 0,
             ed25519_signings: 1,
             ed25519_checks_alone: 4,
             ed25519_checks_batched: 2,

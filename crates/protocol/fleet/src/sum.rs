@@ -12,7 +12,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bls::Bases;
+use crate::bls::{Bases, Total};
 use crate::bytes::byte_string;
 use crate::{
     Crypto, Evidence, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Roster, SecretKey,
@@ -137,16 +137,12 @@ impl Crypto {
         height: Height,
         content: Hash,
     ) -> CheckedSum {
-        let bases = self.bases(purpose, height);
-        self.meter.sum_signed(bases.is_some());
-        let signature = self.scheme.sign(key, bases, self.sum_message(purpose, height, content));
+        let (bases, message) =
+            (self.bases(purpose, height), self.sum_message(purpose, height, content));
+        let signature = self.scheme.sign(key, bases, message);
+        self.meter.sum_signed(bases, message, signature);
         let parts = vec![(content, MemberSet::from_iter([me]))];
         CheckedSum(Sum { purpose, height, parts, signature })
-    }
-
-    /// Does ahead of time most of the work of signing a beat at `height`, and some of checking others'.
-    pub fn prepare_for_beats(&self, key: &SecretKey, height: Height) {
-        self.bases(Purpose::Event, height).inspect(|&bases| self.scheme.prepare(key, bases));
     }
 
     /// Adds sums of one purpose and height, and checks the total.
@@ -156,32 +152,49 @@ impl Crypto {
     /// The keys are those of the sums' epoch, so `roster` may be of that epoch or any later one.
     /// Whether a signer has a vote is for the caller to ask.
     pub fn check_sums(&self, roster: &Roster, sums: &[&Sum]) -> Option<CheckedSum> {
+        self.check_totals(&[(roster, sums)])?.pop()
+    }
+
+    /// As [`Crypto::check_sums`] for each, of whatever purposes and heights, with one check in all.
+    /// None if any would fail. Otherwise each total holds by itself.
+    pub fn check_totals(&self, all: &[(&Roster, &[&Sum])]) -> Option<Vec<CheckedSum>> {
+        let totals = all.iter().map(|&(roster, sums)| self.total_of(roster, sums));
+        let (sums, totals): (Vec<_>, Vec<_>) = totals.collect::<Option<_>>()?;
+        self.meter.sums_checked(&totals);
+        self.scheme.hold(&totals).then(|| sums.into_iter().map(CheckedSum).collect())
+    }
+
+    fn total_of<'a>(&self, roster: &'a Roster, sums: &[&Sum]) -> Option<(Sum, Total<'a>)> {
         let (purpose, height) = common_subject(sums)?;
         let (contents, bases) = (Contents::of(sums), self.bases(purpose, height));
         if !contents.is_within_limits() || (bases.is_some() && contents.lists_any_twice()) {
             return None;
         }
-        self.meter.sums_added(sums.len());
-        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature))?;
+        let signature = self.add_signatures(sums)?;
         let mut signed = Vec::with_capacity(contents.0.len());
         for (&content, layers) in &contents.0 {
-            let key_of = |id| Some((id, roster.get(id)?.sum_key_in(height.epoch)));
-            let keys =
-                layers.iter().flat_map(MemberSet::iter).map(key_of).collect::<Option<_>>()?;
+            let mut keys = Vec::with_capacity(layers.iter().map(MemberSet::len).sum());
+            for id in layers.iter().flat_map(MemberSet::iter) {
+                keys.push((id, roster.get(id)?.sum_key_in(height.epoch)));
+            }
             signed.push((self.sum_message(purpose, height, content), keys));
         }
-        self.meter.sum_checked(bases.is_some(), &signed);
-        let total = Sum { purpose, height, parts: contents.into_parts(), signature };
-        let holds = codec::encoded_len(&total) <= Sum::BYTES_MAX
-            && self.scheme.holds(&signature, bases, &signed);
-        holds.then_some(CheckedSum(total))
+        let sum = Sum { purpose, height, parts: contents.into_parts(), signature };
+        (codec::encoded_len(&sum) <= Sum::BYTES_MAX)
+            .then_some((sum, Total { signature, bases, signed }))
+    }
+
+    fn add_signatures(&self, sums: &[&Sum]) -> Option<SumSignature> {
+        let terms = || sums.iter().map(|sum| &sum.signature);
+        let total = self.scheme.add(terms())?;
+        self.meter.sums_added(terms(), total);
+        Some(total)
     }
 
     /// None if they differ in purpose or height, or a signature is malformed.
     pub fn add_unchecked_sums(&self, sums: &[&Sum]) -> Option<Sum> {
         let (purpose, height) = common_subject(sums)?;
-        self.meter.sums_added(sums.len());
-        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature))?;
+        let signature = self.add_signatures(sums)?;
         Some(Sum { purpose, height, parts: Contents::of(sums).into_parts(), signature })
     }
 
@@ -193,10 +206,8 @@ impl Crypto {
     pub fn add_sums(&self, sums: &[&CheckedSum]) -> CheckedSum {
         let sums: Vec<&Sum> = sums.iter().map(|sum| &sum.0).collect();
         let (purpose, height) = common_subject(&sums).expect("sums of one purpose and height");
-        self.meter.sums_added(sums.len());
         // Only a damaged disk gives a term that can't be read. Then so does the total.
-        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature));
-        let signature = signature.unwrap_or(SumSignature([0; 48]));
+        let signature = self.add_signatures(&sums).unwrap_or(SumSignature([0; 48]));
         CheckedSum(Sum { purpose, height, parts: Contents::of(&sums).into_parts(), signature })
     }
 

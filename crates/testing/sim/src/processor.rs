@@ -13,12 +13,14 @@ use tidewatch_fleet::Work;
 
 // On one core of a server whose other cores are busy, as they are in the lab.
 const HASH_TO_CURVE: Duration = Duration::from_micros(50);
-const BLS_SIGNING: Duration = Duration::from_micros(115);
-const BLS_CHECK: Duration = Duration::from_micros(1000);
+const MULTIPLICATION: Duration = Duration::from_micros(115);
+const BLS_CHECK: Duration = Duration::from_micros(930);
+const TOTAL: Duration = Duration::from_micros(70);
+const WEIGHING: Duration = Duration::from_micros(45);
 const PAIRING: Duration = Duration::from_micros(350);
 const KEY_MULTIPLIED: Duration = Duration::from_micros(70);
 const KEY_ADDED: Duration = Duration::from_nanos(900);
-const SIGNATURE_ADDED: Duration = Duration::from_micros(16);
+const SIGNATURE_UNPACKED: Duration = Duration::from_micros(16);
 const ED25519_SIGNING: Duration = Duration::from_micros(25);
 const ED25519_CHECK_ALONE: Duration = Duration::from_micros(45);
 const ED25519_CHECK_BATCHED: Duration = Duration::from_micros(25);
@@ -110,12 +112,14 @@ impl Processor {
 
 fn bls(work: &Work) -> Duration {
     HASH_TO_CURVE * work.hashes_to_curve as u32
-        + BLS_SIGNING * work.bls_signings as u32
+        + MULTIPLICATION * work.multiplications as u32
         + BLS_CHECK * work.bls_checks as u32
+        + TOTAL * work.totals as u32
+        + WEIGHING * work.weighings as u32
         + PAIRING * work.pairings as u32
         + KEY_MULTIPLIED * work.keys_multiplied as u32
         + KEY_ADDED * work.keys_added as u32
-        + SIGNATURE_ADDED * work.signatures_added as u32
+        + SIGNATURE_UNPACKED * work.signatures_unpacked as u32
 }
 
 fn ed25519(work: &Work) -> Duration {

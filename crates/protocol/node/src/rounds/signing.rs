@@ -19,7 +19,7 @@ use crate::neighbours::leads;
 use crate::pool::Pool;
 use crate::tuning::HEARTBEAT;
 use crate::wire::Message;
-use crate::{Payload, TICK, Ticket};
+use crate::{Payload, Ticket};
 
 /// Cargo needs a list, and an epoch's first comes too late for any earlier round. But the candidates of
 /// round 1 are the listers of round 0, so after a change of roster they stand on their own.
@@ -69,8 +69,6 @@ impl Rounds {
         let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_resting;
         let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
 
-        self.prepare(key, &scene);
-
         // After a round with no head, readers get the time to ask twice.
         let margin = self.tuning.candidacy_margin
             * if is_headless(&scene.agreement.order) { 2.0 } else { 1.0 };
@@ -81,14 +79,6 @@ impl Rounds {
         due.into_iter()
             .filter_map(|event| self.seal(event, key, clearance, scene.agreement))
             .collect()
-    }
-
-    /// Its beat has left and no others will come for a hop, so what it does now holds up nobody.
-    fn prepare(&self, key: &SecretKey, Scene { now, agreement, .. }: &Scene) {
-        let (view, left_at) = (&agreement.view, self.voter.signed_at + self.voter.flush_took);
-        if view.authors(view.frontier()).contains(self.me) && now.uptime >= left_at + TICK * 3 {
-            agreement.crypto.prepare_for_beats(key, view.at(view.frontier() + 1));
-        }
     }
 
     fn events_due(
