@@ -27,6 +27,22 @@ fn a_host_uses_no_more_than_its_share_and_decides_later_for_it() {
     assert!(short_wait > free_wait * 2, "{short_wait:?}, and {free_wait:?} with free computing");
 }
 
+/// Without riding, the lists' beats and the attestations would make it nearly three.
+#[test]
+fn a_calm_round_takes_little_more_than_one_check_of_sums() {
+    let mut fleet = Fleet::started(Layout::new(64, Profile::GEO), 1);
+    fleet.settle(PROMISED).unwrap();
+    let count = |fleet: &Fleet| {
+        let checks: usize = fleet.hosts.iter().map(|host| host.processor.spent.bls_checks).sum();
+        (checks as f64 / fleet.hosts.len() as f64, fleet.hosts[0].node().unwrap().view().frontier())
+    };
+    let before = count(&fleet);
+    Crews::new(200, 128, 1).work(&mut fleet, SPAN / 2).unwrap();
+    let after = count(&fleet);
+    let each_round = (after.0 - before.0) / (after.1 - before.1) as f64;
+    assert!(each_round < 1.5, "a round takes {each_round:.2} checks");
+}
+
 #[test]
 fn the_promises_hold_when_drawn_faults_include_short_processors() {
     let stories = (10_000_000_002..).step_by(3).take(8).map(|seed| {

@@ -1,4 +1,7 @@
 //! Moving what has come into the view, lowest round first, and checking sums no sooner than they are needed.
+//!
+//! A calm round has one check, when its quorum has come. The rest of the round below *rides* in that check,
+//! since the list that names those beats is not cited until then. So do attestations.
 
 use std::time::Duration;
 
@@ -6,6 +9,8 @@ use tidewatch_fleet::{CheckedSum, Height, Round};
 use tidewatch_mesh::Grid;
 use tidewatch_order::{Leave, Unfit, View};
 
+use super::checking;
+use super::solos::Waiting;
 use super::sums::has_honest_member;
 use super::{Admitted, Gossip, Inbox, Timing};
 use crate::agreement::Agreement;
@@ -41,15 +46,16 @@ impl Gossip {
         let mut busy = Vec::from_iter(busy.map(|(&height, _)| height));
         self.read_again(&busy, &agreement.view, grid);
         self.relay(now, agreement, &mut news);
-        if self.is_lull(now, agreement) != Some(false) {
-            let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
-            forgers.iter().for_each(|forger| self.forgers.catch(now, forger, true));
-        }
         busy.extend(news.sums.iter().map(|sum| sum.height));
         busy.sort_unstable();
         busy.dedup();
-        for &height in &busy {
-            self.settle((now, height), agreement, pool, &mut news);
+        let mut unchecked = busy.clone();
+        loop {
+            busy.iter()
+                .for_each(|&it| self.settle((now, it), &mut agreement.view, pool, &mut news));
+            let Some(heights) = self.take_due(now, &mut unchecked, agreement, &news) else { break };
+            heights.first().inspect(|&&lowest| self.stir(lowest));
+            self.check(now, &heights, agreement, &mut news);
         }
         // Bodies that have just been checked may spell out what others left out.
         self.read_again(&busy, &agreement.view, grid);
@@ -106,27 +112,78 @@ impl Gossip {
     fn settle(
         &mut self,
         (now, height): (Duration, Height),
-        agreement: &mut Agreement,
+        view: &mut View<Payload>,
         pool: &Pool,
         news: &mut Admitted,
     ) {
         if self.rounds.entry(height).or_default().solos.fill_in(pool) || self.is_stirred(height) {
-            self.offer(height, &mut agreement.view, Leave::Unasked, news);
+            self.offer(height, view, Leave::Unasked, news);
         }
-        self.recall((now, height), &agreement.view);
-        let bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
+        self.recall((now, height), view);
+    }
+
+    /// If anything is due for a check, takes out of `heights` the rounds that are, and those that ride with it.
+    fn take_due(
+        &self,
+        now: Duration,
+        heights: &mut Vec<Height>,
+        agreement: &Agreement,
+        news: &Admitted,
+    ) -> Option<Vec<Height>> {
         // It leaves when this turn ends, and a whole line is waiting for it.
         let is_relayed =
             |(_, it): &(_, Message)| matches!(it, Message::Beats(_) | Message::Parcel(_));
-        if bodies <= BODIES_PER_TICK_MAX
-            && self.check_at((now, height), agreement).is_some_and(|at| now >= at)
-            && !(self.rounds[&height].sums.is_dear() && self.outbox.iter().any(is_relayed))
-        {
-            let Inbox { sums, solos } = self.rounds.entry(height).or_default();
-            sums.checked_at = now;
-            let culprits = sums.check((&agreement.crypto, &agreement.view), &solos.named(), news);
-            culprits.into_iter().for_each(|source| self.catch_forger(now, source));
-            self.offer(height, &mut agreement.view, Leave::Unasked, news);
+        let is_due = |&height: &Height| {
+            self.check_at((now, height), agreement).is_some_and(|at| now >= at)
+                && !(self.rounds[&height].sums.is_dear() && self.outbox.iter().any(is_relayed))
+        };
+        let mut bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
+        let is_any_due = bodies <= BODIES_PER_TICK_MAX && heights.iter().any(is_due)
+            || self.attestations.is_due((now, self.timing), &agreement.view);
+        let is_taken = |height: &mut Height| {
+            let inbox = &self.rounds[height];
+            let is_over = *height < agreement.at(agreement.view.frontier().saturating_sub(1));
+            let rides = !inbox.sums.is_dear()
+                && inbox.sums.unchecked_since().is_some()
+                && (is_over || inbox.listed().next().is_some());
+            let is_taken = bodies <= BODIES_PER_TICK_MAX && (rides || is_due(height));
+            bodies += if is_taken { inbox.sums.bodies_to_check() } else { 0 };
+            is_taken
+        };
+        is_any_due.then(|| heights.extract_if(.., is_taken).collect())
+    }
+
+    /// Checks the news of these rounds, and the attestations that are ready. Only forks and forgeries take a second pass.
+    pub(super) fn check(
+        &mut self,
+        now: Duration,
+        heights: &[Height],
+        agreement: &Agreement,
+        news: &mut Admitted,
+    ) {
+        let Agreement { crypto, view, .. } = agreement;
+        loop {
+            let beats = Vec::from_iter(heights.iter().filter_map(|&height| {
+                let Inbox { sums, solos } = self.rounds.get_mut(&height)?;
+                sums.checked_at = now;
+                Some((height, sums.choose(view.forkers(), &solos.named())?))
+            }));
+            let attested = self.attestations.choose((now, self.timing), agreement);
+            if beats.is_empty() && attested.is_empty() {
+                return;
+            }
+            let batches = beats.iter().map(|(_, chosen)| chosen.batch(view.roster()));
+            let batches =
+                Vec::from_iter(batches.chain(attested.iter().map(|it| it.batch(agreement))));
+            let mut verdicts = checking::check(crypto, &batches).into_iter();
+            for ((height, chosen), verdicts) in beats.into_iter().zip(&mut verdicts) {
+                let culprits =
+                    self.rounds.entry(height).or_default().sums.judge(chosen, verdicts, news);
+                culprits.into_iter().for_each(|source| self.catch_forger(now, source));
+            }
+            for (chosen, verdicts) in attested.into_iter().zip(verdicts) {
+                self.take_attestations(now, (chosen, verdicts), crypto, news);
+            }
         }
     }
 
@@ -159,7 +216,7 @@ impl Gossip {
         (now, height): (Duration, Height),
         Agreement { view, order, .. }: &Agreement,
     ) -> Option<Duration> {
-        let (Inbox { sums, solos }, timing) = (self.rounds.get(&height)?, self.timing);
+        let (inbox @ Inbox { sums, .. }, timing) = (self.rounds.get(&height)?, self.timing);
         let dearness = sums.dearness();
         // Its own beat has just left, and no others will come for a hop.
         let is_free = now < self.signed_at + timing.quiet() * 2;
@@ -177,11 +234,7 @@ impl Gossip {
         if height < view.at(view.floor()) {
             return Some(idly_at);
         }
-        let completes = |unfit: &Unfit| match unfit {
-            Unfit::NeedsBeats(members) => members.is_subset(&sums.claimed),
-            other => matches!(other, Unfit::NeedsBranches(_) | Unfit::NeedsSpelling),
-        };
-        let is_listed = solos.waiting.values().filter_map(|it| it.unfit.as_ref()).any(completes);
+        let is_listed = inbox.listed().next().is_some();
         if !view.has_quorum(round) {
             let (fitting, unchecked) = (
                 sums.fitting(view).union(view.authors(round)),
@@ -201,21 +254,27 @@ impl Gossip {
         let open = order.open_round();
         let is_undecided =
             round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
-        // Its latecomers have come by then.
-        let is_over = round + 3 == view.frontier() && sums.checked_at < self.reached.1;
         // In a contest, a member must know whether a better list than it holds may come.
         let is_weighed =
             round + 2 >= view.frontier() && (self.is_contested || self.is_to_list(round, view));
         let is_awaited = round + 2 <= view.frontier() && view.lists(round).next().is_none()
-            || solos
-                .waiting
-                .values()
-                .any(|it| !it.sponsors.is_empty() && it.unfit.as_ref().is_some_and(completes));
-        Some(match () {
-            () if is_listed && is_awaited => again_at,
-            () if is_listed || is_undecided || is_weighed => later_at,
-            () if is_over && !sums.is_dear() => later_at,
-            () => idly_at,
+            || inbox.listed().any(|it| !it.sponsors.is_empty());
+        // A list that came by one path only is passed on once it is taken, and others may be waiting for that.
+        let needed_at = |list: &Waiting| {
+            let is_calm = !sums.is_dear() && !self.is_stuck;
+            let is_lone = list.is_to_pass_on && list.holders.len() < 2;
+            list.since
+                + if is_calm && !is_lone {
+                    timing.answer() * 2
+                } else {
+                    timing.quiet() * u32::from(is_calm)
+                }
+        };
+        Some(match inbox.listed().map(needed_at).min() {
+            Some(_) if is_awaited => again_at,
+            _ if is_undecided || is_weighed => later_at,
+            Some(needed_at) => needed_at.max(later_at),
+            None => idly_at,
         })
     }
 
@@ -258,6 +317,14 @@ impl Gossip {
 }
 
 impl Inbox {
+    /// The lists that a check is likely to make fit.
+    fn listed(&self) -> impl Iterator<Item = &Waiting> {
+        self.solos.waiting.values().filter(|it| match &it.unfit {
+            Some(Unfit::NeedsBeats(members)) => members.is_subset(&self.sums.claimed),
+            other => matches!(other, Some(Unfit::NeedsBranches(_) | Unfit::NeedsSpelling)),
+        })
+    }
+
     fn is_crowded(&self) -> bool {
         let beats = self.sums.untaken.values().map(|it| &it.unfit);
         beats

@@ -1,22 +1,41 @@
-//! Attestations that have come and are unchecked. A certificate takes one check if they all hold.
+//! Attestations that have come and are unchecked. They take the grid's two hops, as beats do.
+//!
+//! A relay checks its two lines at once, when their attestations have come, and passes on each line's sum.
+//! Those sums ride in the round's next check, unless a quorum of them is here sooner.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{Crypto, Hash, Height, MemberId, MemberSet, Purpose, Sum};
+use tidewatch_mesh::Grid;
+use tidewatch_order::View;
 
-use super::checking::{self, Verdicts};
-use super::timing::Timing;
+use super::checking::{self, Batch, Verdicts};
+use super::sums::{Source, Way, has_honest_member};
+use super::timing::{Burst, Timing};
+use super::{Admitted, Gossip};
+use crate::Payload;
 use crate::agreement::Agreement;
+use crate::wire::Message;
 
 /// Its own, and a few for each of its lines.
 const PER_PEER_MAX: usize = 8;
+/// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
+/// are seldom spread over two, and liars can't all be in each of three.
+const CHECKPOINTS_MAX: usize = 3;
+
+/// A checkpoint's height and hash.
+type Subject = (Height, Hash);
 
 #[derive(Default)]
 pub(super) struct Attestations {
     /// Sums that count someone twice are kept apart. A liar's may fit no total, and must displace no other.
-    by_checkpoint: BTreeMap<(Height, Hash, bool), Unchecked>,
+    by_checkpoint: BTreeMap<(Subject, bool), Unchecked>,
     counts: BTreeMap<MemberId, usize>,
+    lines: Lines,
+    /// Whose attestations have just been checked, and since when. Each comes by a row and again by a column.
+    proven: BTreeMap<Subject, (Duration, MemberSet)>,
 }
 
 struct Unchecked {
@@ -25,9 +44,93 @@ struct Unchecked {
     sums: Vec<(MemberId, Sum)>,
 }
 
+/// What this node has yet to pass on for its row and its column.
+#[derive(Default)]
+struct Lines {
+    /// Each member's latest.
+    singles: [BTreeMap<MemberId, Sum>; 2],
+    since: Option<Duration>,
+    /// It peaks at half of a line.
+    burst: Burst,
+}
+
+/// Sums for one checkpoint that are being checked, each with its sender.
+pub(super) struct Chosen {
+    /// Their total is to be passed on for this line.
+    line: Option<usize>,
+    sums: Vec<(MemberId, Sum)>,
+    /// Those that add nothing, if the chosen hold.
+    spare: Vec<(MemberId, Sum)>,
+}
+
+impl Chosen {
+    pub fn batch<'a>(&'a self, agreement: &'a Agreement) -> Batch<'a> {
+        // A later roster would pass a newcomer's signature, which would spoil the whole total.
+        let view = agreement.view_of(self.sums[0].1.height.epoch).unwrap_or(&agreement.view);
+        Batch::of(view.roster(), self.sums.iter().map(|(_, sum)| sum))
+    }
+}
+
+impl Gossip {
+    /// A member's own is also added to those of its line.
+    pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
+        // Further parts list those who count again, as they do once sums have met off the grid.
+        let [(checkpoint, signers), again @ ..] = &sum.parts[..] else { return };
+        let is_own = again.is_empty() && signers.iter().eq([peer]);
+        if sum.purpose != Purpose::Attestation
+            || again.len() >= Sum::MULTIPLICITY_MAX
+            || again.iter().any(|it| it.0 != *checkpoint)
+            || self.forgers.refuses(now, peer, is_own)
+        {
+            return;
+        }
+        for (at, line) in grid.lines_of(self.me).map(|it| grid.members(it)).enumerate() {
+            if is_own && line.contains(peer) && !self.relays[at].subscribers.is_empty() {
+                self.attestations.lines.gather(now, (at, line), (peer, sum.clone()));
+            }
+        }
+        self.attestations.receive(now, peer, sum);
+    }
+
+    pub(super) fn take_attestations(
+        &mut self,
+        now: Duration,
+        (Chosen { line, sums, spare }, Verdicts { totals, false_at }): (Chosen, Verdicts),
+        crypto: &Crypto,
+        news: &mut Admitted,
+    ) {
+        let forgers = MemberSet::from_iter(false_at.iter().map(|&at| sums[at].0));
+        for peer in forgers.iter() {
+            match line {
+                Some(_) => self.catch_forger(now, Source { peer, way: Way::Own }),
+                None => self.forgers.catch(now, peer, true),
+            }
+        }
+        // A false sum that lists everyone is chosen alone, and the true ones get their turn after it.
+        for (peer, sum) in
+            spare.into_iter().filter(|it| !forgers.is_empty() && !forgers.contains(it.0))
+        {
+            self.attestations.receive(Duration::ZERO, peer, sum);
+        }
+        if let Some(line) = line.filter(|_| !totals.is_empty()) {
+            let sum = crypto.add_sums(&Vec::from_iter(&totals)).into_inner();
+            self.outbox.push((self.relays[line].subscribers.clone(), Message::Attestations(sum)));
+        }
+        // A sum that counts a liar many times may fit no certificate, so its honest attesters are still wanted.
+        let are_plain = sums.iter().all(|(_, sum)| sum.parts.len() == 1);
+        for total in totals {
+            if are_plain {
+                let proven = self.attestations.proven.entry(subject(&total));
+                proven.or_insert_with(|| (now, MemberSet::new())).1.insert_all(&total.parts[0].1);
+            }
+            news.attestations.push((sums[0].0, total));
+        }
+    }
+}
+
 impl Attestations {
     /// Takes a sum for one checkpoint.
-    pub fn receive(&mut self, now: Duration, peer: MemberId, sum: Sum) {
+    fn receive(&mut self, now: Duration, peer: MemberId, sum: Sum) {
         if self.counts.get(&peer) == Some(&PER_PEER_MAX) {
             self.drop_smaller(peer, sum.parts[0].1.len());
         }
@@ -35,9 +138,9 @@ impl Attestations {
         if *count < PER_PEER_MAX {
             *count += 1;
             let new = || Unchecked { since: now, signers: MemberSet::new(), sums: Vec::new() };
-            let key = (sum.height, sum.parts[0].0, sum.parts.len() > 1);
-            let unchecked = self.by_checkpoint.entry(key).or_insert_with(new);
-            unchecked.signers = unchecked.signers.union(&sum.parts[0].1);
+            let unchecked =
+                self.by_checkpoint.entry((subject(&sum), sum.parts.len() > 1)).or_insert_with(new);
+            unchecked.signers.insert_all(&sum.parts[0].1);
             unchecked.sums.push((peer, sum));
         }
     }
@@ -57,46 +160,124 @@ impl Attestations {
         }
     }
 
-    /// Checks those that could make a certificate, or have waited long. Gives who sent false ones.
-    pub fn check(
-        &mut self,
-        now: Duration,
-        timing: Timing,
-        agreement: &Agreement,
-        checked: &mut Vec<(MemberId, CheckedSum)>,
-    ) -> MemberSet {
-        let Agreement { crypto, view, .. } = agreement;
-        let is_due = |_: &_, it: &mut Unchecked| {
-            view.is_quorum(&it.signers) || now >= it.since + timing.answer()
-        };
-        let mut forgers = MemberSet::new();
-        for ((height, ..), Unchecked { mut sums, .. }) in self.by_checkpoint.extract_if(.., is_due)
-        {
-            sums.iter()
-                .for_each(|(peer, _)| _ = self.counts.entry(*peer).and_modify(|it| *it -= 1));
-            if height.epoch > view.roster().epoch {
+    /// Whether any are worth a check of their own. If so, [`Attestations::choose`] takes them.
+    pub fn is_due(&self, (now, timing): (Duration, Timing), view: &View<Payload>) -> bool {
+        self.lines.is_due((now, timing))
+            || self
+                .by_checkpoint
+                .iter()
+                .any(|((subject, _), it)| self.is_pressing((subject, it), (now, timing), view))
+    }
+
+    /// Whether they could make a certificate, or have waited long.
+    fn is_pressing(
+        &self,
+        (subject, unchecked): (&Subject, &Unchecked),
+        (now, timing): (Duration, Timing),
+        view: &View<Payload>,
+    ) -> bool {
+        let proven = self.proven.get(subject).filter(|it| is_recent(it.0, (now, timing)));
+        match proven.is_some_and(|it| has_honest_member(&it.1, view)) {
+            true => now >= unchecked.since + timing.answer() * 2,
+            false => view.is_quorum(&unchecked.signers) || now >= unchecked.since + timing.answer(),
+        }
+    }
+
+    /// Takes out what is to go in the next check: the lines if they are due, and a cover of the other attesters.
+    pub fn choose(&mut self, at: (Duration, Timing), agreement: &Agreement) -> Vec<Chosen> {
+        let view = &agreement.view;
+        self.proven.retain(|_, (since, _)| is_recent(*since, at));
+        let mut chosen =
+            if self.lines.is_due(at) { self.lines.take(agreement) } else { Vec::new() };
+        for (key @ (about, _), unchecked) in std::mem::take(&mut self.by_checkpoint) {
+            // The line's check will cover most of these.
+            if self.lines.has(about) && !self.is_pressing((&about, &unchecked), at, view) {
+                self.by_checkpoint.insert(key, unchecked);
                 continue;
             }
-            // A later roster would pass a newcomer's signature, which would spoil the whole total.
-            let attesters = agreement.view_of(height.epoch).unwrap_or(view).roster();
-            // A false sum that lists everyone is chosen alone, and the true ones get their turn after it.
-            let mut proven = MemberSet::new();
-            loop {
-                sums.retain(|(peer, _)| !forgers.contains(*peer));
-                let offers: Vec<_> = sums.iter().map(|(_, sum)| (sum.signers(), 1)).collect();
-                let chosen = checking::cover(signers_of(&sums).difference(&proven), &offers);
-                let terms: Vec<_> = chosen.iter().map(|&at| &sums[at].1).collect();
-                let Verdicts { totals, false_at } = checking::check(crypto, attesters, &terms);
-                forgers.extend(false_at.iter().map(|&at| sums[chosen[at]].0));
-                proven = totals.iter().fold(proven, |all, total| all.union(&total.signers()));
-                checked.extend(totals.into_iter().map(|total| (sums[0].0, total)));
-                if false_at.is_empty() {
-                    break;
-                }
+            let Unchecked { signers, sums: mut spare, .. } = unchecked;
+            spare
+                .iter()
+                .for_each(|(peer, _)| _ = self.counts.entry(*peer).and_modify(|it| *it -= 1));
+            let mut wanted =
+                self.proven.get(&about).map_or(signers.clone(), |it| signers.difference(&it.1));
+            for line in
+                chosen.iter().filter(|it| it.line.is_some() && subject(&it.sums[0].1) == about)
+            {
+                spare.retain(|it| !line.sums.contains(it));
+            }
+            wanted = wanted.intersection(&signers_of(&spare));
+            let mut cover = checking::cover(
+                wanted,
+                &Vec::from_iter(spare.iter().map(|it| (it.1.signers(), 1))),
+            );
+            cover.sort_unstable();
+            let sums = Vec::from_iter(cover.into_iter().rev().map(|at| spare.remove(at)));
+            if !sums.is_empty() && about.0.epoch <= view.roster().epoch {
+                chosen.push(Chosen { line: None, sums, spare });
             }
         }
-        forgers
+        chosen
     }
+}
+
+impl Lines {
+    fn gather(
+        &mut self,
+        now: Duration,
+        (at, line): (usize, &MemberSet),
+        (attester, sum): (MemberId, Sum),
+    ) {
+        self.singles[at].insert(attester, sum);
+        self.since.get_or_insert(now);
+        self.burst.note_news(now, self.singles[at].len() * 2 > line.len());
+    }
+
+    /// By then the beats that they came with have been passed on, so a check holds up nobody.
+    fn is_due(&self, (now, timing): (Duration, Timing)) -> bool {
+        let overdue_at = self.since.map(|since| since + timing.answer());
+        self.burst.ends_at(timing.quiet(), timing).or(overdue_at).is_some_and(|at| now >= at)
+    }
+
+    fn has(&self, about: Subject) -> bool {
+        self.singles.iter().flat_map(BTreeMap::values).any(|sum| subject(sum) == about)
+    }
+
+    fn take(&mut self, agreement: &Agreement) -> Vec<Chosen> {
+        let mut chosen = Vec::new();
+        for (line, singles) in std::mem::take(self).singles.into_iter().enumerate() {
+            // A certificate lists one checkpoint alone, so no other may be added to its sums.
+            let mut alike = BTreeMap::<Subject, Vec<_>>::new();
+            for (attester, sum) in singles {
+                // A newcomer's signature on the epoch before it would spoil this relay's sum.
+                if agreement
+                    .view_of(sum.height.epoch)
+                    .is_some_and(|it| it.roster().get(attester).is_some())
+                {
+                    alike.entry(subject(&sum)).or_default().push((attester, sum));
+                }
+            }
+            // Each costs every subscriber a pairing, and a liar can make one up for every round.
+            let mut alike = Vec::from_iter(alike.into_values());
+            alike.sort_by_key(|same| Reverse(agreement.view.weight_of(&signers_of(same))));
+            let heaviest = alike.into_iter().take(CHECKPOINTS_MAX);
+            chosen.extend(heaviest.map(|sums| Chosen {
+                line: Some(line),
+                sums,
+                spare: Vec::new(),
+            }));
+        }
+        chosen
+    }
+}
+
+/// Members attest again two rounds later if there is no certificate, and that must be heard afresh.
+fn is_recent(since: Duration, (now, timing): (Duration, Timing)) -> bool {
+    now < since + timing.answer() * 2
+}
+
+fn subject(sum: &Sum) -> Subject {
+    (sum.height, sum.parts[0].0)
 }
 
 fn signers_of(sums: &[(MemberId, Sum)]) -> MemberSet {
@@ -105,7 +286,7 @@ fn signers_of(sums: &[(MemberId, Sum)]) -> MemberSet {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Purpose, trial};
+    use tidewatch_fleet::trial;
 
     use super::*;
 
@@ -122,14 +303,17 @@ mod tests {
         crypto.add_sums(&Vec::from_iter(&terms)).into_inner()
     }
 
+    fn agreement() -> Agreement {
+        Agreement::found(Crypto::simulated(Hash::ZERO).metered(), &trial::genesis(&[1; 30]))
+    }
+
     /// How many are found to attest to the true checkpoint, once these have come at one moment.
     fn counted(sums: impl IntoIterator<Item = (MemberId, Sum)>) -> usize {
-        let (mut attestations, mut checked) = (Attestations::default(), Vec::new());
-        sums.into_iter().for_each(|(peer, sum)| attestations.receive(Duration::ZERO, peer, sum));
-        let agreement = Agreement::found(Crypto::simulated(Hash::ZERO), &trial::genesis(&[1; 30]));
-        let timing = Timing::of(Duration::from_millis(600));
-        attestations.check(timing.answer(), timing, &agreement, &mut checked);
-        let true_ones = checked.iter().filter(|(_, sum)| sum.parts[0].0 == TRUE);
+        let (mut gossip, mut news) = (Gossip::new(MemberId(29)), Admitted::default());
+        sums.into_iter()
+            .for_each(|(peer, sum)| gossip.attestations.receive(Duration::ZERO, peer, sum));
+        gossip.check(Duration::ZERO, &[], &agreement(), &mut news);
+        let true_ones = news.attestations.iter().filter(|(_, sum)| sum.parts[0].0 == TRUE);
         true_ones.map(|(_, sum)| sum.signers().len()).sum()
     }
 
@@ -143,5 +327,25 @@ mod tests {
     fn a_false_sum_that_lists_everyone_takes_no_true_one_with_it() {
         let forged = Sum { parts: attested(0..30, TRUE).parts, ..attested(0..1, TRUE) };
         assert_eq!(counted([(RELAY, attested(9..22, TRUE)), (MemberId(0), forged)]), 13);
+    }
+
+    #[test]
+    fn a_relay_checks_both_lines_at_once_and_adds_up_each_checkpoint_apart() {
+        let (mut gossip, agreement, line) =
+            (Gossip::new(RELAY), agreement(), (0..30).map(MemberId).collect());
+        for (at, id, checkpoint) in [(0, 0, TRUE), (0, 1, Hash::ZERO), (0, 2, TRUE), (1, 3, TRUE)] {
+            let single = (MemberId(id), attested(id..id + 1, checkpoint));
+            gossip.attestations.lines.gather(Duration::ZERO, (at, &line), single);
+        }
+        gossip.check(gossip.timing.answer(), &[], &agreement, &mut Admitted::default());
+        assert_eq!(agreement.crypto.take_work().bls_checks, 1);
+        let sent = gossip.outbox.iter().map(|(_, message)| match message {
+            Message::Attestations(sum) => {
+                let sum = agreement.crypto.check_sums(agreement.roster(), &[sum]).unwrap();
+                (sum.parts.len(), sum.signers().len())
+            }
+            _ => (0, 0),
+        });
+        assert_eq!(Vec::from_iter(sent), [(1, 2), (1, 1), (1, 1)]);
     }
 }

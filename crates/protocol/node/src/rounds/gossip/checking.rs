@@ -2,40 +2,70 @@
 
 use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Roster, Sum};
 
+/// Sums of one purpose and height that are to be checked.
+pub(super) struct Batch<'a> {
+    pub roster: &'a Roster,
+    pub sums: Vec<&'a Sum>,
+    /// The places of those that nobody answers for. If a total of only such sums fails, it is put down
+    /// to one of them, and the rest have no verdict.
+    pub suspects: Vec<usize>,
+}
+
 /// The totals that hold, and the places of the sums that are in none of them.
+#[derive(Default)]
 pub(super) struct Verdicts {
     pub totals: Vec<CheckedSum>,
     pub false_at: Vec<usize>,
 }
 
-/// Checks them all in as few totals as forks allow, and then by halves where that fails.
-pub(super) fn check(crypto: &Crypto, roster: &Roster, sums: &[&Sum]) -> Verdicts {
-    check_unless(crypto, roster, sums, |_| false)
+impl<'a> Batch<'a> {
+    pub fn of(roster: &'a Roster, sums: impl IntoIterator<Item = &'a Sum>) -> Batch<'a> {
+        Batch { roster, sums: sums.into_iter().collect(), suspects: Vec::new() }
+    }
+
+    fn at(&self, places: &[usize]) -> Vec<&'a Sum> {
+        places.iter().map(|&at| self.sums[at]).collect()
+    }
+
+    /// Checks each of `groups` as one total, and then by halves where that fails.
+    fn sift(&self, crypto: &Crypto, mut groups: Vec<Vec<usize>>) -> Verdicts {
+        let (mut verdicts, is_suspect) =
+            (Verdicts::default(), |at: &usize| self.suspects.contains(at));
+        while let Some(mut group) = groups.pop() {
+            match crypto.check_sums(self.roster, &self.at(&group)) {
+                Some(total) => verdicts.totals.push(total),
+                None if group.iter().all(is_suspect) => verdicts.false_at.push(group[0]),
+                // The others may be false too, or only count a member too often between them.
+                None if group.iter().any(is_suspect) => {
+                    let (suspects, others) = group.into_iter().partition(is_suspect);
+                    groups.extend([suspects, others]);
+                }
+                None if group.len() == 1 => verdicts.false_at.push(group[0]),
+                None => groups.extend([group.split_off(group.len() / 2), group]),
+            }
+        }
+        verdicts
+    }
 }
 
-/// The same, but if a total of sums that are each `is_suspect` fails, it is put down to one. The rest have no verdict.
-pub(super) fn check_unless(
-    crypto: &Crypto,
-    roster: &Roster,
-    sums: &[&Sum],
-    is_suspect: impl Fn(usize) -> bool,
-) -> Verdicts {
-    let mut verdicts = Verdicts { totals: Vec::new(), false_at: Vec::new() };
-    let mut groups = Sum::agreeing(sums);
-    while let Some(mut group) = groups.pop() {
-        match crypto.check_sums(roster, &Vec::from_iter(group.iter().map(|&at| sums[at]))) {
-            Some(total) => verdicts.totals.push(total),
-            None if group.iter().all(|&at| is_suspect(at)) => verdicts.false_at.push(group[0]),
-            // The others may be false too, or only count a member too often between them.
-            None if group.iter().any(|&at| is_suspect(at)) => {
-                let (suspects, others) = group.into_iter().partition(|&at| is_suspect(at));
-                groups.extend([suspects, others]);
-            }
-            None if group.len() == 1 => verdicts.false_at.push(group[0]),
-            None => groups.extend([group.split_off(group.len() / 2), group]),
+/// The verdicts on each batch, in as few totals as forks allow. It takes one check if all the sums hold.
+/// A false one costs that check, and then each batch is sifted by itself.
+pub(super) fn check(crypto: &Crypto, batches: &[Batch]) -> Vec<Verdicts> {
+    let grouped = Vec::from_iter(batches.iter().map(|it| (it, Sum::agreeing(&it.sums))));
+    let all = grouped
+        .iter()
+        .flat_map(|(it, groups)| groups.iter().rev().map(|group| (it.roster, it.at(group))));
+    let all = Vec::from_iter(all);
+    let all = Vec::from_iter(all.iter().map(|(roster, sums)| (*roster, &sums[..])));
+    let mut totals =
+        (all.len() > 1).then(|| crypto.check_totals(&all)).flatten().map(Vec::into_iter);
+    let verdicts = grouped.into_iter().map(|(batch, groups)| match &mut totals {
+        Some(totals) => {
+            Verdicts { totals: totals.take(groups.len()).collect(), false_at: Vec::new() }
         }
-    }
-    verdicts
+        None => batch.sift(crypto, groups),
+    });
+    verdicts.collect()
 }
 
 /// A cheap choice of `offers`, each some members at some cost, that covers all of `wanted` that any
@@ -58,17 +88,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_false_sum_is_singled_out_and_the_rest_are_kept() {
-        let (roster, crypto) = (trial::genesis(&[1; 7]).roster(), Crypto::new(Hash::ZERO));
-        let sign = |id: u16| {
-            let (key, height) = (trial::member_key(id.into()), Height::default());
+    fn two_rounds_take_one_check_and_a_false_sum_in_either_is_singled_out() {
+        let (roster, crypto) =
+            (trial::genesis(&[1; 7]).roster(), Crypto::new(Hash::ZERO).metered());
+        let sign = |id: u16, round| {
+            let (key, height) = (trial::member_key(id.into()), Height { epoch: 0, round });
             crypto.sign_sum(&key, MemberId(id), Purpose::Event, height, Hash::ZERO).into_inner()
         };
-        let mut sums: Vec<_> = (0..7).map(sign).collect();
+        let (mut sums, sound): (Vec<_>, Vec<_>) =
+            (0..7).map(|id| (sign(id, 0), sign(id, 1))).unzip();
+        let judged = |sums: &[Sum]| {
+            let verdicts = check(&crypto, &[&sound, sums].map(|it| Batch::of(&roster, it)));
+            let proven = |it: &Verdicts| it.totals.iter().map(|total| total.signers().len()).sum();
+            Vec::<(usize, _)>::from_iter(verdicts.into_iter().map(|it| (proven(&it), it.false_at)))
+        };
+        assert_eq!(judged(&sums), [(7, vec![]), (7, vec![])]);
+        assert_eq!(crypto.take_work().bls_checks, 1);
         sums[4].parts[0].0 = Hash([1; 32]);
-        let Verdicts { totals, false_at } = check(&crypto, &roster, &Vec::from_iter(&sums));
-        assert_eq!(false_at, [4]);
-        assert_eq!(totals.iter().map(|total| total.signers().len()).sum::<usize>(), 6);
+        assert_eq!(judged(&sums), [(7, vec![]), (6, vec![4])]);
     }
 
     #[test]

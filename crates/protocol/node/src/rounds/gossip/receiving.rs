@@ -364,25 +364,6 @@ impl Gossip {
         }
     }
 
-    /// A member's own is also added to those of its line.
-    pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
-        // Further parts list those who count again, as they do once sums have met off the grid.
-        let [(checkpoint, signers), again @ ..] = &sum.parts[..] else { return };
-        let is_own = again.is_empty() && signers.iter().eq([peer]);
-        if sum.purpose != Purpose::Attestation
-            || again.len() >= Sum::MULTIPLICITY_MAX
-            || again.iter().any(|it| it.0 != *checkpoint)
-            || self.forgers.refuses(now, peer, is_own)
-        {
-            return;
-        }
-        if is_own {
-            self.relays_for(peer, grid)
-                .for_each(|(relay, _)| relay.gather_attestation(peer, sum.clone()));
-        }
-        self.attestations.receive(now, peer, sum);
-    }
-
     /// A neighbour that has had too much held for it loses all of that. What is needed is asked for again.
     fn make_room(&mut self, peer: MemberId, bytes: usize) {
         let held = self.bytes_held.entry(peer).or_default();

@@ -4,7 +4,6 @@
 //! next round's sum, unless their own round may be waiting for them. Each sum has all of the line that
 //! has come, which mends a lost one for nothing.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -13,15 +12,12 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::Beat;
 
-use super::checking::{self, Verdicts};
+use super::checking::{self, Batch, Verdicts};
 use super::receiving::{EARLY_ROUNDS, NEXT_EPOCH_ROUNDS};
 use super::timing::{Burst, Timing};
 
 /// Of heights: the last few rounds, and all those above them that a liar may sign before anyone else does.
 const GATHERINGS_MAX: usize = 11 + (EARLY_ROUNDS + NEXT_EPOCH_ROUNDS) as usize;
-/// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
-/// are seldom spread over two, and liars can't all be in each of three.
-const CHECKPOINTS_MAX: usize = 3;
 
 /// Guests' beats in a line's sum: a farm or two behind one uplink, and some vessels.
 pub(super) const SPONSORED_MAX: usize = 48;
@@ -31,8 +27,6 @@ pub(super) const SPONSORED_MAX: usize = 48;
 pub(super) struct Relay {
     pub subscribers: MemberSet,
     rounds: BTreeMap<Height, Gathering>,
-    /// Each member's latest. They leave in a lull, or else with the next sum of beats.
-    attestations: BTreeMap<MemberId, Sum>,
 }
 
 #[derive(Default)]
@@ -76,7 +70,6 @@ pub(super) struct Summed {
     pub on_trust: Vec<(Sum, Vec<(Hash, Beat)>)>,
     /// What was added to those, by author.
     pub terms: Vec<(MemberId, Sum)>,
-    pub attestations: Vec<CheckedSum>,
     pub forgers: MemberSet,
 }
 
@@ -131,14 +124,6 @@ impl Relay {
         true
     }
 
-    pub fn gather_attestation(&mut self, attester: MemberId, attestation: Sum) {
-        self.attestations.insert(attester, attestation);
-    }
-
-    pub fn keep_attestations(&mut self, may_attest: impl Fn(MemberId, Height) -> bool) {
-        self.attestations.retain(|&attester, sum| may_attest(attester, sum.height));
-    }
-
     /// Forgets what has gone on trust in the rounds whose every term `is_done` with.
     pub fn settle(&mut self, is_done: impl Fn(&Sum) -> bool) {
         for round in self.rounds.values_mut() {
@@ -152,7 +137,7 @@ impl Relay {
     pub fn sum(
         &mut self,
         (now, timing): (Duration, Timing),
-        (haste, is_lull): (impl Fn(Height) -> Haste, Option<bool>),
+        haste: impl Fn(Height) -> Haste,
         may_trust: bool,
         crypto: &Crypto,
         roster: &Roster,
@@ -193,25 +178,7 @@ impl Relay {
                 summed.beats.insert(0, (round.sent.insert(total).clone(), Vec::from_iter(bodies)));
             }
         }
-        if is_lull.unwrap_or(is_due) {
-            self.sum_attestations(crypto, roster, &mut summed);
-        }
         summed
-    }
-
-    fn sum_attestations(&mut self, crypto: &Crypto, roster: &Roster, summed: &mut Summed) {
-        let mut signed = Vec::from_iter(std::mem::take(&mut self.attestations));
-        signed.retain(|(_, sum)| sum.height.epoch <= roster.epoch);
-        // A certificate lists one checkpoint alone, so no other may be added to its sums.
-        let subject = |(_, sum): &(MemberId, Sum)| (sum.height, sum.parts[0].0);
-        signed.sort_by_key(subject);
-        let mut alike =
-            Vec::from_iter(signed.chunk_by(|one, other| subject(one) == subject(other)));
-        // Each costs every subscriber a check, and a liar can make one up for every round.
-        alike.sort_by_key(|same| Reverse(roster.weight_of(&same.iter().map(|it| it.0).collect())));
-        for same in alike.into_iter().take(CHECKPOINTS_MAX) {
-            summed.attestations.extend(add(crypto, roster, same, &mut summed.forgers));
-        }
     }
 }
 
@@ -258,8 +225,8 @@ fn add(
     signed: &[(MemberId, Sum)],
     forgers: &mut MemberSet,
 ) -> Option<CheckedSum> {
-    let sums: Vec<_> = signed.iter().map(|(_, sum)| sum).collect();
-    let Verdicts { mut totals, false_at } = checking::check(crypto, roster, &sums);
+    let line = Batch::of(roster, signed.iter().map(|(_, sum)| sum));
+    let Verdicts { mut totals, false_at } = checking::check(crypto, &[line]).pop()?;
     forgers.extend(false_at.into_iter().map(|at| signed[at].0));
     if totals.len() > 1 { Some(crypto.add_sums(&Vec::from_iter(&totals))) } else { totals.pop() }
 }
@@ -325,14 +292,9 @@ mod tests {
         fn sum(&mut self, after: Duration) -> Summed {
             self.now += after;
             let at = (self.now, Timing::of(Duration::from_millis(600)));
-            let summed = self.relay.sum(
-                at,
-                (|_| self.haste, None),
-                self.may_trust,
-                &self.crypto,
-                &self.roster,
-            );
-            for sum in summed.beats.iter().map(|(sum, _)| sum).chain(&summed.attestations) {
+            let summed =
+                self.relay.sum(at, |_| self.haste, self.may_trust, &self.crypto, &self.roster);
+            for (sum, _) in &summed.beats {
                 assert!(self.crypto.check_sums(&self.roster, &[sum]).is_some());
             }
             summed
@@ -463,19 +425,6 @@ mod tests {
         assert_eq!(sizes(&rig.sum(LATER)), []);
         rig.roster.epoch = 1;
         assert_eq!(sizes(&rig.sum(LATER)), [(0, 9)]);
-    }
-
-    #[test]
-    fn attestations_to_different_checkpoints_are_not_added_together() {
-        let mut rig = Rig::new();
-        for (attester, checkpoint) in [(0, 1), (1, 2), (2, 1)] {
-            let attestation =
-                rig.sign(attester, Purpose::Attestation, at(0), Hash([checkpoint; 32]));
-            rig.relay.gather_attestation(MemberId(attester), attestation);
-        }
-        rig.hear(0..LINE, at(0));
-        let sums = [rig.sum(LATER).attestations, rig.sum(LATER).attestations].concat();
-        assert!(sums.iter().map(|sum| (sum.parts.len(), sum.signers().len())).eq([(1, 2), (1, 1)]));
     }
 
     #[test]

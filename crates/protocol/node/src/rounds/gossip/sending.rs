@@ -19,7 +19,7 @@ use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
 use crate::wire::{Beats, Carried, Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
-use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload, TICK};
+use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
 pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
@@ -172,17 +172,6 @@ impl Gossip {
         is_in
     }
 
-    /// Whether this node has just signed, and others' beats are still on their way. To check
-    /// attestations at any other time would hold up a round. Nothing if they are not to wait for that.
-    pub(super) fn is_lull(&self, now: Duration, agreement: &Agreement) -> Option<bool> {
-        let since = now.saturating_sub(self.reached.1);
-        let may_wait = agreement.roster().members.len() > DIRECT_MEMBERS_MAX
-            && self.took > TICK * 12
-            && !agreement.order.is_closed()
-            && since < self.timing.answer() * 2;
-        may_wait.then(|| (TICK * 2..TICK * 6).contains(&since))
-    }
-
     /// The second hop.
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
         let (Agreement { crypto, view, .. }, is_stuck) =
@@ -197,12 +186,6 @@ impl Gossip {
             true if spare * SHORT_ONE_IN < total => Haste::Full,
             true => Haste::Some,
             false => Haste::None,
-        };
-        let is_lull = self.is_lull(now, agreement);
-        // A newcomer's signature on the epoch before it would spoil this relay's sum.
-        let may_attest = |id, at: Height| {
-            at.epoch > roster.epoch
-                || agreement.view_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
         };
         if !view.forkers().is_empty() {
             self.wariness.arouse(now);
@@ -222,9 +205,8 @@ impl Gossip {
                         && self.rounds.get(&term.height).is_none_or(is_held)
                 });
             }
-            relay.keep_attestations(may_attest);
-            let Summed { beats, on_trust, terms, attestations, forgers } =
-                relay.sum((now, self.timing), (haste, is_lull), may_trust, crypto, roster);
+            let Summed { beats, on_trust, terms, forgers } =
+                relay.sum((now, self.timing), haste, may_trust, crypto, roster);
             news.relayed.extend(terms);
             for (sum, bodies) in on_trust {
                 let source = Source { peer: self.me, way: Way::OnTrust };
@@ -245,9 +227,6 @@ impl Gossip {
                 let beats =
                     held(sum.height, &self.rounds, agreement).and_then(|held| held.pack(&sum));
                 self.outbox.extend(beats.map(|beats| (subscribers.clone(), Message::Beats(beats))));
-            }
-            for sum in attestations {
-                self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
             }
             forgers.iter().for_each(|peer| self.catch_forger(now, Source { peer, way: Way::Own }));
         }

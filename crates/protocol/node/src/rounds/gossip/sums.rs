@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Round, Sum};
+use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Roster, Round, Sum};
 use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
-use super::checking::{self, Verdicts};
+use super::checking::{self, Batch, Verdicts};
 use super::timing::{Burst, Timing};
 use crate::Payload;
 use crate::rounds::message::{Beats, Place};
@@ -83,6 +83,18 @@ pub(super) struct Untaken {
     /// The neighbours that it came from.
     pub holders: MemberSet,
     sums: Vec<Arc<CheckedSum>>,
+}
+
+/// The sums of a round that are being checked.
+pub(super) struct Chosen(Vec<Arrival>);
+
+impl Chosen {
+    pub fn batch<'a>(&'a self, roster: &'a Roster) -> Batch<'a> {
+        // Each line may have a forger in it, and to find out which would take dozens of checks.
+        let suspects =
+            (0..self.0.len()).filter(|&at| self.0[at].source.way == Way::OnTrust).collect();
+        Batch { suspects, ..Batch::of(roster, self.0.iter().map(|arrival| &arrival.sum)) }
+    }
 }
 
 struct Arrival {
@@ -221,17 +233,17 @@ impl Sums {
         unlikely.fold(self.signatures.authors().clone(), |all, signers| all.difference(signers))
     }
 
+    /// About how many bodies the next check would have.
+    pub fn bodies_to_check(&self) -> usize {
+        let bodies =
+            self.unchecked.iter().map(|it| it.sum.parts.chunk_by(|a, b| a.0 == b.0).count());
+        bodies.fold(self.signatures.parts().size_hint().0, usize::max).min(self.claimed.len())
+    }
+
     /// About how many plain checks the next would cost.
     pub fn dearness(&self) -> u32 {
-        let longest = self
-            .unchecked
-            .iter()
-            .map(|it| it.sum.parts.chunk_by(|a, b| a.0 == b.0).count())
-            .max()
-            .unwrap_or(0);
-        let bodies = self.signatures.parts().size_hint().0.max(longest).min(self.claimed.len());
         // Some of them are nearly always needed.
-        1 + (bodies / BODIES_PER_CHECK) as u32 + u32::from(!self.loners.is_empty())
+        1 + (self.bodies_to_check() / BODIES_PER_CHECK) as u32 + u32::from(!self.loners.is_empty())
     }
 
     /// Whether it has more bodies than weather explains. Each check then holds up the node, so there must be few.
@@ -243,42 +255,28 @@ impl Sums {
         self.unchecked.iter().map(|arrival| arrival.at).min()
     }
 
-    /// Checks the fewest sums that have all the news, and gives the sources of those that were false.
-    /// A forker's third branch is news only if a list has `named` it.
-    pub fn check(
+    /// Takes the verdicts on what was [chosen](Sums::choose), and gives the sources of the false sums.
+    pub fn judge(
         &mut self,
-        (crypto, view): (&Crypto, &View<Payload>),
-        named: &[&Parents],
+        Chosen(chosen): Chosen,
+        Verdicts { totals, false_at }: Verdicts,
         news: &mut Admitted,
     ) -> Vec<Source> {
-        let mut culprits = Vec::<Source>::new();
-        loop {
-            let chosen = self.choose(view.forkers(), named);
-            if chosen.is_empty() {
-                break;
-            }
-            let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
-            // Each line may have a forger in it, and to find out which would take dozens of checks.
-            let is_on_trust = |at: usize| chosen[at].source.way == Way::OnTrust;
-            let Verdicts { totals, false_at } =
-                checking::check_unless(crypto, view.roster(), &sums, is_on_trust);
-            self.is_spoilt |= false_at.iter().any(|&at| is_on_trust(at));
-            totals.into_iter().for_each(|total| self.add_checked(total, news));
-            if false_at.is_empty() && chosen.len() > 1 {
-                news.terms.extend(sums.into_iter().cloned());
-            }
-            chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
-            culprits.extend(false_at.into_iter().map(|at| chosen[at].source));
-            if self.is_spoilt {
-                self.unchecked.extend(chosen);
-                self.unchecked.retain(|arrival| arrival.source.way != Way::OnTrust);
-            }
-            self.unchecked.retain(|arrival| !culprits.contains(&arrival.source));
-            if !self.loners.is_empty() {
-                self.set_aside(self.loners.clone());
-            }
+        let culprits = Vec::from_iter(false_at.into_iter().map(|at| chosen[at].source));
+        self.is_spoilt |= culprits.iter().any(|it| it.way == Way::OnTrust);
+        totals.into_iter().for_each(|total| self.add_checked(total, news));
+        if culprits.is_empty() && chosen.len() > 1 {
+            news.terms.extend(chosen.iter().map(|arrival| arrival.sum.clone()));
         }
-        self.claimed = self.signatures.authors().clone();
+        chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
+        if self.is_spoilt {
+            self.unchecked.extend(chosen);
+            self.unchecked.retain(|arrival| arrival.source.way != Way::OnTrust);
+        }
+        self.unchecked.retain(|arrival| !culprits.contains(&arrival.source));
+        if !self.loners.is_empty() {
+            self.set_aside(self.loners.clone());
+        }
         culprits
     }
 
@@ -288,7 +286,8 @@ impl Sums {
     }
 
     /// Takes out what is worth checking next: a cover of the new authors, or else sums that show forks.
-    fn choose(&mut self, forkers: &MemberSet, named: &[&Parents]) -> Vec<Arrival> {
+    /// A forker's third branch is news only if a list has `named` it.
+    pub fn choose(&mut self, forkers: &MemberSet, named: &[&Parents]) -> Option<Chosen> {
         let known = self.signatures.authors();
         let convicted = self.convicted(forkers);
         let is_named = |(hash, signers): &(Hash, MemberSet)| {
@@ -314,8 +313,12 @@ impl Sums {
                 (0..offers.len()).filter(|&at| peers.insert(self.unchecked[at].source.peer)),
             );
         }
+        if chosen.is_empty() {
+            self.claimed = known.clone();
+            return None;
+        }
         chosen.sort_unstable();
-        chosen.into_iter().rev().map(|at| self.unchecked.remove(at)).collect()
+        Some(Chosen(chosen.into_iter().rev().map(|at| self.unchecked.remove(at)).collect()))
     }
 
     /// Offers the view every beat that it has not taken, and says whether it took any.

@@ -13,6 +13,10 @@ fn view_of(members: usize) -> View<Payload> {
     View::new(trial::genesis(&vec![1; members]).roster().into(), 0)
 }
 
+fn agreement_of(members: usize) -> Agreement {
+    Agreement::found(Crypto::simulated(Hash::ZERO), &trial::genesis(&vec![1; members]))
+}
+
 fn signed(author: u16, body: Hash) -> CheckedSum {
     let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(author.into()));
     crypto.sign_sum(&key, MemberId(author), Purpose::Event, Height::default(), body)
@@ -37,14 +41,14 @@ fn what_is_held_for_a_neighbour_is_limited_over_all_rounds_and_keeps_out_no_othe
 
 #[test]
 fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
-    let (view, mut gossip) = (view_of(7), Gossip::new(MemberId(0)));
+    let (agreement, mut gossip) = (agreement_of(7), Gossip::new(MemberId(0)));
+    let view = &agreement.view;
     for batch in 0..10 {
         for branch in 0..SUMS_MAX {
             let sum = signed(2, Hash::of("test", &(batch, branch))).into_inner();
-            gossip.receive_sum(Duration::ZERO, PEER, sum, &view);
+            gossip.receive_sum(Duration::ZERO, PEER, sum, view);
         }
-        let sums = &mut gossip.rounds.get_mut(&view.at(0)).unwrap().sums;
-        sums.check((&Crypto::simulated(Hash::ZERO), &view), &[], &mut Admitted::default());
+        gossip.check(Duration::ZERO, &[view.at(0)], &agreement, &mut Admitted::default());
     }
     assert_eq!(gossip.rounds[&view.at(0)].sums.signatures.sums().len(), 2);
 }
@@ -52,18 +56,21 @@ fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
 /// The others may have gone on from a quorum with that branch, and no list names it yet.
 #[test]
 fn a_stalled_round_takes_another_branch_of_a_known_forker() {
-    let (crypto, mut view) = (Crypto::simulated(Hash::ZERO), view_of(4));
-    let mut gossip = Gossip::new(MemberId(0));
-    let beat = Beat { height: view.at(0), time: Timestamp(0), list: None, cargo: [].into() };
+    let (mut agreement, mut gossip) = (agreement_of(4), Gossip::new(MemberId(0)));
+    let height = agreement.at(0);
+    let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
     let mut answer = |second, sums: Vec<CheckedSum>| {
+        let (now, news) = (Duration::from_secs(second), &mut Admitted::default());
         let sums = sums.into_iter().map(CheckedSum::into_inner).collect();
-        let events = Events { sums, beats: vec![beat.clone()], ..Events::at(view.at(0)) };
-        gossip.hold_events((Duration::from_secs(second), PEER), (events, true), &view);
-        let (sums, news) =
-            (&mut gossip.rounds.get_mut(&view.at(0)).unwrap().sums, &mut Admitted::default());
-        sums.check((&crypto, &view), &[], news);
-        sums.offer(&mut view, Leave::Unasked, news);
-        view.has_quorum(0)
+        let events = Events { sums, beats: vec![beat.clone()], ..Events::at(height) };
+        gossip.hold_events((now, PEER), (events, true), &agreement.view);
+        gossip.check(now, &[height], &agreement, news);
+        gossip.rounds.get_mut(&height).unwrap().sums.offer(
+            &mut agreement.view,
+            Leave::Unasked,
+            news,
+        );
+        agreement.view.has_quorum(0)
     };
     let unusable = [1, 2].map(|branch| signed(3, Hash::of("test", &branch)));
     assert!(!answer(0, [unusable, [0, 1].map(|it| signed(it, beat.hash()))].concat()));
