@@ -9,7 +9,8 @@
 //! signs of a cut gives up its evidence early. Signs may deny that it is current, never show it.
 //!
 //! Being current allows for some seconds of ignorance, and a read of lockouts allows for none. It
-//! waits for evidence made after it arrived.
+//! waits for evidence made after it arrived. In a large fleet with no proposals it shares the next round
+//! with all other reads. Only a crew's read has the fleet hurry, and only so often at one node.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -46,6 +47,9 @@ const ROUNDS_TO_PROOF: Round = 2;
 pub const PROOF_WAIT: Duration = Duration::from_secs(25);
 /// Reads that come within this of the last marker share the next.
 const PROMPT_GAP: Duration = Duration::from_millis(500);
+/// A node has the fleet hurry for one read in this long, after a first few.
+const HURRY_EVERY: Duration = Duration::from_secs(20);
+const HURRIES_AT_ONCE: u32 = 4;
 /// Of each kind. Older evidence would have lapsed, or been outdone, by the time it came back.
 const EVIDENCE_MAX: usize = (CURRENT_FOR.as_millis() / PROMPT_GAP.as_millis()) as usize;
 /// Evidence is looked for from so far below the first round that is not ordered.
@@ -69,6 +73,8 @@ pub(crate) struct Freshness {
     /// When the latest read came that waits for a proof.
     asked_at: Option<Duration>,
     awaited_until: Duration,
+    /// When the latest read came for which the fleet is to hurry, and until when such reads have been paid for.
+    hurried: (Option<Duration>, Duration),
 }
 
 /// How a node stands to the rounds.
@@ -103,6 +109,7 @@ impl Freshness {
             marked: None,
             asked_at: None,
             awaited_until: now,
+            hurried: (None, now),
         }
     }
 
@@ -145,14 +152,24 @@ impl Freshness {
         (self.asked_at, self.awaited_until) = (self.asked_at.max(Some(asked_at)), now + PROOF_WAIT);
     }
 
+    /// Has the fleet hurry for the read that came at `asked_at`, unless it has done so too often.
+    pub fn hurry(&mut self, now: Duration, asked_at: Duration) {
+        let paid_until = self.hurried.1.max(now) + HURRY_EVERY;
+        if self.hurried.0 < Some(asked_at) && paid_until <= now + HURRY_EVERY * HURRIES_AT_ONCE {
+            self.hurried = (Some(asked_at), paid_until);
+        }
+    }
+
     fn waiting_read(&self, now: Duration) -> Option<Duration> {
         self.asked_at.filter(|&at| self.proven <= Some(at) && now < self.awaited_until)
     }
 
-    /// No read waits, and a marker would come back in time at the pace of an idle fleet. If such markers
+    /// No read hurries, and a marker would come back in time at the pace of an idle fleet. If such markers
     /// woke it, the nodes that sign only in an idle fleet would keep it busy for ever.
-    pub fn is_at_ease(&self, now: Duration) -> bool {
-        self.waiting_read(now).is_none()
+    pub fn is_at_ease(&self, now: Duration, members: usize) -> bool {
+        // A small fleet's rounds are cheap and quick, so its reads would lose much and save little.
+        let is_hurried = members <= DIRECT_MEMBERS_MAX || self.proven <= self.hurried.0;
+        !(is_hurried && self.waiting_read(now).is_some())
             && self.is_current(now)
             && self.proven.is_some_and(|it| now < it + AT_EASE_FOR)
     }

@@ -183,9 +183,18 @@ impl<P> Conduct<'_, P> {
     /// Whether it is due to stand for head, even with nothing to carry.
     /// It must do so no later than it signs its beat of that round, since stuck members wait for it.
     pub fn stands_in(&self, round: Round) -> bool {
+        self.rank_as_candidate(round).is_some_and(|rank| rank < STANDING)
+    }
+
+    /// Whether it is the next after those who are due. No election waits for its candidacy, so that may come late.
+    pub fn is_spare_candidate(&self, round: Round) -> bool {
+        self.rank_as_candidate(round) == Some(STANDING)
+    }
+
+    fn rank_as_candidate(&self, round: Round) -> Option<usize> {
         let heard = self.heard(self.view.frontier().saturating_sub(1));
-        let due = self.view.candidates(round).into_iter().filter(|&it| heard.contains(it));
-        self.may_sign(Lane::Candidacy, round) && due.take(STANDING).any(|it| it == self.me)
+        let mut due = self.view.candidates(round).into_iter().filter(|&it| heard.contains(it));
+        due.position(|it| it == self.me).filter(|_| self.may_sign(Lane::Candidacy, round))
     }
 
     /// A bid or a candidacy, on the newest list in reach. Nothing if there is none.

@@ -11,6 +11,8 @@ use crate::{Fleet, Violation};
 pub struct Readers {
     /// Each answer's host, and how long it took.
     pub answered: Vec<(usize, Duration)>,
+    /// They read the list of all lockouts, for which a large fleet does not hurry.
+    pub read_the_list: bool,
     waiting: BTreeMap<usize, Read>,
 }
 
@@ -38,7 +40,10 @@ impl Readers {
             && node.state(now) == State::Live
         {
             self.waiting.entry(host).or_insert_with(|| {
-                node.ask_for_proof(now);
+                match self.read_the_list {
+                    true => node.share_proof(now),
+                    false => node.ask_for_proof(now),
+                }
                 Read { sent_at, uptime: now.uptime, due }
             });
         }

@@ -29,6 +29,15 @@ pub enum Tense {
     Present,
 }
 
+/// Whether a fleet that is resting should hurry to prove a read.
+#[derive(Debug, Clone, Copy)]
+pub enum Pace {
+    /// A crew may be waiting to board.
+    Hurried,
+    /// The read shares the fleet's next round.
+    Shared,
+}
+
 #[derive(Debug, Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Staleness {
@@ -82,13 +91,20 @@ impl Api {
 
     /// Returns once this node has all that any had called final before this call.
     pub(super) async fn prove_latest(&self) -> Result<(), Problem> {
-        timeout(PROOF_WAIT, self.await_proof()).await.map_err(|_| unproven())?
+        self.prove_at(Pace::Hurried).await
     }
 
-    async fn await_proof(&self) -> Result<(), Problem> {
+    pub(super) async fn prove_at(&self, pace: Pace) -> Result<(), Problem> {
+        timeout(PROOF_WAIT, self.await_proof(pace)).await.map_err(|_| unproven())?
+    }
+
+    async fn await_proof(&self, pace: Pace) -> Result<(), Problem> {
         let plain = Staleness { stale: false };
-        let asked = self.read(Tense::Present, plain, |node, _, now| {
-            node.ask_for_proof(now);
+        let asked = self.read(Tense::Present, plain, move |node, _, now| {
+            match pace {
+                Pace::Hurried => node.ask_for_proof(now),
+                Pace::Shared => node.share_proof(now),
+            }
             Ok(now.uptime)
         });
         let asked_at = asked.await?;

@@ -12,7 +12,7 @@ use tidewatch_node::{Isolation, Node, PROOF_WAIT, Status};
 use tidewatch_storage::folder::tokens::Bearer;
 use tokio::time::{Instant, sleep};
 
-use super::freshness::{Staleness, Tense};
+use super::freshness::{Pace, Staleness, Tense};
 use super::{Api, Problem, Time};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -134,6 +134,7 @@ impl Api {
     pub(super) async fn read_isolation<T: Send + 'static>(
         &self,
         (bearer, staleness, patience): (&Bearer, Staleness, Option<Instant>),
+        pace: Pace,
         of_interest: impl FnOnce(&Node) -> BTreeSet<Hash> + Send + 'static,
         read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
@@ -143,7 +144,7 @@ impl Api {
         let deadline = patience.unwrap_or_else(|| Instant::now() + PROOF_WAIT);
         match patience {
             Some(_) => self.prove_by(bearer, deadline).await?,
-            None => self.prove_latest().await?,
+            None => self.prove_at(pace).await?,
         }
         // One proof wakes all the reads that wait for it, and they must not all come at once.
         let first = self.node.with(move |node, now, _| awaited(node, now, of_interest(node)));

@@ -18,7 +18,7 @@ use tidewatch_storage::folder::tokens::Bearer;
 use utoipa::IntoParams;
 
 use super::extract::{Json, Path, Query};
-use super::freshness::{Patience, Staleness};
+use super::freshness::{Pace, Patience, Staleness};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Problem};
@@ -48,7 +48,8 @@ pub async fn lockouts(
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
     let all = |node: &Node| node.ledger().lockouts().map(|it| it.id).collect();
-    api.read_isolation((&bearer, staleness, patience.deadline()?), all, move |node, status, now| {
+    let asked = (&bearer, staleness, patience.deadline()?);
+    api.read_isolation(asked, Pace::Shared, all, move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let (is_safe, isolation) = (node.boardable(now), node.isolation(now));
         let state = |it: &ledger::Lockout| {
@@ -129,9 +130,10 @@ pub async fn situation(
 ) -> Result<Json<Situation>, Problem> {
     let asked = (&bearer, staleness, patience.deadline()?);
     let name = given.clone();
-    let read = api.read_isolation(asked, only(given.clone()), move |node, status, now| {
-        let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
-        let lockout = find(node, &given).map_err(|absent| match current || !staleness.stale {
+    let read =
+        api.read_isolation(asked, Pace::Hurried, only(given.clone()), move |node, status, now| {
+            let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
+            let lockout = find(node, &given).map_err(|absent| match current || !staleness.stale {
             true => absent,
             false => Problem::unavailable(
                 "not_current",
@@ -140,34 +142,34 @@ pub async fn situation(
                 ),
             ),
         })?;
-        let grants: Vec<_> = lockout.as_holds().collect();
-        let mut names: Vec<_> = grants.iter().filter_map(|it| it.owner.person()).collect();
-        names.sort_unstable();
-        names.dedup();
-        let sent = lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew);
-        let crew = ledger.register().into_iter().flat_map(|it| it.people()).filter(|person| {
-            person.crew.as_ref().zip(sent).is_some_and(|(own, sent)| is_same_name(own, sent))
+            let grants: Vec<_> = lockout.as_holds().collect();
+            let mut names: Vec<_> = grants.iter().filter_map(|it| it.owner.person()).collect();
+            names.sort_unstable();
+            names.dedup();
+            let sent = lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew);
+            let crew = ledger.register().into_iter().flat_map(|it| it.people()).filter(|person| {
+                person.crew.as_ref().zip(sent).is_some_and(|(own, sent)| is_same_name(own, sent))
+            });
+            let aboard: Vec<_> = grants.iter().filter_map(|it| it.person().cloned()).collect();
+            let whereabouts = |name: &String| whereabouts(node, now, name, aboard.contains(name));
+            Ok(Json(Situation {
+                current,
+                as_of: status.as_of.into(),
+                lockout: shown_lockout(lockout, ledger.roster()),
+                isolation_state: super::isolation_state::isolation_state(
+                    ledger,
+                    lockout,
+                    node.isolation(now)(lockout),
+                ),
+                safe_to_board: current && node.boardable(now)(lockout),
+                people: names.into_iter().filter_map(whereabouts).collect(),
+                without_lock: crew
+                    .map(|it| it.name.clone())
+                    .filter(|it| !aboard.contains(it))
+                    .collect(),
+                arrivals: Some(lockout.arrivals),
+            }))
         });
-        let aboard: Vec<_> = grants.iter().filter_map(|it| it.person().cloned()).collect();
-        let whereabouts = |name: &String| whereabouts(node, now, name, aboard.contains(name));
-        Ok(Json(Situation {
-            current,
-            as_of: status.as_of.into(),
-            lockout: shown_lockout(lockout, ledger.roster()),
-            isolation_state: super::isolation_state::isolation_state(
-                ledger,
-                lockout,
-                node.isolation(now)(lockout),
-            ),
-            safe_to_board: current && node.boardable(now)(lockout),
-            people: names.into_iter().filter_map(whereabouts).collect(),
-            without_lock: crew
-                .map(|it| it.name.clone())
-                .filter(|it| !aboard.contains(it))
-                .collect(),
-            arrivals: Some(lockout.arrivals),
-        }))
-    });
     match read.await {
         Err(absent) if absent.status == 404 => Err(unless_a_slip(&api, name, absent).await?),
         answer => answer,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
-use super::freshness::{Patience, Staleness, Tense, persist};
+use super::freshness::{Pace, Patience, Staleness, Tense, persist};
 use super::{Api, Problem, Time, lockouts, proofs};
 use crate::permit;
 
@@ -35,7 +35,8 @@ pub async fn permit(
     Query(patience): Query<Patience>,
 ) -> Result<Json<Permit>, Problem> {
     let (only, patience) = (lockouts::only(given.clone()), patience.deadline()?);
-    api.read_isolation((&bearer, staleness, patience), only, |_, _, _| Ok(())).await?;
+    api.read_isolation((&bearer, staleness, patience), Pace::Hurried, only, |_, _, _| Ok(()))
+        .await?;
     persist(patience, || issue(&api, &given, patience)).await
 }
 

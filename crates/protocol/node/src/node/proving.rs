@@ -28,9 +28,15 @@ impl Node {
         self.await_proof(now, now.uptime);
     }
 
-    /// The same, for a read that came at an earlier uptime and waits on. Says whether it has its proof.
+    /// The same, but a large fleet that is resting does not hurry for it.
+    pub fn share_proof(&mut self, now: Now) {
+        self.freshness.ask(now.uptime, now.uptime);
+    }
+
+    /// As [`Node::ask_for_proof`], for a read that came at an earlier uptime and waits on. Says whether it has its proof.
     pub fn await_proof(&mut self, now: Now, asked_at: Duration) -> bool {
         self.freshness.ask(now.uptime, asked_at);
+        self.freshness.hurry(now.uptime, asked_at);
         self.proven() > Some(asked_at)
     }
 
@@ -52,7 +58,7 @@ impl Node {
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
-        self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime));
+        self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime, members));
         let Stage { rounds, scene, key, .. } = self.stage(now);
         rounds.plead(key, scene);
     }

@@ -28,6 +28,8 @@ const FIRST_IN_REACH: Round = 3;
 const ATTEST_AGAIN_ROUNDS: Round = 2;
 /// A member's own beat proves it current only if a list names it. An idle fleet has time to name all.
 const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
+/// How early a resting round's last markers leave, as a share of the time that they take to be everywhere.
+const LAST_CALL_MARGIN: f32 = 0.4;
 /// A member on a lean link signs only if less than one part in so many of all weight is to spare.
 const AMPLE_ONE_IN: Weight = 64;
 /// Or if no head has come in so many rounds.
@@ -131,6 +133,8 @@ impl Rounds {
             .filter(is_in_time)
             .chain(Some(1).filter(|_| frontier == 1 && cited.epoch > 0))
             .filter(|&it| conduct.stands_in(it));
+        let last_call = self.last_call(scene).filter(|&it| conduct.is_spare_candidate(it));
+        let stands = last_call.into_iter().chain(stands);
         let candidacies =
             stands.filter_map(|it| conduct.cargo(it, Role::Candidacy, loading.candidacy(it)));
 
@@ -143,6 +147,20 @@ impl Rounds {
                 .map(Event::Cargo),
         );
         due
+    }
+
+    /// The round whose cargo must leave about now, if a resting fleet's next beats are to cite it, and markers wait.
+    /// Those who are due stood long before, in case the fleet was woken. So a read would wait two rests for the next.
+    fn last_call(&self, scene: &Scene) -> Option<Round> {
+        let (view, cadence) = (&scene.agreement.view, &self.voter.cadence);
+        let round = view.frontier().checked_sub(1).filter(|&it| it >= FIRST_IN_REACH)?;
+        let is_in_reach = |margin| self.round_in_reach(scene, margin, 0) <= round;
+        let is_called = view.roster().members.len() > DIRECT_MEMBERS_MAX
+            && cadence.is_idle()
+            && !cadence.has_begun()
+            && self.voter.markers.are_held();
+        (is_called && is_in_reach(self.tuning.bid_margin) && !is_in_reach(LAST_CALL_MARGIN))
+            .then_some(round)
     }
 
     fn list_due(

@@ -50,6 +50,51 @@ fn a_read_wakes_an_idle_fleet_whether_or_not_its_node_votes() -> Outcome {
     Ok(())
 }
 
+/// For two minutes, a client asks an idle fleet of 40 about once a second. Gives the rounds in a second, and the waits in order.
+fn poll(
+    read_the_list: bool,
+    host: impl Fn(usize) -> usize,
+) -> Result<(f64, Vec<Duration>), Violation> {
+    let mut fleet = Fleet::started(Layout::new(40, Profile::GEO), 1);
+    fleet.settle(seconds(60))?;
+    fleet.run(seconds(20))?;
+    let (mut readers, began, first) = (Readers::default(), fleet.now(), status(&fleet, 0).round);
+    readers.read_the_list = read_the_list;
+    for count in 1..=110 {
+        readers.ask(&mut fleet, host(count));
+        while fleet.now() < began + Duration::from_millis(1093) * count as u32 {
+            fleet.step()?;
+            readers.collect(&fleet)?;
+        }
+    }
+    let pace = (status(&fleet, 0).round - first) as f64 / (fleet.now() - began).as_secs_f64();
+    let mut waits = Vec::from_iter(readers.answered.iter().map(|it| it.1));
+    waits.sort();
+    let (middle, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+    println!(
+        "{pace:.2} rounds a second; {} reads took {middle:.1?}, and {longest:.1?} at most",
+        waits.len()
+    );
+    Ok((pace, waits))
+}
+
+#[test]
+fn reads_of_the_list_of_lockouts_share_the_rounds_of_a_large_idle_fleet() -> Outcome {
+    let (pace, waits) = poll(true, |count| count * 7 % 40)?;
+    assert!(pace < 0.4, "{pace} rounds a second");
+    assert!(waits.len() > 100 && waits[waits.len() - 1] < seconds(7), "{waits:?}");
+    Ok(())
+}
+
+#[test]
+fn crews_reads_wake_a_large_idle_fleet_but_one_client_can_not_keep_it_awake() -> Outcome {
+    let (pace, waits) = poll(false, |count| count * 7 % 40)?;
+    assert!(pace > 1.0 && waits[waits.len() - 1] < seconds(5), "{pace} rounds a second: {waits:?}");
+    let (pace, waits) = poll(false, |_| 3)?;
+    assert!(pace < 0.6 && waits[waits.len() - 1] < seconds(7), "{pace} rounds a second: {waits:?}");
+    Ok(())
+}
+
 /// Evidence lapses on its way, so no node is live. The proof holds however long it took.
 #[test]
 fn a_patient_read_gets_its_proof_though_rounds_take_a_quarter_of_a_minute() -> Outcome {

@@ -55,7 +55,7 @@ pub struct Mark {
     pub author: MemberId,
     /// Its author is linked to too few of its relays, so it takes a hop more.
     pub is_remote: bool,
-    /// Nobody waits for it, so an idle fleet rests on.
+    /// No crew waits for it, so an idle fleet rests on.
     pub is_routine: bool,
     pub marker: Marker,
 }
@@ -180,6 +180,14 @@ impl Markers {
         });
     }
 
+    /// Whether there are any to carry.
+    pub fn are_held(&self) -> bool {
+        !self.held.is_empty()
+            || !self.pleaded.is_empty()
+            || self.own.as_ref().is_some_and(|own| !own.is_carried)
+    }
+
+    /// Whether the fleet is to hurry for any.
     pub fn are_waiting(&self) -> bool {
         self.held.values().flatten().chain(self.pleaded.values()).any(|it| !it.mark.is_routine)
             || !self.is_own_routine && self.own.as_ref().is_some_and(|own| !own.is_carried)
