@@ -55,6 +55,24 @@ impl Checkpoint {
         }
     }
 
+    /// Covers the order alone, which is all that a permit needs. No ledger and no roster matches an
+    /// interim checkpoint, so no node can catch up to one, and no fleet can be refounded on one.
+    pub fn interim(ledger: &Ledger, height: Height) -> Checkpoint {
+        Checkpoint {
+            height,
+            position: ledger.position(),
+            agreed_time: ledger.agreed_time(),
+            order_hash: ledger.order_hash(),
+            ledger_hash: Hash::ZERO,
+            roster_hash: Hash::ZERO,
+            closes_epoch: false,
+        }
+    }
+
+    pub fn is_interim(&self) -> bool {
+        self.ledger_hash == Hash::ZERO
+    }
+
     pub fn closes_epoch(&self) -> bool {
         self.closes_epoch
     }

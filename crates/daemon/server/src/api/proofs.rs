@@ -18,6 +18,8 @@ use super::{Api, Problem, RECHECK};
 /// A decision is final some rounds before a checkpoint certifies it. This usually covers them, and
 /// is less than a client's patience.
 const CERTIFICATE_WAIT: Duration = Duration::from_secs(15);
+/// A crew may be waiting for that certificate, which takes about a second.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A portable proof that a decision is final, for `tidewatch proof verify`.
 ///
@@ -61,9 +63,8 @@ pub(super) async fn prove(
             Err(Unproven::NotOrdered) if is_pending => {
                 return Err(Problem::new(StatusCode::CONFLICT, "not_final", "it is still pending"));
             }
-            Err(Unproven::Uncertified | Unproven::Missing(_)) if Instant::now() < deadline => {
-                sleep(RECHECK).await;
-            }
+            Err(Unproven::Uncertified) if Instant::now() < deadline => sleep(LOOK_EVERY).await,
+            Err(Unproven::Missing(_)) if Instant::now() < deadline => sleep(RECHECK).await,
             proof => return Ok(proof?),
         }
     }

@@ -11,8 +11,9 @@ use tidewatch_fleet::{
     CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey,
     Sum,
 };
-use tidewatch_ledger::{Certificate, Ledger};
+use tidewatch_ledger::{Certificate, Checkpoint, Ledger};
 
+use super::interim::Interim;
 use super::tally::{Findings, Heard, Tally};
 use crate::Attestation;
 
@@ -39,6 +40,7 @@ pub(crate) struct Checkpoints {
     early: BTreeMap<MemberId, Vec<Heard>>,
     /// A liar's second attestation may come long after the certificate.
     closed: BTreeMap<Height, Tally>,
+    pub interim: Interim,
     findings: Findings,
     /// What has just come for a height with no tally, and from whom.
     strays: Vec<(MemberId, Sum)>,
@@ -53,7 +55,7 @@ struct Open {
 #[expect(clippy::large_enum_variant, reason = "it is returned, and never kept")]
 pub(crate) enum Match {
     Ours(Certified),
-    /// It is older than any checkpoint that is kept, or an earlier epoch must be closed first.
+    /// It is interim, or older than any checkpoint that is kept, or an earlier epoch must be closed first.
     Unknown,
     Differs,
 }
@@ -70,18 +72,36 @@ impl Checkpoints {
         ledger: &Ledger,
         attesters: Arc<Roster>,
     ) {
-        let mut tally = Tally::new(ledger.checkpoint(height), attesters);
+        let tally = self.begin_tally(crypto, ledger.checkpoint(height), attesters);
+        self.open.insert(height, Open { tally, ledger: Arc::new(ledger.clone()) });
+        let ordinary = self.open.iter().filter(|(_, open)| !open.tally.checkpoint.closes_epoch());
+        if let Some(oldest) = ordinary.rev().nth(OPEN_MAX).map(|(&height, _)| height) {
+            self.open.remove(&oldest);
+        }
+    }
+
+    pub fn open_interim(&mut self, crypto: &Crypto, height: Height, ledger: &Ledger) {
+        let checkpoint = Checkpoint::interim(ledger, height);
+        let tally = self.begin_tally(crypto, checkpoint, ledger.roster().clone());
+        self.interim.open(tally);
+    }
+
+    fn begin_tally(&mut self, crypto: &Crypto, of: Checkpoint, attesters: Arc<Roster>) -> Tally {
+        let (height, mut tally) = (of.height, Tally::new(of, attesters));
+        self.interim.start_from(height);
         let early = self.early.values_mut();
         for heard in early.flat_map(|early| early.extract_if(.., |it| it.sum().height <= height)) {
             if heard.sum().height == height {
                 tally.hear(crypto, heard, &mut self.findings);
             }
         }
-        self.open.insert(height, Open { tally, ledger: Arc::new(ledger.clone()) });
-        let ordinary = self.open.iter().filter(|(_, open)| !open.tally.checkpoint.closes_epoch());
-        if let Some(oldest) = ordinary.rev().nth(OPEN_MAX).map(|(&height, _)| height) {
-            self.open.remove(&oldest);
-        }
+        tally
+    }
+
+    fn tallies(&mut self) -> (impl Iterator<Item = &mut Tally>, &mut Findings) {
+        let open = self.open.values_mut().map(|it| &mut it.tally);
+        let all = self.closed.values_mut().chain(open).chain(self.interim.tallies.values_mut());
+        (all, &mut self.findings)
     }
 
     /// Takes an attestation that `author` is known to have sent.
@@ -99,9 +119,10 @@ impl Checkpoints {
 
     fn take(&mut self, crypto: &Crypto, from: MemberId, heard: Heard, head: Height) {
         let height = heard.sum().height;
-        let closed = self.closed.get_mut(&height);
-        if let Some(tally) = self.open.get_mut(&height).map(|open| &mut open.tally).or(closed) {
-            return tally.hear(crypto, heard, &mut self.findings);
+        if let (mut tallies, findings) = self.tallies()
+            && let Some(tally) = tallies.find(|it| it.checkpoint.height == height)
+        {
+            return tally.hear(crypto, heard, findings);
         }
         self.strays.push((from, heard.sum().clone()));
         if height > head {
@@ -123,9 +144,8 @@ impl Checkpoints {
 
     /// The attestations of `members` that agree with this node's own, once each.
     pub fn take_assents(&mut self, crypto: &Crypto, members: &MemberSet) -> Vec<(MemberId, Sum)> {
-        let tallies =
-            self.closed.values_mut().chain(self.open.values_mut().map(|it| &mut it.tally));
-        tallies.flat_map(|it| it.take_assents(crypto, members, &mut self.findings)).collect()
+        let (tallies, findings) = self.tallies();
+        tallies.flat_map(|it| it.take_assents(crypto, members, findings)).collect()
     }
 
     pub fn take_strays(&mut self) -> Vec<(MemberId, Sum)> {
@@ -134,14 +154,22 @@ impl Checkpoints {
 
     /// What has been heard since the last call, checkpoint by checkpoint.
     pub fn take_unarchived(&mut self) -> Vec<Sum> {
-        let tallies =
-            self.closed.values_mut().chain(self.open.values_mut().map(|it| &mut it.tally));
-        tallies.flat_map(|tally| std::mem::take(&mut tally.unarchived)).collect()
+        self.tallies().0.flat_map(|tally| std::mem::take(&mut tally.unarchived)).collect()
     }
 
-    /// The checkpoint that is next to be certified.
+    /// The checkpoint that is next to be certified, and that this node will then build on.
     pub fn awaited(&self) -> Option<Height> {
         self.certifiable()
+    }
+
+    /// The awaited checkpoint, or else the latest interim checkpoint that has no certificate.
+    pub fn to_attest(&self) -> Option<Height> {
+        self.tally_to_attest().map(|tally| tally.checkpoint.height)
+    }
+
+    fn tally_to_attest(&self) -> Option<&Tally> {
+        let awaited = self.certifiable().and_then(|height| self.open.get(&height));
+        awaited.map(|open| &open.tally).or_else(|| self.interim.uncertified().next())
     }
 
     /// The checked attestations to this node's checkpoints that have no certificate yet.
@@ -154,18 +182,17 @@ impl Checkpoints {
         self.open.values().any(|open| open.tally.checkpoint.closes_epoch())
     }
 
-    /// To the checkpoint that is next to be certified. It says only what is final, so a member may
+    /// To the checkpoint that [`Checkpoints::to_attest`] names. It says only what is final, so a member may
     /// give it whether or not it is cleared to vote.
     pub fn attestation(
         &self,
         crypto: &Crypto,
         (me, key): (MemberId, &SecretKey),
     ) -> Option<CheckedSum> {
-        let may_attest = |open: &&Open| {
-            open.tally.attesters.get(me).is_some_and(|me| me.weight > 0 && me.key == key.public())
+        let may_attest = |tally: &&Tally| {
+            tally.attesters.get(me).is_some_and(|me| me.weight > 0 && me.key == key.public())
         };
-        let attest = |open: &Open| open.tally.checkpoint.attest(crypto, me, key);
-        self.certifiable().and_then(|height| self.open.get(&height)).filter(may_attest).map(attest)
+        self.tally_to_attest().filter(may_attest).map(|it| it.checkpoint.attest(crypto, me, key))
     }
 
     pub fn certify(&mut self, crypto: &Crypto) -> Option<Certified> {
@@ -176,9 +203,15 @@ impl Checkpoints {
         })
     }
 
+    /// A host gives its guests certificates in order of height, so an awaited checkpoint comes first.
+    pub fn certify_interim(&mut self, crypto: &Crypto) -> Option<Certificate> {
+        self.open.is_empty().then(|| self.interim.certify(crypto, &mut self.findings))?
+    }
+
     pub fn compare(&self, certificate: &Certificate) -> Match {
         let height = certificate.checkpoint.height;
         match self.open.get(&height) {
+            _ if certificate.checkpoint.is_interim() => Match::Unknown,
             Some(open) if open.tally.checkpoint != certificate.checkpoint => Match::Differs,
             Some(_) if Some(height) > self.certifiable() => Match::Unknown,
             Some(open) => Match::Ours(Certified {
@@ -197,6 +230,7 @@ impl Checkpoints {
     }
 
     pub fn forget_through(&mut self, certified: Height) {
+        self.interim.forget_through(certified);
         let passed = self.open.extract_if(..=certified, |_, _| true);
         self.closed.extend(passed.map(|(height, open)| (height, open.tally)));
         while self.closed.len() > CLOSED_MAX {
@@ -214,9 +248,27 @@ impl Checkpoints {
 #[cfg(test)]
 mod tests {
     use tidewatch_fleet::trial;
-    use tidewatch_ledger::Checkpoint;
 
     use super::*;
+
+    /// A liar may hand one out in place of the certificate that was asked for.
+    #[test]
+    fn an_interim_certificate_is_no_base_and_stops_no_node() {
+        let ledger = Ledger::found(&trial::genesis(&[1; 4]));
+        let (crypto, mut checkpoints) = (Crypto::new(ledger.fleet()), Checkpoints::default());
+        let at = |round| Height { epoch: 0, round };
+        checkpoints.open(&crypto, at(BLOCK_ROUNDS), &ledger, ledger.roster().clone());
+        checkpoints.open_interim(&crypto, at(BLOCK_ROUNDS + 3), &ledger);
+        for (round, was_opened) in [(BLOCK_ROUNDS + 3, true), (BLOCK_ROUNDS + 4, false)] {
+            let interim = Checkpoint::interim(&ledger, at(round));
+            let attesters = (0..2).map(|id| (MemberId(id), trial::member_key(id.into())));
+            let certificate = Certificate::by(&crypto, interim, attesters);
+            assert!(matches!(checkpoints.compare(&certificate), Match::Unknown));
+            assert_eq!(checkpoints.interim.take(&certificate), was_opened);
+            assert!(!interim.lists(&ledger.listing().hashes) && !interim.matches(&ledger));
+            assert_eq!(checkpoints.to_attest(), Some(at(BLOCK_ROUNDS)));
+        }
+    }
 
     #[test]
     fn sums_count_if_they_come_early_and_convict_if_they_come_late() {

@@ -6,6 +6,7 @@
 //! Certificates also let old rounds be forgotten, and let a node that is far behind skip them.
 
 pub mod checkpoints;
+mod interim;
 pub mod payload;
 mod tally;
 mod views;
@@ -17,7 +18,7 @@ use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger, UnverifiedProposal};
 use tidewatch_order::{Next, Order, SERVED_ROUNDS, Slot, View, Winner, floor_below};
 
 pub(crate) use self::checkpoints::Certified;
-use self::checkpoints::Checkpoints;
+use self::checkpoints::{Checkpoints, starts_block};
 use self::payload::Payload;
 
 pub(crate) struct Agreement {
@@ -144,10 +145,16 @@ impl Agreement {
         let previous = self.order.last_head();
         let course = (&mut self.order, &mut self.ledger);
         let decided = judge_next(&self.crypto, &self.view, course, &mut self.lacking)?;
-        if let Some(head) = decided.head()
-            && (self.order.is_closed() || checkpoints::starts_block(previous, head.round))
-        {
-            self.checkpoints.open(&self.crypto, head, &self.ledger, self.view.roster().clone());
+        let Agreement { crypto, checkpoints, ledger, .. } = self;
+        checkpoints.interim.note(&decided.entries, ledger);
+        match decided.head() {
+            Some(head) if self.order.is_closed() || starts_block(previous, head.round) => {
+                checkpoints.open(crypto, head, ledger, self.view.roster().clone())
+            }
+            Some(head) if checkpoints.interim.is_due(head) => {
+                checkpoints.open_interim(crypto, head, ledger)
+            }
+            _ => {}
         }
         Some(decided)
     }
@@ -172,6 +179,7 @@ impl Agreement {
         if is_ahead {
             self.ledger = Ledger::clone(&certified.ledger);
             (self.order, self.lacking) = (Order::after(height.round), None);
+            self.checkpoints.interim.start_from(height);
         }
         let roster = certified.ledger.roster().clone();
         if checkpoint.closes_epoch() {

@@ -150,8 +150,11 @@ impl Tally {
         }
         let total = crypto.add_sums(&Vec::from_iter(&self.terms));
         let certificate = Certificate::of(self.checkpoint, total);
-        // Others will check it, for ever. Members attest again until there is one that holds.
-        if let Err(error) = certificate.verify(crypto, &self.attesters) {
+        // Others will build on it, for ever. Members attest again until there is one that holds.
+        // Nothing is built on an interim certificate, and each of its terms has been checked.
+        if !self.checkpoint.is_interim()
+            && let Err(error) = certificate.verify(crypto, &self.attesters)
+        {
             tracing::warn!(%error, "attestations added up to no certificate; counting afresh");
             self.terms.clear();
             self.recount();

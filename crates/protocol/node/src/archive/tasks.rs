@@ -27,6 +27,8 @@ pub enum Task {
     Append(Arc<Entry>),
     /// The ledger has been restored or replaced, by one with this order and certificate.
     Anchor(Peaks, Box<Certificate>),
+    /// An interim certificate, for the proofs of the entries up to it.
+    Certify(Box<Certificate>),
     Chain(Chain),
     Remember(String, Keyed),
     /// Of this node's own proposals, which have been judged.
@@ -118,6 +120,7 @@ impl Archive {
                 self.certify(&certificate);
                 self.anchor(&order);
             }
+            Task::Certify(certificate) => self.certify(&certificate),
             Task::Chain(chain) => chain.successions().iter().for_each(|it| self.succeed(it)),
             Task::Remember(key, keyed) => {
                 self.remember_key(KeyHash::of(&key), keyed);

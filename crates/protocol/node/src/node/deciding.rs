@@ -37,6 +37,9 @@ impl Node {
         if let Some(certified) = self.agreement.checkpoints.certify(&self.agreement.crypto) {
             self.settle(now, certified, out);
         }
+        if let Some(interim) = self.agreement.checkpoints.certify_interim(&self.agreement.crypto) {
+            self.accept_certificate(now, &interim, out);
+        }
         if self.ledger().roster().epoch != roster.epoch {
             self.relink(now);
             self.strand_proposals_of_retired_keys(now, &roster);
@@ -158,7 +161,11 @@ impl Node {
     ) {
         match self.agreement.checkpoints.compare(certificate) {
             Match::Ours(certified) => self.settle(now, certified, out),
-            Match::Unknown => {}
+            Match::Unknown => {
+                let is_interim = self.agreement.checkpoints.interim.take(certificate);
+                let for_proofs = || Effect::Archive(Task::Certify(certificate.clone().into()));
+                out.extend(is_interim.then(for_proofs));
+            }
             Match::Differs => self.log.diverge(certificate.checkpoint.position, out),
         }
     }

@@ -69,7 +69,7 @@ impl Node {
             }
             Message::Certificate(certificate) => {
                 let height = certificate.checkpoint.height;
-                if self.agreement.checkpoints.awaited() == Some(height)
+                if self.agreement.checkpoints.to_attest() == Some(height)
                     && self.sync.trust.can_check(height)
                     && self.rounds.expects_certificate(peer, height)
                     && let Some(certificate) = self.sync.trust.check(*certificate)

@@ -289,7 +289,7 @@ impl Rounds {
         signed: Height,
         Agreement { checkpoints, crypto, .. }: &Agreement,
     ) -> Option<Sum> {
-        let (awaited, (attested, with)) = (checkpoints.awaited()?, self.voter.attested);
+        let (awaited, (attested, with)) = (checkpoints.to_attest()?, self.voter.attested);
         if attested == awaited && !leads(signed, with, ATTEST_AGAIN_ROUNDS) {
             return None;
         }

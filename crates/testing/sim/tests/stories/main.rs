@@ -17,6 +17,7 @@ mod lost_pasts;
 mod misled;
 mod new_keys;
 mod old_rules;
+mod permits;
 mod poor_links;
 mod power_cuts;
 mod reach;

@@ -263,8 +263,9 @@ impl<'a> Serving<'a, '_> {
     }
 
     fn send_certificate(&mut self) -> Option<()> {
-        let latest = self.agreement.certified().map(|it| &it.certificate);
-        if let Some(certificate) = latest.filter(|it| it.checkpoint.height > self.guest.certified) {
+        let base = self.agreement.certified().map(|it| &it.certificate);
+        let mut latest = base.into_iter().chain(self.agreement.checkpoints.interim.latest());
+        if let Some(certificate) = latest.find(|it| it.checkpoint.height > self.guest.certified) {
             self.has_room().then_some(())?;
             self.guest.certified = certificate.checkpoint.height;
             self.send(Message::Certificate(Box::new(certificate.clone())));

@@ -1,0 +1,89 @@
+//! Interim checkpoints, which give a permit its certificate before the next block of rounds begins.
+//!
+//! A head is an interim checkpoint if an entry since the last checkpoint left a turbine fit to board, and
+//! that checkpoint is some rounds old. The order alone decides this, so all members attest at the same heads.
+//! An interim certificate only proves entries. It moves no floor, and no node catches up to it.
+
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{Crypto, Height, Round};
+use tidewatch_ledger::{Certificate, Entry, Ledger};
+
+use super::tally::{Findings, Tally};
+
+/// The least distance from the checkpoint before. However many crews board, or liars give words, a block
+/// then has at most three interim checkpoints. See journal/design/the-whole-wait.md.
+const GAP_ROUNDS: Round = 3;
+/// A liar's second attestation that comes later is compared with the archive.
+const TALLIES_MAX: usize = 6;
+
+#[derive(Default)]
+pub(crate) struct Interim {
+    pub(super) tallies: BTreeMap<Height, Tally>,
+    /// The last checkpoint of either kind,
+    opened: Height,
+    /// and whether an entry since then could be the subject of a permit.
+    is_owed: bool,
+    /// The last certificate of either kind.
+    certified: Height,
+    latest: Option<Certificate>,
+}
+
+impl Interim {
+    /// Takes the entries of each winner, and the ledger that they have led to.
+    pub fn note(&mut self, entries: &[Entry], ledger: &Ledger) {
+        self.is_owed |=
+            ledger.gives_permits() && entries.iter().any(|entry| entry.scope.boarding.is_some());
+    }
+
+    pub fn is_due(&self, head: Height) -> bool {
+        self.is_owed && head >= Height { round: self.opened.round + GAP_ROUNDS, ..self.opened }
+    }
+
+    /// For a checkpoint of either kind that this node has reached, or has jumped to.
+    pub fn start_from(&mut self, checkpoint: Height) {
+        (self.opened, self.is_owed) = (checkpoint, false);
+    }
+
+    /// The last interim certificate, unless a later checkpoint of a block is certified.
+    pub fn latest(&self) -> Option<&Certificate> {
+        self.latest.as_ref()
+    }
+
+    /// Takes a verified certificate, and says whether this node was waiting for it.
+    pub fn take(&mut self, certificate: &Certificate) -> bool {
+        let is_awaited = self.uncertified().any(|it| it.checkpoint == certificate.checkpoint);
+        if is_awaited {
+            (self.certified, self.latest) =
+                (certificate.checkpoint.height, Some(certificate.clone()));
+        }
+        is_awaited
+    }
+
+    pub(super) fn open(&mut self, tally: Tally) {
+        self.tallies.insert(tally.checkpoint.height, tally);
+        if self.tallies.len() > TALLIES_MAX {
+            self.tallies.pop_first();
+        }
+    }
+
+    /// The latest first.
+    pub(super) fn uncertified(&self) -> impl Iterator<Item = &Tally> {
+        self.tallies.values().rev().take_while(|it| it.checkpoint.height > self.certified)
+    }
+
+    pub(super) fn certify(
+        &mut self,
+        crypto: &Crypto,
+        findings: &mut Findings,
+    ) -> Option<Certificate> {
+        let latest_first = self.tallies.values_mut().rev();
+        let mut uncertified = latest_first.take_while(|it| it.checkpoint.height > self.certified);
+        uncertified.find_map(|tally| tally.certify(crypto, findings))
+    }
+
+    pub(super) fn forget_through(&mut self, certified: Height) {
+        self.certified = self.certified.max(certified);
+        self.latest.take_if(|it| it.checkpoint.height <= certified);
+    }
+}
