@@ -2,7 +2,8 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope, words,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope,
+    dispatch_made_with, words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -40,7 +41,7 @@ impl Record {
         let subject = Subject { hold, ..subject(proposal, scope.clone(), roster) };
         Record {
             id: proposal.id(),
-            kind: decision.kind().into(),
+            kind: proposal.request().kind().into(),
             signed_by: scope.signed_by,
             subject,
             reason: stewards_reason.or_else(|| reason.clone()),
@@ -64,12 +65,16 @@ impl Record {
     /// Any roster from the entry's time on gives the same record, since names are for life.
     pub fn ordered(entry: &Entry, roster: &Roster) -> Record {
         let refusal = entry.refusal.as_ref();
+        let sequel = match entry.proposal.request().locks_out_and_dispatches() {
+            Some(_) => ". This request has locked NOTHING out, and has sent no crew",
+            None => "",
+        };
         Record {
             status: if refusal.is_some() { Outcome::Refused } else { Outcome::Final },
             position: Some(entry.position),
             agreed_time: Some(entry.agreed_time.into()),
             code: refusal.map(|refusal| refusal.code().into()),
-            detail: refusal.map(Refusal::to_string),
+            detail: refusal.map(|refusal| format!("{refusal}{sequel}")),
             conflicts_with: refusal.and_then(Refusal::conflicts_with),
             ..Record::of(&entry.proposal, entry.scope.clone(), roster)
         }
@@ -93,6 +98,13 @@ fn subject(
     let none = Subject { turbine, crew, people, retracted, own_crews, ..Subject::default() };
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
+        Decision::Dispatch { crew, .. }
+            if let Some(turbine) = request.locks_out_and_dispatches() =>
+        {
+            let (lockout, dispatch) =
+                (Some(proposal.id()), Some(dispatch_made_with(proposal.id())));
+            Subject { turbine: Some(turbine.clone()), crew: Some(crew), lockout, dispatch, ..none }
+        }
         Decision::Dispatch { lockout, crew } => {
             Subject { lockout: Some(lockout), crew: Some(crew), aboard: none.crew, ..none }
         }
@@ -131,7 +143,7 @@ fn subject(
             let withdrawn = enclosed.open().map(|it| it.decision().clone());
             // The entry's own comes first, so that a record says what it did in release 0.1.0.
             let crew = none.crew.or(withdrawn.as_ref().and_then(Decision::crew).cloned());
-            let of = withdrawn.map(|it| it.kind().into());
+            let of = enclosed.open().map(|it| it.request().kind().into());
             Subject { decision: enclosed.id(), of, crew, ..none }
         }
         Decision::OfferKey { person, key } | Decision::Enrol { person, key } => {

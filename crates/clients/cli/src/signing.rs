@@ -168,6 +168,12 @@ impl Named {
 pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> bool {
     let span = |field: &str| asked[field].as_u64().map(Duration::from_secs);
     let has_fields = match &request.decision {
+        Decision::Dispatch { crew, .. }
+            if let Some(turbine) = request.locks_out_and_dispatches() =>
+        {
+            agrees(&asked["turbine"], &turbine.as_str().into())
+                && agrees(&asked["crew"], &crew.as_str().into())
+        }
         Decision::Withdraw(enclosed) => {
             let named = if asked["its_end"] == true { enclosed.ends() } else { enclosed.id() };
             named.is_some_and(|id| agrees(&asked["decision"], &id.to_string().into()))
@@ -205,7 +211,7 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
         }
     };
     has_fields
-        && asked["kind"] == request.decision.kind()
+        && asked["kind"] == request.kind()
         && asked["reason"].as_str() == request.reason.as_deref()
         && (span("expires_in_s"), span("due_in_s")) == (request.expires_in, request.due_in)
         && named.is_none_or(|named| request.consent.as_deref().is_some_and(|it| named.is_in(it)))

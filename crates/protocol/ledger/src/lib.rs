@@ -38,6 +38,7 @@ mod succession;
 pub mod trial;
 mod unverified;
 mod vouches;
+mod with_lockout;
 pub mod words;
 mod work;
 
@@ -78,5 +79,6 @@ pub use strays::{Astray, Stray};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};
+pub use with_lockout::dispatch_made_with;
 pub use work::Offer;
 pub use work::supplement::Unheeded;

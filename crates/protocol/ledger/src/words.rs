@@ -29,13 +29,13 @@ pub fn challenge(draft: Hash, lines: &[String]) -> Hash {
 
 /// By the newest rules. For what a passkey is to sign, see [`Ledger::words`](crate::Ledger::words).
 pub fn request(request: &Request) -> Vec<String> {
-    by(Edition::Rules7, request)
+    by(Edition::Rules8, request)
 }
 
 pub(crate) fn by(edition: Edition, request: &Request) -> Vec<String> {
     let turbine = request.consent.as_ref().and_then(|consent| consent.turbine.as_deref());
     let crew = request.consent.as_ref().and_then(|consent| consent.crew.as_deref());
-    let mut lines = decision(&request.decision, turbine.unwrap_or("the turbine"));
+    let mut lines = decision(edition, request, turbine.unwrap_or("the turbine"));
     if let (Decision::ProveDead { lasts, .. }, Some(consent)) =
         (&request.decision, &request.consent)
     {
@@ -61,8 +61,12 @@ pub(crate) fn by(edition: Edition, request: &Request) -> Vec<String> {
     lines
 }
 
-fn decision(decision: &Decision, on: &str) -> Vec<String> {
+fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
+    let decision = &request.decision;
     vec![match decision {
+        Decision::Dispatch { crew, .. } if request.with_lockout(edition).is_some() => {
+            format!("Lock out {on} and send crew {crew} to it: both, or neither.")
+        }
         Decision::Lockout { turbine } => format!("Lock out {turbine}."),
         Decision::Dispatch { crew, .. } => format!("Send crew {crew} to {on}."),
         Decision::Clear { .. } => format!("The crew has LEFT {on}."),
@@ -81,7 +85,7 @@ fn decision(decision: &Decision, on: &str) -> Vec<String> {
         }
         Decision::Retraction(Retracted::Turbine(name)) => format!("{name} is NOT isolated."),
         Decision::Retraction(Retracted::Lockout(_)) => format!("{on} is NOT isolated."),
-        Decision::Withdraw(enclosed) => return withdrawing(enclosed.open(), on),
+        Decision::Withdraw(enclosed) => return withdrawing(edition, enclosed.open(), on),
         Decision::OfferKey { person, key } => {
             format!("Offer key {} for {person}.", key.fingerprint())
         }
@@ -107,13 +111,13 @@ fn decision(decision: &Decision, on: &str) -> Vec<String> {
     }]
 }
 
-fn withdrawing(withdrawn: Option<Proposal>, on: &str) -> Vec<String> {
+fn withdrawing(edition: Edition, withdrawn: Option<Proposal>, on: &str) -> Vec<String> {
     let Some(withdrawn) = withdrawn else { return vec!["Withdraw something unreadable.".into()] };
     let signed_for = withdrawn.request().consent.as_ref().and_then(|it| it.turbine.as_deref());
     let said = match withdrawn.decision() {
         // They could be nested without end.
         Decision::Withdraw(_) => "Withdraw another.".into(),
-        other => decision(other, signed_for.unwrap_or(on)).join(" "),
+        _ => decision(edition, withdrawn.request(), signed_for.unwrap_or(on)).join(" "),
     };
     vec![format!(
         "Withdraw pending decision {}, so that this is NOT done: \"{said}\"",

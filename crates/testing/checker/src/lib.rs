@@ -27,6 +27,13 @@ pub enum Step<Id, Who> {
         lockout: Id,
         crew: String,
     },
+    /// The lockout has the decision's id, and the dispatch has this one.
+    LockoutAndDispatch {
+        turbine: String,
+        position: u64,
+        dispatch: Id,
+        crew: String,
+    },
     Relieve {
         dispatch: Id,
         crew: String,
@@ -161,6 +168,9 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
             Step::Dispatch { lockout, crew } => {
                 self.live.get(lockout).iter().flat_map(|it| &it.dispatch).any(|it| it.crew == *crew)
             }
+            Step::LockoutAndDispatch { turbine, crew, .. } => {
+                self.on(turbine).iter().flat_map(|it| &it.dispatch).any(|it| it.crew == *crew)
+            }
             Step::Handover { grant, to } => {
                 is_held_by(grant, Some(to)) || sent(grant).is_some_and(|it| it.by == *to)
             }
@@ -199,6 +209,10 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
             }
             Step::Dispatch { lockout, crew } => {
                 self.send(&lockout, Dispatch { id, crew, by: asker })?
+            }
+            Step::LockoutAndDispatch { turbine, position, dispatch, crew } => {
+                self.grant(id.clone(), Step::Lockout { turbine, position }, askers)?;
+                self.grant(dispatch, Step::Dispatch { lockout: id, crew }, askers)?;
             }
             Step::Relieve { dispatch, crew } => {
                 let lockout = self.recall(&dispatch, &asker)?;

@@ -39,7 +39,15 @@ pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<
         return None;
     }
     let reason = matches!(decision, Decision::Override(_)).then(|| "dark".into());
-    let request = Request { reason, ..Request::by("crew", decision) };
+    let request = match decision {
+        // About a third of the turbines get their first crew with their lockout.
+        Decision::Lockout { turbine } if turbine.ends_with(['1', '4', '7']) => {
+            let crew = register.crews().find(|it| it.name[1..] == turbine[turbine.len() - 1..]);
+            let both = Decision::lockout_and_dispatch(&turbine, crew?.name.clone());
+            Request::by("crew", both).locking_out(turbine, Default::default())
+        }
+        decision => Request { reason, ..Request::by("crew", decision) },
+    };
     // Only the platform can say "isolated", or anything that nobody signs.
     let host = if matches!(request.decision, Decision::Isolation { .. }) { 0 } else { host };
     let (host, request) = match signers.is_empty() {

@@ -9,7 +9,7 @@ use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 use tidewatch_ledger::{
     Act, Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, Turbine,
-    trial,
+    dispatch_made_with, trial,
 };
 
 #[derive(Debug, Clone, PartialEq)]
@@ -203,6 +203,12 @@ fn step(
     let people = |names: Vec<String>| names.into_iter().map(Who::Person).collect();
     Some(match entry.proposal.decision().clone() {
         Decision::Lockout { turbine } => Step::Lockout { turbine, position: entry.position },
+        Decision::Dispatch { crew, .. }
+            if let Some(turbine) = entry.proposal.request().locks_out_and_dispatches().cloned() =>
+        {
+            let dispatch = dispatch_made_with(entry.proposal.id());
+            Step::LockoutAndDispatch { turbine, position: entry.position, dispatch, crew }
+        }
         Decision::Dispatch { lockout, crew } => Step::Dispatch { lockout, crew },
         Decision::Relieve { dispatch, crew } => Step::Relieve { dispatch, crew },
         Decision::Clear { dispatch } => Step::Clear { dispatch },

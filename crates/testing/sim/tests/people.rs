@@ -14,7 +14,7 @@ fn trials_of(entry: &Entry) -> Vec<&'static str> {
         (_, Some(refusal)) => refusal.code(),
         (Decision::Retraction(_), None) if is_signed => "a person's retraction",
         (Decision::Isolation { .. }, None) if is_signed => "a supervisor's answer",
-        (decision, None) => decision.kind(),
+        (_, None) => entry.proposal.request().kind(),
     };
     let permit =
         entry.scope.boarding.iter().filter(|it| matches!(it.isolated, Basis::ProvedDead(_)));
@@ -40,6 +40,7 @@ fn peoples_words_and_locks_keep_their_rules_under_drawn_faults() {
         "a supervisor's answer",
         "a permit on people's word",
         "prove_dead",
+        "lockout_and_dispatch",
         "superseded",
         "crew_locked_on",
     ] {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{self, FromRequest};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 use tidewatch_api_types::Changes;
@@ -55,6 +55,12 @@ enum Kind {
     },
     Dispatch {
         lockout: ShortId,
+        crew: String,
+    },
+    /// Both or neither, under one signature. It expires as a dispatch does. The lockout gets this
+    /// decision's id, and the record gives the dispatch's. It needs a register and rules 8.
+    LockoutAndDispatch {
+        turbine: String,
         crew: String,
     },
     Clear {
@@ -355,6 +361,13 @@ impl Asked {
             }
             _ => None,
         };
+        let mut locks_out = None;
+        if let Kind::LockoutAndDispatch { turbine, .. } = &mut self.kind {
+            let given = turbine.clone();
+            let listed = api.node.with(move |node, _, _| to_lock_out_with_a_crew(node, &given));
+            *turbine = listed.await?.map_err(|it| it.unless_behind(has_been_live))?;
+            locks_out = Some(turbine.clone());
+        }
         let decision = api.node.with(move |node, _, _| {
             repeated.map_or_else(|| self.kind.resolve(node, cited, first), Ok)
         });
@@ -364,14 +377,32 @@ impl Asked {
         if let Decision::Retraction(_) = decision {
             return Ok(retracting(operator, decision, self.reason.as_deref()));
         }
-        Ok(Request {
+        let request = Request {
             reason: self.reason,
             expires_in: self.expires_in_s.map(Duration::from_secs),
             due_in: self.due_in_s.map(Duration::from_secs),
             after: None,
             ..Request::by(operator, decision).dated_by(tidewatch_host::clock::wall())
+        };
+        Ok(match locks_out {
+            Some(turbine) => request.locking_out(turbine, tidewatch_host::clock::wall()),
+            None => request,
         })
     }
+}
+
+/// The turbine as the register spells it.
+fn to_lock_out_with_a_crew(node: &Node, given: &str) -> Result<String, Problem> {
+    let ledger = node.ledger();
+    let Some(register) = ledger.register().filter(|_| ledger.gives_permits()) else {
+        let lacks = if ledger.register().is_some() { "rules 8" } else { "a register" };
+        let detail = format!(
+            "one signing locks out and dispatches only in a fleet with {lacks}. Nothing is locked out: \
+             ask for the lockout, and then for the dispatch"
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, "needs_two_steps", detail));
+    };
+    register.turbine(given).map(|it| it.name.clone()).map_err(|it| explain(it, Some(register)))
 }
 
 impl Kind {
@@ -433,6 +464,9 @@ impl Kind {
             Kind::Lockout { turbine: name } => Decision::Lockout { turbine: turbine(name)? },
             Kind::Dispatch { lockout, crew: name } => {
                 Decision::Dispatch { crew: crew(name)?, lockout: whole(lockout)? }
+            }
+            Kind::LockoutAndDispatch { turbine, crew: name } => {
+                Decision::lockout_and_dispatch(&turbine, crew(name)?)
             }
             Kind::Clear { dispatch } => Decision::Clear { dispatch: whole(dispatch)? },
             Kind::Release { lockout } => Decision::Release { lockout: whole(lockout)? },

@@ -274,7 +274,7 @@ async fn begin(
     let (id, end) = (request.challenge(fleet, via), at.after(LIFE));
     let draft = Draft {
         id,
-        kind: request.decision.kind().into(),
+        kind: request.kind().into(),
         words: in_words(&request),
         turbine,
         needs: Vec::new(),

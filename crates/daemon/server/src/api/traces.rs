@@ -68,8 +68,10 @@ impl Traced {
         let people = match (entry.proposal.decision(), grant.proposal.decision()) {
             _ if entry.refusal.is_some() => return Ok(None),
             (Decision::Override(it), _) => it.remove.clone(),
-            (Decision::Motion(it), Decision::Lockout { .. })
-                if matches!(it.motion.act, Act::Override { .. }) =>
+            (Decision::Motion(it), cited)
+                if matches!(it.motion.act, Act::Override { .. })
+                    && (matches!(cited, Decision::Lockout { .. })
+                        || grant.proposal.request().locks_out_and_dispatches().is_some()) =>
             {
                 entry.scope.people
             }

@@ -256,7 +256,7 @@ impl Ledger {
         // voids the signer's tries all the same: a liar may be keeping that grant back.
         if let Some(withdrawn) = enclosed.as_ref().filter(|_| verdict.is_ok())
             && case.edition >= Edition::Rules7
-            && self.work.is_done(withdrawn)
+            && self.work.is_done(withdrawn, case.edition)
         {
             self.work.heed_withdrawal(&case, withdrawn, forwarded_by.is_some());
             verdict = Err(Refusal::DoneOtherwise);
@@ -523,7 +523,7 @@ impl Ledger {
                 Ok(Effect::Withdrawal)
             }
             // Its platform may have left earlier in this head.
-            Decision::Lockout { .. } => {
+            _ if case.request.locks_out(case.edition).is_some() => {
                 self.work.rule(&Case { roster: self.roster(), ..*case }).map(Effect::Work)
             }
             _ => self.work.rule(case).map(Effect::Work),

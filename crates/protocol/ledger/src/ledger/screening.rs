@@ -58,7 +58,7 @@ impl Ledger {
         let conflict = rivals.find_map(|rival| {
             let defeat = || self.defeat(lockout?, (author, request, now), rival);
             let doubt = || self.doubt((author, request, now), rival);
-            let refusal = self.clash(decision, rival).or_else(defeat).or_else(doubt)?;
+            let refusal = self.clash(request, rival).or_else(defeat).or_else(doubt)?;
             let unsigned = self.would_grant(rival.author(), rival.request(), now).ok()?;
             unsigned.is_empty().then_some(refusal)
         });
@@ -92,6 +92,9 @@ impl Ledger {
             Decision::Register(it) => Some(self.work.premise_of(it, Edition::of(self.roster()))),
             Decision::Retraction(_) => self.work.settings.receipt,
             Decision::Revoke { person } => self.work.key_premise(person),
+            _ if request.with_lockout(Edition::of(self.roster())).is_some() => {
+                self.work.first_fleet().map(|_| self.fleet)
+            }
             _ => None,
         });
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
@@ -288,14 +291,18 @@ impl Ledger {
             .then(|| Refusal::InDoubt { what: doubt.in_words() })
     }
 
-    /// Why `decision` would be refused if `rival` were granted first.
-    fn clash(&self, decision: &Decision, rival: &Proposal) -> Option<Refusal> {
-        use Decision::{Clear, Dispatch, Isolation, LockOn, Lockout, Motion, Release, Relieve};
+    /// Why `request` would be refused if `rival` were granted first.
+    fn clash(&self, request: &Request, rival: &Proposal) -> Option<Refusal> {
+        use Decision::{Clear, Dispatch, Isolation, LockOn, Motion, Release, Relieve};
+        let (decision, edition) = (&request.decision, Edition::of(self.roster()));
+        let turbines = request
+            .locks_out(edition)
+            .and_then(|ours| Some((ours, rival.request().locks_out(edition)?)));
         let is_on =
             |lockout, grant| self.work.lockouts.around(grant).is_some_and(|it| it.id == lockout);
         let crews = decision.crew().zip(rival.decision().crew());
         Some(match (decision, rival.decision()) {
-            (Lockout { turbine: ours }, Lockout { turbine }) if is_same_name(ours, turbine) => {
+            _ if turbines.is_some_and(|(ours, theirs)| is_same_name(ours, theirs)) => {
                 Refusal::TurbineLocked { lockout: rival.id() }
             }
             (Dispatch { lockout: ours, .. }, Dispatch { lockout, .. }) if ours == lockout => {

@@ -31,6 +31,12 @@ impl Lockouts {
         Ok(Change::Put(Box::new(lockout)))
     }
 
+    /// Both or neither.
+    pub fn lock_out_and_dispatch(&self, lockout: Lockout, dispatch: Dispatch) -> Verdict {
+        self.lock_out(lockout.clone())?;
+        self.send(&lockout, dispatch)
+    }
+
     pub fn dispatch(&self, lockout: Hash, dispatch: Dispatch) -> Verdict {
         let lockout = self.lockout(lockout)?;
         match &lockout.dispatch {

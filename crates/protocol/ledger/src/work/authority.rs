@@ -181,7 +181,7 @@ impl Work {
         if let Decision::Retraction(it) = &case.request.decision {
             return self.still_to_report(it, case);
         }
-        self.check_names(&case.request.decision)?;
+        self.check_names(case)?;
         let (authority, refusal) = self.authority(case)?;
         let mut needed = match authority {
             Authority::Token(member, name)
@@ -257,11 +257,14 @@ impl Work {
 
     /// Whether things stand as if this had been granted. People go back up on a final withdrawal, so
     /// one is too late then, whichever request did it.
-    pub fn is_done(&self, proposal: &Proposal) -> bool {
+    pub fn is_done(&self, proposal: &Proposal, edition: Edition) -> bool {
         use Decision::*;
         let request @ Request { decision, consent, .. } = proposal.request();
         let asked = request.intended(proposal.made());
-        let live = decision.cites().and_then(|grant| self.lockouts.around(grant));
+        let live = match request.with_lockout(edition) {
+            Some(turbine) => self.lockouts.on(turbine),
+            None => decision.cites().and_then(|grant| self.lockouts.around(grant)),
+        };
         let is = |owner: &Owner, name| owner.person().is_some_and(|it| is_same_name(it, name));
         match (decision, live) {
             (Enrol { person, key }, _) => self

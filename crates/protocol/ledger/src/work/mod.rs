@@ -33,7 +33,7 @@ use crate::refounding::restoring::Restored;
 use crate::{
     Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
     Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal, Register, Request,
-    Restore, Retracted, Role, Scope, Void, has_same_readings, is_same_name,
+    Restore, Retracted, Role, Scope, Void, dispatch_made_with, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -312,11 +312,10 @@ impl Work {
     }
 
     /// Before anything else, so that a slip of the finger is answered as one.
-    pub fn check_names(&self, decision: &Decision) -> Result<(), Refusal> {
+    pub fn check_names(&self, case: &Case) -> Result<(), Refusal> {
+        let decision = &case.request.decision;
         if let Some(register) = &self.register {
-            if let Decision::Lockout { turbine } = decision {
-                register.turbine(turbine)?;
-            }
+            case.request.locks_out(case.edition).map(|it| register.turbine(it)).transpose()?;
             decision.crew().map(|crew| register.crew(crew)).transpose()?;
         }
         decision.people().iter().try_for_each(|person| self.register()?.person(person).map(drop))
@@ -332,7 +331,7 @@ impl Work {
             Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
         let word = |isolated| Isolation { isolated, by: author, said: time, source: None };
-        self.ensure_rows_hold(&request.decision)?;
+        self.ensure_no_doubt(self.rows_behind(case).into_iter())?;
         let change = match &request.decision {
             _ if let Some(turbine) = case.lost_bar() => {
                 lockouts.retract(vec![turbine.clone()], word(false), case.token())
@@ -350,6 +349,15 @@ impl Work {
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
             Decision::Dispatch { lockout, crew } if case.is_restored => {
                 lockouts.restore(*lockout, sent(crew)?)
+            }
+            Decision::Dispatch { crew, .. }
+                if let Some(turbine) = request.with_lockout(case.edition) =>
+            {
+                self.register()?;
+                let dispatch = Dispatch { id: dispatch_made_with(id), ..sent(crew)? };
+                // The time that is due is the crew's.
+                let lockout = Lockout { due: None, ..self.lockout(turbine, case)? };
+                lockouts.lock_out_and_dispatch(lockout, dispatch)
             }
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
             Decision::Relieve { dispatch, crew } => {
@@ -443,17 +451,15 @@ impl Work {
     }
 
     /// No crew goes to work, and no word counts, by a row that is in doubt.
-    fn ensure_rows_hold(&self, decision: &Decision) -> Result<(), Refusal> {
-        self.ensure_no_doubt(self.rows_behind(decision).into_iter())
-    }
-
-    fn rows_behind(&self, decision: &Decision) -> Vec<Doubt> {
+    fn rows_behind(&self, case: &Case) -> Vec<Doubt> {
+        let decision = &case.request.decision;
         let opens = decision.crew().is_some() || matches!(decision, Decision::Isolation { .. });
         let Some(register) = self.register.as_ref().filter(|_| opens && self.step() > 0) else {
             return Vec::new();
         };
         let lockout = decision.cites().and_then(|grant| self.lockouts.around(grant));
-        let turbine = lockout.and_then(|it| register.turbine(&it.turbine).ok()).cloned();
+        let turbine = lockout.map(|it| &it.turbine).or(case.request.with_lockout(case.edition));
+        let turbine = turbine.and_then(|it| register.turbine(it).ok()).cloned();
         let crew = decision.crew().and_then(|it| register.crew(it).ok()).cloned();
         turbine.map(Doubt::Turbine).into_iter().chain(crew.map(Doubt::Crew)).collect()
     }
@@ -461,7 +467,7 @@ impl Work {
     /// Whether a request would be refused if this doubt stood.
     pub fn rests_on(&self, doubt: &Doubt, case: &Case) -> bool {
         let is_it = |it: Doubt| it.id() == doubt.id();
-        self.rows_behind(&case.request.decision).into_iter().any(is_it)
+        self.rows_behind(case).into_iter().any(is_it)
             || self.signers_behind(doubt.name(), case).into_iter().any(is_it)
     }
 
@@ -506,7 +512,12 @@ impl Work {
         };
         let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
         // It may have been in force in a former fleet, under this id, and have had words there.
-        let is_made_again = self.step() > 0 && case.request.after != Some(case.crypto.fleet());
+        let (Request { after, consent, .. }, fleet) = (case.request, case.crypto.fleet());
+        let names_this_fleet = match case.request.with_lockout(case.edition) {
+            Some(_) => consent.iter().any(|it| it.after.contains(&fleet)),
+            None => *after == Some(fleet),
+        };
+        let is_made_again = self.step() > 0 && !names_this_fleet;
         // "Not isolated" may have been said unheard, even by a platform that this register lacks.
         let is_in_doubt =
             is_made_again || platform.is_some_and(|id| case.roster.active(id).is_none());
@@ -698,7 +709,7 @@ impl Work {
         };
         let cited = cited.or_else(|| self.stand_in(request));
         let turbine = match decision {
-            Decision::Lockout { turbine } => {
+            _ if let Some(turbine) = request.locks_out(edition) => {
                 let listed = self.register().and_then(|it| it.turbine(turbine));
                 Some(listed.map_or(turbine, |it| &it.name))
             }

@@ -33,5 +33,6 @@ mod staleness;
 mod strays;
 mod tampering;
 mod upgraded;
+mod with_lockout;
 mod withdrawals;
 mod words;

@@ -527,6 +527,8 @@ fn restore_of(
     }
     let (bare, roster) =
         (Restore { turbine: turbine.into(), grant, forward: None }, founded.roster());
+    // Its crew may have left since, so a lockout that came with a crew is restored as a hold.
+    let proposal = proposal.filter(|it| it.request().locks_out_and_dispatches().is_none());
     let author = proposal.and_then(|it| roster.get(it.author()));
     let keys = author.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key]));
     let mut forwards = keys.rev().filter_map(|&key| Forward::of(proposal?, key));
