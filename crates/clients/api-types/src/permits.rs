@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 use utoipa::ToSchema;
 
-use crate::{Time, lockouts};
+use crate::{Signing, Time, lockouts};
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Permit {
@@ -36,4 +36,20 @@ pub struct Permit {
     pub code: String,
     /// The QR code, as an SVG document.
     pub svg: String,
+}
+
+/// A crew's locks, to be hung in one request that is answered with their permit.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Boarding {
+    /// At most 24. Leave out those that are on already.
+    pub locks: Vec<SignedLock>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedLock {
+    /// The id of a `lock_on` draft at this node.
+    pub draft: String,
+    pub signing: Signing,
 }

@@ -343,7 +343,7 @@ impl Terms {
             }
             ensure!(
                 signing::is_faithful(&draft.request, &body, named.as_ref()),
-                "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
+                signing::UNFAITHFUL
             );
             waiter.show(&client, &draft).context(nothing.clone())?;
             waiter.sign(&client, draft, &signers, &key)
@@ -360,7 +360,7 @@ impl Terms {
     }
 }
 
-fn fresh_key() -> String {
+pub(crate) fn fresh_key() -> String {
     hex::encode(rand::random::<[u8; 12]>())
 }
 
@@ -442,11 +442,7 @@ impl Waiter {
     }
 
     fn refused(&self, problem: &Problem) -> ExitCode {
-        match self.common.json {
-            true => print::json(problem),
-            false => print::line(print::plain(&format!("REFUSED: {problem}"))),
-        }
-        ExitCode::from(REFUSED)
+        refused(problem, self.common.json)
     }
 
     /// What is about to be signed and, where a controller signs for a turbine, how things stand there.
@@ -630,6 +626,14 @@ impl Waiter {
             Outcome::Pending => PENDING,
         }))
     }
+}
+
+pub(crate) fn refused(problem: &Problem, is_json: bool) -> ExitCode {
+    match is_json {
+        true => print::json(problem),
+        false => print::line(print::plain(&format!("REFUSED: {problem}"))),
+    }
+    ExitCode::from(REFUSED)
 }
 
 fn report(record: &Record) {

@@ -1,6 +1,7 @@
 //! The commands that talk to a running node, and those that look after its folder.
 
 pub mod backup;
+mod board;
 pub mod decide;
 pub mod declaring;
 pub mod doctor;

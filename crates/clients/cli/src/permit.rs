@@ -48,32 +48,35 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Print { lockout, svg, patience, common } => {
             let path = format!("/v1/lockouts/{}/permit", print::segment(lockout));
             let answer: Permit = common.connection.client()?.get(&patience.on(&path))?;
-            svg.iter().try_for_each(|file| files::write(file, &answer.svg))?;
-            if common.json {
-                print::json(&answer);
-                return Ok(ExitCode::SUCCESS);
-            }
-            let decoded = permit::decode(&answer.code)?;
-            let (checked, by) = (print::time(answer.checked), print::time(answer.board_by));
-            let mut checked = format!("  checked   {checked}. Board by {by}, or check again");
-            if answer.plant_heard == Some(false) {
-                checked += ". The word is a person's, and NO PLANT IS HEARD";
-            }
-            show("PERMIT", &decoded.leaf, &checked)?;
-            if svg.is_none() {
-                // Most terminals are dark, and a scanner wants dark modules on light.
-                let qr = permit::qr(&answer.code)?;
-                let mut drawing = qr.render::<Dense1x2>();
-                print::line(
-                    drawing.dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build(),
-                );
-            }
-            print::line(print::plain(&answer.code));
+            print(&answer, svg.as_deref(), common.json)
         }
         Command::Verify { file, genesis, rosters } => {
             verify(file, genesis, rosters.as_deref()).context("the permit does NOT hold")?;
+            Ok(ExitCode::SUCCESS)
         }
     }
+}
+
+pub(crate) fn print(answer: &Permit, svg: Option<&Path>, is_json: bool) -> Result<ExitCode> {
+    svg.iter().try_for_each(|file| files::write(file, &answer.svg))?;
+    if is_json {
+        print::json(&answer);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let decoded = permit::decode(&answer.code)?;
+    let (checked, by) = (print::time(answer.checked), print::time(answer.board_by));
+    let mut checked = format!("  checked   {checked}. Board by {by}, or check again");
+    if answer.plant_heard == Some(false) {
+        checked += ". The word is a person's, and NO PLANT IS HEARD";
+    }
+    show("PERMIT", &decoded.leaf, &checked)?;
+    if svg.is_none() {
+        // Most terminals are dark, and a scanner wants dark modules on light.
+        let qr = permit::qr(&answer.code)?;
+        let mut drawing = qr.render::<Dense1x2>();
+        print::line(drawing.dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build());
+    }
+    print::line(print::plain(&answer.code));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -25,6 +25,7 @@ use crate::keystore::Key;
 
 /// A clock that shows an earlier time was never set.
 const START_OF_2026: Timestamp = Timestamp(1_767_225_600_000);
+pub const UNFAITHFUL: &str = "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node";
 
 #[derive(Debug, Default, clap::Args)]
 pub struct Keys {

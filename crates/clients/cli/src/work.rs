@@ -10,6 +10,7 @@ use tidewatch_client::ClientError;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
+use super::board::{self, Board};
 use super::decide::{Ask, EXIT_CODES, Lookup, Terms};
 use super::print;
 use super::signing::Named;
@@ -37,6 +38,9 @@ pub enum Command {
     /// Hang your own lock on a turbine's lockout, before you board.
     #[command(after_help = EXIT_CODES)]
     LockOn(OnLockout),
+    /// Wait for a turbine's word, hang the lock of each key's owner, and print their permit.
+    #[command(after_help = board::EXIT_CODES)]
+    Board(Board),
     /// Take your own lock off, once you have left.
     #[command(after_help = EXIT_CODES)]
     LockOff {
@@ -209,6 +213,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::LockOn(OnLockout { lockout, terms }) => terms.propose_for_each(|lookup, person| {
             Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
         }),
+        Command::Board(board) => board.run(),
         Command::LockOff { lock, terms } => terms.propose_for_each(|lookup, person| {
             Cited::LockOf(person).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
         }),
@@ -257,14 +262,19 @@ pub fn command(command: &Command) -> Result<ExitCode> {
 }
 
 #[derive(Clone, Copy)]
-enum Cited<'a> {
+pub(crate) enum Cited<'a> {
     Lockout,
     Dispatch,
     LockOf(&'a str),
 }
 
 impl Cited<'_> {
-    fn ask(self, lookup: &Lookup, given: &str, body: impl FnOnce(Hash) -> Value) -> Result<Ask> {
+    pub(crate) fn ask(
+        self,
+        lookup: &Lookup,
+        given: &str,
+        body: impl FnOnce(Hash) -> Value,
+    ) -> Result<Ask> {
         let id = self.find(lookup, given)?;
         let named = match self {
             _ if print::is_start_of(given, id) => None,

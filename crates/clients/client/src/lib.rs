@@ -239,19 +239,15 @@ impl Client {
     }
 
     fn open(&self, path: &str) -> Result<Response<Body>, ClientError> {
-        let awaits_proof = path.starts_with("/v1/lockouts") && !path.contains("stale=true");
-        let asked = path.split(['?', '&']).find_map(|it| it.strip_prefix("proof_wait="));
-        let asked = asked.and_then(|seconds| seconds.parse().ok());
-        let wait =
-            asked.map(|it| Duration::try_from_secs_f64(it).unwrap_or(WAIT_MAX).min(WAIT_MAX));
-        let silence = wait.or(awaits_proof.then_some(PROOF_WAIT)).unwrap_or_default() + SILENCE_MAX;
         let request = self.agent.get(format!("{}{path}", self.url));
-        let request = request.config().timeout_per_read(Some(silence)).build();
+        let request = request.config().timeout_per_read(Some(silence_at(path))).build();
         self.accept(request.header("Authorization", &self.authorization).call())
     }
 
     fn posting(&self, path: &str) -> RequestBuilder<ureq::typestate::WithBody> {
-        self.agent.post(format!("{}{path}", self.url)).header("Authorization", &self.authorization)
+        let request = self.agent.post(format!("{}{path}", self.url));
+        let request = request.config().timeout_per_read(Some(silence_at(path))).build();
+        request.header("Authorization", &self.authorization)
     }
 
     fn accept(
@@ -274,6 +270,15 @@ impl Client {
     fn no_answer(&self, cause: impl ToString) -> ClientError {
         ClientError::NoAnswer { url: self.url.clone(), cause: cause.to_string() }
     }
+}
+
+/// How long a sound node may take to begin its answer.
+fn silence_at(path: &str) -> Duration {
+    let awaits_proof = path.starts_with("/v1/lockouts") && !path.contains("stale=true");
+    let asked = path.split(['?', '&']).find_map(|it| it.strip_prefix("proof_wait="));
+    let asked = asked.and_then(|seconds| seconds.parse().ok());
+    let wait = asked.map(|it| Duration::try_from_secs_f64(it).unwrap_or(WAIT_MAX).min(WAIT_MAX));
+    wait.or(awaits_proof.then_some(PROOF_WAIT)).unwrap_or_default() + SILENCE_MAX
 }
 
 #[derive(Debug, Default)]

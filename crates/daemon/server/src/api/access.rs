@@ -71,7 +71,9 @@ pub async fn guard(
             (outsider.map(|_| Body::empty())?, need, admitted?)
         }
     };
-    let (is_read, headers) = (head.method.is_safe(), head.headers.clone());
+    // A boarding mostly waits, as a read does. A client that hangs up meanwhile gets no lock hung.
+    let is_read = head.method.is_safe() || head.uri.path().ends_with("/boarding");
+    let headers = head.headers.clone();
     let answer = next.run(Request::from_parts(head, body));
     let caller = api.limits.caller(token);
     let mut response = match token {

@@ -216,20 +216,28 @@ pub async fn decision(
 ) -> Result<Json<Record>, Problem> {
     let deadline = Instant::now() + time_to_wait(wait.unwrap_or(0.0))?;
     api.admit(Tense::Past, staleness).await?;
-    let id = id.any(&api).await?;
+    let record = await_verdict(&api, id.any(&api).await?, staleness, deadline).await?;
+    lateness.mark(&api, record).await.map(Json)
+}
+
+/// A decision's record, once it has its verdict or the deadline has come.
+pub(super) async fn await_verdict(
+    api: &Api,
+    id: Hash,
+    staleness: Staleness,
+    deadline: Instant,
+) -> Result<Record, Problem> {
     // Subscribing before the first look leaves no moment at which the entry could slip past.
     let mut ordered = api.node.ordered();
     loop {
         api.admit(Tense::Past, staleness).await?;
-        let found = record(&api, id).await?;
+        let found = record(api, id).await?;
         let is_over = Instant::now() >= deadline;
         match found {
-            Ok(Some(record)) if is_over || record.status != Outcome::Pending => {
-                return lateness.mark(&api, record).await.map(Json);
-            }
+            Ok(Some(record)) if is_over || record.status != Outcome::Pending => return Ok(record),
             Ok(None) if is_over => {
                 let otherwise = Problem::not_found("this node has no such decision");
-                return Err(doubt_of(&api, id).await?.unwrap_or(otherwise));
+                return Err(doubt_of(api, id).await?.unwrap_or(otherwise));
             }
             Err(missing) if is_over => return Err(missing.into()),
             _ => {}

@@ -186,6 +186,10 @@ impl Drafts {
         self.ended.lock().await.iter().map(|it| &it.1).find(|it| it.id() == id).cloned()
     }
 
+    pub(super) async fn decision_of(&self, id: &ShortId) -> Result<Decision, Problem> {
+        Ok(self.get(id).await?.draft.lock().await.request.decision.clone())
+    }
+
     pub(super) async fn retracts(&self, id: &str) -> bool {
         let Ok(id) = ShortId::try_from(id.to_string()) else { return false };
         self.get(&id).await.is_ok_and(|held| held.retracts)
@@ -441,6 +445,15 @@ pub async fn sign(
     Path(id): Path<ShortId>,
     Json(signing): Json<Signing>,
 ) -> Result<Json<Draft>, Problem> {
+    take_signature(api, bearer, id, signing).await.map(Json)
+}
+
+pub(super) async fn take_signature(
+    api: Api,
+    bearer: Bearer,
+    id: ShortId,
+    signing: Signing,
+) -> Result<Draft, Problem> {
     let held = api.drafts.get(&id).await?;
     if !held.retracts {
         carries_signatures(&bearer)?;
@@ -451,7 +464,7 @@ pub async fn sign(
     held.carriers.lock().await.extend((draft.signed_by.len() > signers).then_some(bearer.name));
     // One that may have been proposed must not be called refused.
     let shown = held.shown(&draft)?;
-    added.map(|()| Json(shown))
+    added.map(|()| shown)
 }
 
 async fn add_signature(

@@ -6,6 +6,7 @@
 pub mod access;
 mod alarms;
 mod asked;
+mod boarding;
 mod body;
 mod carriers;
 mod client_socket;
@@ -164,6 +165,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(isolation::isolation))
         .routes(routes!(listening::listening))
         .routes(routes!(permits::permit))
+        .routes(routes!(boarding::board))
         .routes(routes!(permits::attesters))
         .routes(routes!(alarms::alarms))
         .routes(routes!(register::register))

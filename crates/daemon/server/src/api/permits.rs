@@ -40,7 +40,11 @@ pub async fn permit(
     persist(patience, || issue(&api, &given, patience)).await
 }
 
-async fn issue(api: &Api, given: &str, patience: Option<Instant>) -> Result<Json<Permit>, Problem> {
+pub(super) async fn issue(
+    api: &Api,
+    given: &str,
+    patience: Option<Instant>,
+) -> Result<Json<Permit>, Problem> {
     let current = Staleness { stale: false };
     let last_change = || {
         let given = given.to_owned();
@@ -152,10 +156,10 @@ pub async fn attesters(
     .await
 }
 
-fn not_safe() -> Problem {
+pub(super) fn not_safe() -> Problem {
     refusal("it has no crew, or is held")
 }
 
-fn refusal(detail: impl std::fmt::Display) -> Problem {
+pub(super) fn refusal(detail: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::CONFLICT, "not_safe_to_board", detail)
 }

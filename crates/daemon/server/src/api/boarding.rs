@@ -1,0 +1,168 @@
+//! One request that hangs a crew's locks and answers with their permit.
+//!
+//! A lock says that its owner may be aboard, and one that is on before the turbine's word raises an
+//! alarm. So the node holds the signatures until the word is final. It then proves its order current
+//! while the locks are being agreed, and a crew waits for the two together.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures_util::future::join_all;
+use tidewatch_api_types::{Boarding, Outcome, Permit, SignedLock};
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::Decision;
+use tidewatch_node::Isolation;
+use tidewatch_storage::folder::tokens::Bearer;
+use tokio::time::{Instant, sleep};
+
+use super::access::Proposer;
+use super::extract::{Json, Path, Query};
+use super::freshness::{Patience, Staleness, Tense, persist};
+use super::short_id::ShortId;
+use super::{Api, Problem, decisions, drafts, isolation_state, lockouts, permits};
+use crate::runtime::Stopped;
+
+/// As many as a lockout has room for.
+const LOCKS_MAX: usize = 24;
+const USUAL_WAIT: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Hang a crew's locks, and get the permit that names them.
+///
+/// Each lock is a `lock_on` draft with its owner's signature. The node waits until the turbine has a crew and
+/// its word, hangs the locks, and answers with the permit. Each lock is judged alone. `proof_wait`, 60 unless
+/// given, is for all of that. Any answer but 200 means: do NOT board. Its `detail` says which locks are on.
+/// The same request may be sent again.
+#[utoipa::path(
+    post, path = "/v1/lockouts/{id}/boarding", tag = "decisions", request_body = Boarding,
+    params(("id" = String, Path, description = "Its turbine, or its id."), Patience),
+    responses(
+        (status = OK, body = Permit),
+        (status = CONFLICT, body = Problem, content_type = "application/problem+json",
+            description = "With `not_safe_to_board`, or with the code of a lock's refusal."),
+    ),
+)]
+pub async fn board(
+    State(api): State<Api>,
+    Proposer(bearer): Proposer,
+    Path(given): Path<String>,
+    Query(patience): Query<Patience>,
+    Json(Boarding { locks }): Json<Boarding>,
+) -> Result<Json<Permit>, Problem> {
+    drafts::carries_signatures(&bearer)?;
+    if locks.len() > LOCKS_MAX {
+        return Err(Problem::invalid(format!("`locks` may have {LOCKS_MAX} items at most")));
+    }
+    let deadline = patience.deadline()?.unwrap_or_else(|| Instant::now() + USUAL_WAIT);
+    let find = api.node.with(move |node, _, _| {
+        let found = lockouts::find(node, &given).map(|it| it.id);
+        found.map_err(|it| it.unless_behind(node.has_been_live()))
+    });
+    let prepare = async {
+        let (lockout, mut people) = (find.await??, Vec::new());
+        for (index, lock) in locks.iter().enumerate() {
+            people.push(
+                owner(&api, lockout, lock).await.map_err(|it| of(&format!("lock {index}"), it))?,
+            );
+        }
+        await_word(&api, lockout, deadline).await.map(|()| (lockout, people))
+    };
+    let (lockout, people) =
+        prepare.await.map_err(|it| with(it, "This request has hung no lock"))?;
+
+    let hanging = join_all(locks.into_iter().map(|lock| hang(&api, &bearer, lock, deadline)));
+    let (proof, verdicts) = tokio::join!(api.prove_by(&bearer, deadline), hanging);
+    let hung = people.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
+    let hung = match Vec::from_iter(hung.map(|(person, _)| person.as_str())).join(", ") {
+        nobody if nobody.is_empty() => "No lock of this request is known to be on".into(),
+        some => format!("The locks of {some} were hung, and stay on until they take them off"),
+    };
+    let permit = async {
+        people.iter().zip(verdicts).try_for_each(|(person, it)| it.map_err(|it| of(person, it)))?;
+        proof?;
+        let lockout = lockout.to_string();
+        let permit =
+            persist(Some(deadline), || permits::issue(&api, &lockout, Some(deadline))).await?;
+        match people.iter().find(|person| !permit.0.people.contains(person)) {
+            Some(person) => Err(permits::refusal(format!(
+                "{person} is not on the permit, which names only those of crew {} with a lock on",
+                permit.0.crew
+            ))),
+            None => Ok(permit),
+        }
+    };
+    permit.await.map_err(|it| with(it, &hung))
+}
+
+/// Whose lock it is, if it is a lock on this lockout.
+async fn owner(api: &Api, lockout: Hash, lock: &SignedLock) -> Result<String, Problem> {
+    match api.drafts.decision_of(&draft_of(lock)?).await? {
+        Decision::LockOn { lockout: on, person } if on == lockout => Ok(person),
+        _ => Err(Problem::invalid("its draft is no `lock_on` of this lockout")),
+    }
+}
+
+fn draft_of(lock: &SignedLock) -> Result<ShortId, Problem> {
+    ShortId::try_from(lock.draft.clone()).map_err(Problem::invalid)
+}
+
+/// Returns once the turbine is safe by what this node has, or lacks only a sign that is on its way.
+async fn await_word(api: &Api, lockout: Hash, deadline: Instant) -> Result<(), Problem> {
+    loop {
+        let is_patient = Instant::now() < deadline;
+        let look = api.read(Tense::Present, Staleness { stale: false }, move |node, _, now| {
+            let lockout = lockouts::find(node, &lockout.to_string())?;
+            match node.isolation(now)(lockout) {
+                _ if lockout.dispatch.is_none() || !lockout.holds.is_empty() => {
+                    Err(permits::not_safe())
+                }
+                known if known.allows_boarding() || known.is_awaited() => Ok(true),
+                Isolation::NoWord | Isolation::Unknown { .. } if is_patient => Ok(false),
+                other => Err(permits::refusal(
+                    isolation_state::isolation_state(node.ledger(), lockout, other).detail,
+                )),
+            }
+        });
+        match look.await {
+            Ok(true) => return Ok(()),
+            Err(it) if !is_patient || it.code != "not_current" => return Err(it),
+            _ => sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+async fn hang(
+    api: &Api,
+    bearer: &Bearer,
+    lock: SignedLock,
+    deadline: Instant,
+) -> Result<(), Problem> {
+    // A signature that has been taken is proposed, even if the client hangs up.
+    let signing =
+        drafts::take_signature(api.clone(), bearer.clone(), draft_of(&lock)?, lock.signing);
+    let draft =
+        api.limits.caller(Some(&bearer.name)).spawn(signing).await.map_err(|_| Stopped)??;
+    let id = draft.decision.ok_or_else(|| Problem::invalid("the draft needs another signature"))?;
+    let record = decisions::await_verdict(api, id, Staleness { stale: true }, deadline).await?;
+    match record.status {
+        Outcome::Final => Ok(()),
+        Outcome::Pending => Err(Problem::unavailable(
+            "not_final",
+            format!("the lock is still pending as {id}, and may yet go on"),
+        )),
+        Outcome::Refused => Err(Problem::new(
+            StatusCode::CONFLICT,
+            &record.code.unwrap_or_default(),
+            record.detail.unwrap_or_default(),
+        )),
+    }
+}
+
+fn of(whose: &str, problem: Problem) -> Problem {
+    Problem { detail: format!("{whose}: {}", problem.detail), ..problem }
+}
+
+fn with(problem: Problem, sequel: &str) -> Problem {
+    Problem { detail: format!("{}. {sequel}", problem.detail.trim_end_matches('.')), ..problem }
+}
