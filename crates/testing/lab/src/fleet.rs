@@ -8,7 +8,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewatch_ledger::trial;
+use tidewatch_ledger::trial::{self, Phone};
 
 use crate::fault::Action;
 use crate::net::{Addressing, Station, wiring};
@@ -23,6 +23,8 @@ pub const CREWS: usize = 400;
 pub const PEOPLE: usize = 3_000;
 /// For each platform at which crews board. The register has a turbine and a crew for each boarding.
 pub const BOARDINGS_MAX: usize = 200;
+/// In the whole fleet. The register has a turbine, a crew and a technician for each.
+pub const WHOLE_WAITS_MAX: usize = 400;
 
 /// The `tidewatch` program under test.
 #[derive(Clone, Debug)]
@@ -98,7 +100,7 @@ impl Fleet {
         init.args(["--nodes", &links.len().to_string(), "--vessels", &vessels.to_string()]);
         let rows = tempfile::tempdir()?;
         if register {
-            write_register(rows.path(), plan)?;
+            write_register(rows.path(), plan, links.len() - vessels)?;
             init.arg("--register").arg(rows.path()).args(["--domain", trial::DOMAIN]);
             init.args(["--signing-origin", trial::SIGNING_ORIGIN]);
         }
@@ -164,22 +166,32 @@ pub fn boarding_name(platform: usize, boarding: usize) -> String {
     format!("B{platform}n{boarding}")
 }
 
-fn write_register(dir: &Path, plan: &Plan) -> Result<()> {
+/// The name of a timed crew, of its turbine and of its technician, and that turbine's platform.
+pub fn whole_wait_name(number: usize, platforms: usize) -> (String, usize) {
+    (format!("w{number}"), number % platforms)
+}
+
+fn write_register(dir: &Path, plan: &Plan, platforms: usize) -> Result<()> {
     let all = trial::register(TURBINES, CREWS, PEOPLE);
     let write =
         |file, header: &str, rows: String| fs::write(dir.join(file), format!("{header}\n{rows}"));
     let boardings = plan.boarded.iter().flat_map(|&platform| {
         (0..BOARDINGS_MAX).map(move |boarding| (platform, boarding_name(platform, boarding)))
     });
+    let is_timed = plan.phases.iter().any(|phase| phase.load.boardings_per_minute > 0.0);
+    let timed = (0..WHOLE_WAITS_MAX).filter(|_| is_timed).map(|it| whole_wait_name(it, platforms));
+    let boardings = boardings.chain(timed.clone().map(|(name, at)| (at, name)));
     let turbines = (all.turbines.iter().map(|it| format!("{},54,6,none\n", it.name)))
         .chain(boardings.clone().map(|(at, name)| format!("{name},54,6,p{:03}\n", at + 1)));
     write("turbines.csv", "name,latitude,longitude,platform", turbines.collect())?;
     let crews = all.crews.iter().map(|it| it.name.clone()).chain(boardings.map(|(_, name)| name));
     write("crews.csv", "name,vessel", crews.map(|name| name + ",none\n").collect())?;
     let people = all.people.iter().filter_map(|it| {
-        Some(format!("{},{},supervisor,{}\n", it.name, it.full_name, it.key.as_ref()?))
+        Some(format!("{},{},supervisor,,{}\n", it.name, it.full_name, it.key.as_ref()?))
     });
-    Ok(write("people.csv", "name,full_name,role,key", people.collect())?)
+    let technicians = timed
+        .map(|(name, _)| format!("{name},{name},technician,{name},{}\n", Phone::of(&name).key()));
+    Ok(write("people.csv", "name,full_name,role,crew,key", people.chain(technicians).collect())?)
 }
 
 impl Node {

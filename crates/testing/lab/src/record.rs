@@ -56,6 +56,9 @@ pub struct Record {
     pub proposals: Vec<Proposal>,
     #[serde(default)]
     pub boardings: Vec<Boarding>,
+    /// The reasons of the locks that came with a request for a permit. Those are not among the proposals.
+    #[serde(default)]
+    pub boarding_tags: Vec<String>,
     /// Every different thing that any node has shown at any position.
     pub entries: Vec<Entry>,
     pub readings: Vec<Reading>,
@@ -108,6 +111,10 @@ pub enum Decision {
         lockout: String,
         crew: String,
     },
+    LockoutAndDispatch {
+        turbine: String,
+        crew: String,
+    },
     Clear {
         dispatch: String,
     },
@@ -138,7 +145,7 @@ pub struct Proposal {
     pub settled: Option<(Seconds, usize)>,
 }
 
-/// One stage of a boarding at the platform `node`. Its lockout and dispatch are among the proposals.
+/// One stage of a boarding, which was asked for at `node`. Its lockout and dispatch are among the proposals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Boarding {
     pub node: usize,
@@ -153,9 +160,14 @@ pub enum Stage {
     Word,
     Permit,
     PermitElsewhere,
+    /// From a crew's first request to a permit that names its technician.
+    Whole,
+    /// From saying so until no connected node says safe.
+    NotIsolated,
 }
 
 impl Stage {
+    /// Those of the scenario's `boarded` platforms.
     pub const ALL: [Self; 3] = [Self::Word, Self::Permit, Self::PermitElsewhere];
 
     pub fn name(self) -> &'static str {
@@ -163,6 +175,8 @@ impl Stage {
             Self::Word => "the platform's word",
             Self::Permit => "a permit",
             Self::PermitElsewhere => "a permit at another node",
+            Self::Whole => "a permit in hand",
+            Self::NotIsolated => "no node saying safe",
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use jiff::SignedDuration;
 use tidewatch_checker::{Step, require};
+use tidewatch_ledger::dispatch_made_with;
 
 use super::Verdict;
 use super::order::the_order;
@@ -26,6 +27,11 @@ fn grant(model: &mut Model, entry: &Entry) -> tidewatch_checker::Verdict {
     let step = match entry.decision.clone() {
         Decision::Lockout { turbine } => Step::Lockout { turbine, position: entry.position },
         Decision::Dispatch { lockout, crew } => Step::Dispatch { lockout, crew },
+        Decision::LockoutAndDispatch { turbine, crew } => {
+            let lockout = entry.id.parse().map_err(|_| "an id is a hash")?;
+            let dispatch = dispatch_made_with(lockout).to_string();
+            Step::LockoutAndDispatch { turbine, position: entry.position, dispatch, crew }
+        }
         Decision::Clear { dispatch } => Step::Clear { dispatch },
         Decision::Release { lockout } => Step::Release { lockout },
         Decision::LockOn { lockout, person } => Step::LockOn { lockout, person },
@@ -75,7 +81,8 @@ pub fn rules_hold(timeline: &Timeline, verdict: &mut Verdict) {
         }
     }
     // With a register, only people's own requests are granted. No client of ours overrides.
-    let asked: HashSet<_> = timeline.record.proposals.iter().map(|it| &it.tag).collect();
+    let tags = timeline.record.proposals.iter().map(|it| &it.tag);
+    let asked: HashSet<_> = tags.chain(&timeline.record.boarding_tags).collect();
     let granted = order.iter().filter(|it| timeline.record.register && it.status == Outcome::Final);
     for entry in granted.filter(|it| it.decision != Decision::Other || !it.signed_by.is_empty()) {
         let was_asked = entry.reason.as_ref().is_some_and(|tag| asked.contains(tag));

@@ -76,6 +76,10 @@ struct Figures {
     quick_refusals: usize,
     /// Of lockouts, at a node that was connected and caught up.
     plain_read: Spread,
+    /// From a crew's first request to its permit, at a vessel that was connected and caught up.
+    whole_wait: Spread,
+    /// From saying NOT isolated until no connected node says safe.
+    not_isolated: Spread,
     /// From sending an update until it shows on another connected node.
     update_age: Spread,
     update_save: Spread,
@@ -145,6 +149,8 @@ impl Figures {
         Self {
             name: name.into(),
             plain_read: Spread::of(&waits.plain_read, &during),
+            whole_wait: Spread::of(&waits.whole_wait, &during),
+            not_isolated: Spread::of(&waits.not_isolated, &during),
             at_proposer: Spread::of(&waits.at_proposer, &during),
             at_others: Spread::of(&waits.at_others, &during),
             everywhere: Spread::of(&waits.everywhere, &during),

@@ -39,6 +39,12 @@ const COSTS: [Column; 10] = [
     ("late %", |f| format!("{:.1}", f.cost.late_percent)),
 ];
 
+const CREWS: [Column; 3] = [
+    ("boardings", |f| f.whole_wait.count.to_string()),
+    ("to a permit", |f| spread(&f.whole_wait)),
+    ("NOT isolated", |f| spread(&f.not_isolated)),
+];
+
 const VESSEL: [Column; 3] = [
     ("GB a month", |f| format!("{:.0}", f.vessel.gb_per_month)),
     ("GB written a day", |f| format!("{:.1}", f.vessel.gb_written_per_day)),
@@ -155,6 +161,9 @@ impl Display for Report {
             all.update_save.p99.unwrap_or(0.0) * 1e3,
         )?;
         self.table(f, "p50/p99/max s", &WAITS)?;
+        if all.whole_wait.count > 0 {
+            self.table(f, "the whole wait", &CREWS)?;
+        }
         self.table(f, "mean/busiest", &COSTS)?;
         self.threads(f)?;
         if self.has_farms {

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::Seconds;
 use crate::fault::Action;
-use crate::record::{Decision, Fate, Probe};
+use crate::record::{Boarding, Decision, Fate, Probe, Stage};
 use crate::timeline::Timeline;
 
 #[derive(Clone, Copy)]
@@ -25,6 +25,8 @@ pub struct Waits {
     pub at_stayers: Vec<Wait>,
     pub while_away: Vec<Wait>,
     pub plain_read: Vec<Wait>,
+    pub whole_wait: Vec<Wait>,
+    pub not_isolated: Vec<Wait>,
     pub update_age: Vec<Wait>,
     pub update_save: Vec<Wait>,
     pub rejoin: Vec<Wait>,
@@ -90,6 +92,12 @@ impl Waits {
         for read in &record.plain_reads {
             let wait = Wait::new(read.asked, read.answer.then_some(read.answered), read.answered);
             waits.plain_read.extend(wait.steady_at(read.node, timeline).then_some(wait));
+        }
+        for Boarding { node, stage, begun, done } in record.boardings.iter().cloned() {
+            let wait = Some(Wait::new(begun, done, record.ended));
+            let wait = wait.filter(|it| it.steady_at(node, timeline));
+            waits.whole_wait.extend(wait.filter(|_| stage == Stage::Whole));
+            waits.not_isolated.extend(wait.filter(|_| stage == Stage::NotIsolated));
         }
         let following = record.followers.iter().flat_map(|&node| timeline.following(node));
         waits.following.extend(following.map(|(from, to)| Wait::new(from, to, record.ended)));

@@ -82,6 +82,10 @@ pub struct Load {
     pub races: f64,
     /// Every decision is then a lockout of another turbine, at the last node.
     pub at_one_vessel: bool,
+    /// Crews on vessels, each timed from its first request to its permit. It needs a register.
+    pub boardings_per_minute: f64,
+    /// Those crews lock out, dispatch, read, lock on and ask for the permit in turn, as release 0.3.0 needs.
+    pub in_five_steps: bool,
     /// These three are the [`Mix`].
     pub skew: f64,
     pub shared_alarms: f64,
@@ -103,6 +107,8 @@ impl Default for Load {
             decisions_per_minute: 200.0,
             races: 0.1,
             at_one_vessel: false,
+            boardings_per_minute: 0.0,
+            in_five_steps: false,
             skew,
             shared_alarms,
             written_once,
@@ -249,6 +255,10 @@ impl Scenario {
             let load = self.load.clone().into_iter().chain(spec.load.clone());
             let load: Load = toml::Table::from_iter(load).try_into().with_context(context)?;
             ensure!(load.updates_per_batch > 0, "`updates_per_batch` must be above zero");
+            ensure!(
+                load.boardings_per_minute == 0.0 || self.register,
+                "`boardings_per_minute` needs `register = true`"
+            );
             let goals = spec.goals.iter().map(|goal| goal.plan(&groups));
             let goals: Vec<_> = goals.collect::<Result<_>>().with_context(context)?;
             ensure!(

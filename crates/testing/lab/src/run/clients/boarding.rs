@@ -2,10 +2,12 @@
 //! permit. Another node is asked for the permit too, since it gives none unless it hears the platform.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tidewatch_ledger::trial;
 
 use super::crews::decide;
 use super::{Arrivals, Clients, PATIENCE, sleep};
@@ -15,7 +17,7 @@ use crate::record::{Boarding, Decision, Stage};
 
 const BOARDINGS_PER_MINUTE: f64 = 20.0;
 /// A word expires by then.
-const STAGE_MAX: Seconds = 120.0;
+const STAGE_MAX: Duration = Duration::from_secs(120);
 
 pub async fn work(mut arrivals: Arrivals, platform: usize) {
     let clients = arrivals.clients.clone();
@@ -39,10 +41,12 @@ impl Clients {
     /// The turbine and the crew are both called `name`.
     async fn board(self: &Arc<Self>, node: usize, name: String, scheduled: Seconds) -> Option<()> {
         let lockout = Decision::Lockout { turbine: name.clone() };
-        let lockout = decide(self, node, lockout, scheduled).await?.id;
+        let supervisor = &trial::person(0);
+        let lockout = decide(self, node, supervisor, lockout, scheduled).await?.id;
         self.time(node, Stage::Word, || self.give_word(node, &name, &lockout)).await?;
         let path = format!("lockouts/{lockout}/permit");
-        decide(self, node, Decision::Dispatch { lockout, crew: name }, self.clock.now()).await?;
+        let dispatch = Decision::Dispatch { lockout, crew: name };
+        decide(self, node, supervisor, dispatch, self.clock.now()).await?;
         let situation = self.notes().situation.clone();
         let others = situation.serving().into_iter().filter(|&other| other != node);
         let other = others.filter(|&it| situation.nodes[it].has_sky()).choose(&mut rand::rng())?;
@@ -72,18 +76,28 @@ impl Clients {
     where
         F: Future<Output = Option<()>>,
     {
+        let until_done = async {
+            while attempt().await.is_none() {
+                sleep(0.25).await;
+            }
+            Some(())
+        };
+        self.time_once(node, stage, until_done).await
+    }
+
+    pub(super) async fn time_once(
+        &self,
+        node: usize,
+        stage: Stage,
+        attempt: impl Future<Output = Option<()>>,
+    ) -> Option<()> {
         let begun = self.clock.now();
         let index = {
             let boardings = &mut self.notes().record.boardings;
             boardings.push(Boarding { node, stage, begun, done: None });
             boardings.len() - 1
         };
-        while attempt().await.is_none() {
-            if self.clock.now() > begun + STAGE_MAX {
-                return None;
-            }
-            sleep(0.25).await;
-        }
+        tokio::time::timeout(STAGE_MAX, attempt).await.ok()??;
         self.notes().record.boardings[index].done = Some(self.clock.now());
         Some(())
     }

@@ -119,16 +119,15 @@ fn lock_out_at(node: usize, Arrivals { clients, random, at, .. }: &mut Arrivals)
     tokio::spawn(proposer.run(None, mpsc::unbounded_channel().0));
 }
 
-/// Proposes in one supervisor's name, and gives the entry if it is granted.
+/// Proposes in one person's name, and gives the entry if it is granted.
 pub async fn decide(
     clients: &Arc<Clients>,
     node: usize,
+    person: &str,
     decision: Decision,
     scheduled: Seconds,
 ) -> Option<Entry> {
-    let supervisor = trial::person(0);
-    let outcome =
-        Proposer::new(clients, node, decision, scheduled).await_outcome(&supervisor).await;
+    let outcome = Proposer::new(clients, node, decision, scheduled).await_outcome(person).await;
     clients.notes().open[node] -= 1;
     outcome.filter(|entry| entry.status == Outcome::Final)
 }
@@ -147,10 +146,18 @@ struct Accepted {
 }
 
 #[derive(Deserialize)]
-struct Draft {
+pub struct Draft {
     id: Hash,
     decision: Option<String>,
     words: Vec<String>,
+}
+
+pub fn passkey_signing(person: &str, Draft { id, words, .. }: &Draft) -> Value {
+    let [data, client, signature] =
+        Phone::of(person).answer(*id, words).map(|it| BASE64URL_NOPAD.encode(&it));
+    let passkey =
+        json!({"authenticatorData": data, "clientDataJSON": client, "signature": signature});
+    json!({"person": person, "passkey": passkey})
 }
 
 #[derive(Deserialize)]
@@ -198,7 +205,9 @@ impl Proposer {
                 let holder = proposals.iter().rev().find(made_it).map_or(node, |p| p.node);
                 (holder, Decision::Release { lockout: job.lockout.clone() })
             }
-            Decision::Release { .. } | Decision::Other => return,
+            Decision::Release { .. } | Decision::LockoutAndDispatch { .. } | Decision::Other => {
+                return;
+            }
         };
         let _ = ready.send(FollowUp { node, job, decision });
     }
@@ -239,13 +248,9 @@ impl Proposer {
         let request = post(if clients.has_register { "drafts" } else { "decisions" });
         let mut response = request.header("Idempotency-Key", tag).json(&body).send().await.ok()?;
         if response.status() == StatusCode::CREATED {
-            let Draft { id, words, .. } = clients.body(*node, response).await?;
-            let [data, client, signature] =
-                Phone::of(person).answer(id, &words).map(|it| BASE64URL_NOPAD.encode(&it));
-            let passkey = json!({"authenticatorData": data, "clientDataJSON": client, "signature": signature});
-            let request = post(&format!("drafts/{id}/signatures"));
-            response =
-                request.json(&json!({"person": person, "passkey": passkey})).send().await.ok()?;
+            let draft: Draft = clients.body(*node, response).await?;
+            let request = post(&format!("drafts/{}/signatures", draft.id));
+            response = request.json(&passkey_signing(person, &draft)).send().await.ok()?;
         }
         match response.status() {
             StatusCode::OK => {

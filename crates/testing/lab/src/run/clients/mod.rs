@@ -6,6 +6,7 @@ mod crews;
 mod past;
 mod telemetry;
 mod watchers;
+mod whole_wait;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -127,6 +128,7 @@ impl Clients {
         for (&platform, stream) in plan.boarded.iter().zip(3 + nodes as u64..) {
             tokio::spawn(boarding::work(arrivals(stream), platform));
         }
+        tokio::spawn(whole_wait::work(arrivals(u64::MAX)));
         watchers::start(&clients);
         if let Some(past) = &plan.past {
             for node in 0..nodes {
