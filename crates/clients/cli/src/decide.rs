@@ -7,6 +7,7 @@
 //!
 //! A key that was given signs, or the command says that it did not.
 
+mod parts;
 mod retracting;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision;
 
+use self::parts::Part;
 use super::signing::{self, Keys, Named, Signer};
 use super::{Common, RETRY_PAUSE, lockouts, print};
 
@@ -43,10 +45,10 @@ const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log` at this same
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Add your signature to a draft that someone made at this node. With no id, list those that wait.
+    /// Add your signature to drafts that someone made at this node. With no id, list those that wait.
     #[command(after_help = EXIT_CODES)]
     Sign {
-        draft: Option<String>,
+        drafts: Vec<String>,
         /// Don't ask whether to.
         // Off, so that a person reads what they sign. It lets a script sign with no terminal, so
         // give it only for a draft that has been read. The gain was not measured. See
@@ -58,10 +60,11 @@ pub enum Command {
         #[command(flatten)]
         waiter: Waiter,
     },
-    /// Wait for a decision that was proposed earlier.
+    /// Wait for decisions that were proposed earlier.
     #[command(after_help = EXIT_CODES)]
     Wait {
-        id: String,
+        #[arg(required = true)]
+        ids: Vec<String>,
         #[command(flatten)]
         waiter: Waiter,
     },
@@ -86,7 +89,7 @@ pub struct Lookup<'a> {
     pub earlier: Option<&'a Record>,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub struct Terms {
     /// Why. It is kept with the decision.
     #[arg(long)]
@@ -103,18 +106,20 @@ pub struct Terms {
     waiter: Waiter,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 pub struct Waiter {
     /// How long to wait for it to be final. Giving up does not withdraw it.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]
     common: Common,
+    #[arg(skip)]
+    part: Option<Part>,
 }
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Sign { draft: None, waiter, .. } => {
+        Command::Sign { drafts, waiter, .. } if drafts.is_empty() => {
             let OpenDrafts { drafts } =
                 waiter.common.connection.client()?.get("/v1/drafts?stale=true")?;
             let row = |it: Draft| {
@@ -128,27 +133,44 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             print::table(["DRAFT", "SIGNED BY", "NEEDS", "WHAT"], drafts.into_iter().map(row));
             Ok(ExitCode::SUCCESS)
         }
-        Command::Sign { draft: Some(id), yes, keys, waiter } => {
-            let client = waiter.common.connection.client()?;
-            let draft: Draft =
-                client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id)))?;
-            let challenge = draft.request.challenge(draft.fleet, draft.via);
-            ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
-            if let Some(decision) = draft.renewal.or(draft.decision) {
+        Command::Sign { drafts: ids, yes, keys, waiter } => {
+            let client = &waiter.common.connection.client()?;
+            let drafts = ids.iter().map(|id| {
+                let draft: Draft =
+                    client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id)))?;
+                let challenge = draft.request.challenge(draft.fleet, draft.via);
+                ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
+                Ok(draft)
+            });
+            let drafts = drafts.collect::<Result<Vec<_>>>()?;
+            let (open, mut signers) =
+                (drafts.iter().filter(|it| it.decision.is_none()), Vec::new());
+            if open.clone().count() > 0 {
+                open.clone()
+                    .try_for_each(|it| waiter.show(client, it))
+                    .context("nothing was signed")?;
+                ensure!(*yes || confirms()?, "nothing was signed");
+                signers = keys.open(client)?;
+                ensure!(!signers.is_empty(), "give --key");
+            }
+            waiter.for_each(ids, |waiter, index| {
+                let draft = &drafts[index];
+                let Some(decision) = draft.renewal.or(draft.decision) else {
+                    return waiter.sign(
+                        client,
+                        draft.clone(),
+                        &signers,
+                        &format!("draft {}", draft.id),
+                    );
+                };
                 eprintln!(
                     "NOTE: it had all its signatures already, so your key has signed nothing."
                 );
-                return waiter.follow_id(&client, decision, &[]);
-            }
-            waiter.show(&client, &draft).context("nothing was signed")?;
-            ensure!(*yes || confirms()?, "nothing was signed");
-            let signers = keys.open(&client)?;
-            ensure!(!signers.is_empty(), "give --key");
-            let key = format!("draft {}", draft.id);
-            waiter.sign(&client, draft, &signers, &key)
+                waiter.follow_id(client, decision, &[])
+            })
         }
-        Command::Wait { id, waiter } => {
-            let client = waiter.common.connection.client()?;
+        Command::Wait { ids, waiter } => waiter.for_each(ids, |waiter, index| {
+            let (client, id) = (waiter.common.connection.client()?, &ids[index]);
             let path = format!("/v1/decisions/{}?stale=true&late=true", print::segment(id));
             let unknown = "what became of it is unknown. Ask again, or at a live node";
             match (client.get(&path), draft_named(&client, id)) {
@@ -158,7 +180,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 }
                 (record, _) => waiter.follow(&client, record.context(unknown)?, &[]),
             }
-        }
+        }),
     }
 }
 
@@ -192,23 +214,21 @@ impl Terms {
     }
 
     /// For what is each person's own: one decision for each key.
-    pub fn propose_for_each(&self, ask: impl Fn(&Lookup, &str) -> Result<Ask>) -> Result<ExitCode> {
-        let signers = self.keys.open(&self.waiter.common.connection.client()?);
-        let signers = signers.context(self.nothing(None))?;
+    pub fn propose_for_each(
+        &self,
+        ask: impl Fn(&Lookup, &str) -> Result<Ask> + Sync,
+    ) -> Result<ExitCode> {
+        let signers = self.open_keys()?;
         ensure!(!signers.is_empty(), "nothing was proposed: a lock is a person's: give --key");
-        let is_alone = signers.len() == 1;
-        worst(signers.into_iter().map(|signer| {
-            let person = signer.person.clone();
-            let own = |key: String| if is_alone { key } else { format!("{key} {person}") };
-            let key = self.idempotency_key.clone().map(own);
-            let outcome =
-                self.propose_with(|_| Ok(vec![signer]), key.as_deref(), |it, _| ask(it, &person));
-            if is_alone {
-                outcome
-            } else {
-                outcome.context(format!("for the key of {person} alone"))
-            }
-        }))
+        let people = Vec::from_iter(signers.iter().map(|it| it.person.clone()));
+        self.waiter.for_each(&people, |waiter, index| {
+            let terms = Terms { waiter, keys: vec![signers[index].clone()].into(), ..self.clone() };
+            terms.propose(|lookup, _| ask(lookup, &people[index]))
+        })
+    }
+
+    fn open_keys(&self) -> Result<Vec<Signer>> {
+        self.keys.open(&self.waiter.common.connection.client()?).context(self.nothing(None))
     }
 
     /// Of a pending decision, or of a draft that waits for a signature.
@@ -276,7 +296,7 @@ impl Terms {
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
         let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
-        let earlier = key.and_then(|key| made_under(&client, key));
+        let earlier = key.and_then(|key| made_under(&client, &waiter.own_key(key)));
         let nothing = self.nothing(earlier.as_ref());
         let prepare = || {
             // Finds a node that is down while it is still certain that nothing was sent.
@@ -288,10 +308,12 @@ impl Terms {
         let (Ask { mut body, named }, signers) = prepare().context(nothing.clone())?;
         body["reason"] = json!(self.reason);
         body["expires_in_s"] = json!(self.expires_in);
-        let key = key.map_or_else(fresh_key, String::from);
+        let drawn_key = waiter.part.as_ref().map(|part| part.drawn_key.as_str());
+        let key = key.or(drawn_key).map_or_else(fresh_key, String::from);
         let advice = format!(
             "it may or may not have been proposed. Run this again with --idempotency-key {key}"
         );
+        let key = waiter.own_key(&key);
 
         let settle = |failure| match failure {
             // A motion has one verdict, and this is not it, unless what is pending is a restore.
@@ -364,16 +386,6 @@ pub(crate) fn fresh_key() -> String {
     hex::encode(rand::random::<[u8; 12]>())
 }
 
-/// Tries them all. It is a success only if each is.
-fn worst(outcomes: impl Iterator<Item = Result<ExitCode>>) -> Result<ExitCode> {
-    let worse = |sofar: Result<ExitCode>, next: Result<ExitCode>| match (sofar, next) {
-        (Err(first), Err(next)) => Err(anyhow!("{first:#}\nerror: {next:#}")),
-        (Err(failure), _) | (_, Err(failure)) => Err(failure),
-        (Ok(code), Ok(next)) => Ok(if code == ExitCode::SUCCESS { next } else { code }),
-    };
-    outcomes.reduce(worse).unwrap_or(Ok(ExitCode::FAILURE))
-}
-
 fn made_under(client: &Client, key: &str) -> Option<Record> {
     let query = serde_urlencoded::to_string([("key", key), ("stale", "true")]).ok()?;
     client.get(&format!("/v1/decisions?{query}")).ok()
@@ -442,7 +454,8 @@ impl Waiter {
     }
 
     fn refused(&self, problem: &Problem) -> ExitCode {
-        refused(problem, self.common.json)
+        let whose = self.part.as_ref().map_or(String::new(), |part| format!("{}: ", part.name));
+        refused(&Problem { detail: whose + &problem.detail, ..problem.clone() }, self.common.json)
     }
 
     /// What is about to be signed and, where a controller signs for a turbine, how things stand there.
@@ -453,9 +466,12 @@ impl Waiter {
             Decision::EndHold { hold, overrides: true } => Some(hold.id),
             _ => None,
         };
-        if let Some(grant) = overridden.filter(|_| !self.common.json) {
-            lockouts::one(client.get(&format!("/v1/lockouts/{grant}?stale=true"))?);
-        }
+        let path = overridden
+            .filter(|_| !self.common.json)
+            .map(|it| format!("/v1/lockouts/{it}?stale=true"));
+        let situation = path.map(|path| client.get(&path)).transpose()?;
+        let _in_one_piece = print::alone();
+        situation.into_iter().for_each(lockouts::one);
         signing::show(&draft.request);
         Ok(())
     }
@@ -557,8 +573,11 @@ impl Waiter {
 
     /// Waits for `record` to be ordered, and reports.
     fn follow(&self, client: &Client, mut record: Record, signers: &[Signer]) -> Result<ExitCode> {
-        let spinner =
-            if self.common.json { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
+        let spinner = if self.common.json || self.part.is_some() {
+            ProgressBar::hidden()
+        } else {
+            ProgressBar::new_spinner()
+        };
         let waiting = print::plain(&format!("PENDING: {}", print::decision(&record)));
         spinner.set_message(waiting.clone());
         spinner.enable_steady_tick(Duration::from_millis(100));
@@ -590,6 +609,7 @@ impl Waiter {
         if record.code.as_deref() == Some("repeated") {
             bail!(Repeated(record.detail.unwrap_or_default()));
         }
+        let _in_one_piece = print::alone();
         match self.common.json {
             true => print::json(&record),
             false => report(&record),

@@ -24,6 +24,11 @@ pub fn line(text: impl std::fmt::Display) {
     }
 }
 
+/// While this is held, no other thread prints.
+pub fn alone() -> impl Sized {
+    (std::io::stdout().lock(), std::io::stderr().lock())
+}
+
 pub fn json(value: &impl Serialize) {
     line(serde_json::to_string(value).expect("answers have only text for keys"));
 }

@@ -41,7 +41,8 @@ pub enum Command {
     /// Take away a lost key. Its owner or any controller may. Their locks stay on.
     #[command(after_help = EXIT_CODES)]
     Revoke {
-        person: String,
+        #[arg(required = true)]
+        people: Vec<String>,
         #[command(flatten)]
         terms: Terms,
     },
@@ -82,9 +83,9 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         }
         Command::Offer(it) => it.terms.propose_unsigned(it.body("offer_key")),
         Command::Enrol(it) => it.terms.propose(|_, _| Ok(it.body("enrol").into())),
-        Command::Revoke { person, terms } => {
-            terms.propose(|_, _| Ok(json!({"kind": "revoke", "person": person}).into()))
-        }
+        Command::Revoke { people, terms } => terms.for_each(people, |terms, index| {
+            terms.propose(|_, _| Ok(json!({"kind": "revoke", "person": people[index]}).into()))
+        }),
     }
 }
 

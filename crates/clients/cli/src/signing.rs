@@ -27,7 +27,7 @@ use crate::keystore::Key;
 const START_OF_2026: Timestamp = Timestamp(1_767_225_600_000);
 pub const UNFAITHFUL: &str = "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node";
 
-#[derive(Debug, Default, clap::Args)]
+#[derive(Debug, Clone, Default, clap::Args)]
 pub struct Keys {
     /// Your personal key. With a register, nearly every decision needs one. Give it twice if two
     /// people sign at this terminal.
@@ -35,9 +35,19 @@ pub struct Keys {
     // An empty name is a key that can't be opened, which holds up no NOT isolated.
     #[arg(value_parser = OsStringValueParser::new().map(PathBuf::from))]
     files: Vec<PathBuf>,
+    /// In place of `files`, once those are unlocked.
+    #[arg(skip)]
+    opened: Vec<Signer>,
+}
+
+impl From<Vec<Signer>> for Keys {
+    fn from(opened: Vec<Signer>) -> Keys {
+        Keys { files: Vec::new(), opened }
+    }
 }
 
 /// An unlocked key, and whose the register says that it is.
+#[derive(Debug, Clone)]
 pub struct Signer {
     pub person: String,
     pub key: Key,
@@ -53,7 +63,7 @@ impl Keys {
         // lockouts returns once this node has all that was final anywhere.
         let catch_up = || client.get::<Value>("/v1/lockouts?proof_wait=20").is_ok();
         if self.files.is_empty() {
-            return Ok(Vec::new());
+            return Ok(self.opened.clone());
         }
         let lacks_a_register = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(ClientError::Problem(it)) if it.code == "no_register");
         let mut known = match owners(client) {
@@ -142,6 +152,7 @@ fn is_credible(date: Timestamp, now: Timestamp, decision: &Decision) -> bool {
 }
 
 pub fn show(request: &Request) {
+    let _in_one_piece = print::alone();
     words::request(request).iter().for_each(|line| eprintln!("{}", print::plain(line)));
 }
 

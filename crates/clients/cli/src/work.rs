@@ -17,27 +17,36 @@ use super::signing::Named;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Lock out a turbine.
+    /// Lock out turbines and, with --crew, send a crew to each.
     #[command(after_help = EXIT_CODES)]
     Lockout {
-        /// Its name, such as T042.
-        turbine: String,
+        /// Their names, such as T042. Each is judged alone.
+        #[arg(required = true)]
+        turbines: Vec<String>,
+        /// One for each turbine, in the same order. The turbine is locked out and its crew is sent,
+        /// or neither. That expires as a dispatch does, and --due-in is then the crew's.
+        #[arg(long, value_delimiter = ',')]
+        crew: Vec<String>,
         #[command(flatten)]
         work: Work,
     },
-    /// Send a crew to a turbine that is locked out.
+    /// Send crews to turbines that are locked out.
     #[command(after_help = EXIT_CODES)]
     Dispatch {
-        /// The turbine, or its lockout's id.
-        lockout: String,
-        /// Its name, such as C3.
-        crew: String,
+        /// A turbine, or its lockout's id, and then the crew, such as T042 C3. More pairs may follow.
+        #[arg(required = true, num_args = 2.., value_names = ["LOCKOUT", "CREW"])]
+        pairs: Vec<String>,
         #[command(flatten)]
         work: Work,
     },
     /// Hang your own lock on a turbine's lockout, before you board.
     #[command(after_help = EXIT_CODES)]
-    LockOn(OnLockout),
+    LockOn {
+        /// The turbine, or its lockout's id.
+        lockout: String,
+        #[command(flatten)]
+        terms: Terms,
+    },
     /// Wait for a turbine's word, hang the lock of each key's owner, and print their permit.
     #[command(after_help = board::EXIT_CODES)]
     Board(Board),
@@ -52,29 +61,30 @@ pub enum Command {
     /// Put another crew in the place of one, with no gap.
     #[command(after_help = EXIT_CODES)]
     Relieve {
-        /// The crew that is there, or its dispatch's id.
-        dispatch: String,
-        /// The crew that takes its place.
-        crew: String,
+        /// The crew that is there, or its dispatch's id, and then the crew that takes its place. More pairs may follow.
+        #[arg(required = true, num_args = 2.., value_names = ["DISPATCH", "CREW"])]
+        pairs: Vec<String>,
         #[command(flatten)]
         work: Work,
     },
-    /// Record that a crew has left its turbine.
+    /// Record that crews have left their turbines.
     #[command(after_help = EXIT_CODES)]
     Clear {
-        /// The crew, or its dispatch's id.
-        dispatch: String,
+        /// The crews, or their dispatches' ids.
+        #[arg(required = true)]
+        dispatches: Vec<String>,
         #[command(flatten)]
         terms: Terms,
     },
-    /// End a lockout that has no crew aboard and no lock on.
+    /// End lockouts that have no crew aboard and no lock on.
     #[command(after_help = EXIT_CODES)]
-    Release(OnLockout),
+    Release(OnLockouts),
     /// Hand your lockout, or your dispatch, to someone who signs for it.
     #[command(after_help = EXIT_CODES)]
     Handover {
-        /// The turbine or, with --dispatch, the crew; or the id.
-        grant: String,
+        /// The turbines or, with --dispatch, the crews; or the ids.
+        #[arg(required = true)]
+        grants: Vec<String>,
         to: String,
         // Off, since a name is taken for a turbine's. Give it to hand over a crew's dispatch
         // instead. It picks what is meant, and has no gain to measure. See
@@ -88,7 +98,7 @@ pub enum Command {
     #[command(after_help = EXIT_CODES)]
     Override {
         #[command(flatten)]
-        on: OnLockout,
+        on: OnLockouts,
         /// Take off these people's locks.
         #[arg(long, value_name = "PERSON", value_delimiter = ',')]
         remove: Vec<String>,
@@ -105,8 +115,9 @@ pub enum Command {
     /// End a hold that a refounding left on a turbine, once you know who is there.
     #[command(after_help = EXIT_CODES)]
     EndHold {
-        /// Its id, as `tidewatch lockouts` shows it.
-        hold: String,
+        /// Their ids, as `tidewatch lockouts` shows them.
+        #[arg(required = true)]
+        holds: Vec<String>,
         /// Act for an owner who can't be reached. It takes two controllers and a reason.
         // Off, since a hold is its owner's to end. It picks who signs, and has no gain to measure.
         // See journal/bugs/refounding-1-the-order-is-kept.md.
@@ -127,7 +138,7 @@ pub enum Command {
     #[command(after_help = EXIT_CODES)]
     ProveDead {
         #[command(flatten)]
-        on: OnLockout,
+        on: OnLockouts,
         /// For how long people may board on your word: 720 at most.
         #[arg(long = "for", value_name = "MINUTES")]
         minutes: u32,
@@ -139,7 +150,8 @@ pub enum Command {
     /// Give this platform's word that a turbine is isolated under its lockout. A key must be a supervisor's.
     #[command(after_help = EXIT_CODES)]
     Isolated {
-        turbine: String,
+        #[command(flatten)]
+        on: OnLockouts,
         /// Say that it is NOT isolated. With your key, any node will do. It need not be current,
         /// nor the turbine locked out.
         // Off, since the command's own word is "isolated". Give it the moment that this is in
@@ -154,15 +166,14 @@ pub enum Command {
         /// it before you made sure again.
         #[arg(long, value_name = "POSITION", conflicts_with = "no_longer")]
         after: Option<u64>,
-        #[command(flatten)]
-        terms: Terms,
     },
 }
 
 #[derive(Debug, clap::Args)]
-pub struct OnLockout {
-    /// The turbine, or its lockout's id.
-    lockout: String,
+pub struct OnLockouts {
+    /// The turbines, or their lockouts' ids. Each is judged alone.
+    #[arg(required = true, value_name = "TURBINES")]
+    lockouts: Vec<String>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -170,8 +181,8 @@ pub struct OnLockout {
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Withdrawn {
-    /// The id of a decision that this node shows as pending, or of a draft.
-    id: Option<String>,
+    /// The ids of decisions that this node shows as pending, or of drafts.
+    ids: Vec<String>,
     /// Every try at taking your lock off this turbine, at whichever node it waits.
     #[arg(long, value_name = "TURBINE")]
     lock_off: Option<String>,
@@ -193,52 +204,67 @@ pub struct Work {
 }
 
 impl Work {
-    fn propose(&self, ask: impl FnOnce(&Lookup) -> Result<Ask>) -> Result<ExitCode> {
-        self.terms.propose(|lookup, _| {
-            let mut ask = ask(lookup)?;
-            ask.body["due_in_s"] = json!(self.due_in.map(|minutes| u64::from(minutes) * 60));
-            Ok(ask)
+    fn due(&self, mut body: Value) -> Value {
+        body["due_in_s"] = json!(self.due_in.map(|minutes| u64::from(minutes) * 60));
+        body
+    }
+
+    /// For names that come in pairs: a grant, and the crew that is sent to it.
+    fn send_crews(&self, cited: Cited, kind: &str, pairs: &[String]) -> Result<ExitCode> {
+        let (pairs, rest) = pairs.as_chunks();
+        ensure!(
+            rest.is_empty(),
+            "nothing was proposed: give the crew that is to go, after {}",
+            rest.concat()
+        );
+        let grants = Vec::from_iter(pairs.iter().map(|[grant, _]| grant.clone()));
+        cited.propose(&self.terms, &grants, |id, index, _| {
+            Ok(self.due(json!({"kind": kind, cited.noun(): id, "crew": pairs[index][1]})))
         })
     }
 }
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Lockout { turbine, work } => {
-            work.propose(|_| Ok(json!({"kind": "lockout", "turbine": turbine}).into()))
+        Command::Lockout { turbines, crew, work } => {
+            ensure!(
+                crew.is_empty() || crew.len() == turbines.len(),
+                "nothing was proposed: --crew needs one crew for each turbine, in the same order"
+            );
+            work.terms.for_each(turbines, |terms, index| {
+                let body = match crew.get(index) {
+                    Some(crew) => json!({"kind": "lockout_and_dispatch", "turbine": turbines[index], "crew": crew}),
+                    None => json!({"kind": "lockout", "turbine": turbines[index]}),
+                };
+                terms.propose(|_, _| Ok(work.due(body).into()))
+            })
         }
-        Command::Dispatch { lockout, crew, work } => work.propose(|lookup| {
-            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "dispatch", "lockout": id, "crew": crew}))
-        }),
-        Command::LockOn(OnLockout { lockout, terms }) => terms.propose_for_each(|lookup, person| {
+        Command::Dispatch { pairs, work } => work.send_crews(Cited::Lockout, "dispatch", pairs),
+        Command::Relieve { pairs, work } => work.send_crews(Cited::Dispatch, "relieve", pairs),
+        Command::LockOn { lockout, terms } => terms.propose_for_each(|lookup, person| {
             Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
         }),
         Command::Board(board) => board.run(),
         Command::LockOff { lock, terms } => terms.propose_for_each(|lookup, person| {
             Cited::LockOf(person).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
         }),
-        Command::Relieve { dispatch, crew, work } => work.propose(|lookup| {
-            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "relieve", "dispatch": id, "crew": crew}))
-        }),
-        Command::Clear { dispatch, terms } => terms.propose(|lookup, _| {
-            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "clear", "dispatch": id}))
-        }),
-        Command::Release(OnLockout { lockout, terms }) => terms.propose(|lookup, _| {
-            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "release", "lockout": id}))
-        }),
-        Command::Handover { grant, to, dispatch, terms } => terms.propose(|lookup, _| {
+        Command::Clear { dispatches, terms } => {
+            Cited::Dispatch.propose(terms, dispatches, |id, _, _| Ok(json!({"kind": "clear", "dispatch": id})))
+        }
+        Command::Release(on) => on.propose(|id, _| Ok(json!({"kind": "release", "lockout": id}))),
+        Command::Handover { grants, to, dispatch, terms } => {
             let cited = if *dispatch { Cited::Dispatch } else { Cited::Lockout };
-            cited.ask(lookup, grant, |id| json!({"kind": "handover", "grant": id, "to": to}))
+            cited.propose(terms, grants, |id, _, _| Ok(json!({"kind": "handover", "grant": id, "to": to})))
+        }
+        Command::Override { on, remove, to, release } => on.propose(|id, _| {
+            Ok(json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release}))
         }),
-        Command::Override { on, remove, to, release } => on.terms.propose(|lookup, _| {
-            Cited::Lockout.ask(lookup, &on.lockout, |id| {
-                json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release})
-            })
+        Command::EndHold { holds, overrides, terms } => terms.for_each(holds, |terms, index| {
+            terms.propose(|_, _| Ok(json!({"kind": "end_hold", "hold": holds[index], "overrides": overrides}).into()))
         }),
-        Command::EndHold { hold, overrides, terms } => terms.propose(|_, _| {
-            Ok(json!({"kind": "end_hold", "hold": hold, "overrides": overrides}).into())
-        }),
-        Command::Withdraw { what: Withdrawn { id: Some(id), .. }, terms } => terms.withdraw(id),
+        Command::Withdraw { what: Withdrawn { ids, .. }, terms } if !ids.is_empty() => {
+            terms.for_each(ids, |terms, index| terms.withdraw(&ids[index]))
+        }
         Command::Withdraw { what, terms } => terms.propose(|lookup, person| {
             let person = person.context("only its owner can withdraw it here: give --key")?;
             let all = [(Cited::LockOf(person), &what.lock_off), (Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
@@ -246,18 +272,37 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             cited.ensure_is_present(lookup, given)?;
             cited.ask(lookup, given, |id| json!({"kind": "withdraw", "decision": id, "its_end": true}))
         }),
-        Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
-            let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
-            Cited::Lockout.ask(lookup, &on.lockout, |id| {
-                json!({"kind": "prove_dead", "lockout": id, "person": person, "lasts_s": lasts_s, "after": after})
+        Command::ProveDead { on, minutes, after } => {
+            ensure_of_one(*after, &on.lockouts)?;
+            on.propose(|id, person| {
+                let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
+                Ok(json!({"kind": "prove_dead", "lockout": id, "person": person, "lasts_s": lasts_s, "after": after}))
             })
-        }),
-        Command::Isolated { turbine, no_longer: true, person, terms, .. } => {
-            terms.retract(turbine, person.as_deref())
         }
-        Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, person| {
-            Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after, "signed": person.is_some()}))
-        }),
+        Command::Isolated { on, no_longer: true, person, .. } => on.terms.retract(&on.lockouts, person.as_deref()),
+        Command::Isolated { on, after, .. } => {
+            ensure_of_one(*after, &on.lockouts)?;
+            on.propose(|id, person| {
+                Ok(json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after, "signed": person.is_some()}))
+            })
+        }
+    }
+}
+
+fn ensure_of_one(after: Option<u64>, turbines: &[String]) -> Result<()> {
+    ensure!(
+        after.is_none() || turbines.len() == 1,
+        "nothing was proposed: --after answers the NOT isolated of one turbine, so name only that turbine"
+    );
+    Ok(())
+}
+
+impl OnLockouts {
+    fn propose(
+        &self,
+        body: impl Fn(Hash, Option<&str>) -> Result<Value> + Sync,
+    ) -> Result<ExitCode> {
+        Cited::Lockout.propose(&self.terms, &self.lockouts, |id, _, person| body(id, person))
     }
 }
 
@@ -269,12 +314,31 @@ pub(crate) enum Cited<'a> {
 }
 
 impl Cited<'_> {
+    /// One decision for each grant. `body` is given its id, its index and whose the first key is.
+    fn propose(
+        self,
+        terms: &Terms,
+        grants: &[String],
+        body: impl Fn(Hash, usize, Option<&str>) -> Result<Value> + Sync,
+    ) -> Result<ExitCode> {
+        terms.for_each(grants, |terms, index| {
+            terms.propose(|lookup, person| {
+                let (id, named) = self.resolve(lookup, &grants[index])?;
+                Ok(Ask { body: body(id, index, person)?, named })
+            })
+        })
+    }
+
     pub(crate) fn ask(
         self,
         lookup: &Lookup,
         given: &str,
         body: impl FnOnce(Hash) -> Value,
     ) -> Result<Ask> {
+        self.resolve(lookup, given).map(|(id, named)| Ask { body: body(id), named })
+    }
+
+    fn resolve(self, lookup: &Lookup, given: &str) -> Result<(Hash, Option<Named>)> {
         let id = self.find(lookup, given)?;
         let named = match self {
             _ if print::is_start_of(given, id) => None,
@@ -284,7 +348,7 @@ impl Cited<'_> {
         if named.is_some() {
             self.ensure_one_row(lookup, given)?;
         }
-        Ok(Ask { body: body(id), named })
+        Ok((id, named))
     }
 
     /// To withdraw the end of a grant that is long over would leave the present grant's end standing.

@@ -4,8 +4,8 @@
 //! every state: the node says whose a key is, and no trouble with a key or a term holds it up. Only a
 //! refusal of what was never sent is reported as one. All but `final` says that others may not know.
 
-use std::path::Path;
 use std::process::ExitCode;
+use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
@@ -16,7 +16,8 @@ use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
-use super::{Failure, Terms, fresh_key, send, worst};
+use super::parts::worst;
+use super::{Failure, Terms, fresh_key, send};
 use crate::print;
 use crate::signing::{self, Signer};
 
@@ -24,24 +25,39 @@ const USE_THE_RADIO: &str = "Other nodes may still call the turbine safe: warn t
 
 impl Terms {
     /// With a key it is that person's word, and each key's owner says it. Without, it is the node's own.
-    pub fn retract(&self, given: &str, person: Option<&str>) -> Result<ExitCode> {
+    /// Any number of turbines is taken, and no trouble with one holds up another.
+    pub fn retract(&self, turbines: &[String], mut person: Option<&str>) -> Result<ExitCode> {
         let client = &self.waiter.common.connection.client()?;
         let is_sound = |key: &String| {
             (1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len())
                 && key.bytes().all(|it| matches!(it, b' '..=b'~'))
         };
-        let (mut key, mut person) = (self.idempotency_key.clone().filter(is_sound), person);
-        let mut say = |file: Option<&Path>| {
-            let person = person.take().unwrap_or_default().into();
-            let signer = file
-                .and_then(|it| or_unsigned(signing::open_key(it)))
-                .map(|key| Signer { person, key });
-            self.say(client, given, signer, &key.take().unwrap_or_else(fresh_key))
-        };
-        let outcome = match self.keys.files() {
-            [] => say(None),
-            files => worst(files.iter().map(|it| say(Some(it)))),
-        };
+        let (mut key, files) = (self.idempotency_key.as_deref(), self.keys.files());
+        let outcome = thread::scope(|scope| {
+            let mut parts = Vec::new();
+            // The first person's word is on its way while the next types a passphrase.
+            for file in files.iter().map(Some).chain(files.is_empty().then_some(None)) {
+                let (person, key) = (person.take().unwrap_or_default(), key.take());
+                let signer = file.and_then(|it| or_unsigned(signing::open_key(it)));
+                let signer = signer.map(|key| Signer { person: person.into(), key });
+                for given in turbines {
+                    let mut terms = self.clone();
+                    if turbines.len() > 1 {
+                        terms.waiter = self.waiter.for_part(given, "");
+                    }
+                    let key = key.map(|key| terms.waiter.own_key(key)).filter(is_sound);
+                    let signer = signer.clone();
+                    parts.push(scope.spawn(move || {
+                        let said = terms.say(client, given, signer, &key.unwrap_or_else(fresh_key));
+                        match turbines {
+                            [_] => said,
+                            _ => said.context(format!("for {given} alone")),
+                        }
+                    }));
+                }
+            }
+            worst(parts)
+        });
         if !outcome.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS) {
             eprintln!("{USE_THE_RADIO}");
         }

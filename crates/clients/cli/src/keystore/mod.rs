@@ -6,8 +6,9 @@
 mod encrypted;
 mod token;
 
-use std::env;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::{env, fmt};
 
 use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::{Crypto, Hash, PublicKey, Purpose, SecretKey, Signature, Statement};
@@ -53,11 +54,20 @@ impl KeyStorage {
 }
 
 /// A key that is unlocked, and can sign.
+#[derive(Clone)]
 pub struct Key(Held);
 
+#[derive(Clone)]
 enum Held {
-    InMemory(Box<SecretKey>),
-    InToken(TokenKey),
+    InMemory(Arc<SecretKey>),
+    /// A token's session serves one thread at a time.
+    InToken(PublicKey, Arc<Mutex<TokenKey>>),
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        write!(to, "the key of {}", self.public())
+    }
 }
 
 impl Key {
@@ -68,7 +78,8 @@ impl Key {
             let passphrase = ask(&format!("The passphrase of {name}"))?;
             encrypted::open(&text, &passphrase).map(|key| Held::InMemory(key.into()))
         } else if let Ok(reference) = toml::from_str::<Reference>(&text) {
-            reference.open(&ask(&format!("The PIN of the token of {name}"))?).map(Held::InToken)
+            let key = reference.open(&ask(&format!("The PIN of the token of {name}"))?);
+            key.map(|key| Held::InToken(key.public, Mutex::new(key).into()))
         } else {
             folder::read_key(path).map(|key| Held::InMemory(key.into()))
         };
@@ -78,14 +89,16 @@ impl Key {
     pub fn public(&self) -> PublicKey {
         match &self.0 {
             Held::InMemory(key) => key.public(),
-            Held::InToken(key) => key.public,
+            Held::InToken(public, _) => *public,
         }
     }
 
     pub fn sign(&self, crypto: &Crypto, purpose: Purpose, digest: Hash) -> Result<Signature> {
         let signature = match &self.0 {
             Held::InMemory(key) => crypto.sign(key, purpose, digest),
-            Held::InToken(key) => key.sign(&crypto.message(purpose, digest))?,
+            Held::InToken(_, key) => {
+                key.lock().expect("no signing panics").sign(&crypto.message(purpose, digest))?
+            }
         };
         // Found out now, and not once the signature has travelled back from an offline machine.
         let statement = Statement { key: self.public(), purpose, digest, signature };
