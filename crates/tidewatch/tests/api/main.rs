@@ -21,4 +21,5 @@ mod root;
 mod sessions;
 #[path = "../support/mod.rs"]
 mod support;
+mod whole_wait;
 mod working_day;

@@ -8,22 +8,22 @@ use serde_json::{Value, json};
 use crate::http::Caller;
 use crate::support::{Fleet, TIDEWATCH, eventually, lockout, output_of, until};
 
-const REFUSED: i32 = 3;
-const PENDING: i32 = 4;
+pub const REFUSED: i32 = 3;
+pub const PENDING: i32 = 4;
 /// Of the four nodes, the first vessel. It is crew C3's.
-const V001: usize = 2;
+pub const V001: usize = 2;
 
-struct Day(Fleet);
+pub struct Day(pub Fleet);
 
 impl Day {
-    fn begin() -> Day {
+    pub fn begin() -> Day {
         let mut fleet = Fleet::with_register(4);
         fleet.start_all();
         Day(fleet)
     }
 
     /// Once `node` holds all that any running node does. A word `@name` is that person's key.
-    fn attempt(&self, node: &str, line: &str) -> (i32, String) {
+    pub fn attempt(&self, node: &str, line: &str) -> (i32, String) {
         let position =
             |at| Some(self.0.client(at).get::<Value>("/v1/status").ok()?["position"].as_u64());
         let (latest, here) =
@@ -47,14 +47,14 @@ impl Day {
     }
 
     #[track_caller]
-    fn says(&self, node: &str, line: &str, expected: i32, saying: &str) -> String {
+    pub fn says(&self, node: &str, line: &str, expected: i32, saying: &str) -> String {
         let (code, printed) = self.attempt(node, line);
         assert!(code == expected && printed.contains(saying), "{line}: {code}, {printed}");
         printed
     }
 
     #[track_caller]
-    fn run(&self, node: &str, line: &str) -> String {
+    pub fn run(&self, node: &str, line: &str) -> String {
         self.says(node, line, 0, "")
     }
 }

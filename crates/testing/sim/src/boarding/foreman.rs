@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Amendment, Decision, Entry};
+use tidewatch_ledger::{Amendment, Decision, Entry, Request};
 
 use super::Change;
 use super::nodes::Nodes;
-use super::people::{CONTROLLERS, SUPERVISOR, ask, crew, row};
+use super::people::{CONTROLLERS, SUPERVISOR, ask, crew, row, signed};
 use super::story::spelling;
 use super::truth::Record;
 
@@ -34,7 +34,9 @@ impl Foreman {
         if now < self.ask_at || record.has_crew && self.next_job.is_none() {
             return None;
         }
-        let (register, mut platform) = (nodes.live(host)?.0.ledger().register(), None);
+        let ledger = nodes.live(host)?.0.ledger();
+        let (register, gives_permits, mut platform) =
+            (ledger.register(), ledger.gives_permits(), None);
         let live = nodes.lockout(host, self.turbine);
         let decision = match (live.map(|it| (it.id, &it.dispatch)), self.next_job) {
             (Some((_, Some(_))), None) => return None,
@@ -65,7 +67,17 @@ impl Foreman {
         };
         let signers = if platform.is_some() { &CONTROLLERS[..] } else { &[SUPERVISOR] };
         self.ask_at = now + RETRY_AFTER;
-        self.asked.push((ask(nodes, host, signers, decision)?, platform));
+        let id = match decision {
+            // Every other turbine gets its crew with its lockout, where the fleet takes that.
+            Decision::Lockout { turbine } if self.turbine % 2 == 1 && gives_permits => {
+                let both = Decision::lockout_and_dispatch(&turbine, crew(self.turbine));
+                let request =
+                    Request::by("operator", both).locking_out(turbine, Default::default());
+                nodes.ask(host, signed(nodes, host, signers, request)?)?.ok()?.id
+            }
+            decision => ask(nodes, host, signers, decision)?,
+        };
+        self.asked.push((id, platform));
         Some(())
     }
 
