@@ -195,6 +195,37 @@ fn enrol(fleet: &Fleet, phones: [&Phone; 2], passkeys: &mut Passkeys, person: &'
 }
 
 #[test]
+fn a_phone_locks_out_with_a_crew_and_boards_with_one_signature_each() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let (deck, desk) = (Phone::at(&fleet, V001), Phone::at(&fleet, P002));
+    let mut passkeys = Passkeys::new();
+    for person in ["sam", "ada"] {
+        enrol(&fleet, [&deck, &desk], &mut passkeys, person);
+    }
+    deck.page.fill("#turbine", "T042");
+    deck.press("#lock-out");
+    deck.choose("crew", "C3");
+    deck.agree("Lock out T042 and send crew C3 to it", &passkeys["sam"]);
+
+    deck.tap("Board T042");
+    deck.choose("person", "ada");
+    deck.reads("Put the lock of ada on T042.");
+    deck.sign(&passkeys["ada"]);
+    deck.page.shows("#permit", "Waiting for the turbine's word");
+    let situation: Value = fleet.client(V001).get("/v1/lockouts/T042").unwrap();
+    assert_eq!(situation["lockout"]["locks"], json!([]));
+    output_of(&mut command(&fleet, P001, "isolated T042"));
+    deck.page.shows("#permit", "Locks on: ada");
+    deck.page.screenshot("phone-boarding");
+
+    output_of(&mut command(&fleet, P002, "isolated T042 --no-longer"));
+    deck.page.shows("#permit", "Do NOT board");
+    deck.press("#permit-close");
+    deck.ends("Final");
+}
+
+#[test]
 fn a_working_day_with_passkeys_on_a_phone() {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();

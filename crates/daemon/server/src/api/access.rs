@@ -71,9 +71,7 @@ pub async fn guard(
             (outsider.map(|_| Body::empty())?, need, admitted?)
         }
     };
-    // A boarding mostly waits, as a read does. A client that hangs up meanwhile gets no lock hung.
-    let is_read = head.method.is_safe() || head.uri.path().ends_with("/boarding");
-    let headers = head.headers.clone();
+    let (is_read, headers) = (is_read(&head.method, head.uri.path()), head.headers.clone());
     let answer = next.run(Request::from_parts(head, body));
     let caller = api.limits.caller(token);
     let mut response = match token {
@@ -99,6 +97,11 @@ pub async fn guard(
         response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     }
     Ok(response)
+}
+
+/// Whether a request ends when its client leaves. A boarding does, since it mostly waits.
+pub(super) fn is_read(method: &Method, path: &str) -> bool {
+    method.is_safe() || path.starts_with("/v1/lockouts/") && path.ends_with("/boarding")
 }
 
 /// Or a flood of strangers could evict the connection while its token is being read.

@@ -177,7 +177,7 @@ async fn answer(
     let is_last = is_parting.clone();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        let is_read = request.method().is_safe();
+        let is_read = super::access::is_read(request.method(), request.uri().path());
         let answer = router.clone().oneshot(request).map(IntoResponse::into_response);
         let answer = match is_read {
             true => client.clone().serve_read(answer).left_future(),

@@ -4,6 +4,7 @@
 // A field with `options` is a choice among [value, label] pairs, and any other is typed.
 
 import { createPasskey } from "./passkeys.js";
+import { openPermit } from "./permit.js";
 import { view } from "./view.js";
 
 const named = (rows) => rows?.map(({ name }) => [name, name]);
@@ -17,8 +18,9 @@ const DUE = { name: "hours", label: "Overdue after, in hours (12 if empty)", typ
 const due = (hours) => (hours ? { due_in_s: Math.round(hours * 3600) } : {});
 
 export const lockOut = (turbine) => ({
-  words: () => `Lock out ${turbine}`,
-  decision: () => ({ kind: "lockout", turbine }),
+  fields: view.register ? [{ ...crewField(), label: "Send a crew too (optional)", optional: true }] : [],
+  words: ({ crew }) => `Lock out ${turbine}${crew ? ` and dispatch crew ${crew}` : ""}`,
+  decision: ({ crew }) => (crew ? { kind: "lockout_and_dispatch", turbine, crew } : { kind: "lockout", turbine }),
   caution: "The lockout is in force only once it is final, and stays until its holder releases it.",
 });
 
@@ -64,6 +66,13 @@ export function ownLockOn(lockout, person) {
   const { words, decision, caution } = lockOn(lockout);
   return { words: () => words({ person }), decision: () => decision({ person }), caution };
 }
+
+/** The node holds the signature until the turbine has its word, and answers with the permit. */
+export const board = (lockout) => ({
+  ...lockOn(lockout),
+  caution: "Your lock goes on once the turbine is isolated. Board only when the permit is shown, with your name on it.",
+  handIn: (draft, signing) => openPermit(lockout, [{ draft: draft.id, signing }]),
+});
 
 export const lockOff = ({ turbine }, { id, person }) => ({
   words: () => `Take the lock of ${person} off ${turbine}`,

@@ -225,6 +225,7 @@ function personalActions(lockout) {
   const offer = (label, form, detail) => action(lockout, label, () => form(lockout, detail));
   return [
     !dispatch && offer("Dispatch", forms.dispatch),
+    dispatch && offer("Board", forms.board),
     offer("Lock on", forms.lockOn),
     ...(isOnAPhone ? locks : []).map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
     locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : offer("Release", forms.release)),

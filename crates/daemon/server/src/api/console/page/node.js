@@ -61,9 +61,9 @@ export async function readAll(path, field) {
   return whole;
 }
 
-export async function post(path, body, idempotencyKey) {
+export async function post(path, body, idempotencyKey, msMax) {
   const headers = { "Content-Type": "application/json", ...(idempotencyKey && { "Idempotency-Key": idempotencyKey }) };
-  return (await send(path, { method: "POST", headers, body: JSON.stringify(body) })).json();
+  return (await send(path, { method: "POST", headers, body: JSON.stringify(body), msMax })).json();
 }
 
 export function download(name, text) {

@@ -1,20 +1,22 @@
 // A permit, to show or print.
 
 import { byId, element, setText } from "./dom.js";
-import { Problem, read } from "./node.js";
+import { Problem, post, read } from "./node.js";
 import { moment, msSince, now, trust, view } from "./view.js";
 import { clock, permitTerms } from "./words.js";
 
 /** The node holds its answer back until it has proved itself current, and the lockout's last change has a certificate. */
 const ANSWER_MS_MAX = 60_000;
+const BOARDING_WAIT_S = 50;
 /** A permit that has been overtaken, or is lacking only because the node was behind, is asked for again after this long. */
 const AGAIN_MS = 2000;
 
 /** What was last asked for, so that a slow answer about another turbine is dropped. */
 let asked = null;
 
-export function openPermit({ id, turbine }) {
-  asked = { id, permit: null, isShown: false, againAt: Infinity };
+/** With `locks`, which are signed drafts, the node hangs those first. Sending them again hangs none twice. */
+export function openPermit({ id, turbine }, locks) {
+  asked = { id, locks, permit: null, isShown: false, againAt: Infinity };
   setText("permit-title", `Permit for ${turbine}`);
   showWaiting();
   byId("permit-print").hidden = true;
@@ -29,9 +31,11 @@ export function openPermit({ id, turbine }) {
 
 async function ask(self) {
   // Taken before the node answers, so that whatever happens after its answer differs from it.
-  Object.assign(self, { againAt: Infinity, grounds: grounds(), at: moment() });
+  Object.assign(self, { againAt: Infinity, grounds: grounds(), retraction: lockoutAsked()?.retraction, at: moment() });
   try {
-    const permit = await read(`lockouts/${self.id}/permit`, { stale: false }, ANSWER_MS_MAX);
+    const permit = await (self.locks
+      ? post(`lockouts/${self.id}/boarding?proof_wait=${BOARDING_WAIT_S}`, { locks: self.locks }, undefined, ANSWER_MS_MAX)
+      : read(`lockouts/${self.id}/permit`, { stale: false }, ANSWER_MS_MAX));
     if (asked !== self) return;
     self.permit = permit;
     showPermit(trust());
@@ -45,7 +49,8 @@ async function ask(self) {
 }
 
 function showWaiting() {
-  byId("permit-body").replaceChildren(element("p.hint", "Waiting for the fleet's signature… Do not board yet."));
+  const awaited = asked.locks ? "the turbine's word, your lock and the fleet's signature" : "the fleet's signature";
+  byId("permit-body").replaceChildren(element("p.hint", `Waiting for ${awaited}… Do not board yet.`));
 }
 
 function draw(permit) {
@@ -66,6 +71,8 @@ export function showPermit({ current }) {
   const { permit, isShown } = asked;
   // The node may answer before the page has read the change that the permit is for.
   if (!permit || (current && !isShown && view.ledger.position < permit.position)) return;
+  // The word and the lock that a boarding has waited for are no change since its permit. A NOT isolated is.
+  if (asked.locks && !isShown && lockoutAsked()?.retraction === asked.retraction) asked.grounds = grounds();
   const why = objection(permit, current);
   if (!why) {
     if (!isShown) draw(permit);
@@ -87,18 +94,20 @@ function objection(permit, current) {
   return msSince(asked.at) > Date.parse(permit.board_by) - Date.parse(permit.checked) && "its time to board has passed";
 }
 
+const lockoutAsked = () => view.ledger.lockouts.find(({ id }) => id === asked.id);
+
 /** All that the page knows of the lockout, and whose word it rests on. */
 function grounds() {
-  const lockout = view.ledger.lockouts.find(({ id }) => id === asked.id);
+  const lockout = lockoutAsked();
   const state = view.ledger.isolation_states?.[lockout?.turbine];
   return JSON.stringify([lockout, state?.rests_on, state?.plant_heard]);
 }
 
 function isOvertaken({ turbine, crew, people, position, proved_dead: provedDead }) {
   if (provedDead && now() > Date.parse(provedDead.until)) return true;
-  const { lockouts, safe_to_board } = view.ledger;
+  const { safe_to_board } = view.ledger;
   if (view.ledger.position < position) return false;
-  const { dispatch, locks = [] } = lockouts.find(({ id }) => id === asked.id) ?? {};
+  const { dispatch, locks = [] } = lockoutAsked() ?? {};
   // A permit lists no lock of another crew's.
   const isOfCrew = (person) => view.register?.people.some((it) => it.name === person && it.crew === crew);
   const locked = locks.map(({ person }) => person);

@@ -104,7 +104,7 @@ export const answersTo = (fields) =>
   Object.fromEntries(fields.map(({ name, type }) => [name, type === "checkbox" ? byId(name).checked : byId(name).value.trim()]));
 
 /** Takes one of `forms.js`. */
-export function propose({ fields = [], words, decision, caution, needsReason = false, isAskedAgain = false }) {
+export function propose({ fields = [], words, decision, caution, handIn = undefined, needsReason = false, isAskedAgain = false }) {
   const reasonField = { name: "reason", label: needsReason ? "Reason" : "Reason (optional)", optional: !needsReason };
   const asked = [...fields, reasonField];
   const self = open(asked);
@@ -135,7 +135,7 @@ export function propose({ fields = [], words, decision, caution, needsReason = f
   }
 
   byId("answers").oninput = ask;
-  self.caution = caution;
+  Object.assign(self, { caution, handIn });
   showCaution(trust());
   ask();
   // A repeated Enter must not confirm what has not been read.
@@ -263,7 +263,8 @@ async function gather(self, draft) {
     try {
       const signature = await askPhone();
       note(key, { words, isRetraction, draft: draft.id, isUnsigned: false });
-      take(await post(`drafts/${draft.id}/signatures`, signature));
+      if (self.handIn) self.handIn(draft, signature);
+      else take(await post(`drafts/${draft.id}/signatures`, signature));
     } catch (error) {
       signings--;
       isSignatureInDoubt ||= !(error instanceof Declined || isRefusal(error) || isPutOff(error));

@@ -51,6 +51,7 @@ export function describe(record) {
     case "lockout": return record.hold ? `Hold ${turbine} for a former lockout` : `Lock out ${turbine}`;
     case "end_hold": return `End a hold on ${turbine}`;
     case "dispatch": return `Dispatch crew ${crew} to ${turbine}`;
+    case "lockout_and_dispatch": return `Lock out ${turbine} and dispatch crew ${crew}`;
     case "relieve": return `Crew ${crew} relieves ${record.relieved ?? "the crew"} on ${turbine}`;
     case "clear": return `Clear ${crew ? `crew ${crew}` : "the crew"} from ${turbine}`;
     case "release": return `Release ${turbine}`;
