@@ -62,10 +62,8 @@ export function lockOn({ id, turbine, dispatch }) {
 }
 
 /** For someone who has signed in under their own name. */
-export function ownLockOn(lockout, person) {
-  const { words, decision, caution } = lockOn(lockout);
-  return { words: () => words({ person }), decision: () => decision({ person }), caution };
-}
+export const asOwn = (form, person) =>
+  ({ ...form, fields: [], words: () => form.words({ person }), decision: () => form.decision({ person }) });
 
 /** The node holds the signature until the turbine has its word, and answers with the permit. */
 export const board = (lockout) => ({

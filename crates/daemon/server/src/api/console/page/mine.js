@@ -45,7 +45,7 @@ export function showMine({ current }) {
  */
 function nextStep({ lock, isSent, isPending, isSafe }) {
   if (isPending) return [lock ? "Your lock is coming off. Do NOT go back up." : "Your lock is not on yet. Wait, and do NOT board."];
-  if (!lock) return ["Put your lock on before you step across. If you have finished here, say where you are.", "on"];
+  if (!lock) return ["Put your lock on before you step across. If you have finished here, say where you are.", "board"];
   if (!isSent) return ["Your lock is on, but your crew is not the one sent here. Leave, and take your lock off.", "off"];
   if (!isSafe) return ["Your lock is on. Do NOT board. If you are aboard, call your supervisor."];
   return ["Your lock is on. Check your permit, and board. Take your lock off once you have left.", "permit"];
@@ -68,7 +68,8 @@ function card(shown) {
     element("p.step", step),
     element("span.buttons.operator",
       mayBoard && offer("permit", "My permit", () => openPermit(lockout)),
-      !lock && !isPending && offer("on", "Put my lock on…", () => propose(forms.ownLockOn(lockout, person))),
+      !lock && !isPending && offer("board", "Lock on and get my permit…", () => propose(forms.asOwn(forms.board(lockout), person))),
+      !lock && !isPending && offer("on", "Put my lock on…", () => propose(forms.asOwn(forms.lockOn(lockout), person))),
       lock && offer("off", "Take my lock off…", () => propose(forms.lockOff(lockout, lock))),
       where,
       offer("not", "It is NOT isolated…", () => propose(forms.isolation(lockout, false)))));
