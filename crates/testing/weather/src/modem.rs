@@ -54,6 +54,8 @@ struct Direction {
     queue: Queue,
     transfers: Option<Transfers>,
     is_in_burst: bool,
+    /// What the last packet to get through spent in the queue.
+    waited: Duration,
     traffic: Traffic,
 }
 
@@ -128,6 +130,11 @@ impl Modem {
         if is_lost { Err(Dropped::Lost) } else { Ok(through_at) }
     }
 
+    /// What the last packet each way spent in the queues, together.
+    pub fn waited(&self) -> Duration {
+        self.up.waited + self.down.waited
+    }
+
     /// Up and down, as they are at present.
     pub fn kbit(&self) -> (u64, u64) {
         (self.up.queue.kbit, self.down.queue.kbit)
@@ -173,6 +180,7 @@ impl Direction {
             self.traffic.overflows += 1;
             return Err(Dropped::QueueFull);
         };
+        self.waited = through_at.saturating_sub(now);
         self.traffic.bytes += bytes as u64;
         self.traffic.packets += 1;
         Ok(through_at)

@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_node::{Capacity, State, Tuning};
 use tidewatch_sim::figures::{kind_of_message, processor_time, rates, spread};
 use tidewatch_sim::{
-    Acknowledged, Crews, Fade, Fleet, Layout, Nat, PROMISED, Plants, Profile, Spent, Traffic,
-    Trouble, Troubles, Violation, Weather,
+    Acknowledged, Crews, Fade, Fleet, Floor, Layout, Nat, PROMISED, Plants, Profile, Spent,
+    Traffic, Trouble, Troubles, Violation, Weather,
 };
 use tidewatch_weather::Modem;
 
@@ -96,6 +96,9 @@ struct Options {
     bid_margin: Option<f32>,
     #[arg(long)]
     candidacy_margin: Option<f32>,
+    /// So many crash five seconds into the fade, and restart as it ends.
+    #[arg(long, default_value_t = 0, requires = "share")]
+    dark: usize,
     #[command(flatten)]
     fade: Fade,
 }
@@ -140,6 +143,7 @@ struct Run {
     crews: Crews,
     plants: Option<Plants>,
     troubles: Troubles,
+    floor: Floor,
     watches: bool,
     uneven_disks: Option<ChaCha8Rng>,
     /// Each second since the last mark, the most bodies that any node had in its last whole round.
@@ -180,6 +184,7 @@ fn main() -> Result<(), Violation> {
         crews: Crews::new(options.decisions_per_minute, nodes * 2, seed),
         plants: (options.updates_per_second > 0.0).then_some(plants),
         troubles: Troubles::new(seed),
+        floor: Floor::default(),
         watches: options.watch,
         uneven_disks: options.uneven_disks.then(|| ChaCha8Rng::seed_from_u64(seed)),
         bodies: Vec::new(),
@@ -190,7 +195,14 @@ fn main() -> Result<(), Violation> {
     let mut faded = BTreeSet::new();
     if options.fade.is_asked_for() {
         faded = options.fade.begin(&mut run.fleet, seed);
-        run.phase("faded", options.fade.seconds)?;
+        let (before_dark, rng) =
+            (options.fade.seconds.min(5), &mut ChaCha8Rng::seed_from_u64(seed + 99));
+        let dark =
+            BTreeSet::from_iter(rand::seq::index::sample(rng, nodes, options.dark.min(nodes)));
+        run.work(before_dark)?;
+        run.troubles.begin(&mut run.fleet, Trouble::Crash, &dark);
+        run.phase("faded", options.fade.seconds - before_dark)?;
+        run.troubles.end(&mut run.fleet, Trouble::Crash, &dark);
         run.fleet.fade(0..nodes, Weather::CLEAR);
         run.phase("cleared", options.fade.seconds / 2)?;
     }
@@ -298,6 +310,7 @@ impl Run {
             }
             self.crews.work(&mut self.fleet, Duration::from_millis(1))?;
             self.plants.iter_mut().for_each(|plants| plants.report(&mut self.fleet));
+            self.floor.sample(&self.fleet, &self.troubles.away);
         }
         self.look();
         self.phase("rush", 0)
@@ -334,6 +347,7 @@ impl Run {
                 self.crews.work(&mut self.fleet, Duration::from_millis(1))?;
                 self.plants.iter_mut().for_each(|plants| plants.report(&mut self.fleet));
                 self.draw_disk_lags();
+                self.floor.sample(&self.fleet, &self.troubles.away);
             }
             self.look();
         }
@@ -386,6 +400,8 @@ impl Run {
             to.bodies.get(to.bodies.len() / 2).unwrap_or(&0),
             to.bodies.last().unwrap_or(&0),
         );
+        let least = proposals.iter().filter_map(|it| self.floor.time_to_final(it.proposed_at));
+        println!("  the links allow {}", spread(least));
         proposals.sort_by_key(wait);
         let slowest = proposals.iter().rev().take(5);
         let slowest = slowest.map(|it| format!("host {} at {:.0?}", it.host, it.proposed_at));
@@ -399,8 +415,9 @@ impl Run {
             println!("  updates arrive in {}", spread(ages));
         }
         let hosts = (0..to.traffic.len()).filter(|&host| counted(host));
-        let hosts =
-            hosts.filter(|&it| to.phase != "cut" || !self.troubles.was_absent(it, from.at..to.at));
+        let hosts = hosts.filter(|&it| {
+            !["cut", "faded"].contains(&to.phase) || !self.troubles.was_absent(it, from.at..to.at)
+        });
         println!(
             "  {}",
             rates(hosts.clone().map(|it| (&from.traffic[it], &to.traffic[it])), seconds)
