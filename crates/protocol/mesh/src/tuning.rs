@@ -61,8 +61,16 @@ impl Capacity {
 
     /// Whether it is too little to trade sums with this many partners in every round.
     pub(crate) fn is_lean(self, partners: usize) -> bool {
+        self != self.widened_for(partners)
+    }
+
+    /// Raised in each direction, if need be, to the least that is not lean.
+    pub(crate) fn widened_for(self, partners: usize) -> Capacity {
         let needed_bits_s = (partners as u64 * PARTNER_BITS_S).max(ROUNDS_BITS_S_MIN);
-        self.down_bits_s < needed_bits_s || self.up_bits_s < needed_bits_s / 2
+        Capacity {
+            up_bits_s: self.up_bits_s.max(needed_bits_s / 2),
+            down_bits_s: self.down_bits_s.max(needed_bits_s),
+        }
     }
 
     /// Whether others had better relay. The bar is higher for a node that has already stepped back,

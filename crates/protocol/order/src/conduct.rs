@@ -41,6 +41,8 @@ const UNJUMPED_ROUNDS: Round = 8;
 pub const LISTERS: usize = 3;
 /// While a round has no list, twice as many are due after each of these: about one round.
 const MORE_LISTERS_AFTER: Duration = Duration::from_millis(900);
+/// The longest that a lister holds out for a hard list, if the next round does not end sooner.
+const HOLDS_OUT: Duration = Duration::from_millis(3200);
 /// A second covers for a first that has just gone dark.
 const STANDING: usize = 2;
 
@@ -331,9 +333,9 @@ impl<P> Conduct<'_, P> {
             let own = has_more.then(|| self.view.listable(round - 2)).flatten();
             let own = own.map(|own| self.view.hardness_of((round - 2, &own), self.weighed_from()));
             let is_bettered = own > self.hardness(round - 2, list);
-            match self.quorums.is_contested && (is_bettered || self.awaits_beats(round - 2)) {
+            match is_bettered || self.quorums.is_contested && self.awaits_beats(round - 2) {
                 true => Some(3 * PATIENCE),
-                false => (self.is_cargo_coming || is_bettered).then_some(PATIENCE),
+                false => self.is_cargo_coming.then_some(PATIENCE),
             }
         };
         self.quorums.of(round - 1).zip(wait).map_or(Duration::ZERO, |(since, wait)| since + wait)
@@ -351,14 +353,20 @@ impl<P> Conduct<'_, P> {
         let since =
             self.quorums.of(round).filter(|_| self.may_sign(Lane::of_list(round), round))?;
         // A list is not late until the next round is over, however long the weather makes that.
-        let needed_at = self.quorums.of_any_from(round + 1).unwrap_or(self.now.uptime).max(since);
+        let over_at = self.quorums.of_any_from(round + 1);
+        let needed_at = over_at.unwrap_or(self.now.uptime).max(since);
         // Not counting that round's own wait for a list, or each dead lister would lengthen the next wait.
         let listed_at = round.checked_sub(1).and_then(|below| self.quorums.listed.get(&below));
         let took = needed_at.saturating_sub(listed_at.map_or(since, |&at| at.max(since)));
         let every = took.clamp(MORE_LISTERS_AFTER, 4 * MORE_LISTERS_AFTER);
-        // Stuck listers are slow on purpose, and the whole fleet must not take that for failure.
-        let calls_from = needed_at + if self.is_stuck() { self.patience() } else { Duration::ZERO };
         let has_list = self.view.lists(round).any(|list| self.is_trusted(list.author));
+        // Listers that are stuck, or hold out, are slow on purpose. The fleet must not take that for failure.
+        let calls_from = needed_at
+            + match () {
+                () if self.is_stuck() => self.patience(),
+                () if !has_list && over_at.is_some() && self.awaits_beats(round) => 2 * PATIENCE,
+                () => Duration::ZERO,
+            };
         let waited = self.now.uptime.saturating_sub(calls_from);
         // The first call comes at half time, when a list that waited for latecomers would be here.
         let calls = ((waited + every / 2).as_millis() / every.as_millis()).min(16) as u32;
@@ -372,7 +380,12 @@ impl<P> Conduct<'_, P> {
         }
         let is_contested = self.quorums.is_contested && !self.is_stuck();
         let patience = if is_contested { 2 * PATIENCE } else { self.patience() };
-        Some(since + if self.awaits_beats(round) { patience } else { Duration::ZERO })
+        Some(match () {
+            () if !self.awaits_beats(round) => since,
+            () if self.is_stuck() => since + patience,
+            // A soft list holds up the order for two rounds or four, and a late one only for its crossing.
+            () => over_at.unwrap_or(since + HOLDS_OUT).max(since + patience),
+        })
     }
 
     fn awaits_beats(&self, round: Round) -> bool {

@@ -65,6 +65,7 @@ pub struct Mesh {
     capacity: Capacity,
     tuning: Tuning,
     relaying: bool,
+    is_keeping_up: bool,
     starved: bool,
     is_frugal: bool,
     /// As of the last tick.
@@ -124,6 +125,7 @@ impl Mesh {
             capacity: Reading::default().capacity(),
             tuning,
             relaying: true,
+            is_keeping_up: false,
             starved: false,
             is_frugal: false,
             was_metered: false,
@@ -210,7 +212,9 @@ impl Mesh {
     /// A lean node can't afford all its partners, and would shed them as often as they called.
     fn choose_partners(&mut self) {
         let partners = self.grid.partners(self.me);
-        self.capacity = self.measured;
+        let stays = self.is_keeping_up && !self.is_lean;
+        self.capacity =
+            if stays { self.measured.widened_for(partners.len()) } else { self.measured };
         if (self.is_frugal || self.was_metered) && !self.grid.is_relay(self.me) {
             self.capacity.up_bits_s = self.measured.up_bits_s.min(FRUGAL.up_bits_s);
             self.capacity.down_bits_s = self.measured.down_bits_s.min(FRUGAL.down_bits_s);
@@ -225,6 +229,15 @@ impl Mesh {
     /// Say `false` while catching up, and neighbours will look for other feeds.
     pub fn set_relaying(&mut self, relaying: bool) {
         self.relaying = relaying;
+    }
+
+    /// Say `true` while the node is level with the fleet and its beats come in time to count. The node then
+    /// stays in the grid, and states at least the rate that this takes. The estimate also falls when
+    /// telemetry gives way to a TCP flow, but decisions never do, and a guest's vote takes two hops more.
+    pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
+        if std::mem::replace(&mut self.is_keeping_up, is_keeping_up) != is_keeping_up {
+            self.choose_partners();
+        }
     }
 
     /// Say `true` when nothing current has come for long, whatever the routes promise.

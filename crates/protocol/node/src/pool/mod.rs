@@ -439,9 +439,9 @@ impl Pool {
         self.fresh.len() - self.fresh.partition_point(|&(until, _)| until < then + FRESH)
     }
 
-    pub fn authors_of_fresh(&self) -> MemberSet {
-        let fresh = self.fresh.iter().filter(|(_, id)| self.notes.contains_key(id));
-        fresh.map(|(_, id)| id.author()).collect()
+    /// And whose they are.
+    pub fn authors_since(&self, then: Duration) -> MemberSet {
+        self.fresh.iter().rev().take(self.fresh_since(then)).map(|(_, id)| id.author()).collect()
     }
 
     /// Notes that a proposal which is here has come from its author, and says whether that is the first

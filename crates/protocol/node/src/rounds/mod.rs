@@ -25,7 +25,7 @@ mod voter;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Budget, Mesh};
 
@@ -47,6 +47,9 @@ use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
 use crate::wire::{Carried, Message, Post, Summary, Unrouted};
 use crate::{Effect, Tuning};
+
+/// A quorum that needs some of the faded members lists each of them about every second round.
+const UNLISTED_ROUNDS_MAX: Round = 8;
 
 pub(crate) struct Rounds {
     pub progress: Progress,
@@ -134,6 +137,12 @@ impl Rounds {
     /// and which that is.
     pub fn host(&self) -> Option<MemberId> {
         self.gossip.host()
+    }
+
+    /// Whether a recent list names a beat of this node's, which shows that its uplink gets them out in time.
+    pub fn is_listed(&self, Agreement { view, .. }: &Agreement) -> bool {
+        let recent = (view.frontier().saturating_sub(UNLISTED_ROUNDS_MAX)..view.frontier()).rev();
+        recent.flat_map(|round| view.lists(round)).any(|list| list.members.contains(self.me))
     }
 
     /// The relays whose rows this node takes, and those whose columns.
@@ -258,7 +267,10 @@ impl Rounds {
 
     fn timing(&self, scene: &Scene) -> Timing {
         let least = Tuning::round_trip_min(scene.agreement.roster().members.len());
-        Timing::of(scene.neighbours.typical().round_trip.max(least))
+        let (round_trip, link) =
+            (scene.neighbours.typical().round_trip.max(least), scene.budget.reading());
+        Timing::of(round_trip)
+            .with_queues((link.up.queue + link.down.queue).min(round_trip - least))
     }
 
     fn standing(&self, scene: &Scene) -> Standing {

@@ -15,9 +15,12 @@ use tidewatch_mesh::Mesh;
 use super::signing::link_bytes_s;
 use super::{Rounds, Scene};
 use crate::pool::{Entrusted, Note};
+use crate::wire::Message;
 
 /// Beats wait behind what is pushed, and to be later than this is to miss the list.
 const QUEUED_MAX: Duration = Duration::from_millis(200);
+/// An uplink that has pushed nothing for this long has room to push a proposal twice.
+const LONE_AFTER: Duration = Duration::from_secs(2);
 /// With fewer neighbours than this, to send to each is no great burden.
 const NEIGHBOURS_MIN: usize = 12;
 /// So much fits a datagram.
@@ -43,8 +46,12 @@ impl Rounds {
             } else if is_prompt || sponsors.is_empty() || proposal.is_bulky() {
                 // A bulky one has a lane of its own.
                 let takes = self.sending_time(if proposal.is_bulky() { 0 } else { bytes }, &scene);
+                let note = Note::Proposal(proposal.into());
+                if now > self.voter.pushing_until + LONE_AFTER {
+                    self.gossip.repeat(now, &Message::Note(note.clone()), scene.mesh);
+                }
                 self.voter.pushing_until = self.voter.pushing_until.max(now) + takes;
-                self.gossip.spread_note(self.me, Note::Proposal(proposal.into()), scene.mesh);
+                self.gossip.spread_note(self.me, note, scene.mesh);
                 continue;
             }
             match packets

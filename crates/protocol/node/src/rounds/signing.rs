@@ -11,7 +11,9 @@ use tidewatch_mesh::Mesh;
 use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role, View};
 
 use super::gossip::DIRECT_MEMBERS_MAX;
-use super::voter::{Audience, Held, Loading, Mark, Pace, carriers, is_headless};
+use super::voter::{
+    Audience, Held, Loading, Mark, Pace, carriers, has_room_for_a_bid, is_headless,
+};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
 use crate::agreement::payload::Marker;
@@ -40,6 +42,8 @@ const NEEDED_FOR: Duration = Duration::from_secs(30);
 const NEAR: Duration = Duration::from_millis(150);
 /// An uplink that can't send each neighbour so much in a round is all but filled by signing.
 const ROUND_BYTES_MIN: f32 = 600.0;
+/// What a round's own bursts leave in a modem's two queues. The margins allow for that.
+const OWN_QUEUES: Duration = Duration::from_millis(200);
 /// A disk that has stopped is not given more.
 const UNFLUSHED_MAX: usize = 16;
 /// Cargo with nothing in it, in its packet.
@@ -377,7 +381,11 @@ impl Rounds {
     fn round_in_reach(&self, scene: &Scene, margin: f32, load_bytes: usize) -> Round {
         let sending = (BARE_CARGO_BYTES + load_bytes) as f32 / link_bytes_s(scene);
         let cadence = &self.voter.cadence;
-        let leaves_at = scene.now.uptime + self.voter.flush_took + Duration::from_secs_f32(sending);
+        // Behind a full modem it also hears late of each round, so the fleet is further on than it seems.
+        let link = scene.budget.reading();
+        let queues = (link.up.queue + link.down.queue).saturating_sub(OWN_QUEUES);
+        let leaves_at =
+            scene.now.uptime + self.voter.flush_took + Duration::from_secs_f32(sending) + queues;
         cadence.round_in_reach(leaves_at + cadence.crossing(margin))
     }
 
@@ -413,6 +421,9 @@ impl Rounds {
     }
 
     fn may_bid(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
+        let cadence = &self.voter.cadence;
+        let round =
+            || cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.bid_margin));
         self.tuning.bids
             && !self.gossip.is_loner()
             && self.voter.bidding.is_open(agreement.frontier())
@@ -420,6 +431,7 @@ impl Rounds {
             && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
             && !self.is_remote_guest(mesh)
+            && has_room_for_a_bid(&agreement.view, round())
     }
 }
 

@@ -2,7 +2,7 @@
 //! at a time, and one that lacks it fetches it from any that offered. That counts on each having several
 //! neighbours to hear from. So the *leaves*, which have hardly any, also take quick turns of their own.
 //!
-//! All that waits for room on the uplink. So a lean node also repeats its oldest proposals, whole and
+//! All that waits for room on the uplink. So a node also repeats its oldest proposals, whole and
 //! whether or not there is room, while they stay pending: they may be nowhere else.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -156,7 +156,7 @@ impl Offers {
 
     fn repeat_own(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {
         let (now, pool) = (post.now.uptime, context.pool);
-        if now < self.repeat_at || !context.is_lean {
+        if now < self.repeat_at {
             return;
         }
         let withheld = pool.withheld();

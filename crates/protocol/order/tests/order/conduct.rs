@@ -116,7 +116,7 @@ fn it_prefers_a_hard_vote_to_rank_and_waits_a_little_for_one() {
     let (drawing, lists) = close_election();
     let cites = |missed| Member::new(member("d"), drawing.without(missed)).cites(&drawing);
     assert_eq!(cites(""), (PACE, &*lists[1]));
-    assert_eq!(cites(&lists[1]), (PATIENCE, &*lists[0]));
+    assert_eq!(cites(&lists[1]), (PATIENCE * 3, &*lists[0]));
 }
 
 #[test]
@@ -164,13 +164,16 @@ fn it_is_stuck_after_twenty_rounds_with_no_head_and_patience_doubles_up_to_a_cap
 fn a_lister_waits_only_for_beats_that_could_make_a_vote_hard() {
     let (drawing, lists) = close_election();
     let due = |missed: &str| {
-        let view = drawing.without(&format!("{missed} {} {} a3 b3 c3", lists[0], lists[1]));
+        let view = drawing.without(&format!("{missed} {} {}", lists[0], lists[1]));
         let mut lister = Member::new(member(&lists[0]), view);
-        _ = lister.clearance.sign(Lane::of_list(1), lister.view.at(1));
+        for other in [1, 3] {
+            _ = lister.clearance.sign(Lane::of_list(other), lister.view.at(other));
+        }
         lister.after(Duration::ZERO).next_list()
     };
-    assert_eq!(due("d2"), Due::At(PATIENCE));
-    assert_eq!(due("c2"), Due::Now(2));
+    assert_eq!(due("d2 a3 b3 c3"), Due::At(Duration::from_millis(3200)));
+    assert_eq!(due("d2"), Due::At(PATIENCE), "the next round is over, and waits for this list");
+    assert_eq!(due("c2 a3 b3 c3"), Due::Now(2));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Height, Round};
+use tidewatch_fleet::{CheckedSum, Height, MemberId, Round};
 use tidewatch_mesh::Grid;
 use tidewatch_order::{Leave, Unfit, View};
 
@@ -255,8 +255,8 @@ impl Gossip {
         let is_undecided =
             round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
         // In a contest, a member must know whether a better list than it holds may come.
-        let is_weighed =
-            round + 2 >= view.frontier() && (self.is_contested || self.is_to_list(round, view));
+        let is_weighed = round + 2 >= view.frontier()
+            && (self.is_contested || self.is_to_list(self.me, round, view));
         let is_awaited = round + 2 <= view.frontier() && view.lists(round).next().is_none()
             || inbox.listed().any(|it| !it.sponsors.is_empty());
         // A list that came by one path only is passed on once it is taken, and others may be waiting for that.
@@ -278,13 +278,9 @@ impl Gossip {
         })
     }
 
-    pub(super) fn is_to_list(&self, round: Round, view: &View<Payload>) -> bool {
-        view.lists(round).all(|list| list.author != self.me)
-            && self.is_among_listers(
-                (round, self.me),
-                LISTERS << u32::from(self.is_contested),
-                view,
-            )
+    pub(super) fn is_to_list(&self, member: MemberId, round: Round, view: &View<Payload>) -> bool {
+        view.lists(round).all(|list| list.author != member)
+            && self.is_among_listers((round, member), LISTERS << u32::from(self.is_contested), view)
     }
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.

@@ -109,6 +109,8 @@ pub(super) struct Gossip {
     passing: Passing,
     /// Pushes, in order, each with whom it is for.
     outbox: Vec<(MemberSet, Message)>,
+    /// Pushes that go a second time, each with when.
+    repeats: Vec<(Duration, MemberSet, Message)>,
 
     asking: Asking,
     catch_up: CatchUp,
@@ -193,6 +195,7 @@ impl Gossip {
             forwarded: BTreeSet::new(),
             passing: Passing::default(),
             outbox: Vec::new(),
+            repeats: Vec::new(),
             asking: Asking::default(),
             catch_up: CatchUp::default(),
             hosting: Hosting::default(),

@@ -119,7 +119,7 @@ impl Gossip {
         let (reached_at, is_stuck) = (self.reached.1, self.is_stuck(agreement));
         let overdue_at = reached_at + around.period.max(self.took) + timing.answer();
         let last = frontier.saturating_sub(1);
-        let is_to_list = self.is_contested && self.is_to_list(last, view);
+        let is_to_list = self.is_contested && self.is_to_list(self.me, last, view);
         if open > agreement.order.last_head() + HEADLESS_ROUNDS && !around.is_behind {
             self.seeks_until = reached_at + SEEKS_FOR;
         }

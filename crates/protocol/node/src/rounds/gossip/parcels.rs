@@ -2,13 +2,15 @@
 //!
 //! A node that gets only one of its two copies shares a line with others who missed that copy too, and
 //! some of those have missed both. So it passes the event on to the next live partner in each line.
+//! It also passes it back to the relay that owed it the other copy, which makes the second hop then.
+//! So an event that got to just one of its author's relays is everywhere two hops later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::{BIDS_MAX, Citation, LISTERS, View};
+use tidewatch_order::{BIDS_MAX, Citation, LIGHT_BYTES_MAX, LISTERS, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::{Gossip, Surroundings};
@@ -105,11 +107,12 @@ impl Gossip {
                 .any(|it| it == member)
     }
 
-    /// The second hop, for a parcel that has come from its author.
+    /// The second hop, if this node relays one of the author's lines. It is made whichever way the parcel
+    /// came: a relay that the author's own copy missed has subscribers who missed it too.
     pub(super) fn forward(&mut self, parcel: &Parcel, view: &View<Payload>, grid: &Grid) {
         let (height, place) = (parcel.event.height(), parcel.event.place());
         let is_new = self.is_worth_spreading((height, place), view)
-            && codec::encoded_len(parcel) <= PUSHED_BYTES_MAX
+            && is_unpadded(parcel)
             && self.forwarded.insert((height, place));
         if is_new {
             // A small fleet has had it from its author, so one more copy is enough.
@@ -161,11 +164,27 @@ impl Gossip {
                     list.map(|(it, _)| Solo::List(it.signed().clone()))
                 }
             };
-            let mut heirs = around.heirs(self.me).difference(&from);
+            let lines = Vec::from_iter(around.mesh.grid().lines_of(place.author()));
+            let feeds = self.feeds.relays().filter(|(line, _)| lines.contains(line));
+            let mut heirs = around.heirs(self.me);
+            heirs.extend(feeds.map(|(_, relay)| relay));
+            let mut heirs = heirs.difference(&from);
             heirs.remove(place.author());
             self.outbox
                 .extend(event.map(|it| (heirs, Message::Parcel(Box::new(abridge(it, pool))))));
         }
+    }
+}
+
+/// Whether it has no more than an honest author sends. Any voter may bid, so every relay would else
+/// pass on whatever a third of the fleet chose to attach.
+fn is_unpadded(parcel: &Parcel) -> bool {
+    let has_hints = parcel.total.is_some() || parcel.spelling.is_some();
+    let bytes = codec::encoded_len(parcel);
+    match parcel.event.place() {
+        Place::List(_) => bytes <= PUSHED_BYTES_MAX,
+        Place::Candidacy(_) => !has_hints && bytes <= PUSHED_BYTES_MAX,
+        Place::Bid(_) => !has_hints && bytes <= LIGHT_BYTES_MAX + DATAGRAM_BYTES_MAX,
     }
 }
 

@@ -338,7 +338,7 @@ impl Gossip {
         match carried {
             _ if was_asked => {}
             Some(hop) if first.is_none() => self.carry_parcel((peer, hop), &parcel, view, grid),
-            None if is_own => self.forward(&parcel, view, grid),
+            None if is_own || !is_known => self.forward(&parcel, view, grid),
             _ => self.passing.note_copy((height, place), peer),
         }
         let (parents, totals) = parcel.spelling.take().map(|it| (it.parents, it.totals)).unzip();

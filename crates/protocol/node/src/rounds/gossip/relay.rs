@@ -57,7 +57,7 @@ pub(super) enum Haste {
     None,
     /// It may be waiting for them.
     Some,
-    /// The fleet has hardly a vote to spare.
+    /// It is waiting for them, or a list is.
     Full,
 }
 
@@ -131,6 +131,11 @@ impl Relay {
                 round.unsent.drain(..std::mem::take(&mut round.trusted));
             }
         }
+    }
+
+    /// The rounds in which some beats have yet to leave.
+    pub fn with_latecomers(&self) -> impl Iterator<Item = Height> {
+        self.rounds.iter().filter(|(_, it)| it.unsent.len() > it.trusted).map(|(&height, _)| height)
     }
 
     /// Sums all that is due, and the latecomers of the rounds below it.

@@ -1,5 +1,6 @@
 //! What gossip sends on a tick: this node's own events, its lines' sums, wants and answers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -25,6 +26,8 @@ use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
 pub(crate) const DIRECT_MEMBERS_MAX: usize = 25;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
 const SHORT_ONE_IN: Weight = 8;
+/// With a third dark, those who are due to list are nearly always among so many.
+const LISTERS_HURRIED: usize = 12;
 /// In a stall, after which the forkers' votes may be what it lacks.
 const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
@@ -35,6 +38,8 @@ const URGENT_BYTES_MAX: usize = 16 * 1024;
 const FAR_BEHIND_ROUNDS: Round = 12;
 /// Above the frontier. What is lacking further up may well come with the rounds below it.
 const ASKED_AHEAD_ROUNDS: Round = 2;
+/// Time for a full queue to make room for one line's packets.
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 impl Gossip {
@@ -110,7 +115,12 @@ impl Gossip {
         }
         for parcel in parcels {
             self.forward(&parcel, view, grid);
-            self.send_to_relays(Message::Parcel(Box::new(parcel)), view, around);
+            let is_cargo = matches!(parcel.event, Solo::Cargo(_));
+            let message = Message::Parcel(Box::new(parcel));
+            if is_cargo {
+                self.repeat(now, &message, around.mesh);
+            }
+            self.send_to_relays(message, view, around);
         }
         for own in events.sums.iter().zip(&events.beats) {
             self.gather(now, self.me, own, grid);
@@ -147,6 +157,20 @@ impl Gossip {
         }
     }
 
+    /// Sends the first hop of this node's own cargo or proposal again, to one line and later to the other.
+    /// A modem that TCP has filled drops a whole burst but for a few packets. Cargo that only some hold
+    /// has a close election, and everything behind it waits two rounds more.
+    pub fn repeat(&mut self, now: Duration, message: &Message, mesh: &Mesh) {
+        if mesh.roster().members.len() > DIRECT_MEMBERS_MAX
+            && codec::encoded_len(message) <= DATAGRAM_BYTES_MAX
+        {
+            for (line, turn) in mesh.grid().lines_of(self.me).zip(1..) {
+                let relays = mesh.grid().relays(line).collect();
+                self.repeats.push((now + REPEAT_AFTER * turn, relays, message.clone()));
+            }
+        }
+    }
+
     /// Says whether a member's own beat will be in the sum of one of this node's lines.
     pub(super) fn gather(
         &mut self,
@@ -172,29 +196,64 @@ impl Gossip {
         is_in
     }
 
+    /// How much a round's latecomers are missed, by the fleet or by these `subscribers` of one line.
+    fn haste(
+        &self,
+        (now, height): (Duration, Height),
+        subscribers: &MemberSet,
+        agreement @ Agreement { view, .. }: &Agreement,
+    ) -> Haste {
+        let is_open = height >= agreement.frontier();
+        let has_few_to_spare = || {
+            let signing = self.claimed(view.at(view.frontier().saturating_sub(2)));
+            let spare =
+                view.weight_of(&signing.difference(view.forkers())).saturating_sub(view.quorum());
+            spare * SHORT_ONE_IN < view.weight_of(view.voters())
+        };
+        let has_fallen_short = |Inbox { sums, .. }: &Inbox| {
+            sums.quiet_at(self.timing.unqueued()).is_some_and(|at| now >= at)
+                && !view.is_quorum(&sums.claimed)
+        };
+        let is_last = height == view.at(view.frontier().saturating_sub(1));
+        let feeds_a_lister = || {
+            let first = view.listers(height.round).take(LISTERS_HURRIED);
+            let mut near = first.filter(|&it| subscribers.contains(it) || it == self.me);
+            near.any(|it| self.is_to_list(it, height.round, view))
+        };
+        let is_missed = || {
+            self.is_stuck(agreement)
+                || self.is_contested
+                || has_few_to_spare()
+                || self.rounds.get(&height).is_some_and(has_fallen_short)
+        };
+        if is_open && is_missed() || (is_last || height == agreement.frontier()) && feeds_a_lister()
+        {
+            Haste::Full
+        } else if is_open {
+            Haste::Some
+        } else {
+            Haste::None
+        }
+    }
+
     /// The second hop.
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
-        let (Agreement { crypto, view, .. }, is_stuck) =
-            (agreement, self.is_stuck(agreement) || self.is_contested);
+        let Agreement { crypto, view, .. } = agreement;
         let roster = view.roster();
-        let signing =
-            self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
-        let spare = view.weight_of(&signing).saturating_sub(view.quorum());
-        let total = view.weight_of(view.voters());
-        let haste = |height: Height| match height >= agreement.frontier() {
-            _ if is_stuck => Haste::Full,
-            true if spare * SHORT_ONE_IN < total => Haste::Full,
-            true => Haste::Some,
-            false => Haste::None,
-        };
         if !view.forkers().is_empty() {
             self.wariness.arouse(now);
         }
         for (line, is_apart) in [(0, false), (1, false), (0, true), (1, true)] {
             let subscribers = self.relays[line].subscribers.clone();
+            let relay = if is_apart { &self.loners_relays[line] } else { &self.relays[line] };
+            let haste_of = |height| match is_apart {
+                true => Haste::Some,
+                false => self.haste((now, height), &subscribers, agreement),
+            };
+            let hastes = BTreeMap::from_iter(relay.with_latecomers().map(|it| (it, haste_of(it))));
+            let haste = |height| hastes.get(&height).copied().unwrap_or(Haste::None);
             let relay =
                 if is_apart { &mut self.loners_relays[line] } else { &mut self.relays[line] };
-            let haste = |height| if is_apart { Haste::Some } else { haste(height) };
             // A small fleet's rounds don't wait for relays.
             let may_trust = roster.members.len() > DIRECT_MEMBERS_MAX
                 && self.wariness.may_send_on_trust(now, &subscribers);
@@ -206,7 +265,7 @@ impl Gossip {
                 });
             }
             let Summed { beats, on_trust, terms, forgers } =
-                relay.sum((now, self.timing), haste, may_trust, crypto, roster);
+                relay.sum((now, self.timing.unqueued()), haste, may_trust, crypto, roster);
             news.relayed.extend(terms);
             for (sum, bodies) in on_trust {
                 let source = Source { peer: self.me, way: Way::OnTrust };
@@ -239,6 +298,8 @@ impl Gossip {
         rng: &mut impl Rng,
         post: &mut Post,
     ) -> MemberSet {
+        let due = self.repeats.extract_if(.., |(at, ..)| post.now.uptime >= *at);
+        self.outbox.extend(due.map(|(_, peers, message)| (peers, message)));
         let mut sent = MemberSet::new();
         if self.outbox.is_empty() {
             return sent;
@@ -256,7 +317,10 @@ impl Gossip {
             if matches!(message, Message::Beats(_) | Message::Parcel(_)) {
                 peers = peers.difference(&fetching);
             }
+            // Nobody else holds a proposal of its own, and a full uplink has no room to offer it either.
+            let is_own = matches!(&message, Message::Note(it @ Note::Proposal(_)) if it.id().author() == self.me);
             if matches!(message, Message::Note(_) | Message::Presence(_))
+                && !is_own
                 && !post.has_room(Class::Decisions)
             {
                 continue;

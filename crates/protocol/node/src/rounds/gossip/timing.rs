@@ -5,11 +5,22 @@ use std::time::Duration;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Timing {
     round_trip: Duration,
+    /// The part of it that is spent in this node's own modem.
+    queues: Duration,
 }
 
 impl Timing {
     pub fn of(round_trip: Duration) -> Timing {
-        Timing { round_trip }
+        Timing { round_trip, queues: Duration::ZERO }
+    }
+
+    pub fn with_queues(self, queues: Duration) -> Timing {
+        Timing { queues: queues.min(self.round_trip * 2 / 3), ..self }
+    }
+
+    /// For a relay's waits. A queue in its own modem delays its whole line alike, and is no reason to wait longer.
+    pub fn unqueued(self) -> Timing {
+        Timing::of(self.round_trip - self.queues)
     }
 
     pub fn round_trip(self) -> Duration {

@@ -5,6 +5,7 @@
 //! then carry everything, a round later. Heads report those, so that all members close together.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Round};
 use tidewatch_ledger::Origin;
@@ -17,8 +18,11 @@ const CLOSED_ROUNDS: Round = 40;
 const CLOSE_ELECTION_ROWS: u64 = 4;
 /// Time for one of this node's reports to be a head.
 const REPORTED_ROUNDS: Round = 8;
-/// More fresh proposals than this are a rush. It is what a crowd leaves pending at any one time.
+/// Proposals by more authors than this, within this time, are a rush. In calm rounds they would be a crowd.
 pub(super) const RUSH: usize = 4 * BIDS_MAX;
+pub(super) const RUSH_WITHIN: Duration = Duration::from_secs(4);
+/// Nobody adds to so many, since nearly as many more may be on their way.
+const BIDS_SEEN_MAX: usize = BIDS_MAX / 2 + 1;
 
 #[derive(Default)]
 pub(crate) struct Bidding {
@@ -38,7 +42,7 @@ impl Bidding {
         (first..order.open_round()).for_each(|round| self.read_elections(view, round));
         self.unread = view.at(order.open_round());
         for round in view.frontier().saturating_sub(1)..=view.frontier() + 2 {
-            if view.all_cargo(round).filter(|it| it.slot.role == Role::Bid).count() > BIDS_MAX {
+            if bids_in(view, round) > BIDS_MAX {
                 self.close(view.at(round));
                 self.report(view);
             }
@@ -100,4 +104,13 @@ impl Bidding {
     pub fn forget(&mut self, is_done: impl Fn(Origin) -> bool) {
         self.bids.retain(|&origin, _| !is_done(origin));
     }
+}
+
+/// A slow round gathers a crowd at the usual pace of work, and bidding would stay closed long after the weather.
+pub(crate) fn has_room_for_a_bid(view: &View<Payload>, round: Round) -> bool {
+    bids_in(view, round) < BIDS_SEEN_MAX
+}
+
+fn bids_in(view: &View<Payload>, round: Round) -> usize {
+    view.all_cargo(round).filter(|it| it.slot.role == Role::Bid).count()
 }

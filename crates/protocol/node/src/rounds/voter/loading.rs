@@ -11,7 +11,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
-use super::bidding::RUSH;
+use super::bidding::{RUSH, RUSH_WITHIN};
 use super::underway::{Forecast, Underway};
 use super::{Voter, expulsions};
 use crate::Payload;
@@ -89,7 +89,7 @@ impl Loading<'_> {
         let mut load = Payload {
             markers: self.voter.markers.to_carry(CANDIDACY_MARKERS_MAX),
             closes_bidding: self.voter.bidding.has_trouble_to_report(self.view.at(round))
-                || self.pool.authors_of_fresh().len() > RUSH,
+                || self.pool.authors_since(self.now.saturating_sub(RUSH_WITHIN)).len() > RUSH,
             ..Payload::default()
         };
         let is_heavy =

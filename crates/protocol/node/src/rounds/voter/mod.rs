@@ -20,7 +20,7 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::Quorums;
 
-pub(super) use self::bidding::Bidding;
+pub(super) use self::bidding::{Bidding, has_room_for_a_bid};
 pub(super) use self::cadence::{Cadence, Pace};
 pub(crate) use self::loading::has_burst;
 pub(super) use self::loading::{Loading, is_headless, next_in_turn};
