@@ -36,7 +36,7 @@ A first try went by the bridge's `stale` mark alone, and failed on real processe
 It does: it keeps its slot and the date of its last change. So each folder with a key that was deleted after the span now has its first update read, as a device has.
 A join of two disks dropped those slots. It now keeps them, unless either disk has over 10,000 keys or 2 MiB.
 
-**What is left.** A compaction drops the slots too, after 10,000 deletions or more. We weighed these by argument, and built none:
+**Lost names.** A compaction drops the slots too, after 10,000 deletions or more. We weighed these by argument, and [later built](../bugs/in-0.3.0/an-outage-whose-keys-lost-their-names.md) a blend of the first two:
 
 | Option | Why not |
 |---|---|

@@ -58,7 +58,7 @@ CASES["outage_keeps_its_gap_after_a_write_by_hand"] = partial(outage_that_an_ope
 CASES["outage_keeps_its_gap_after_a_deletion"] = partial(outage_that_an_operator_ends, update={"delete": True})
 
 
-def outage_of_a_key_that_is_deleted_much_later(site):
+def outage_of_a_key_that_is_deleted_much_later(site, others_deleted=0):
     """More follows the span than an export reads in one sweep. A span from before the outage must have no gap."""
     site.found(1)
     site.start_broker()
@@ -73,11 +73,17 @@ def outage_of_a_key_that_is_deleted_much_later(site):
     for _ in range(30):
         site.write(*({"key": "p001/log", "set": f"{it:0200}"} for it in range(100)))
     site.write({"key": "p001/gas", "delete": True})
+    for first in range(0, others_deleted, 4000):
+        for update in {"set": 1}, {"delete": True}:
+            site.write(*({"key": f"p001/events/{it}", **update} for it in range(first, first + 4000)))
     (_, earlier), (_, gaps) = (listed_gaps(site, "p001/", began, it) for it in (before, ends))
     return all_cover([gaps], in_it) and not earlier, f"the outage at {in_it} has {gaps}, and the span before {earlier}"
 
 
 CASES["export_lists_the_outage_of_a_key_that_is_deleted_much_later"] = outage_of_a_key_that_is_deleted_much_later
+CASES["export_lists_the_outage_of_a_deleted_key_whose_name_was_dropped"] = partial(
+    outage_of_a_key_that_is_deleted_much_later, others_deleted=12_000
+)
 
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=restores.Site) if sys.argv[1:] else __doc__)

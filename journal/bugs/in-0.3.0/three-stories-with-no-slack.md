@@ -2,7 +2,7 @@
 
 All figures are simulated.
 
-**How it showed.** A small fix had an author on a new disk say so in its head: [the patch](a-recovering-authors-head.patch). With that fix, three stories failed that had passed before it.
+**How it showed.** A small fix had an author on a new disk say so in its head. With that fix, three stories failed that had passed before it.
 
 | Story | With the fix | With both of the head's flags in one byte |
 |---|---|---|
@@ -12,7 +12,7 @@ All figures are simulated.
 
 **Our wrong guess** was that the head's extra byte had redrawn them. Without that byte two still fail. Every node of a new fleet is on a new disk, so the fix also changes what is asked at a founding. We did not trace how that reaches these stories.
 
-**What we did.** We reverted the fix, so its fault is open again: `known_bug_an_author_on_a_new_disk_is_not_incomplete_until_it_has_caught_up_itself`. No story's limit, seed or load was changed.
+**What we did.** We reverted the fix, and [mended its fault later](a-recovering-author-passed-for-whole.md). No story's limit, seed or load was changed.
 **That the stories pass again does not show that their promises hold.** The fix has no bearing on a fade or on liars' padding, so they most likely pass by their draw, and the next change of traffic may fail them.
 
 ## The time on one disk

@@ -18,6 +18,7 @@
 mod carried;
 mod forks;
 pub(crate) mod lost_disks;
+pub(crate) mod lost_names;
 pub(crate) mod outages;
 mod pager;
 mod scan;

@@ -15,6 +15,8 @@ use super::{Api, Problem};
 
 /// A few updates.
 const SEQUEL_BYTES: usize = 256;
+/// About 100,000 updates, of a sequel that must be read to its end.
+const SWEEP_BYTES: usize = 1 << 20;
 /// For all of one span's sequels. Each takes a reading of a segment, and a client must not give up meanwhile.
 const READING_MAX: Duration = Duration::from_secs(10);
 /// How far back an unread sequel's key is looked for. With no update there, its gap is the whole span.
@@ -39,6 +41,7 @@ pub(super) async fn outages_at_the_end(
 ) -> Result<Vec<Query>, Problem> {
     let (began, mut outages) = (Instant::now(), Vec::new());
     let (ask_until, read_until) = (began + ANSWER_WITHIN, began + READING_MAX);
+    let nameless = Vec::from_iter(sequels.extract_if(.., |it| it.to != Timestamp(u64::MAX)));
     for all in Vec::from_iter(sequels.extract_if(.., |it| it.is_prefix)) {
         let (mut position, mut found) = (Position::default(), Findings::default());
         for _ in 0..STEPS_MAX {
@@ -63,6 +66,14 @@ pub(super) async fn outages_at_the_end(
             false => Some(last_heard(api, &sequel, wanted.to).await?),
         };
         outages.extend(since.map(|since| (sequel.author, since)));
+    }
+    for all in nameless {
+        let (mut position, mut found) = (Position::default(), Findings::default());
+        while Instant::now() < read_until
+            && found.read(api, &mut position, (&all, SWEEP_BYTES, ask_until)).await?
+        {}
+        let since = if found.is_whole { found.outage_since } else { Some(Timestamp(0)) };
+        outages.extend(since.map(|since| (all.author, since)));
     }
     let mut earliest = BTreeMap::new();
     for (author, since) in outages.into_iter().filter(|it| it.1 < wanted.to) {

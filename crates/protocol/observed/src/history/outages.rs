@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::Timestamp;
 
-use super::Query;
 use super::updates::Tie;
+use super::{Query, lost_names};
 use crate::sessions::{SESSIONS_KEY, listed, listers};
 use crate::state::cell;
 use crate::state::contribution::Contribution;
@@ -102,10 +102,13 @@ impl Query {
     /// The queries whose first updates end any outage that this one's span ends in. An outage takes all of a session's
     /// keys, or all of a device's, which has folders of its own. So there is one for the oldest key in each folder that a
     /// session has written since. A key that was last written by hand, or is gone, may have been a bridge's before.
+    ///
+    /// A sequel with an end stands for keys whose [names are lost](lost_names), and must be read to that end.
     pub fn sequels(&self, view: &View) -> Vec<Query> {
         let (mut oldest, has_bridges) = (BTreeMap::new(), LazyCell::new(|| listers(view)));
         let later = view.snapshots().iter().filter(|it| it.contribution.time > self.to);
-        let (mut keys, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
+        let (mut keys, mut prefixes, mut ends) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for snapshot in later.filter(|it| self.wants(it.author)) {
             let (author, held) = (snapshot.author, &snapshot.contribution);
             let is_bridged = has_bridges.contains(author);
@@ -120,6 +123,13 @@ impl Query {
                     }
                 }
             }
+            match lost_names::last_deletion(held, self) {
+                Some(end) if self.is_prefix => {
+                    let latest = ends.entry(author).or_insert(end);
+                    *latest = end.max(*latest);
+                }
+                end => keys.extend(end.map(|_| (author, &*self.key))),
+            }
             // Most authors never wrote a shared key.
             if is_bridged && !self.key.starts_with(SHARED) {
                 prefixes.extend(self.is_prefix.then_some(author));
@@ -131,8 +141,9 @@ impl Query {
         let from = self.to.after(Duration::from_millis(1));
         let sequel = |(author, key)| Query { from, ..Query::of(key, Some(author)) };
         // One reading of all that follows does for every device that spoke soon, so that comes first.
-        let of_all =
-            prefixes.into_iter().map(|it| Query { is_prefix: true, ..sequel((it, &self.key)) });
-        of_all.chain(keys.into_iter().map(sequel)).collect()
+        let of_all = |author| Query { is_prefix: true, ..sequel((author, &self.key)) };
+        let nameless = ends.into_iter().map(|(author, to)| Query { to, ..of_all(author) });
+        let named = prefixes.into_iter().map(of_all).chain(keys.into_iter().map(sequel));
+        named.chain(nameless).collect()
     }
 }

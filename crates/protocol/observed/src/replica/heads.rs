@@ -7,6 +7,9 @@
 //! - The author's *head*: how far its streams have got, signed in answer to a question with a random id. Once this node
 //!   holds that much, it holds all that the author had saved when it was asked.
 //!
+//! Neither proves that an author is whole while that author is *recovering*: it has started, may be on a new or old disk,
+//! and has yet to catch up. Its head says so, and so does each snapshot that it signs meanwhile.
+//!
 //! A head is asked for only when something depends on it:
 //!
 //! | When | Until the proof has come |
@@ -30,8 +33,12 @@ use super::Replica;
 use super::enquiry::{HEADS_MAX, QUESTION_LASTS};
 use crate::port::Routes;
 use crate::sessions::Heard;
+use crate::state::batch::Op;
+use crate::state::contribution::Contribution;
+use crate::state::facts::Fact;
 use crate::state::snapshot::Snapshot;
 use crate::state::vector::{KeyId, Place};
+use crate::update::Composer;
 
 /// A node ends a silent bridge's sessions within 15 s. With this, a dead bridge's values are stale within the minute.
 const PROOF_LASTS: Duration = Duration::from_secs(40);
@@ -56,6 +63,8 @@ const HEADS_ONE_IN: usize = 4;
 const STREAMS_MAX: usize = 16;
 /// An answer begins with this, unless it is an older release's empty page.
 const HEAD_LABEL: &[u8] = b"head";
+/// This key holds a fact from a recovering author's first batch until its first batch after it has caught up.
+const RECOVERING: &str = "#recovering";
 
 /// What an author says of itself.
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,6 +75,7 @@ struct Head {
     urgent_sequence: Option<u64>,
     /// Its disk has failed or hangs, so it can't save that a session has ended.
     is_disk_stuck: bool,
+    is_recovering: bool,
     /// Batches of its own, and the time now by the clock that dated them.
     clock: (Vec<Place>, Timestamp),
 }
@@ -77,7 +87,11 @@ struct Author {
     whole_at: Option<Duration>,
     /// and all of its urgent keys as they were then.
     urgent_at: Option<Duration>,
+    /// The same two, by proofs that the author gave when it was not recovering.
+    sound: (Option<Duration>, Option<Duration>),
     is_disk_stuck: bool,
+    /// Since when each of its heads has said that it is recovering.
+    recovering_since: Option<Duration>,
     /// When the question that it last answered was asked.
     answered_at: Option<Duration>,
     /// That answer was an older release's.
@@ -114,13 +128,13 @@ pub struct Heads {
 
 impl Author {
     fn may_be_asked(&self, now: Duration, retry: Duration) -> bool {
-        let silence = self.silent_since.map_or(Duration::ZERO, |it| now - it);
+        let back_off = |since: Duration| ((now - since) / 2).min(RETRY_MAX).max(retry);
         let wait = match self.silent_since {
-            Some(_) => (silence / 2).min(RETRY_MAX).max(retry),
+            Some(since) => back_off(since),
             None if self.is_headless => RENEW_HEADLESS_AFTER,
             // A later head would only move the goal.
             None if self.owed.is_some() || self.is_disk_stuck => RENEW_AFTER,
-            None => Duration::ZERO,
+            None => self.recovering_since.map_or(Duration::ZERO, back_off),
         };
         self.asked_at.is_none_or(|at| now >= at + wait)
     }
@@ -132,9 +146,21 @@ impl Author {
         }
     }
 
-    fn prove(&mut self, at: Duration, is_whole: bool) {
+    fn prove(&mut self, at: Duration, is_whole: bool, is_sound: bool) {
         self.urgent_at = self.urgent_at.max(Some(at));
         self.whole_at = self.whole_at.max(is_whole.then_some(at));
+        if is_sound {
+            self.sound = (self.sound.0.max(is_whole.then_some(at)), self.sound.1.max(Some(at)));
+        }
+    }
+}
+
+/// Adds to a batch that follows `tip` whether its author is recovering, if `tip` says otherwise.
+pub(super) fn sign_recovery(tip: &Contribution, is_recovering: bool, composer: &mut Composer) {
+    match (is_recovering, tip.entries_of(RECOVERING).len()) {
+        (true, 0) => composer.note(RECOVERING, Fact::After(Vec::new())),
+        (false, said @ 1..) => composer.push(RECOVERING, Op::Prune((0..).take(said).collect())),
+        _ => {}
     }
 }
 
@@ -208,9 +234,13 @@ impl Replica {
             && time <= now.wall.after(SKEW_MAX)
             && let Some(signed_at) = now.uptime.checked_sub(now.wall.since(time))
         {
+            // Only a node that has just started asks whether a proof is sound.
+            let is_asked =
+                self.heads.caught_up_at.is_none() || self.heads.unproven.contains(author);
+            let is_sound = is_asked && snapshot.contribution.entries_of(RECOVERING).is_empty();
             let it = self.heads.of(author);
             it.is_disk_stuck &= Some(signed_at) < it.answered_at;
-            it.prove(signed_at, true);
+            it.prove(signed_at, true, is_sound);
         }
     }
 
@@ -230,6 +260,7 @@ impl Replica {
             places: branches.map(|it| it.seal.place).take(STREAMS_MAX).collect(),
             urgent_sequence: self.plain_branch(self.me).map(Snapshot::urgent_sequence),
             is_disk_stuck: self.is_disk_stuck(now),
+            is_recovering: !self.readiness.has_caught_up(),
             clock,
         };
         codec::encode_onto(&head, HEAD_LABEL.into())
@@ -247,6 +278,8 @@ impl Replica {
         (it.answered_at, it.silent_since) = (Some(asked_at), None);
         it.is_headless = head.is_none();
         it.is_disk_stuck = head.as_ref().is_some_and(|it| it.is_disk_stuck);
+        let is_recovering = head.as_ref().is_some_and(|it| it.is_recovering);
+        it.recovering_since = it.recovering_since.or(Some(asked_at)).filter(|_| is_recovering);
         if let Some(head) = &head {
             self.hear_clock(now, author, head.clock.clone());
             self.take_backlog(now.uptime, Some(author));
@@ -288,10 +321,11 @@ impl Replica {
                 let stream = store.sole_branch(author).map(|it| it.seal.place.start);
                 let has_urgent_keys = stream == head.places.first().map(|it| it.start)
                     && head.urgent_sequence.is_some_and(|it| it <= store.urgent_reach(author));
+                let is_sound = !head.is_recovering;
                 if is_whole || has_urgent_keys {
-                    it.prove(asked_at, is_whole);
+                    it.prove(asked_at, is_whole, is_sound);
                 }
-                if is_whole {
+                if is_whole && is_sound {
                     self.lag.refute(now, author, asked_at, store);
                 }
                 let is_met = is_whole || has_urgent_keys && self.tiers.periodic.contains(author);
@@ -320,9 +354,11 @@ impl Replica {
             return;
         }
         let is_proved = |author| {
-            let urgent_at = self.heads.authors.get(&author).and_then(|it| it.urgent_at);
+            let Some(it) = self.heads.authors.get(&author) else { return author == self.me };
+            let (whole_at, urgent_at) = it.sound;
             author == self.me
-                || self.is_whole_since(now, author, started_at)
+                || whole_at >= Some(started_at)
+                || it.is_headless && self.is_whole_since(now, author, started_at)
                 || self.tiers.periodic.contains(author) && urgent_at >= Some(started_at)
         };
         let mut unproven = self.heads.unproven.intersection(&members());
@@ -348,8 +384,10 @@ impl Replica {
         };
         wanted.extend(resumed.iter().filter(is_unproved).map(|it| *it.0));
         let read = self.heads.read.iter().filter(|author| {
+            let it = &self.heads.authors[author];
+            let settled_at = it.answered_at.filter(|_| it.recovering_since.is_none());
             self.reader_needs_head(now, *author, RENEW_AFTER)
-                || self.heads.authors[author].answered_at < self.lag.doubted_since(now, *author)
+                || settled_at < self.lag.doubted_since(now, *author)
         });
         wanted.extend(read);
 

@@ -28,12 +28,12 @@ use self::meeting::Folders;
 use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
-use crate::history::outages;
+use crate::history::{lost_names, outages};
 use crate::idempotency::Entry;
 use crate::record;
 use crate::shares::{Change, Shares};
 use crate::state::Flaw;
-use crate::state::batch::{Batch, Op, Step, Trace};
+use crate::state::batch::{Op, Step, Trace};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
 use crate::state::facts::{Buckets, Facts, Request, Ring};
@@ -323,7 +323,11 @@ impl Writer {
     }
 
     fn compact(&mut self, store: &mut Store) {
-        let step = |it: Contribution| it.fold(Owner::Checked, self.start, &Batch::default().pack());
+        let step = |kept: Contribution| {
+            let mut notes = Composer::new(&kept, kept.time);
+            lost_names::sign(&[&self.tip], &kept, &mut notes);
+            kept.fold(Owner::Checked, self.start, &notes.finish().pack())
+        };
         if self.tip.needs_compacting()
             && let Ok(compacted) = self.tip.compacted(self.start).and_then(step)
         {

@@ -88,6 +88,8 @@ fn members_that_keep_replacing_each_others_values_are_told_when_to_come_back() {
 #[test]
 fn a_start_sends_a_unit_once() {
     let mut network = Network::ring(1, &[]);
+    // Once it has caught up, its batches say nothing else.
+    network.run(1.0);
     let mut bytes = |unit: &str| {
         let source = Source { unit: Some(unit.into()), ..Source::default() };
         let action = Action::Measure(Value::Int(1), source);

@@ -216,19 +216,28 @@ fn a_node_that_starts_lists_an_author_as_incomplete_until_it_holds_what_that_aut
 }
 
 #[test]
-#[should_panic(expected = "the author is not incomplete")] // Open: see docs/known-issues.md
-fn known_bug_an_author_on_a_new_disk_is_not_incomplete_until_it_has_caught_up_itself() {
-    let mut network = Network::ring(13, &[1, 2]);
-    network.run(30.0);
-    network.restart_with(0, Disk::default(), Vec::new());
-    network.nodes[0].is_isolated = true;
-    network.restart(6);
-    network.run(30.0);
-    let incomplete = |it: &Network| Vec::from_iter(it.nodes[6].replica.incomplete().iter());
-    assert_eq!(incomplete(&network), [id(0)], "the author is not incomplete");
-    network.nodes[0].is_isolated = false;
-    network.run(30.0);
-    assert_eq!(incomplete(&network), []);
+fn an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself() {
+    for (writes, starts_again) in [(false, false), (true, false), (true, true)] {
+        let mut network = Network::ring(13, &[1, 2]);
+        network.run(30.0);
+        network.restart_with(0, Disk::default(), Vec::new());
+        network.nodes[0].is_isolated = true;
+        if starts_again {
+            network.run(5.0);
+            network.restart(0);
+            network.nodes[0].is_isolated = true;
+        }
+        network.restart(6);
+        for step in 0..30 {
+            writes.then(|| network.write(0, &[set("p001/r", step)]));
+            network.run(1.0);
+        }
+        let incomplete = |it: &Network| Vec::from_iter(it.nodes[6].replica.incomplete().iter());
+        assert_eq!(incomplete(&network), [id(0)], "the author is not incomplete");
+        network.nodes[0].is_isolated = false;
+        network.run(30.0);
+        assert_eq!(incomplete(&network), []);
+    }
 }
 
 #[test]

@@ -47,6 +47,10 @@ fn diamond() -> Network {
 #[test]
 fn what_is_not_wanted_comes_once_a_period_and_says_how_old_it_may_be() {
     let mut network = diamond();
+    // A snapshot that turns a period old is fetched early, so this one is signed just before a refresh.
+    network.run(PERIOD_S - 5.0);
+    network.write(0, &[set(SPEED, 0)]);
+    network.run(10.0);
     let signed = reading(&network, 0, SPEED).time;
     network.write(0, &[set(SPEED, 1)]);
     network.write(1, &[set("p002/WROT/s0", 1)]);

@@ -188,6 +188,7 @@ fn what_a_new_key_took_away_stays_away_though_the_old_keys_last_write_is_lost() 
 /// Gives what member 1 brings, what member 2 then reads, and whether it says that something came late.
 fn brought_late(is_honest: bool) -> (Seal, Option<Content>, bool) {
     let mut network = Network::ring(3, &[1]);
+    network.run(10.0);
     network.write(0, &[set("p001/r", 1)]);
     network.settle(all, 5);
     network.run(2.0);

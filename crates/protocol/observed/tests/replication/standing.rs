@@ -382,6 +382,39 @@ fn a_view_that_is_kept_current_names_each_member_that_has_written_a_list_of_sess
     assert_eq!(listers(&view), listers(&network.nodes[2].replica.view()));
 }
 
+#[test]
+fn an_export_reads_on_to_the_last_deletion_in_a_folder_whose_deleted_names_were_dropped() {
+    for loses_a_disk in [false, true] {
+        let mut network = Network::ring(3, &[1]);
+        let list = listing("p001", &[1].into(), &Default::default(), network.now().wall);
+        spread(&mut network, (0, None), &[list]);
+        spread(&mut network, (0, Some(1)), &[set("p001/plant/gas", 1)]);
+        let to = network.now().wall;
+        network.run(1.0);
+        let deleted_at = network.now().wall;
+        spread(&mut network, (0, None), &[delete("p001/plant/gas")]);
+        for half in [0..6000, 6000..12_000] {
+            let keys = Vec::from_iter(half.map(|it| format!("p001/events/{it}")));
+            spread(&mut network, (0, None), &Vec::from_iter(keys.iter().map(|it| set(it, 1))));
+            if !loses_a_disk {
+                spread(&mut network, (0, None), &Vec::from_iter(keys.iter().map(|it| delete(it))));
+            }
+        }
+        if loses_a_disk {
+            network.restart_on(0, Disk::default());
+        }
+        network.run(60.0);
+        let view = network.nodes[1].replica.view();
+        assert!(view.keys("p001/plant/", "", 1).is_empty(), "the name is still kept");
+        let end = |prefix, to| {
+            let export = Query { is_prefix: true, to, ..Query::of(prefix, Some(id(0))) };
+            export.sequels(&view).iter().map(|it| it.to).find(|it| it.0 < u64::MAX)
+        };
+        assert!(end("p001/", to) >= Some(deleted_at) && end("p001/plant/", to) >= Some(deleted_at));
+        assert_eq!([end("p001/other/", to), end("p001/", network.now().wall)], [None; 2]);
+    }
+}
+
 fn lose_a_disk_with_an_unheard_write(mut network: Network) {
     let links = network.links();
     spread(&mut network, (0, None), &[set("p001/r", 1)]);

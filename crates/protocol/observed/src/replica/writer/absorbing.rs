@@ -17,7 +17,7 @@ use tidewatch_fleet::{Hash, StartId, Timestamp};
 
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
-use crate::history::setbacks;
+use crate::history::{lost_names, setbacks};
 use crate::replica::store::Store;
 use crate::state::cell::CELL_BYTES_MAX;
 use crate::state::contribution::Contribution;
@@ -290,6 +290,7 @@ impl Writer {
         let date = self.dating.date(time, end.1.max(self.tip.time));
         let mut notes = Composer::new(&joined, date);
         notes.note(ENDS, lost_disks::ends(&[end].into()));
+        lost_names::sign(&[&self.tip, &branch.contribution], &joined, &mut notes);
         setbacks::sign(&joined, (end.1, date), self.dating.is_unsure, &mut notes);
         self.note_repeats((&branch.contribution, false), &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {

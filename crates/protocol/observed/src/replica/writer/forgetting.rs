@@ -10,8 +10,8 @@ use tidewatch_fleet::Timestamp;
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
 use crate::history::setbacks;
-use crate::replica::folding;
 use crate::replica::store::Store;
+use crate::replica::{folding, heads};
 use crate::state::batch::Op;
 use crate::state::cell;
 use crate::state::dictionary::{FLOORS, SHARED};
@@ -129,6 +129,9 @@ impl Writer {
         if is_upgrade || !self.forgotten.has(forgotten) {
             self.sign_horizon(forgotten, composer, store);
             has_facts = true;
+        }
+        if !composer.is_empty() {
+            heads::sign_recovery(&self.tip, !self.has_caught_up, composer);
         }
         has_facts
     }
