@@ -147,6 +147,9 @@ impl Node {
 
     fn take(&mut self, now: Now, mut briefing: Briefing, writes: &[Vec<Update>]) {
         briefing.mail.append(&mut self.answers);
+        let mut groundwork = self.replica.lay_groundwork(now, &mut briefing);
+        groundwork.work();
+        self.replica.take_groundwork(now, groundwork);
         let mut outputs = Vec::new();
         for (peer, _, envelope) in self.replica.turn(now, briefing, &mut outputs).mail {
             if envelope.bytes() < 400

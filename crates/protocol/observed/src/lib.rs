@@ -32,6 +32,7 @@ pub use replica::absences::Coverage;
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::errands::{Done, Errand};
+pub use replica::groundwork::Groundwork;
 pub use replica::heads::PROOF_WAIT;
 pub use replica::interests::{Interests, Restraint};
 pub use replica::message::{Message, Pace, Reply, Request, Span};

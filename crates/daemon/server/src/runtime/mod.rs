@@ -5,6 +5,7 @@
 //! a client or a finished flush. It never waits for the disk. The archive has a thread of its own,
 //! in `storage`, and so has observed state, in `telemetry`.
 
+mod background;
 mod callers;
 mod handle;
 mod paths;

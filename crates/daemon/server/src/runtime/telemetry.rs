@@ -1,7 +1,8 @@
 //! The thread that owns observed state, so that none of it runs on a decision's time.
 //!
-//! It wakes for a briefing from the voting thread, a client or a finished flush. The voting thread
-//! never waits for it, and the kernel gives it only what that thread leaves of a busy machine.
+//! It wakes for a briefing from the voting thread, a client or a finished flush. The voting thread never waits for it.
+//! Other members' updates are folded and checked in the [`Background`], which gets only what decisions leave of a busy
+//! machine, so a client's write waits behind none of that. Past its [`Allowance`], this thread's own steps go there too.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -9,13 +10,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_host::clock::Clock;
 use tidewatch_host::files;
 use tidewatch_observed::{
-    Briefing, Chore, Config, Done, Errand, IdempotencyKey, Output, Progress, Question, Receipt,
-    Recovered, Replica, Report, Showing, Taken, Ticket, Unkept, Update, View, WriteError,
+    Briefing, Chore, Config, Done, Errand, Groundwork, IdempotencyKey, Output, Progress, Question,
+    Receipt, Recovered, Replica, Report, Showing, Taken, Ticket, Unkept, Update, View, WriteError,
 };
 use tidewatch_storage::disk::{
     Contents, DiskError, Listed, Log, SavedShares, Segments, Starts, Writer,
@@ -27,11 +27,10 @@ use tokio::time::timeout;
 use tracing::{error, warn};
 
 use super::Stopped;
+use super::background::{Allowance, Background, process_time, thread_time};
 use super::queue::Queue;
 use crate::api;
 
-/// Against a busy voting thread, this one gets a tenth of a core that they share.
-const NICENESS: i32 = 10;
 /// Calls that wait for the thread, other than writes. Callers past this wait their turn.
 const CALLS_MAX: usize = 256;
 /// Older ones go unanswered, for their askers will have given up.
@@ -45,6 +44,8 @@ type Client = oneshot::Sender<Result<(), WriteError>>;
 /// Briefings and flushes come one at a time, and calls are bounded by [`Telemetry`].
 enum Message {
     Brief(Box<Briefing>),
+    /// The same, back from the background.
+    Prepared(Box<Briefing>, Groundwork),
     Call(Call),
     Flushed(Result<(), DiskError>),
     Stop,
@@ -214,7 +215,7 @@ pub(super) struct Disk {
 }
 
 impl Thread {
-    /// The log is replayed on the new thread, so decisions don't wait for that either.
+    /// The log is replayed in the background, so decisions don't wait for that either.
     pub fn spawn(config: Config, clock: Clock, disk: Disk) -> Thread {
         let ((post, inbox), (report, reports)) = (mpsc::channel(), mpsc::channel());
         let (errands, asked) = unbounded_channel();
@@ -237,15 +238,14 @@ impl Thread {
             on_failure,
             on_resuming,
         } = disk;
+        let own_inbox = post.clone();
         let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
         let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
         let writes = telemetry.writes.clone();
-        let work = move || {
-            // On Linux this is the thread's own.
-            if let Err(error) = rustix::process::nice(NICENESS) {
-                warn!("telemetry runs at the priority of decisions: {error}");
-            }
+        let background = Background::spawn();
+        let for_worker = background.clone();
+        let recover = move || {
             let earlier = starts.read(contents.suspect);
             let recovered = Recovered {
                 records: contents.records,
@@ -257,8 +257,11 @@ impl Thread {
             };
             let (mut replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
             replica.allow_backlog();
-            let worker = Worker {
+            Box::new(Worker {
                 replica,
+                background: for_worker,
+                inbox: own_inbox,
+                reports: report,
                 unlisted: Some((starts, earlier)),
                 outputs: Vec::new(),
                 has_saved: false,
@@ -273,9 +276,9 @@ impl Thread {
                 unkept: Vec::new(),
                 next_key,
                 data,
-            };
-            worker.run(clock, &inbox, &report, &writes);
+            })
         };
+        let work = move || background.run(recover).run(clock, &inbox, &writes);
         let thread =
             thread::Builder::new().name("telemetry".into()).spawn(work).expect("a thread starts");
         Thread { telemetry, reports, thread }
@@ -303,6 +306,9 @@ impl Thread {
 
 struct Worker {
     replica: Replica,
+    background: Background,
+    inbox: mpsc::Sender<Message>,
+    reports: mpsc::Sender<Report>,
     /// Until the log has this start. On a full disk it may never, and has then confirmed nothing.
     unlisted: Option<(Starts, Listed)>,
     outputs: Vec<Output>,
@@ -323,54 +329,75 @@ struct Worker {
 }
 
 impl Worker {
-    fn run(
-        mut self,
-        clock: Clock,
-        inbox: &mpsc::Receiver<Message>,
-        reports: &mpsc::Sender<Report>,
-        writes: &Queue,
-    ) {
+    fn run(mut self: Box<Self>, clock: Clock, inbox: &mpsc::Receiver<Message>, writes: &Queue) {
         self.publish(clock.now());
-        let worked =
-            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let replaying = worked();
-        for message in inbox {
-            writes.note_work(worked().saturating_sub(replaying));
-            let now = clock.now();
-            match message {
-                Message::Brief(briefing) => {
-                    self.log.look(Instant::now());
-                    let _ = reports.send(self.replica.turn(now, *briefing, &mut self.outputs));
-                }
-                Message::Call(call) => call(&mut self, now),
-                Message::Flushed(Ok(())) => {
-                    if let Some((starts, earlier)) = self.unlisted.take() {
-                        starts.list(&earlier, self.replica.start_id());
-                    }
-                    self.replica.flushed(now, &mut self.outputs);
-                }
-                Message::Flushed(Err(failure)) => {
-                    let failure = (self.on_failure)(&failure);
-                    self.replica.flush_failed(failure.clone());
-                    self.publish(now);
-                    for (_, client) in self.unsaved.drain(..) {
-                        let _ = client.send(Err(WriteError::Disk(failure.clone())));
-                    }
-                }
-                Message::Stop => break,
+        let (background, mut allowance) = (self.background.clone(), Allowance::default());
+        let mut worked = Duration::ZERO;
+        for message in inbox.iter().take_while(|it| !matches!(it, Message::Stop)) {
+            let step = move || {
+                let before = thread_time();
+                self.step(clock.now(), message);
+                (self, thread_time().saturating_sub(before))
+            };
+            let began = process_time();
+            let took;
+            if allowance.is_left(began) {
+                (self, took) = step();
+                allowance.spend(began, took);
+            } else {
+                (self, took) = background.run(step);
             }
-            self.publish(now);
-            self.answer_readers(now);
-            let outputs = std::mem::take(&mut self.outputs);
-            let saves = outputs.iter().any(|it| matches!(it, Output::Disk(Chore::Save(_))));
-            outputs.into_iter().for_each(|output| self.carry_out(output));
-            // A new or damaged log is no part of history until the roll after its first save. So
-            // that save is answered only then, or a client might not find what it has just written.
-            if saves && !std::mem::replace(&mut self.has_saved, true) {
-                self.log.flush(());
-            }
+            worked += took;
+            writes.note_work(worked);
         }
         self.log.finish();
+    }
+
+    fn step(&mut self, now: Now, message: Message) {
+        match message {
+            Message::Brief(mut briefing) => {
+                self.log.look(Instant::now());
+                let mut groundwork = self.replica.lay_groundwork(now, &mut briefing);
+                if groundwork.is_empty() {
+                    return self.step(now, Message::Prepared(briefing, groundwork));
+                }
+                let inbox = self.inbox.clone();
+                return self.background.start(move || {
+                    groundwork.work();
+                    let _ = inbox.send(Message::Prepared(briefing, groundwork));
+                });
+            }
+            Message::Prepared(briefing, groundwork) => {
+                self.replica.take_groundwork(now, groundwork);
+                let _ = self.reports.send(self.replica.turn(now, *briefing, &mut self.outputs));
+            }
+            Message::Call(call) => call(self, now),
+            Message::Flushed(Ok(())) => {
+                if let Some((starts, earlier)) = self.unlisted.take() {
+                    starts.list(&earlier, self.replica.start_id());
+                }
+                self.replica.flushed(now, &mut self.outputs);
+            }
+            Message::Flushed(Err(failure)) => {
+                let failure = (self.on_failure)(&failure);
+                self.replica.flush_failed(failure.clone());
+                self.publish(now);
+                for (_, client) in self.unsaved.drain(..) {
+                    let _ = client.send(Err(WriteError::Disk(failure.clone())));
+                }
+            }
+            Message::Stop => {}
+        }
+        self.publish(now);
+        self.answer_readers(now);
+        let outputs = std::mem::take(&mut self.outputs);
+        let saves = outputs.iter().any(|it| matches!(it, Output::Disk(Chore::Save(_))));
+        outputs.into_iter().for_each(|output| self.carry_out(output));
+        // A new or damaged log is no part of history until the roll after its first save. So
+        // that save is answered only then, or a client might not find what it has just written.
+        if saves && !std::mem::replace(&mut self.has_saved, true) {
+            self.log.flush(());
+        }
     }
 
     fn answer_readers(&mut self, now: Now) {

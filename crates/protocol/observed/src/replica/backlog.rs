@@ -6,6 +6,7 @@
 //!
 //! An author's neighbours never wait, since theirs are the first other disks to have its updates.
 
+use std::mem;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Now};
@@ -28,6 +29,8 @@ pub struct Backlog {
     is_allowed: bool,
     by_author: Vec<Waiting>,
     all_read_until: Duration,
+    /// The deltas that wait only for this turn's groundwork, in the order in which they came.
+    due: Vec<Arrival>,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +44,10 @@ impl Backlog {
     /// When the last of an author's runs came, if any wait.
     pub fn pushed_at(&self, author: MemberId) -> Option<Duration> {
         self.by_author.get(author.index())?.run.as_ref()?.pushed_at
+    }
+
+    pub fn due(&self) -> &[Arrival] {
+        &self.due
     }
 
     fn of(&mut self, author: MemberId) -> &mut Waiting {
@@ -81,16 +88,11 @@ impl Replica {
         self.take_backlog(now, of);
     }
 
-    /// Gives those runs that are to be taken now: of the ones that were just `pushed`, and of the ones that have waited.
+    /// Finds the deltas that are due: of the ones that were just `pushed`, and of the ones that have waited.
     /// A quiet author's never wait, so a feed that is late is still found out.
-    pub(super) fn due_runs(
-        &mut self,
-        now: Now,
-        pushed: Vec<Arrival>,
-        routes: &Routes,
-    ) -> Vec<Arrival> {
+    pub(super) fn sort_runs(&mut self, now: Now, pushed: Vec<Arrival>, routes: &Routes) {
         if !self.backlog.is_allowed {
-            return pushed;
+            return self.backlog.due.extend(pushed);
         }
         let claimed = self.claims.iter().filter(|it| it.1.since <= Some(now.uptime)).map(|it| it.0);
         let wanted = [
@@ -105,7 +107,7 @@ impl Replica {
             && now.uptime >= self.backlog.all_read_until;
         let is_unwanted =
             |author, peer| is_idle && !wanted.contains(author) && routes.feed(author) == Some(peer);
-        let mut due = Vec::new();
+        let mut due = mem::take(&mut self.backlog.due);
         for arrival in pushed {
             let author = arrival.delta.author();
             if self.backlog.pushed_at(author).is_some() {
@@ -134,14 +136,22 @@ impl Replica {
             let is_early = (waiting.read_until..waiting.until).contains(&now.uptime);
             due.extend(waiting.run.take_if(|it| !(is_early && is_unwanted(author, it.peer))));
         }
-        due
+        self.backlog.due = due;
+    }
+
+    pub(super) fn take_due(&mut self, now: Duration) {
+        let due = mem::take(&mut self.backlog.due);
+        self.take_deltas(now, due.into_iter());
     }
 
     /// Of one author, or of all.
     pub(super) fn take_backlog(&mut self, now: Duration, of: Option<MemberId>) {
-        let all = (0..).map(MemberId).zip(&mut self.backlog.by_author);
-        let runs = all.filter(|it| of.is_none_or(|of| of == it.0)).filter_map(|it| it.1.run.take());
-        let runs = Vec::from_iter(runs);
+        let Backlog { by_author, due, .. } = &mut self.backlog;
+        let is_wanted = |author| of.is_none_or(|of| of == author);
+        let all = (0..).map(MemberId).zip(by_author);
+        let waiting = all.filter(|it| is_wanted(it.0)).filter_map(|it| it.1.run.take());
+        let runs =
+            Vec::from_iter(due.extract_if(.., |it| is_wanted(it.delta.author())).chain(waiting));
         self.take_deltas(now, runs.into_iter());
     }
 }

@@ -27,7 +27,7 @@ pub const EFFORT_MAX: usize = 4_000_000;
 pub const WASTED_EFFORT_MAX: usize = EFFORT_MAX / 4;
 pub const SIGNATURE_EFFORT: usize = 50_000;
 /// Old and new pages are both held until a batch is checked, and more would outgrow the processor's cache.
-const BATCH_MAX: usize = 31;
+pub const BATCH_MAX: usize = 31;
 /// Decoding and sorting a page of keys.
 const KEY_PAGE_EFFORT: usize = 50_000;
 /// Each author may take its equal part of a fifth of a core, and be a while ahead of that.
@@ -39,6 +39,21 @@ pub struct Arrival {
     pub delta: Delta,
     /// Unless it was fetched.
     pub pushed_at: Option<Duration>,
+}
+
+impl Arrival {
+    pub fn pushed(peer: MemberId, delta: Delta, now: Duration) -> Arrival {
+        Arrival { peer, delta, pushed_at: Some(now) }
+    }
+}
+
+/// A snapshot that a delta has led to.
+struct Folded {
+    snapshot: Arc<Snapshot>,
+    /// What its author is to answer for.
+    effort: usize,
+    /// Its signature is known to hold.
+    is_checked: bool,
 }
 
 /// Each author's first, then each one's second, and so on. They are in the order of their authors.
@@ -77,11 +92,8 @@ impl Replica {
                     bulletins.push((peer, it))
                 }
                 Some(Message::Push { deltas, news }) => {
-                    pushed.extend(deltas.into_iter().map(|delta| Arrival {
-                        peer,
-                        delta,
-                        pushed_at: Some(now.uptime),
-                    }));
+                    pushed
+                        .extend(deltas.into_iter().map(|it| Arrival::pushed(peer, it, now.uptime)));
                     for claimed in news {
                         let is_from_feed = self.feeds.feed(claimed.0) == Some(peer);
                         self.note_claim(claimed, peer, (!is_from_feed).then_some(now.uptime));
@@ -125,8 +137,8 @@ impl Replica {
                 None => {}
             }
         }
-        let due = self.due_runs(now, pushed, routes);
-        self.take_deltas(now.uptime, due.into_iter());
+        self.sort_runs(now, pushed, routes);
+        self.take_due(now.uptime);
         self.take_bulletins(now.uptime, bulletins);
     }
 
@@ -243,15 +255,17 @@ impl Replica {
             (Vec::with_capacity(batch.len()), Vec::with_capacity(batch.len()));
         for &arrival in batch {
             let member = &roster.members[arrival.delta.author().index()];
-            if let Some((snapshot, effort)) = self.fold(now, &member.name, arrival)
-                && let Some(statement) = snapshot.seal.statements(snapshot.author, member).next()
-            {
+            let Some(it) = self.fold(now, &member.name, arrival) else { continue };
+            if !it.is_checked {
+                let mut signed = it.snapshot.seal.statements(it.snapshot.author, member);
+                let Some(statement) = signed.next() else { continue };
                 statements.push(statement);
-                folded.push((Arc::new(snapshot), arrival, effort));
             }
+            folded.push((it, arrival));
         }
-        let (verdicts, mut admitted) = (self.crypto.verify_each(&statements), 0);
-        for ((snapshot, arrival, effort), holds) in folded.into_iter().zip(verdicts) {
+        let (mut verdicts, mut admitted) = (self.crypto.verify_each(&statements).into_iter(), 0);
+        for (Folded { snapshot, effort, is_checked }, arrival) in folded {
+            let holds = is_checked || verdicts.next() == Some(true);
             if !holds && self.signer(snapshot.author, &snapshot.seal).is_none() {
                 self.refuse(now, arrival);
             } else if self.admit(now, arrival.peer, &snapshot, Some(&arrival.delta)) {
@@ -279,9 +293,12 @@ impl Replica {
         admitted
     }
 
-    /// Also gives the effort that its author is to answer for.
-    fn fold(&mut self, now: Duration, name: &str, arrival: &Arrival) -> Option<(Snapshot, usize)> {
-        let effort = &mut Effort::up_to(EFFORT_MAX);
+    pub(super) fn is_welcome(&self, now: Duration, arrival: &Arrival) -> bool {
+        self.may_take(now, arrival.delta.author())
+            && !(arrival.pushed_at.is_some() && self.shuns(now, arrival.peer))
+    }
+
+    fn fold(&mut self, now: Duration, name: &str, arrival: &Arrival) -> Option<Folded> {
         let Arrival { peer, delta, .. } = arrival;
         let (author, end) = (delta.author(), delta.end());
         let holding = self.store.holding(author);
@@ -291,8 +308,7 @@ impl Replica {
             }
             return None;
         }
-        let is_welcome =
-            self.may_take(now, author) && !(arrival.pushed_at.is_some() && self.shuns(now, *peer));
+        let is_welcome = self.is_welcome(now, arrival);
         let Some(base) = holding.base_for(delta).filter(|_| is_welcome) else {
             // What a new key's first run follows may be shut out.
             match is_welcome
@@ -303,19 +319,26 @@ impl Replica {
             }
             return None;
         };
-        let Ok(snapshot) = delta.take(Owner::Named(name), base, effort) else {
+        let checked = self.groundwork.as_mut().and_then(|it| it.take(delta, base));
+        let is_checked = checked.is_some();
+        let fold = || {
+            let mut effort = Effort::up_to(EFFORT_MAX);
+            let snapshot = delta.take(Owner::Named(name), base, &mut effort).ok()?;
+            Some((Arc::new(snapshot), effort.spent()))
+        };
+        let Some((snapshot, spent)) = checked.or_else(fold) else {
             self.refuse(now, arrival);
             return None;
         };
         // A run is its author's very bytes. A patch is its sender's work, who may have padded it.
-        let authors = match delta {
-            Delta::Run(_) => effort.spent(),
-            Delta::Patch(_) => effort.spent().min(patch::worth(base, &snapshot.contribution)),
+        let effort = match delta {
+            Delta::Run(_) => spent,
+            Delta::Patch(_) => spent.min(patch::worth(base, &snapshot.contribution)),
         };
-        if effort.spent() - authors > WASTED_EFFORT_MAX {
+        if spent - effort > WASTED_EFFORT_MAX {
             self.shun(now, *peer);
         }
-        Some((snapshot, authors))
+        Some(Folded { snapshot, effort, is_checked })
     }
 
     fn refuse(&mut self, now: Duration, arrival: &Arrival) {

@@ -11,7 +11,8 @@
 //! here is reading wait in the `backlog`, and what is read is flushed before its `showing`. Authors' `heads` prove
 //! that the node is up to date, and `lag` tells when it is not.
 //!
-//! Call [`Replica::turn`] with each of the port's briefings, and the rest as things happen.
+//! Call [`Replica::turn`] with each of the port's briefings, and the rest as things happen. A turn's `groundwork` can be
+//! done first, on another thread.
 
 pub mod absences;
 mod assembly;
@@ -28,6 +29,7 @@ mod fast_clocks;
 mod feeds;
 mod fetching;
 mod folding;
+pub mod groundwork;
 pub mod heads;
 mod intake;
 pub mod interests;
@@ -75,6 +77,7 @@ use self::errands::{Errand, Errands};
 use self::fast_clocks::Clocks;
 use self::feeds::Feeds;
 use self::fetching::Fetching;
+use self::groundwork::Groundwork;
 use self::heads::Heads;
 use self::interests::{Restraint, Tiers};
 use self::lag::Lag;
@@ -229,6 +232,8 @@ pub struct Replica {
     sweep: Sweep,
     feeds: Feeds,
     backlog: Backlog,
+    /// While the deltas that it is for are taken in.
+    groundwork: Option<Groundwork>,
     subscribers: Subscribers,
     tiers: Tiers,
     bulletins: Bulletins,
@@ -298,6 +303,7 @@ impl Replica {
             sweep: Sweep::default(),
             feeds: Feeds::default(),
             backlog: Backlog::default(),
+            groundwork: None,
             subscribers: Subscribers::new(config.me),
             bulletins: Bulletins::default(),
             wholes: Wholes::default(),

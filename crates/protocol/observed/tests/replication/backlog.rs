@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
-use tidewatch_observed::Content;
+use tidewatch_observed::state::delta::Delta;
+use tidewatch_observed::{Content, Message};
 
 use crate::network::{Disk, Network, ring};
 use crate::{add, all, counter, elements, insert, remove, seeds, set};
@@ -18,6 +19,7 @@ fn square(has_backlog: bool) -> Network {
     network.nodes.truncate(4);
     network.link(ring(4, &[1]));
     network.nodes.iter_mut().filter(|_| has_backlog).for_each(|it| it.replica.allow_backlog());
+    network.nodes.iter_mut().for_each(|it| it.lays_groundwork = true);
     network.run(30.0);
     count_for(&mut network, 5);
     network
@@ -103,6 +105,39 @@ fn a_feed_that_withholds_is_left_though_nobody_reads() {
 }
 
 #[test]
+fn a_read_during_the_groundwork_takes_in_what_is_being_folded_and_no_add_counts_twice() {
+    let mut network = square(true);
+    let mut early = 0;
+    for tick in 0..500 {
+        (tick % 25 == 0).then(|| network.try_write(0, &[add(COUNT, 1)]).unwrap());
+        network.tick();
+        early += usize::from(network.read(1, COUNT) != read(&mut network, 1, COUNT));
+    }
+    network.settle(all, 40);
+    assert!(early >= 15, "only {early} reads came between a turn's two parts");
+    assert_eq!(network.read(1, COUNT), counter(25));
+    assert_eq!(network.nodes[1].replica.progress().refused_runs, 0);
+}
+
+#[test]
+fn groundwork_admits_no_run_whose_signature_is_forged() {
+    let mut network = square(true);
+    network.run(5.0);
+    network.cut_off(|node| node < 2);
+    network.nodes[0].answers_only_probes = true;
+    network.nodes[0].tampers = |message| {
+        let Message::Push { deltas, .. } = message else { return };
+        for delta in deltas {
+            let Delta::Run(run) = delta else { continue };
+            Arc::make_mut(run).signature.0[40] ^= 1;
+        }
+    };
+    count_for(&mut network, 3);
+    assert_eq!(read(&mut network, 1, COUNT), counter(5));
+    assert!(network.nodes[1].replica.progress().refused_runs > 0);
+}
+
+#[test]
 fn in_drawn_stories_all_come_to_one_state_with_nobody_reading() {
     const MEMBERS: usize = 12;
     for seed in seeds(0..8) {
@@ -119,6 +154,7 @@ fn in_drawn_stories_all_come_to_one_state_with_nobody_reading() {
                 _ => network.write(node, &[add(&format!("p{:03}/n", node + 1), 1)]),
             }
             network.nodes[node].replica.allow_backlog();
+            network.nodes[node].lays_groundwork = true;
             network.tick();
         }
         network.link(ring(MEMBERS, &[1, 3]));

@@ -16,9 +16,9 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Done, Envelope, Errand, FleetTime, IdempotencyKey, Message, Output,
-    Parcel, Port, Receipt, Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value,
-    Vouched, WriteError,
+    Briefing, Chore, Config, Content, Done, Envelope, Errand, FleetTime, Groundwork,
+    IdempotencyKey, Message, Output, Parcel, Port, Receipt, Recovered, Replica, Reply, Report,
+    Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
 };
 
 /// As in a node.
@@ -108,6 +108,9 @@ pub struct Node {
     pub longest_tick: Duration,
     pub paths: Routes,
     port: Port,
+    /// Its turns take two ticks, as a real node's may: the groundwork is done in the first.
+    pub lays_groundwork: bool,
+    laid: Option<(Briefing, Groundwork)>,
     report: Option<Report>,
     lanes: BTreeMap<(Class, usize), Lane>,
     /// What the uplink and the downlink have room for.
@@ -405,15 +408,26 @@ impl Network {
                 node.bursts_sent += MemberSet::from_iter(report.mail.iter().map(|it| it.0)).len();
                 report.mail.into_iter().for_each(|mail| node.post(now.uptime, mail));
             }
+            if let Some((briefing, groundwork)) = node.laid.take() {
+                node.replica.take_groundwork(now, groundwork);
+                node.report = Some(node.replica.turn(now, briefing, &mut out));
+            }
             if self.nodes[index].port.is_due(now.uptime) {
                 let (fleet, routes) =
                     ((self.roster.clone(), self.vouched.clone()), self.routes(index));
                 let (node, began) = (&mut self.nodes[index], Instant::now());
-                let briefing = node.port.brief(now.uptime, fleet, routes);
+                let mut briefing = node.port.brief(now.uptime, fleet, routes);
                 let wall = Timestamp(
                     now.wall.after(node.turns_ahead).0 - node.unset_by.as_millis() as u64,
                 );
-                node.report = Some(node.replica.turn(Now { wall, ..now }, briefing, &mut out));
+                let now = Now { wall, ..now };
+                if node.lays_groundwork {
+                    let mut groundwork = node.replica.lay_groundwork(now, &mut briefing);
+                    groundwork.work();
+                    node.laid = Some((briefing, groundwork));
+                } else {
+                    node.report = Some(node.replica.turn(now, briefing, &mut out));
+                }
                 node.longest_tick = node.longest_tick.max(began.elapsed());
                 node.busy += began.elapsed();
             }
@@ -570,6 +584,8 @@ impl Network {
             longest_tick: Duration::ZERO,
             paths: Routes::default(),
             port: Port::default(),
+            lays_groundwork: false,
+            laid: None,
             report: None,
             lanes: BTreeMap::new(),
             room_bytes: [0.0; 2],
