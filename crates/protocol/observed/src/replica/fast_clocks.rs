@@ -61,9 +61,8 @@ impl Clocks {
 impl Replica {
     pub(super) fn note_fast_clocks(&mut self, now: Now) {
         let is_ahead = |time: Timestamp| time > now.wall.after(AHEAD_MAX);
-        let latest = self
-            .store
-            .holdings()
+        let holdings = is_ahead(self.store.latest_date).then(|| self.store.holdings());
+        let latest = (holdings.into_iter().flatten())
             .filter_map(|holding| holding.branches().iter().max_by_key(|it| it.contribution.time));
         let ahead = Vec::from_iter(latest.filter(|it| is_ahead(it.contribution.time)).cloned());
         for it in ahead {

@@ -644,8 +644,7 @@ impl Replica {
 
     /// The authors of which it has dropped something that no snapshot has since brought back.
     pub fn dropped(&self) -> MemberSet {
-        let authors = self.roster.iter().map(|it| it.0);
-        authors.filter(|&it| !self.store.holding(it).dropped().is_empty()).collect()
+        self.store.dropped().iter().filter(|&it| self.roster.get(it).is_some()).collect()
     }
 
     /// The neighbours that it gave up waiting for, and that have yet to say what they hold. Any key may lack that.

@@ -108,6 +108,11 @@ pub struct Store {
     pub realigned: MemberSet,
     /// Those that may have changed since a view was last brought up to date.
     pub touched: MemberSet,
+    /// The authors that have ever had a branch set aside or dropped, or an excerpt ahead. Each turn looks for those
+    /// things, and looks at no other author.
+    irregular: MemberSet,
+    /// No snapshot that is held is dated later.
+    pub latest_date: Timestamp,
     /// By author, since when it has had a stranded excerpt.
     stranded_at: BTreeMap<MemberId, Duration>,
     /// The authors whose urgent keys may be older than readers were once shown, since an excerpt has been lost.
@@ -225,6 +230,8 @@ impl Store {
             nobody: Kept::default(),
             realigned: MemberSet::new(),
             touched: MemberSet::new(),
+            irregular: MemberSet::new(),
+            latest_date: Timestamp(0),
             stranded_at: BTreeMap::new(),
             set_back: delayed.0.clone(),
             told_set_back: delayed.0.clone(),
@@ -251,8 +258,19 @@ impl Store {
         };
         store.state_bytes = store.snapshots(None).map(page_bytes).sum();
         excerpts.into_values().for_each(|it| store.restore_excerpt(it));
+        (0..store.authors.len() as u16).for_each(|it| store.review(MemberId(it)));
         store.log(record::memory(store.memory.head()));
         store
+    }
+
+    /// Call it whenever an author has gained a snapshot or an excerpt, or has dropped a branch.
+    fn review(&mut self, author: MemberId) {
+        let Kept { holding, ahead, .. } = &self.authors[author.index()];
+        if ahead.is_some() || !holding.aside().is_empty() || !holding.dropped().is_empty() {
+            self.irregular.insert(author);
+        }
+        let dates = holding.branches().iter().map(|it| it.contribution.time);
+        self.latest_date = dates.fold(self.latest_date, Ord::max);
     }
 
     fn restore_excerpt(&mut self, excerpt: Arc<Snapshot>) {
@@ -322,7 +340,7 @@ impl Store {
 
     /// Those that are ahead of their authors' snapshots.
     pub fn excerpts_ahead(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
-        self.authors.iter().filter_map(|it| it.ahead.as_ref())
+        self.irregular.iter().filter_map(|it| self.kept(it).ahead.as_ref())
     }
 
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.
@@ -340,7 +358,8 @@ impl Store {
             });
             kept.ahead = Some(excerpt.clone());
         }
-        kept.excerpt = Some(excerpt);
+        let author = kept.excerpt.insert(excerpt).author;
+        self.review(author);
     }
 
     /// Excerpts that nobody reads are not logged, so the next start must know whose urgent keys it may have forgotten.
@@ -494,7 +513,12 @@ impl Store {
 
     /// The authors of which some branch is set aside.
     pub fn crowded(&self) -> MemberSet {
-        self.holdings().filter_map(|it| Some(it.aside().first()?.author)).collect()
+        self.irregular.iter().filter(|&it| !self.holding(it).aside().is_empty()).collect()
+    }
+
+    /// The authors of which a branch was dropped, and no snapshot has since brought that back.
+    pub fn dropped(&self) -> MemberSet {
+        self.irregular.iter().filter(|&it| !self.holding(it).dropped().is_empty()).collect()
     }
 
     pub fn take_back(&mut self, author: MemberId) -> Option<Arc<Snapshot>> {
@@ -519,6 +543,7 @@ impl Store {
     /// For a branch that has been discarded, and may hold what its author had saved.
     pub fn note_dropped(&mut self, author: MemberId, end: Place) {
         self.kept_mut(author).holding.note_dropped(end);
+        self.review(author);
         self.log(record::dropped(author, &[end]));
     }
 
@@ -619,6 +644,7 @@ impl Store {
         let dropped_before = kept.holding.dropped().to_vec();
         let replaced = kept.holding.admit(snapshot, run);
         let mut dropped = kept.holding.dropped().to_vec();
+        self.review(snapshot.author);
         dropped.retain(|it| !dropped_before.contains(it));
         (!dropped.is_empty()).then(|| self.log(record::dropped(snapshot.author, &dropped)));
         let (kept, Some(replaced)) = (self.kept_mut(snapshot.author), replaced) else {
