@@ -9,12 +9,14 @@
 use std::mem;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Now};
+use tidewatch_fleet::{MemberId, MemberSet, Now};
 
 use super::Replica;
 use super::intake::Arrival;
 use crate::port::Routes;
 use crate::state::dictionary::SHARED;
+use crate::state::facts::Buckets;
+use crate::state::vector::Place;
 use crate::view::View;
 
 /// A run waits for so many of its author's pushes.
@@ -38,6 +40,8 @@ struct Waiting {
     run: Option<Arrival>,
     until: Duration,
     read_until: Duration,
+    /// The shared keys that the run changes, and where it ended when a write last asked.
+    shared_keys: Option<Box<(Place, Buckets)>>,
 }
 
 impl Backlog {
@@ -126,6 +130,7 @@ impl Replica {
                 && !self.is_quiet(now, author)
             {
                 let waiting = self.backlog.of(author);
+                waiting.shared_keys = None;
                 (waiting.run, waiting.until) =
                     (Some(arrival), now.uptime + self.cadence.release * RELEASES);
             } else {
@@ -146,8 +151,27 @@ impl Replica {
 
     /// Of one author, or of all.
     pub(super) fn take_backlog(&mut self, now: Duration, of: Option<MemberId>) {
+        self.take_backlog_where(now, |author| of.is_none_or(|of| of == author));
+    }
+
+    /// Of the authors whose deltas may change a shared key in these buckets.
+    pub(super) fn take_backlog_of_keys(&mut self, now: Duration, keys: Buckets) {
+        let mut authors = MemberSet::from_iter(self.backlog.due.iter().map(|it| it.delta.author()));
+        for Waiting { run, shared_keys, .. } in &mut self.backlog.by_author {
+            let Some(run) = run.as_ref().and_then(|it| it.delta.as_run()) else { continue };
+            shared_keys.take_if(|it| it.0 != run.end());
+            let changed = shared_keys.get_or_insert_with(|| {
+                let base = self.store.holding(run.author).base_of(run);
+                let changed = base.and_then(|it| run.shared_keys(it).ok());
+                Box::new((run.end(), changed.unwrap_or(Buckets::ALL)))
+            });
+            authors.extend(changed.1.meets(keys).then_some(run.author));
+        }
+        self.take_backlog_where(now, |author| authors.contains(author));
+    }
+
+    fn take_backlog_where(&mut self, now: Duration, is_wanted: impl Fn(MemberId) -> bool) {
         let Backlog { by_author, due, .. } = &mut self.backlog;
-        let is_wanted = |author| of.is_none_or(|of| of == author);
         let all = (0..).map(MemberId).zip(by_author);
         let waiting = all.filter(|it| is_wanted(it.0)).filter_map(|it| it.1.run.take());
         let runs =

@@ -99,6 +99,7 @@ use crate::idempotency::{Entry, IdempotencyKey, Ticket};
 use crate::port::{Briefing, Report};
 use crate::shares::Shares;
 use crate::state::dictionary::SHARED;
+use crate::state::facts::Buckets;
 use crate::state::vector::{self, Place};
 use crate::update::{Action, TOMBSTONE_AGE_MIN, Update, WriteError};
 use crate::view::View;
@@ -437,11 +438,11 @@ impl Replica {
             }
         }
         // It takes away what has come of others' writes.
-        if updates
+        let shared = updates
             .iter()
-            .any(|it| it.key.starts_with(SHARED) && !matches!(it.action, Action::Add(_)))
-        {
-            self.take_backlog(now.uptime, None);
+            .filter(|it| it.key.starts_with(SHARED) && !matches!(it.action, Action::Add(_)));
+        if let Some(keys) = shared.map(|it| Buckets::of(&it.key)).reduce(Buckets::with) {
+            self.take_backlog_of_keys(now.uptime, keys);
         }
         let place = self.with_room(now, |it| {
             it.writer.write(&it.roster, now, (updates, client), &mut it.store)

@@ -91,6 +91,10 @@ impl Buckets {
         Buckets(std::array::from_fn(|at| self.0[at] | other.0[at]))
     }
 
+    pub fn meets(self, other: Buckets) -> bool {
+        self.0.iter().zip(other.0).any(|(ours, theirs)| ours & theirs != 0)
+    }
+
     pub fn has(self, other: Buckets) -> bool {
         self.with(other) == self
     }

@@ -72,6 +72,17 @@ fn a_removal_takes_what_had_come_and_was_unopened() {
 }
 
 #[test]
+fn a_write_to_one_shared_key_leaves_unopened_the_runs_that_change_only_others() {
+    let mut network = with_an_unopened_alarm();
+    network.write(FAR, &[set("fleet/swell", 1)]);
+    assert_eq!(network.read(FAR, "fleet/alarms"), None);
+    network.write(0, &[set("fleet/swell", 2)]);
+    network.run(2.0);
+    network.write(FAR, &[set("fleet/swell", 3)]);
+    assert_eq!(network.read(FAR, "fleet/alarms"), elements(&["A1"]));
+}
+
+#[test]
 fn what_had_come_before_its_key_was_retired_is_taken() {
     let mut network = with_an_unopened_alarm();
     crate::rotation::give_a_new_key(&mut network);
