@@ -61,7 +61,8 @@ pub fn fold(
     }
     effort.spend(if new_keys.is_empty() { 0 } else { base.keys.bytes() / 4 })?;
     next.define(owner, &new_keys)?;
-    next.apply(writes, effort, rewrite)?;
+    writes.sort_by_key(|it| it.slot);
+    next.apply((&writes, |it| it.slot), effort, rewrite)?;
     let snapshot = Snapshot::unchecked(run.author, run.start, next.within_bounds()?, run.signature);
     if snapshot.seal.place == run.end() { Ok(snapshot) } else { Err(Flaw::Malformed) }
 }

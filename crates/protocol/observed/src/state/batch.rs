@@ -190,25 +190,46 @@ impl<O> Batch<O> {
         unpack_op: impl Fn(u8, &mut Unpack<'a>) -> Result<O, Flaw>,
     ) -> Result<(Batch<O>, &'a [u8]), Flaw> {
         let whole = from.0;
+        let (batch, mut steps) = Batch::open(from)?;
+        let steps = from.items(steps.count, |from| steps.next(from, &unpack_op))?;
+        Ok((Batch { steps, ..batch }, &whole[..whole.len() - from.0.len()]))
+    }
+
+    /// The batch without its steps, and what reads those one at a time.
+    pub(crate) fn open(from: &mut Unpack) -> Result<(Batch<O>, Steps), Flaw> {
         let (elapsed, count) = (from.int()?, from.uint()?);
         let nonce = if count & 1 == 1 { from.narrow()? } else { 0 };
-        let mut next = 0;
-        let steps = from.items(count >> 1, |from| {
-            let head = from.uint()?;
-            let code = head as u8 & 15;
-            if code == DEFINE {
-                let spelling = Spelling::unpack(from)?;
-                return Ok(Step::Define(Definition { back: head >> 4, spelling }));
-            }
-            if let (EXTENDED, [TIE, rest @ ..]) = (code, from.0) {
-                from.0 = rest;
-                return from.narrow().map(Step::Tie);
-            }
-            let slot = Slot::try_from(next + unzigzag(head >> 4)).map_err(|_| Flaw::Malformed)?;
-            next = i64::from(slot) + 1;
-            Ok(Step::Apply(slot, unpack_op(code, from)?))
-        })?;
-        Ok((Batch { elapsed, nonce, steps }, &whole[..whole.len() - from.0.len()]))
+        Ok((Batch { elapsed, nonce, steps: Vec::new() }, Steps { count: count >> 1, next_slot: 0 }))
+    }
+}
+
+pub(crate) struct Steps {
+    /// Each takes a byte or more, so the input bounds a loop over them.
+    pub count: u64,
+    next_slot: i64,
+}
+
+impl Steps {
+    #[inline]
+    pub fn next<'a, O>(
+        &mut self,
+        from: &mut Unpack<'a>,
+        unpack_op: impl FnOnce(u8, &mut Unpack<'a>) -> Result<O, Flaw>,
+    ) -> Result<Step<O>, Flaw> {
+        let head = from.uint()?;
+        let code = head as u8 & 15;
+        if code == DEFINE {
+            let spelling = Spelling::unpack(from)?;
+            return Ok(Step::Define(Definition { back: head >> 4, spelling }));
+        }
+        if let (EXTENDED, [TIE, rest @ ..]) = (code, from.0) {
+            from.0 = rest;
+            return from.narrow().map(Step::Tie);
+        }
+        let slot =
+            Slot::try_from(self.next_slot + unzigzag(head >> 4)).map_err(|_| Flaw::Malformed)?;
+        self.next_slot = i64::from(slot) + 1;
+        Ok(Step::Apply(slot, unpack_op(code, from)?))
     }
 }
 

@@ -3,23 +3,21 @@
 //! A contribution is a value: folding gives a new one and leaves the old as it was. That is what
 //! makes a batch all or nothing, and lets a run be folded before its signature has been checked.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{iter, mem};
 
-use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
+use tidewatch_fleet::{Hash, StartId, Timestamp};
 
 use super::Flaw;
-use super::batch::{Batch, Op, Step};
+use super::batch::Op;
 use super::cell::{self, CELL_BYTES_MAX, Cell, Draft, LARGE_CELL_BYTES, Misfit, Occasion};
+use super::changeset::{Changeset, Ticket};
 use super::dictionary::{Dictionary, Owner, Slot};
 use super::effort::Effort;
-use super::entry::{self, Entry};
-use super::facts::{Adds, Fact};
+use super::entry::Entry;
 use super::pack::{Pack, Unpack};
 use super::page::{self, Page};
-use super::tag::Dot;
-use super::vector::{Place, VersionVector};
+use super::vector::VersionVector;
 
 /// Bounds what a lying author can make every node keep.
 pub const CONTRIBUTION_BYTES_MAX: usize = 20 << 20;
@@ -141,63 +139,30 @@ impl Contribution {
     ) -> Result<Contribution, Flaw> {
         effort.spend(32 * batches.len() + 64 * (self.cells.len() + self.vector.places().len()))?;
         let mut next = self.clone();
-        let mut sequence = self.vector.reached(start);
-        let (mut writes, mut new_keys) = (Vec::with_capacity(64), Vec::<String>::new());
-        let mut from = Unpack(batches);
-        while !from.is_empty() {
-            let (batch, bytes) = Batch::unpack(&mut from)?;
-            let time = batch.time(next.time);
-            next.rewound_ms = next.rewound_ms.saturating_add(next.time.0.saturating_sub(time.0));
-            (sequence, next.time) = (sequence + 1, time);
-            let (place, mut session) = (Place { start, sequence }, None);
-            let mut unreceipted = writes.len();
-            next.chain = hash_chain::link(next.chain, Hash::of_bytes(bytes));
-            for (step, position) in batch.steps.into_iter().zip(1..) {
-                match step {
-                    Step::Define(it) => new_keys.push(it.key(&self.keys, &new_keys)?),
-                    Step::Tie(it) => session = Some(it),
-                    Step::Apply(_, op)
-                        if matches!(owner, Owner::Named(_)) && !op.is_within_limits() =>
-                    {
-                        return Err(Flaw::Malformed);
-                    }
-                    Step::Apply(slot, mut op)
-                        if (slot as usize) < self.keys.len() + new_keys.len() =>
-                    {
-                        if let Op::Receipt(request, has_adds) = op {
-                            let since = &writes[mem::replace(&mut unreceipted, writes.len())..];
-                            let adds = has_adds.then(|| self.adds(since, &new_keys)).flatten();
-                            op = Op::Note(Fact::Receipt(request, adds).into());
-                        }
-                        let dot = Dot { place, nonce: batch.nonce.wrapping_add(position) };
-                        writes.push(Write { slot, op, occasion: Occasion { dot, time, session } });
-                    }
-                    Step::Apply(..) => return Err(Flaw::Malformed),
-                }
+        let mut changes = Changeset::read(&mut next, (owner, start), batches)?;
+        effort.spend(if changes.new_keys.is_empty() { 0 } else { self.keys.bytes() / 4 })?;
+        next.define(owner, &changes.new_keys)?;
+        let (tickets, mut writes) = (mem::take(&mut changes.tickets), Vec::new());
+        next.apply((&tickets, Ticket::slot), effort, |next, old, tickets, effort, to| {
+            if let Some((value, at)) = changes.last_number(tickets)
+                && next.takes_plain_values(tickets[0].slot(), old)
+            {
+                cell::pack_plain(&value, at, &next.vector, to);
+                return Ok(());
             }
-        }
-        next.vector.advance(Place { start, sequence });
-        effort.spend(if new_keys.is_empty() { 0 } else { self.keys.bytes() / 4 })?;
-        next.define(owner, &new_keys)?;
-        next.apply(writes, effort, Contribution::rewrite)?;
+            writes.clear();
+            for &ticket in tickets {
+                writes.push(changes.take(ticket)?);
+            }
+            next.rewrite(old, &writes, effort, to)
+        })?;
         next.within_bounds()
     }
 
-    /// What some `writes` of one batch add.
-    fn adds(&self, writes: &[Write], new_keys: &[String]) -> Adds {
-        let mut sums = BTreeMap::<Slot, i64>::new();
-        for Write { slot, op, .. } in writes {
-            if let Op::Add(amount) = op {
-                sums.insert(*slot, sums.get(slot).unwrap_or(&0).checked_add(*amount)?);
-            } else if let Op::Delete(_) = op {
-                sums.remove(slot);
-            }
-        }
-        let key = |slot: Slot| match (slot as usize).checked_sub(self.keys.len()) {
-            Some(new) => &new_keys[new],
-            None => self.keys.key(slot),
-        };
-        Some(sums.into_iter().map(|(slot, sum)| (entry::digest(key(slot)), sum)).collect())
+    /// Whether a plain value simply replaces the `old` cell.
+    #[inline]
+    fn takes_plain_values(&self, slot: Slot, old: &[u8]) -> bool {
+        !self.keys.is_shared(slot) && (old.is_empty() || cell::is_plain(old))
     }
 
     /// Takes in another branch of the same author, and lets `thin` drop entries of each key. It is up to
@@ -261,25 +226,25 @@ impl Contribution {
         Ok(())
     }
 
-    /// Rewrites each page once, copying the cells that did not change as the bytes they are.
-    pub(crate) fn apply<O>(
+    /// Rewrites each page once, copying the cells that did not change as the bytes they are. The `writes` are in the
+    /// order of their slots.
+    pub(crate) fn apply<W>(
         &mut self,
-        mut writes: Vec<Write<O>>,
+        (writes, slot_of): (&[W], impl Fn(&W) -> Slot),
         effort: &mut Effort,
-        rewrite: impl Fn(&Self, &[u8], &[Write<O>], &mut Effort, &mut Vec<u8>) -> Result<(), Flaw>,
+        mut rewrite: impl FnMut(&Self, &[u8], &[W], &mut Effort, &mut Vec<u8>) -> Result<(), Flaw>,
     ) -> Result<(), Flaw> {
-        writes.sort_by_key(|write| write.slot);
-        let mut writes = writes.chunk_by(|a, b| a.slot == b.slot).peekable();
+        let mut writes = writes.chunk_by(|a, b| slot_of(a) == slot_of(b)).peekable();
+        let page_of = |writes: &&[W]| slot_of(&writes[0]) as usize / CELLS_PER_PAGE;
         let (mut page, mut packed) = (Vec::with_capacity(2048), Vec::with_capacity(64));
-        while let Some(at) = writes.peek().map(|it| it[0].slot as usize / CELLS_PER_PAGE) {
+        while let Some(at) = writes.peek().map(page_of) {
             let mut rest = Unpack(self.cells[at].bytes());
             effort.spend(rest.0.len())?;
             let mut next_slot = at * CELLS_PER_PAGE;
             page.clear();
             page.reserve(rest.0.len() + rest.0.len() / 8);
-            while let Some(writes) = writes.next_if(|it| it[0].slot as usize / CELLS_PER_PAGE == at)
-            {
-                let slot = writes[0].slot as usize;
+            while let Some(writes) = writes.next_if(|it| page_of(it) == at) {
+                let slot = slot_of(&writes[0]) as usize;
                 copy_cells(&mut rest, slot - next_slot, &mut page);
                 next_slot = slot + 1;
                 let old = next_cell(&mut rest).unwrap_or_default();
@@ -304,13 +269,12 @@ impl Contribution {
         to: &mut Vec<u8>,
     ) -> Result<(), Flaw> {
         let Write { slot, op, occasion: Occasion { dot, time, .. } } = &writes[writes.len() - 1];
-        let (is_shared, place, time) = (self.keys.is_shared(*slot), dot.place, *time);
+        let (place, time) = (dot.place, *time);
         let key = || self.keys.key(*slot).into();
         let is_plain = |it: &Write| it.op.as_plain().is_some() && it.occasion.session.is_none();
         if let Some(value) = op.as_plain()
-            && !is_shared
             && writes.iter().all(is_plain)
-            && (old.is_empty() || cell::is_plain(old))
+            && self.takes_plain_values(*slot, old)
         {
             cell::pack_plain(value, (place, time), &self.vector, to);
             return Ok(());

@@ -5,6 +5,8 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use smallvec::SmallVec;
+
 use super::Flaw;
 use super::pack::{Pack, Unpack};
 use super::page::Page;
@@ -58,14 +60,14 @@ impl Owner<'_> {
 #[derive(Debug, Clone, PartialEq)]
 pub struct Spelling {
     shared: u8,
-    rest: Vec<u8>,
+    rest: SmallVec<[u8; 24]>,
 }
 
 impl Spelling {
     pub fn new(previous: &str, key: &str) -> Spelling {
         let shared =
             previous.bytes().zip(key.bytes()).take(255).take_while(|(a, b)| a == b).count();
-        Spelling { shared: shared as u8, rest: key.as_bytes()[shared..].to_vec() }
+        Spelling { shared: shared as u8, rest: key.as_bytes()[shared..].into() }
     }
 
     pub fn key(&self, previous: &str) -> Result<String, Flaw> {
@@ -79,7 +81,7 @@ impl Spelling {
     }
 
     pub fn unpack(from: &mut Unpack) -> Result<Spelling, Flaw> {
-        Ok(Spelling { shared: from.byte()?, rest: from.chunk()?.to_vec() })
+        Ok(Spelling { shared: from.byte()?, rest: from.chunk()?.into() })
     }
 }
 
@@ -128,6 +130,8 @@ pub struct Dictionary {
     urgent: OnceLock<Vec<Slot>>,
     /// One of the keys is its author's list of sessions.
     pub(crate) has_a_list: bool,
+    /// One is [`FLOORS`], which readers look for in every author's dictionary, and few have.
+    pub(crate) has_floors: bool,
 }
 
 impl Dictionary {
@@ -284,6 +288,7 @@ impl Dictionary {
             shared: start..start + count,
             shared_slots,
             has_a_list: self.has_a_list || keys.iter().any(|key| is_a_list(key)),
+            has_floors: self.has_floors || keys.iter().any(|key| key == FLOORS),
         })
     }
 }

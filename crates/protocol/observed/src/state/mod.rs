@@ -11,6 +11,7 @@
 
 pub mod batch;
 pub mod cell;
+mod changeset;
 mod column;
 pub mod contribution;
 pub mod delta;

@@ -20,6 +20,7 @@ pub trait Pack {
 }
 
 impl Pack for Vec<u8> {
+    #[inline]
     fn uint(&mut self, mut value: u64) {
         while value >= 0x80 {
             self.push(value as u8 | 0x80);
@@ -28,10 +29,12 @@ impl Pack for Vec<u8> {
         self.push(value as u8);
     }
 
+    #[inline]
     fn int(&mut self, value: i64) {
         self.uint(zigzag(value));
     }
 
+    #[inline]
     fn chunk(&mut self, bytes: &[u8]) {
         self.uint(bytes.len() as u64);
         self.extend_from_slice(bytes);
@@ -69,10 +72,12 @@ impl<'a> Unpack<'a> {
         self.0.is_empty()
     }
 
+    #[inline]
     pub fn byte(&mut self) -> Result<u8, Flaw> {
         self.0.split_off_first().copied().ok_or(Flaw::Malformed)
     }
 
+    #[inline]
     pub fn uint(&mut self) -> Result<u64, Flaw> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
@@ -89,6 +94,7 @@ impl<'a> Unpack<'a> {
         self.uint()?.try_into().map_err(|_| Flaw::Malformed)
     }
 
+    #[inline]
     pub fn int(&mut self) -> Result<i64, Flaw> {
         self.uint().map(unzigzag)
     }

@@ -4,13 +4,12 @@
 //! holds only if it came to the same one as the author. Two runs that meet are joined by putting
 //! their bytes end to end and keeping the later signature.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Signature, StartId};
 
 use super::Flaw;
-use super::batch::{Batch, Step};
+use super::batch::Batch;
+use super::changeset;
 use super::contribution::Contribution;
 use super::dictionary::{Owner, SHARED};
 use super::effort::Effort;
@@ -89,17 +88,10 @@ impl Run {
 
     /// The buckets of the shared keys that it would change in `base`. This reads no cell and hashes no page.
     pub(crate) fn shared_keys(&self, base: &Contribution) -> Result<Buckets, Flaw> {
-        let mut from = Unpack(self.batches_after(base.vector.reached(self.start))?);
-        let (mut new_keys, mut slots) = (Vec::new(), BTreeSet::new());
-        while !from.is_empty() {
-            for step in Batch::unpack(&mut from)?.0.steps {
-                match step {
-                    Step::Define(it) => new_keys.push(it.key(&base.keys, &new_keys)?),
-                    Step::Apply(slot, _) if base.keys.is_shared(slot) => _ = slots.insert(slot),
-                    Step::Apply(..) | Step::Tie(_) => {}
-                }
-            }
-        }
+        let (batches, mut slots) =
+            (self.batches_after(base.vector.reached(self.start))?, Vec::new());
+        let note = |slot| slots.extend(base.keys.is_shared(slot).then_some(slot));
+        let new_keys = changeset::skim(batches, &base.keys, note)?;
         let new = new_keys.iter().map(String::as_str).filter(|it| it.starts_with(SHARED));
         let keys = slots.into_iter().map(|it| base.keys.key(it)).chain(new);
         Ok(keys.map(Buckets::of).fold(Buckets::default(), Buckets::with))

@@ -36,7 +36,7 @@ pub(crate) fn in_entry(entry: &Entry) -> Option<(MemberId, Place)> {
 /// Those that a remover has signed, in a fleet of so many `members`. Every read of a shared key needs them, so a liar's
 /// are ignored if they are more than an honest member can have.
 pub(crate) fn of(remover: &Contribution, members: usize) -> Vec<(MemberId, Place)> {
-    match remover.packed_cell(FLOORS).len() {
+    match if remover.keys.has_floors { remover.packed_cell(FLOORS).len() } else { 0 } {
         bytes if bytes == 0 || bytes > members * FLOORS_MAX * PACKED_BYTES_MAX => Vec::new(),
         _ => remover.entries_of(FLOORS).iter().filter_map(in_entry).collect(),
     }
