@@ -106,11 +106,10 @@ impl Replica {
             &claimed.collect(),
         ];
         let wanted = wanted.into_iter().fold(routes.neighbours.clone(), |all, it| all.union(it));
-        let is_idle = routes.is_live
-            && self.readiness.has_caught_up()
-            && now.uptime >= self.backlog.all_read_until;
+        let is_idle = self.readiness.has_caught_up() && now.uptime >= self.backlog.all_read_until;
         let is_unwanted =
             |author, peer| is_idle && !wanted.contains(author) && routes.feed(author) == Some(peer);
+        let until = now.uptime + self.cadence.release * RELEASES;
         let mut due = mem::take(&mut self.backlog.due);
         for arrival in pushed {
             let author = arrival.delta.author();
@@ -131,8 +130,7 @@ impl Replica {
             {
                 let waiting = self.backlog.of(author);
                 waiting.shared_keys = None;
-                (waiting.run, waiting.until) =
-                    (Some(arrival), now.uptime + self.cadence.release * RELEASES);
+                (waiting.run, waiting.until) = (Some(arrival), until);
             } else {
                 due.push(arrival);
             }
