@@ -1,6 +1,8 @@
 //! What one platform's telemetry costs its processor, under the lab's load.
 //!
-//! `cargo bench -p tidewatch-observed --bench processor -- [MEMBERS] [SECONDS]`
+//! `cargo bench -p tidewatch-observed --bench processor -- [MEMBERS] [SECONDS] [bridged]`
+//!
+//! With `bridged`, each reading has a source time, a quality and a unit.
 //!
 //! The whole fleet's pushes are made first. Then copies of one replica take turns at that mail, so that each finds the
 //! caches cold, as a node does. Times are the kernel's count for the thread.
@@ -18,8 +20,8 @@ use tidewatch_observed::state::run::Run;
 use tidewatch_observed::state::snapshot::Snapshot;
 use tidewatch_observed::state::vector::stream;
 use tidewatch_observed::{
-    Action, Briefing, Chore, Config, Envelope, Message, Output, Recovered, Replica, Request,
-    Routes, Update, Value, View, compose,
+    Action, Briefing, Chore, Config, Envelope, Message, Output, Quality, Recovered, Replica,
+    Request, Routes, Source, Update, Value, View, compose,
 };
 use tidewatch_workload::{Change, Instruments, Mix, Zipf};
 
@@ -60,9 +62,12 @@ fn draw_turns(roster: &Roster, me: usize, turns: usize) -> Vec<Turn> {
     let sign = |author, it| Snapshot::sign(&crypto, &keys[author], id(author), start(author), it);
     let mut signed = Vec::from_iter((0..members).map(|it| sign(it, Contribution::default())));
     let mut open = vec![(Contribution::default(), Vec::new()); members];
+    let is_bridged = env::args().any(|it| it == "bridged");
     let release_turns = (members / 32).max(1);
     let draw_turn = |number: usize| {
         let mut turn = Turn::default();
+        let (time, quality) = (Some(at(number).wall), Some(Quality::Good));
+        let source = Source { time, quality, unit: Some("rpm".into()), stale_after_s: None };
         for _ in 0..BATCHES_A_TURN {
             // The busiest are spread over the roster.
             let author = ranks.draw(Mix::READINGS.skew, rng) * 7 % members;
@@ -75,7 +80,12 @@ fn draw_turns(roster: &Roster, me: usize, turns: usize) -> Vec<Turn> {
                     Change::Raise(alarm) => Action::Insert(alarm.to_string()),
                     Change::Clear(alarm) => Action::Remove(alarm.to_string()),
                     Change::Reading { .. } => {
-                        Action::Set(Value::Float(f64::from(rng.random_range(0..36_000)) / 100.0))
+                        let value = Value::Float(f64::from(rng.random_range(0..36_000)) / 100.0);
+                        if is_bridged {
+                            Action::Measure(value, source.clone())
+                        } else {
+                            Action::Set(value)
+                        }
                     }
                 };
                 Update { key, action }

@@ -7,6 +7,7 @@
 //!
 //! Any other form is one of format 8. Authors that are gone can't sign again, so those are read as they are.
 
+pub(super) mod readings;
 pub(super) mod streaming;
 
 use std::cmp::Ordering;

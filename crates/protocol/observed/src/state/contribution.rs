@@ -145,7 +145,8 @@ impl Contribution {
         let (tickets, mut writes) = (mem::take(&mut changes.tickets), Vec::new());
         next.apply((&tickets, Ticket::slot), effort, |next, old, tickets, effort, to| {
             if let Some((value, at)) = changes.last_number(tickets)
-                && next.takes_plain_values(tickets[0].slot(), old)
+                && !next.keys.is_shared(tickets[0].slot())
+                && (old.is_empty() || cell::is_plain(old))
             {
                 cell::pack_plain(&value, at, &next.vector, to);
                 return Ok(());
@@ -157,12 +158,6 @@ impl Contribution {
             next.rewrite(old, &writes, effort, to)
         })?;
         next.within_bounds()
-    }
-
-    /// Whether a plain value simply replaces the `old` cell.
-    #[inline]
-    fn takes_plain_values(&self, slot: Slot, old: &[u8]) -> bool {
-        !self.keys.is_shared(slot) && (old.is_empty() || cell::is_plain(old))
     }
 
     /// Takes in another branch of the same author, and lets `thin` drop entries of each key. It is up to
@@ -268,15 +263,13 @@ impl Contribution {
         effort: &mut Effort,
         to: &mut Vec<u8>,
     ) -> Result<(), Flaw> {
-        let Write { slot, op, occasion: Occasion { dot, time, .. } } = &writes[writes.len() - 1];
+        let Write { slot, occasion: Occasion { dot, time, .. }, .. } = &writes[writes.len() - 1];
         let (place, time) = (dot.place, *time);
         let key = || self.keys.key(*slot).into();
-        let is_plain = |it: &Write| it.op.as_plain().is_some() && it.occasion.session.is_none();
-        if let Some(value) = op.as_plain()
-            && writes.iter().all(is_plain)
-            && self.takes_plain_values(*slot, old)
+        if !self.keys.is_shared(*slot)
+            && let Some(reading) = cell::readings::last_of((old, &self.vector), writes)
         {
-            cell::pack_plain(value, (place, time), &self.vector, to);
+            cell::readings::pack(&reading, (place, time), &self.vector, to);
             return Ok(());
         }
         let (ops, mut tried) = (writes.iter().map(|it| &it.op), *effort);
