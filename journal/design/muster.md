@@ -49,4 +49,4 @@ Five real processes, a debug build (opt-level 1), on a 32-core machine with a lo
 
 Ten times 3,000 could not be tried: the register holds 16,384 people, and refuses the next by name. Each transfer reads all sightings twice, to date itself and to find outdated ones. An index by person would remove that, and is not yet worth having.
 
-The size of a sighting on a satellite link, and a muster among 480 nodes, were not measured.
+A sighting of three people is a value of 309 bytes, which goes to every member. A muster among 480 nodes was not run.

@@ -4,7 +4,10 @@ python3 tests/cases control_room
 """
 
 import json
+import re
 import subprocess
+import time
+from urllib.request import Request, urlopen
 
 from console import until
 from console_cases import OTHERS, play
@@ -212,7 +215,45 @@ def a_key_is_found_at_any_member(site):
     phone.says("#telemetry", "p003/T9/GbxTemp 61")
 
 
+def each_members_health_is_shown_with_its_age_once_someone_asks(site):
+    phone = site.open(register=False)
+    site.kill("p003")
+    site.start("p003", clock="+1h")
+    site.post("listening", {"bridge": "scada", "turbines": [{"turbine": "T1"}]}, at="p002")
+    time.sleep(25)
+    keys = site.get("observed?prefix=")["values"]
+    phone.check(f"no node is to report unasked, but there are {keys}", lambda: "health" not in str(keys), limit=1)
+
+    phone.says("#state", "Live")
+    phone.tab("fleet")
+    phone.says("#members", "bridge scada is down")
+    phone.says("#members", "clock is fast")
+    phone.check("expected four reports", lambda: phone.text("#members").count("GB free") == 4, "#members")
+    phone.check("expected the members to fit a phone", lambda: fits(phone))
+    forged = site.post("observed", {"updates": [{"key": "p001/$health", "set": "{}"}]})
+    phone.check(f"a client writes no report: {forged}", lambda: "only the node" in forged["detail"], limit=1)
+
+    # A dark member keeps its last report, at a node that has restarted too.
+    release = site.get("status")["version"]
+    until("p002's report at p004", lambda: "scada" in site.command("members --health", "p004")[1])
+    for name in "p002", "p004":
+        site.kill(name)
+    site.start("p004")
+    row = rf"p002 NO {release} [\d.]+ GB right uplink \d+ kbit/s 1 \d+ s bridge scada is down"
+    until("p002 to be shown as dark", lambda: re.search(row, site.command("members --health", "p004")[1]))
+    node = site.nodes["p004"]
+    headers = {"Authorization": f"Bearer {node['token']}"}
+    text = urlopen(Request(f"http://{node['api']}/v1/members/metrics", headers=headers)).read().decode()
+    for line in 'reachable{member="p002"} 0', 'bridges_down{member="p002"} 1', f'release="{release}"':
+        phone.check(f"expected {line} in {text}", lambda it=line: it in text, limit=1)
+
+    # Its bridge is forgotten at its start, so the concern ends.
+    site.start("p002")
+    phone.check("expected a new report", lambda: "scada" not in phone.text("#members"), "#members", 90)
+
+
 CASES = [
+    each_members_health_is_shown_with_its_age_once_someone_asks,
     a_roll_call_by_passkey_goes_on_in_a_cut_and_an_expired_lock_off_is_asked_again,
     a_technicians_phone_opens_on_their_turbine_and_their_next_step,
     a_barred_turbine_with_no_lockout_is_listed_and_drawn,

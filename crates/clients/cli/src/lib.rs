@@ -5,6 +5,7 @@ mod board;
 pub mod decide;
 pub mod declaring;
 pub mod doctor;
+mod health;
 pub mod init;
 pub mod keystore;
 mod lockouts;

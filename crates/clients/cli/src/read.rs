@@ -47,6 +47,11 @@ pub enum Command {
         /// Say whether decisions would go on with these dark, such as p001..p150,v003.
         #[arg(long, value_name = "NAMES", num_args = 1..)]
         what_if: Vec<String>,
+        /// Show each member's release, disk, clock, link and bridges, as it last reported them.
+        // Off, since it asks every node to report for a week, and each member pays for every report. Give it
+        // ashore. See journal/design/the-fleet-from-shore.md.
+        #[arg(long, conflicts_with = "what_if")]
+        health: bool,
         #[command(flatten)]
         view: View,
     },
@@ -124,10 +129,13 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             view.show(&patience.on(&path), lockouts::one)?;
         }
         Command::Alarms(view) => view.show("/v1/alarms", lockouts::alarms)?,
-        Command::Members { what_if, view } if what_if.is_empty() => {
+        Command::Members { health: true, view, .. } => {
+            view.show("/v1/members/health", crate::health::show)?
+        }
+        Command::Members { what_if, view, .. } if what_if.is_empty() => {
             view.show("/v1/members", members)?
         }
-        Command::Members { what_if: dark, view } => {
+        Command::Members { what_if: dark, view, .. } => {
             let outage = serde_urlencoded::to_string(Outage { dark: dark.join(",") })?;
             view.show(&format!("/v1/members/what-if?{outage}"), |answer: WhatIf| {
                 warn_unless_current(

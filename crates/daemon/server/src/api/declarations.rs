@@ -90,9 +90,11 @@ impl Date {
     }
 }
 
-/// Whether a client's write would touch a declaration.
+/// Whether a client's write would touch a declaration, or the node's report of its health.
 pub(super) fn is_reserved(key: &str) -> bool {
-    key.split_once('/').is_some_and(|(owner, path)| owner != "fleet" && path.starts_with(FOLDER))
+    key.split_once('/').is_some_and(|(owner, path)| {
+        owner != "fleet" && (path.starts_with(FOLDER) || path == super::health::REPORT)
+    })
 }
 
 fn folder(node: &str, topic: Topic) -> String {

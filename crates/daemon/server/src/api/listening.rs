@@ -34,6 +34,7 @@ pub async fn listening(
     let start = api.start;
     // Not on the thread that votes.
     report_of(&told, start, Duration::ZERO).check_size().map_err(Problem::invalid)?;
+    api.health.note_bridge(&told);
     let answer = api.node.with(move |node, now, _| {
         let is_new = node.take_bridge_report(now, report_of(&told, start, now.uptime));
         let wants_ticket = told.ticket.is_some() || told.turbines.is_empty();

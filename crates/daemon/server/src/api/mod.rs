@@ -20,6 +20,7 @@ pub mod extract;
 mod for_bridges;
 pub mod freshness;
 mod gate;
+mod health;
 mod history;
 mod isolation;
 mod isolation_state;
@@ -95,6 +96,7 @@ pub struct Api {
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     declarations: Arc<declarations::Declarations>,
+    health: Arc<health::Health>,
     trails: Arc<tokio::sync::Mutex<muster::Trails>>,
     late: Arc<late::Notes>,
     new_alarms: tokio::sync::watch::Sender<paging::NewAlarms>,
@@ -136,6 +138,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         limits: Arc::default(),
         drafts: Arc::default(),
         declarations: Arc::default(),
+        health: Arc::default(),
         trails: Arc::default(),
         new_alarms: Default::default(),
         traffic: Default::default(),
@@ -151,6 +154,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
+    tokio::spawn(health::report(api.clone()));
     tokio::spawn(late::keep(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
@@ -179,6 +183,8 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(muster::roll_calls, muster::start_roll_call))
         .routes(routes!(muster::end_roll_call))
         .routes(routes!(status::members))
+        .routes(routes!(health::health))
+        .routes(routes!(health::member_metrics))
         .routes(routes!(what_if::what_if))
         .routes(routes!(proofs::finality))
         .routes(routes!(proofs::equivocations))

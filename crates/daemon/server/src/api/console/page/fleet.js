@@ -1,15 +1,34 @@
 // The quorum margin, the chart of who is in reach, and the list of members.
 
 import { badge, button, byId, element, legible, setText, showList, showRows } from "./dom.js";
-import { download } from "./node.js";
+import { download, read } from "./node.js";
 import { showPaths } from "./paths.js";
 import { openTab } from "./tabs.js";
 import { watch } from "./telemetry.js";
-import { view } from "./view.js";
+import { now, view } from "./view.js";
+import { ago, count } from "./words.js";
 
-const MEMBERS_SHOWN = 20;
+const MEMBERS_SHOWN = 25;
 /** A larger fleet is drawn as bare cells, without names. */
 const NAMED_MAX = 40;
+
+/** By member, what it last said of its own machine. */
+let health = new Map();
+
+export async function refreshHealth() {
+  health = new Map((await read("members/health")).members.map((it) => [it.name, it]));
+}
+
+function describeHealth({ release, disk_free_bytes: free, clock_lead_s: lead, uplinks, down_kbit: kbit, bridges, time }) {
+  return [
+    release,
+    free !== null && `${(free / 1e9).toFixed(1)} GB free`,
+    lead === 0 ? "clock right" : `clock ${Math.abs(lead)} s ${lead > 0 ? "fast" : "slow"}`,
+    `${uplinks.join("+")} ${kbit} kbit/s`,
+    count(bridges, "bridge"),
+    `reported ${ago(now() - Date.parse(time))}`,
+  ].filter(Boolean).join(" · ");
+}
 
 function describeThrift({ month, observed_periodic: periodic }) {
   const gb = (bytes) => `${(bytes / 1e9).toFixed(1)} GB`;
@@ -75,13 +94,18 @@ function showTelemetryOf(name) {
 
 /** Those who need attention come first. */
 function showMembers(members) {
-  const rank = ({ look }) => ["expelled", "dark", "here", "reached", "unknown", "removed"].indexOf(look);
+  const concernsOf = (name) => health.get(name)?.concerns ?? [];
+  const rank = ({ name, look }) => ["expelled", "dark", "concerning", "here", "reached", "unknown", "removed"]
+    .indexOf(concernsOf(name).length > 0 && look !== "dark" ? "concerning" : look);
   const asked = byId("find-member").value.trim().toLowerCase();
-  const matching = members.filter(({ name }) => name.includes(asked)).sort((a, b) => rank(a) - rank(b));
+  const matching = members.filter(({ name }) => name.includes(asked) || health.get(name)?.report?.release === asked).sort((a, b) => rank(a) - rank(b));
   const hidden = matching.length - MEMBERS_SHOWN;
-  const rows = matching.slice(0, MEMBERS_SHOWN).map(({ name, look, vessel, weight }) => (
-    { name, look, vessel, weight, proven: Boolean(proofAgainst(name)) }));
-  showRows("members", [...rows, hidden > 0 && `${hidden} more.`, rows.length === 0 && "No such member."], row);
+  const rows = matching.slice(0, MEMBERS_SHOWN).map(({ name, look, vessel, weight }) => {
+    const report = health.get(name)?.report;
+    const reported = report ? describeHealth(report) : health.has(name) && "no report yet";
+    return { name, look, vessel, weight, reported, concerns: concernsOf(name), proven: Boolean(proofAgainst(name)) };
+  });
+  showRows("members", [...rows, hidden > 0 && `${hidden} more. Type a name or a release to find them.`, rows.length === 0 && "No such member."], row);
 }
 
 const proofAgainst = (name) => view.equivocations.find(({ member }) => member === name)?.proof;
@@ -95,12 +119,14 @@ const STANDINGS = {
   removed: ["normal", "Removed"],
 };
 
-function row({ name, look, vessel, weight, proven }) {
+function row({ name, look, vessel, weight, reported, concerns, proven }) {
   const save = () => download(`equivocation-${name}.json`, JSON.stringify(proofAgainst(name)));
   return element("li",
     element("span.what.inline",
       element("strong", name),
-      element("small", `${vessel ? "vessel" : "platform"}, weight ${weight}`)),
+      element("small", `${vessel ? "vessel" : "platform"}, weight ${weight}`),
+      reported && element("small", reported),
+      element("span.marks", ...concerns.map((it) => badge("warning", it)))),
     proven && button("Proof", `Download the proof against ${name}`, save),
     badge(...STANDINGS[look]));
 }

@@ -13,7 +13,7 @@ import { clock, count, provenBy } from "./words.js";
 
 /** Only lockouts with no people, no alarm and no word against them are ever left out. */
 const LOCKOUTS_SHOWN = 100;
-/** A phone's card has room for each lock's button. A table's row leaves those to *More*. */
+/** A phone's card has room for the buttons of people's locks. A table's row leaves those to *More*. */
 const PHONE = matchMedia("(max-width: 40rem)");
 
 /** T9 comes before T10. */
@@ -226,7 +226,7 @@ function personalActions(lockout) {
   return [
     !dispatch && offer("Dispatch", forms.dispatch),
     dispatch && offer("Board", forms.board),
-    offer("Lock on", forms.lockOn),
+    isOnAPhone && offer("Lock on", forms.lockOn),
     ...(isOnAPhone ? locks : []).map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
     locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : offer("Release", forms.release)),
     permitButton(lockout),
@@ -275,6 +275,7 @@ function lessUsual(lockout) {
   const offer = (label, form, detail) => ({ lockout, label, form, detail });
   const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
   return [
+    !PHONE.matches && offer("Lock on", "lockOn"),
     ...(PHONE.matches ? [] : locks).map((lock) => offer(`Lock off ${lock.person}`, "lockOff", lock)),
     isPlatform && offer("Isolated", "isolation", true),
     offer("Not isolated", "isolation", false),

@@ -2,7 +2,7 @@
 
 import { showAlarms } from "./alarms.js";
 import { byId, setText } from "./dom.js";
-import { showFleet } from "./fleet.js";
+import { refreshHealth, showFleet } from "./fleet.js";
 import { isolation, lockOut } from "./forms.js";
 import { doubtAbout, refreshMore, showAllBeside, showLockouts, showMore } from "./lockouts.js";
 import { startMap } from "./map.js";
@@ -96,6 +96,7 @@ async function signIn() {
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);
   keep(refreshMuster, 2000, draw);
+  keep(() => isShown("fleet") && refreshHealth(), 3000, draw);
   keep(refreshMembers, 2000, draw);
   keep(() => isShown("fleet") && refreshWhatIf(), 1000, () => {});
   keep(() => isShown("telemetry") && refreshTelemetry(), 1000, draw);

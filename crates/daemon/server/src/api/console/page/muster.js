@@ -8,7 +8,7 @@ import { complaint, read } from "./node.js";
 import { propose } from "./propose.js";
 import { isShown, offerTab, openTab } from "./tabs.js";
 import { LEASE_MS, moment, msSince, now, view } from "./view.js";
-import { clock, count, someOf, span } from "./words.js";
+import { ago, clock, count, someOf } from "./words.js";
 
 /** @typedef {import("./outcome.js").Answer} Answer */
 /** @typedef {{ kind: string, name: string | null }} Place */
@@ -110,12 +110,6 @@ export function sight(people) {
 /** @param {Place} place */
 const nameOf = ({ kind, name }) => (kind === "left_turbine" ? `Left ${name}` : name ?? (kind === "ashore" ? "Ashore" : "Unknown"));
 
-/** To the minute, so that a row is not drawn again each second. */
-function age(/** @type {string} */ time) {
-  const milliseconds = now() - Date.parse(time);
-  return milliseconds < 60_000 ? "under 1 min" : milliseconds < 120_000 ? "1 min" : span(milliseconds);
-}
-
 /** @param {{ current: boolean }} trusted */
 export function showMuster(trusted) {
   offerTab("muster", Boolean(register()) && {});
@@ -165,7 +159,7 @@ function showLists({ places, people, more, unheard }) {
     places.length > PLACES_SHOWN && `${count(places.length - PLACES_SHOWN, "more place")}. Type a name to find its people.`,
   ], placeTile);
   showRows("muster-people", [
-    ...people.map((/** @type {Answer} */ it) => ({ ...it, age: it.source && age(it.source.time), isTicked: ticked.has(it.person) })),
+    ...people.map((/** @type {Answer} */ it) => ({ ...it, age: it.source && ago(now() - Date.parse(it.source.time)), isTicked: ticked.has(it.person) })),
     more > 0 && `${more} more. Choose a place, or type a name or a crew.`,
     people.length === 0 && "Nobody matches.",
   ], personRow);
@@ -180,7 +174,9 @@ function placeTile({ place: where, key, people, unaccounted, locks, isChosen, is
   return element("li", element(`button.place.${unaccounted > 0 ? "missing" : ""}`, { type: "button", ariaPressed: isChosen, onclick: choose },
     element("span", nameOf(where)),
     element("strong", people),
-    element("small", [unaccounted > 0 && `${unaccounted} unaccounted`, locks > 0 && `${count(locks, "lock")} on`, isUnheard && "not heard"].filter(Boolean).join(" · "))));
+    unaccounted > 0 && element("small.problem", `${unaccounted} unaccounted`),
+    locks > 0 && element("small", `${count(locks, "lock")} on`),
+    isUnheard && element("small", "not heard")));
 }
 
 /** @param {Answer} evidence */
@@ -203,7 +199,7 @@ function personRow({ person, full_name, crew, place: where, source, disagrees, a
       element("strong", full_name), element("small", person)),
     element("span.crew", crew && `Crew ${crew}`),
     element("strong.where", nameOf(where)),
-    element("small.source", source ? `${sourceOf(source)}, ${howOld} ago` : "No record"),
+    element("small.source", source ? `${sourceOf(source)}, ${howOld}` : "No record"),
     element("span.marks",
       accounted === false && badge("danger", "Unaccounted"),
       accounted === true && badge("final", "Accounted for"),

@@ -10,6 +10,9 @@ export function span(milliseconds) {
   return `${Math.floor(hours / 24)} days`;
 }
 
+/** To the minute, so that a row which shows it is not drawn again each second. */
+export const ago = (milliseconds) => `${milliseconds < 60_000 ? "under 1 min" : milliseconds < 120_000 ? "1 min" : span(milliseconds)} ago`;
+
 /** In UTC, which ships and platforms share. The date is left out if it is that of `now`. */
 export function clock(time, now) {
   const date = new Date(time);
