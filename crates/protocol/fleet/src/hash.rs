@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
-use smallvec::SmallVec;
 
 use crate::bytes::byte_string;
 use crate::codec;
+
+/// Up to this, a value is encoded on the stack. A beat with every bid is within it.
+const SHORT_BYTES_MAX: usize = 768;
 
 byte_string!(
     /// A BLAKE3 hash.
@@ -23,7 +25,10 @@ impl Hash {
 
     /// Hashes a value under a label, so that values of two kinds never share a hash.
     pub fn of<T: Serialize + ?Sized>(label: &str, value: &T) -> Hash {
-        Hash::of_bytes(&codec::encode_onto(&(label, value), SmallVec::<[u8; 256]>::new()))
+        match postcard::to_slice(&(label, value), &mut [0; SHORT_BYTES_MAX]) {
+            Ok(bytes) => Hash::of_bytes(bytes),
+            Err(_) => Hash::of_bytes(&codec::encode(&(label, value))),
+        }
     }
 
     /// The ids that it could stand for, if only 8 digits or more were known and the rest are zeros.

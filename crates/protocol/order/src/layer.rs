@@ -11,8 +11,8 @@ use crate::room::Bombs;
 use crate::votes::Ballot;
 use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
 
-/// With a third dark, the first three who are heard are nearly always among these.
-const LISTERS_KEPT: usize = 12;
+/// With a third dark, the first twelve who are heard are nearly always among these. Any more take a new shuffle.
+const LISTERS_KEPT: usize = 28;
 
 #[derive(Clone)]
 pub(crate) struct Layer<P> {
@@ -95,7 +95,7 @@ impl<P> Layer<P> {
         self.forked = self.forked.union(&signers.intersection(&self.authors));
         self.authors = self.authors.union(signers);
         if let Some(list) = beat.list {
-            self.list_citers.entry(list).or_default().extend(signers.iter());
+            self.list_citers.entry(list).or_default().insert_all(signers);
         }
         for &(slot, _) in beat.cargo.iter() {
             let citers = self.slot_citers.entry(slot).or_default();

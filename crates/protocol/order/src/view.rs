@@ -38,6 +38,7 @@ pub struct View<P> {
     voters: MemberSet,
     pub(crate) weights: WeightTable,
     pub(crate) table: Table,
+    honest_minimum: Weight,
     floor: Round,
     frontier: Round,
     /// Those below the floor are kept only for peers that lag.
@@ -197,6 +198,7 @@ impl<P> View<P> {
         View {
             weights: WeightTable::of(&roster),
             table: Table::new(roster.quorum()),
+            honest_minimum: roster.honest_minimum(),
             forkers_account: FORKERS_ACCOUNT,
             voters,
             roster,
@@ -243,6 +245,10 @@ impl<P> View<P> {
 
     pub fn quorum(&self) -> Weight {
         self.table.quorum()
+    }
+
+    pub fn honest_minimum(&self) -> Weight {
+        self.honest_minimum
     }
 
     pub fn is_quorum(&self, members: &MemberSet) -> bool {
@@ -331,7 +337,7 @@ impl<P> View<P> {
     }
 
     pub(crate) fn median_of(&self, clocks: Vec<(Timestamp, Weight)>) -> Option<Timestamp> {
-        median(clocks, self.roster.honest_minimum())
+        median(clocks, self.honest_minimum)
     }
 
     pub(crate) fn listed(&self, round: Round, list: Citation) -> Option<&Listed<P>> {

@@ -62,13 +62,13 @@ impl Agreement {
 /// The median clock of a quorum, and the latest that over a third of the weight had reached. So some
 /// honest clock of every quorum there is no later than the second.
 fn clocks(view: &View<Payload>, round: Round) -> Option<(Timestamp, Timestamp)> {
-    let (roster, one_each) = (view.roster(), BTreeMap::from_iter(view.listable(round)?.0));
+    let one_each = BTreeMap::from_iter(view.listable(round)?.0);
     let mut weights = BTreeMap::<Timestamp, Weight>::new();
     for (hash, beat, _) in view.beats(round) {
         *weights.entry(beat.time).or_default() +=
-            one_each.get(&hash).map_or(0, |signers| roster.weight_of(signers));
+            one_each.get(&hash).map_or(0, |signers| view.weight_of(signers));
     }
-    let (needed, mut above) = (roster.honest_minimum(), 0);
+    let (needed, mut above) = (view.honest_minimum(), 0);
     let upper = weights.iter().rev().find_map(|(&time, weight)| {
         above += weight;
         (above >= needed).then_some(time)

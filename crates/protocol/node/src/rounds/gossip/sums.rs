@@ -102,6 +102,8 @@ struct Arrival {
     at: Duration,
     signers: MemberSet,
     sum: Sum,
+    /// How many bodies the sum lists, whether or not they came with it.
+    body_count: usize,
     bodies: Arc<[(Hash, Beat)]>,
 }
 
@@ -118,7 +120,8 @@ impl Sums {
         }
         let signers = sum.signers();
         self.claim(now, &signers.difference(&self.loners), view);
-        self.queue(Arrival { source, at: now, signers, sum, bodies });
+        let body_count = sum.parts.chunk_by(|a, b| a.0 == b.0).count();
+        self.queue(Arrival { source, at: now, signers, sum, body_count, bodies });
     }
 
     fn queue(&mut self, arrival: Arrival) {
@@ -235,8 +238,7 @@ impl Sums {
 
     /// About how many bodies the next check would have.
     pub fn bodies_to_check(&self) -> usize {
-        let bodies =
-            self.unchecked.iter().map(|it| it.sum.parts.chunk_by(|a, b| a.0 == b.0).count());
+        let bodies = self.unchecked.iter().map(|it| it.body_count);
         bodies.fold(self.signatures.parts().size_hint().0, usize::max).min(self.claimed.len())
     }
 
