@@ -140,13 +140,20 @@ impl Gossip {
         let mut bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
         let is_any_due = bodies <= BODIES_PER_TICK_MAX && heights.iter().any(is_due)
             || self.attestations.is_due((now, self.timing), &agreement.view);
+        let frontier = agreement.frontier();
+        let is_for_quorum = is_any_due && heights.contains(&frontier) && is_due(&frontier);
+        let rides = |height: Height, inbox: &Inbox| {
+            let Some(since) = inbox.sums.unchecked_since().filter(|_| !inbox.sums.is_dear()) else {
+                return false;
+            };
+            // Its latecomers have come by then. Any later ones can only show a fork, and are left to gather.
+            let is_over = height == agreement.at(frontier.round.saturating_sub(2)) && is_for_quorum;
+            is_over || inbox.listed().next().is_some() || now >= since + self.timing.answer() * 3
+        };
         let is_taken = |height: &mut Height| {
             let inbox = &self.rounds[height];
-            let is_over = *height < agreement.at(agreement.view.frontier().saturating_sub(1));
-            let rides = !inbox.sums.is_dear()
-                && inbox.sums.unchecked_since().is_some()
-                && (is_over || inbox.listed().next().is_some());
-            let is_taken = bodies <= BODIES_PER_TICK_MAX && (rides || is_due(height));
+            let is_taken =
+                bodies <= BODIES_PER_TICK_MAX && (rides(*height, inbox) || is_due(height));
             bodies += if is_taken { inbox.sums.bodies_to_check() } else { 0 };
             is_taken
         };
@@ -252,23 +259,19 @@ impl Gossip {
             });
         }
         let open = order.open_round();
-        let is_undecided =
-            round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
+        // Only every other round is a row of the election that the order waits for.
+        let is_row = round > open && (round - open) % 2 == 1;
+        let is_undecided = is_row && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
         // In a contest, a member must know whether a better list than it holds may come.
         let is_weighed = round + 2 >= view.frontier()
             && (self.is_contested || self.is_to_list(self.me, round, view));
         let is_awaited = round + 2 <= view.frontier() && view.lists(round).next().is_none()
             || inbox.listed().any(|it| !it.sponsors.is_empty());
         // A list that came by one path only is passed on once it is taken, and others may be waiting for that.
-        let needed_at = |list: &Waiting| {
-            let is_calm = !sums.is_dear() && !self.is_stuck;
-            let is_lone = list.is_to_pass_on && list.holders.len() < 2;
-            list.since
-                + if is_calm && !is_lone {
-                    timing.answer() * 2
-                } else {
-                    timing.quiet() * u32::from(is_calm)
-                }
+        let needed_at = |list: &Waiting| match () {
+            () if sums.is_dear() || self.is_stuck => list.since,
+            () if list.is_to_pass_on && list.holders.len() < 2 => list.since + timing.quiet(),
+            () => list.since + timing.answer() * 2,
         };
         Some(match inbox.listed().map(needed_at).min() {
             Some(_) if is_awaited => again_at,

@@ -335,7 +335,11 @@ impl Survey<'_> {
         absent.sort_by_key(|it| it.0);
         let mut coming = sums.claimed.clone();
         for (due_at, hash, members, holders) in absent {
-            let wait = self.timing.answer() * u32::from(members.is_subset(&coming));
+            // They are here, and wait for the next check.
+            let are_riding =
+                members.is_subset(&sums.claimed) && !members.is_subset(sums.signatures.authors());
+            let wait = if are_riding { 3 } else { u32::from(members.is_subset(&coming)) };
+            let wait = self.timing.answer() * wait;
             coming = coming.union(members);
             let need = (Why::Listed(hash), Wanted::AllOf(members.clone()));
             self.need(round, need, holders, due_at + wait);
