@@ -697,7 +697,71 @@ def a_handover_at_a_node_whose_clock_is_ahead(site):
     phone.says("#outcome", "Final")
 
 
+def an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it(site):
+    phone = site.open()
+    site.make_safe()
+    phone.devtools("Page.addScriptToEvaluateOnNewDocument", source=HEARING)
+    phone.reload()
+    is_sounding, title = lambda: phone.evaluate("return window.isSounding()"), lambda: phone.get("/title")
+    screen = {"height": 700, "deviceScaleFactor": 1, "mobile": False}
+    phone.devtools("Emulation.setDeviceMetricsOverride", width=1280, **screen)
+    phone.says("#allow-sound", "Turn sound on")
+    (button,) = phone.post("/element", {"using": "css selector", "value": "#allow-sound"}).values()
+    phone.post(f"/element/{button}/click", {})
+    phone.check("expected sound to be allowed", lambda: not phone.text("#allow-sound") and not is_sounding())
+
+    site.run("isolated T1 --no-longer", at="p002")
+    phone.check("expected the horn", is_sounding)
+    phone.check("expected the turbine in the title", lambda: title().startswith("(1) ALARM T1: Not isolated"))
+    site.kill("p001")
+    phone.says("#state", "No contact")
+    phone.check("expected the horn to outlast the node", lambda: is_sounding() and "ALARM" in title())
+    site.start("p001")
+    phone.says("#state", "Live")
+    phone.tap("#silence")
+    phone.check("expected silence, with the title unchanged", lambda: not is_sounding() and "ALARM" in title())
+    site.run("lockout T2 @sam", "dispatch T2 C4 @sam", "isolated T2 --no-longer")
+    phone.check("expected a new alarm to sound again", lambda: is_sounding() and title().startswith("(2) ALARM"))
+
+    phone.tab("alarms")
+    phone.says("#raised", "T1 is NOT ISOLATED. Crew: C3.")
+    phone.devtools("Emulation.setDeviceMetricsOverride", width=320, **screen)
+    phone.offers("Acknowledge the alarm on T2")
+    for turbine in "T1", "T2":
+        phone.press(f"Acknowledge the alarm on {turbine}")
+        phone.says("#terms", f"{turbine} is NOT ISOLATED")
+        with phone.signing("sue"):
+            until("the signature", lambda: phone.evaluate("return window.isDone"))
+        phone.says("dialog[open]", "Signed by sue")
+        phone.tap("#dismiss")
+    phone.says("#raised", "acknowledged by sue", never="Acknowledge…")
+    phone.check("expected no horn, and the usual title", lambda: not is_sounding() and "ALARM" not in title())
+    phone.says("#alarms", "not known to be isolated")
+
+
+# Listens to all that the page sends to its loudspeaker, for longer than a pause between two tones.
+HEARING = """
+    const [ears, connect] = [[], AudioNode.prototype.connect];
+    AudioNode.prototype.connect = function (to) {
+        const ear = new AnalyserNode(this.context, { fftSize: 32768 });
+        ears.push(connect.call(this, ear));
+        return connect.call(this, to);
+    };
+    window.isSounding = async () => {
+        for (let looks = 0; looks < 5; looks++) {
+            const samples = new Float32Array(32768);
+            for (const ear of ears.filter((it) => it.context.state === "running")) {
+                ear.getFloatTimeDomainData(samples);
+                if (samples.some((it) => it > 0.1)) return true;
+            }
+            await new Promise((resolve) => setTimeout(resolve, 500));
+        }
+        return false;
+    };
+"""
+
 CASES = [
+    an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it,
     a_persons_word_stands_until_a_supervisor_lifts_it,
     a_signature_after_a_reload,
     the_checker_says_only_what_it_checked,

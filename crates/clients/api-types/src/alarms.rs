@@ -21,7 +21,11 @@ pub struct Alarms {
     /// For some seconds after a start, a pause or a cut, even a live node may not know who is silent.
     pub current: bool,
     pub as_of: Time,
+    /// As this node sees them at this moment. In a cut, one may go without having ended.
     pub alarms: Vec<Alarm>,
+    /// What people are told of: each that stands or needs an acknowledgement, and up to 1,000 that have lately ended.
+    #[serde(default)]
+    pub raised: Vec<RaisedAlarm>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -64,4 +68,53 @@ pub struct Alarm {
     pub since: Option<Time>,
     /// For people.
     pub detail: String,
+}
+
+/// One occurrence of an alarm, as a person is told of it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RaisedAlarm {
+    /// It is the same at every node, and again if the same cause comes back. `raised_at` tells occurrences apart.
+    pub id: String,
+    pub kind: AlarmKind,
+    pub turbine: String,
+    pub crews: Vec<String>,
+    /// Those who have had a lock on since it was raised.
+    pub people: Vec<String>,
+    /// Those of the crews and the people.
+    pub vessels: Vec<String>,
+    /// One line for a pager, with all of the above.
+    pub summary: String,
+    pub detail: String,
+    /// When this node raised it, by the fleet's time.
+    pub raised_at: Time,
+    /// Null until this node has proved that the alarm is over. A cut or a restart never sets it.
+    pub ended_at: Option<Time>,
+    pub acknowledged: Option<Acknowledged>,
+    /// Nobody has acknowledged it, and it stands or is about a NOT isolated.
+    pub needs_acknowledgement: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Acknowledged {
+    /// The person who signed.
+    pub by: String,
+    pub at: Time,
+    /// The member at which they signed.
+    pub node: String,
+}
+
+/// The `state` event of the stream of alarms.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AlarmsState {
+    /// The node's name.
+    pub node: String,
+    /// Every alarm that stands has been sent.
+    pub current: bool,
+}
+
+impl RaisedAlarm {
+    /// It has ended, and nobody has to hear of it any more.
+    pub fn is_closed(&self) -> bool {
+        self.ended_at.is_some() && !self.needs_acknowledgement
+    }
 }

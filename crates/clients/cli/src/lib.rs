@@ -1,5 +1,6 @@
 //! The commands that talk to a running node, and those that look after its folder.
 
+pub mod alarms;
 pub mod backup;
 mod board;
 pub mod decide;
@@ -11,6 +12,7 @@ pub mod keystore;
 mod lockouts;
 pub mod membership;
 pub mod muster;
+pub mod notify;
 pub mod observed;
 mod paths;
 pub mod permit;

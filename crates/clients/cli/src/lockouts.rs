@@ -1,8 +1,7 @@
-//! Lockouts, their people and their alarms, for a terminal.
+//! Lockouts and their people, for a terminal.
 
 use tidewatch_api_types::{
-    Alarms, Barred, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts,
-    Situation, Time,
+    Barred, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts, Situation, Time,
 };
 use tidewatch_fleet::Hash;
 
@@ -146,20 +145,4 @@ fn contact(Contact { name, dark, last_heard }: Contact) -> String {
         (true, Some(time)) => format!("{name} (DARK since {})", print::time(time)),
         (true, None) => format!("{name} (DARK)"),
     }
-}
-
-pub fn alarms(Alarms { current, as_of, alarms }: Alarms) {
-    warn_unless_current(current, as_of, "Alarms may be missing, or be this node's own darkness.");
-    if alarms.is_empty() {
-        return print::line("No alarms.");
-    }
-    let rows = alarms.into_iter().map(|it| {
-        [
-            it.since.map_or("-".into(), print::time),
-            it.crew.unwrap_or("-".into()),
-            it.people.join(","),
-            it.detail,
-        ]
-    });
-    print::table(["SINCE", "CREW", "LOCKS", "ALARM"], rows);
 }

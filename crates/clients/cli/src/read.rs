@@ -128,7 +128,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let path = format!("/v1/lockouts/{}", print::segment(turbine));
             view.show(&patience.on(&path), lockouts::one)?;
         }
-        Command::Alarms(view) => view.show("/v1/alarms", lockouts::alarms)?,
+        Command::Alarms(view) => view.show("/v1/alarms", crate::alarms::list)?,
         Command::Members { health: true, view, .. } => {
             view.show("/v1/members/health", crate::health::show)?
         }

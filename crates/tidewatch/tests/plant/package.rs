@@ -73,7 +73,12 @@ fn the_package_holds_working_programs_and_confined_services() {
     assert!(root.join("usr/share/bash-completion/completions/tidewatch").exists());
     assert!(root.join("usr/share/doc/tidewatch/docs/../README.md").exists());
 
-    for name in ["tidewatch.service", "tidewatch-mqtt.service", "tidewatch-opcua.service"] {
+    for name in [
+        "tidewatch.service",
+        "tidewatch-mqtt.service",
+        "tidewatch-notify.service",
+        "tidewatch-opcua.service",
+    ] {
         let unit = root.join("lib/systemd/system").join(name);
         let text = fs::read_to_string(&unit).unwrap();
         let start = text.lines().find_map(|line| line.strip_prefix("ExecStart=/")).unwrap();

@@ -28,7 +28,7 @@ pub(super) fn contact_with(node: &Node, now: Now, member: MemberId) -> Contact {
     Contact { name, dark: contact.is_dark, last_heard: contact.last_heard.map(Into::into) }
 }
 
-/// The alarms that stand now. It answers in a cut too.
+/// The alarms that stand now, and those that are raised for people to acknowledge. It answers in a cut too.
 #[utoipa::path(
     get, path = "/v1/alarms", tag = "fleet", params(Staleness),
     responses((status = OK, body = Alarms)),
@@ -37,9 +37,15 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
-    let read = api.read(Tense::Past, staleness, |node, status, now| {
+    let pages = api.pages.clone();
+    let read = api.read(Tense::Past, staleness, move |node, status, now| {
         let current = !is_unsure(node, now);
-        Ok(Alarms { current, as_of: status.as_of.into(), alarms: standing(node, now) })
+        Ok(Alarms {
+            current,
+            as_of: status.as_of.into(),
+            alarms: standing(node, now),
+            raised: pages.raised(),
+        })
     });
     Ok(Json(read.await?))
 }

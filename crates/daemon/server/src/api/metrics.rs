@@ -15,6 +15,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde_json::json;
+use tidewatch_api_types::AlarmKind;
 use tidewatch_fleet::Standing;
 use tidewatch_host::clock;
 use tidewatch_host::meters::Meters;
@@ -25,9 +26,8 @@ use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
-use super::paging::{self, Labels};
 use super::vitals::{self, Vitals};
-use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms};
+use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms, paging};
 use crate::runtime::Glance;
 
 /// Finest around the seconds that a decision takes on satellite links. The last ones are for cuts.
@@ -68,11 +68,11 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
         let unordered = alarms::count_unordered(node, &all);
-        (is_current, all.len(), paging::labels(node, now, &all), unordered, unknown)
+        (is_current, all.len(), paging::by_id(node, now, &all), unordered, unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
-        let (is_current, count, labels, unordered, unknown) = alarms?;
+        let (is_current, count, by_id, unordered, unknown) = alarms?;
         let help = "Lockouts whose platform, bridge or plant this node does not hear";
         scrape.gauge("isolation_unknown", help, unknown as f64);
         let help = "1 while no alarm can be missing, as `current` in /v1/alarms";
@@ -82,12 +82,20 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
             let help = "Alarms that stand for crews, as /v1/alarms lists them";
             scrape.gauge("alarms", help, count as f64);
         }
-        scrape.add_alarms("alarm", "1 for each alarm that stands", labels.iter());
+        scrape.add_alarms(
+            "alarm",
+            "1 for each alarm that stands",
+            by_id.iter().map(|(id, it)| (it.kind, id)),
+        );
         let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);
     }
     let help = "1 for each alarm that began in the last 90 s, even if it has ended";
-    scrape.add_alarms("alarm_new", help, api.new_alarms.borrow().exported());
+    scrape.add_alarms(
+        "alarm_new",
+        help,
+        api.pages.annunciator.borrow().new_ones().map(|it| (it.kind, &it.id)),
+    );
     let help = "Members under whose retired keys updates have lately come in, long after";
     scrape.gauge("observed_late_authors", help, late_arrivals.len() as f64);
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
@@ -184,13 +192,18 @@ impl Scrape {
         scrape
     }
 
-    fn add_alarms<'a>(&mut self, name: &str, help: &str, all: impl Iterator<Item = &'a Labels>) {
+    fn add_alarms<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        all: impl Iterator<Item = (AlarmKind, &'a String)>,
+    ) {
         let family = Family::<_, Gauge<u64, AtomicU64>>::default();
         let set = |kind: &str, id: &str, value| {
             family.get_or_create(&[("kind", kind.to_owned()), ("id", id.to_owned())]).set(value)
         };
         set("", "", 0);
-        for Labels { kind, id } in all {
+        for (kind, id) in all {
             set(json!(kind).as_str().unwrap_or_default(), id, 1);
         }
         self.0.register(name, help, family);

@@ -4,7 +4,9 @@
 //! description from one list, so that neither can have a route that the other lacks.
 
 pub mod access;
+mod alarm_stream;
 mod alarms;
+mod annunciator;
 mod asked;
 mod boarding;
 mod body;
@@ -99,7 +101,7 @@ pub struct Api {
     health: Arc<health::Health>,
     trails: Arc<tokio::sync::Mutex<muster::Trails>>,
     late: Arc<late::Notes>,
-    new_alarms: tokio::sync::watch::Sender<paging::NewAlarms>,
+    pages: paging::Pages,
     traffic: tokio::sync::watch::Sender<Traffic>,
     uplinks: Arc<[tidewatch_storage::folder::UplinkConfig]>,
     start: u32,
@@ -126,6 +128,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let (retention, interests) = (config.history, config.interests().map_err(io::Error::other)?);
     let api = Api {
         node,
+        pages: paging::Pages::open(&folder),
         late: late::Notes::open(&folder).into(),
         folder_mark: folder.mark(),
         signing_origin: signing_origin::Note::read(&folder).into(),
@@ -140,7 +143,6 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         declarations: Arc::default(),
         health: Arc::default(),
         trails: Arc::default(),
-        new_alarms: Default::default(),
         traffic: Default::default(),
         uplinks: config.uplinks().into(),
         start: rand::random(),
@@ -172,6 +174,8 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(boarding::board))
         .routes(routes!(permits::attesters))
         .routes(routes!(alarms::alarms))
+        .routes(routes!(alarm_stream::stream))
+        .routes(routes!(alarm_stream::acknowledgement))
         .routes(routes!(register::register))
         .routes(routes!(drafts::create, drafts::open))
         .routes(routes!(drafts::draft))
@@ -229,6 +233,9 @@ fn description() -> serde_json::Value {
     components
         .add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
     components.schemas.insert("Problem".into(), <Problem as utoipa::PartialSchema>::schema());
+    components
+        .schemas
+        .insert("AlarmsState".into(), <AlarmsState as utoipa::PartialSchema>::schema());
 
     let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
     let failure = ResponseBuilder::new()

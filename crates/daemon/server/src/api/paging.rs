@@ -1,93 +1,122 @@
-//! What the monitoring needs to page on every alarm, however short.
+//! Watches the node's alarms, so that each one reaches a person however short it is.
 //!
-//! Prometheus looks only now and then, so an alarm that ends between two scrapes would wake nobody.
-//! The node therefore watches its own alarms, and exports each new one for longer than a scrape.
+//! Clients and Prometheus look only now and then. So the node looks every second and at each NOT isolated,
+//! and keeps what its [`Annunciator`] makes of that on its disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde_json::json;
-use tidewatch_api_types::{Alarm, AlarmKind};
+use tidewatch_api_types::record::name;
+use tidewatch_api_types::{Acknowledged, Alarm, AlarmKind, RaisedAlarm};
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::Decision;
+use tidewatch_host::files;
+use tidewatch_ledger::{Decision, Declared, Says, Topic};
+use tidewatch_node::presence::vessels_of;
 use tidewatch_node::{Isolation, Node, State};
+use tidewatch_storage::folder::Folder;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use super::alarms::{self};
-use super::{Api, Problem};
+use super::annunciator::{Annunciator, Look, Sight, Standing};
+use super::{Api, Problem, alarms};
 
-/// Longer than Prometheus's default scrape interval of a minute, and than Alertmanager's first wait.
-const EXPORTED_FOR: Duration = Duration::from_secs(90);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A node that has been up for this long, and is still cut off, is not just starting.
+const STARTED_AFTER: Duration = Duration::from_secs(20);
 
-/// Alertmanager pages once for each set of labels. So an alarm has an id that is the same at every
-/// node while the alarm stands, and that no other alarm has.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Labels {
-    pub kind: AlarmKind,
-    pub id: String,
+/// The node's raised alarms.
+#[derive(Clone)]
+pub struct Pages {
+    /// Its receivers hear of each change that a client can see.
+    pub annunciator: watch::Sender<Annunciator>,
+    path: PathBuf,
 }
 
-pub fn labels(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeSet<Labels> {
-    let isolation = node.isolation(now);
-    let labelled = |alarm: &Alarm| {
-        let cause = match alarm.kind {
+impl Pages {
+    /// If the file is lost or damaged, each alarm that stands is raised afresh.
+    pub fn open(folder: &Folder) -> Pages {
+        let path = folder.data().join("alarms.json");
+        let saved = files::read_json(&path, "a list of alarms").unwrap_or_default();
+        Pages { annunciator: watch::Sender::new(saved), path }
+    }
+
+    pub fn raised(&self) -> Vec<RaisedAlarm> {
+        self.annunciator.borrow().raised().cloned().collect()
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Annunciator)) {
+        self.annunciator.send_if_modified(|it| {
+            let (was_current, before) = (it.is_current(), Vec::from_iter(it.raised().cloned()));
+            change(it);
+            it.is_current() != was_current || !it.raised().eq(&before)
+        });
+    }
+}
+
+/// Alertmanager pages once for each set of labels. So an alarm has an id that is the same at every node while
+/// the alarm stands, and that no other alarm has. A turbine's crews share theirs.
+pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standing> {
+    let mut all = BTreeMap::<String, Standing>::new();
+    if alarms.is_empty() {
+        return all;
+    }
+    let (ledger, isolation, retracted) =
+        (node.ledger(), node.isolation(now), node.being_retracted());
+    for alarm in alarms {
+        let lockout = ledger.lockout_on(&alarm.turbine).filter(|it| Some(it.id) == alarm.lockout);
+        let is_barred = lockout.is_some_and(|it| isolation(it) == Isolation::NotIsolated);
+        let (cause, latches) = match alarm.kind {
             // A first word that is still to come must not hide a NOT isolated.
-            AlarmKind::NotIsolated => {
-                let lockout = node.ledger().lockout_on(&alarm.turbine);
-                json!(lockout.is_some_and(|it| isolation(it) == Isolation::NotIsolated))
-            }
-            AlarmKind::Unheeded => json!([alarm.turbine, alarm.since]),
-            AlarmKind::MassBar => json!(alarm.member),
-            AlarmKind::StrayLock => json!(alarm.people),
-            _ => json!(alarm.vessel),
+            AlarmKind::NotIsolated => (json!([alarm.lockout, is_barred]), is_barred),
+            AlarmKind::Unheeded => (json!([alarm.turbine, alarm.since]), true),
+            AlarmKind::MassBar => (json!(alarm.member), true),
+            AlarmKind::StrayLock => (json!([alarm.lockout, alarm.people]), false),
+            _ => (json!([alarm.lockout, alarm.vessel]), false),
         };
-        let id = Hash::of("alarm", &json!([alarm.lockout, cause]).to_string()).to_string();
-        Labels { kind: alarm.kind, id: id[..12].into() }
+        let id = Hash::of("alarm", &json!([alarm.kind, cause]).to_string()).to_string();
+        let vessels = lockout.into_iter().flat_map(|it| vessels_of(ledger, it));
+        let standing = all.entry(id[..12].into()).or_insert_with(|| Standing {
+            kind: alarm.kind,
+            turbine: alarm.turbine.clone(),
+            crews: Vec::new(),
+            people: Vec::new(),
+            vessels: match &alarm.vessel {
+                Some(dark) => vec![dark.clone()],
+                None => vessels.map(|it| name(ledger.roster(), it)).collect(),
+            },
+            detail: alarm.detail.clone(),
+            // Nobody can sign in a trial fleet.
+            latches: latches && ledger.register().is_some(),
+            is_pending: alarm.kind == AlarmKind::NotIsolated
+                && lockout.is_some_and(|it| retracted.contains(&it.id)),
+        });
+        standing.crews.extend(alarm.crew.clone());
+        standing.people.extend(alarm.people.iter().cloned());
+    }
+    all
+}
+
+fn look(node: &Node, now: Now) -> Look {
+    let sight = match node.state(now) {
+        State::Live if alarms::is_unsure(node, now) => Sight::Live,
+        State::Live => Sight::Sure,
+        State::Isolated if now.uptime >= STARTED_AFTER => Sight::CutOff,
+        _ => Sight::CatchingUp,
     };
-    alarms.iter().map(labelled).collect()
-}
-
-/// Times are the node's uptime.
-#[derive(Default)]
-pub struct NewAlarms {
-    /// When each standing alarm was first seen, or `None` once it has been exported.
-    first_seen: BTreeMap<Labels, Option<Duration>>,
-    exported_until: BTreeMap<Labels, Duration>,
-}
-
-impl NewAlarms {
-    pub fn exported(&self) -> impl Iterator<Item = &Labels> {
-        self.exported_until.keys()
-    }
-
-    /// `standing` are the alarms of a live node, which is proved to have heard the fleet at `proven`.
-    fn note(&mut self, now: Duration, standing: BTreeSet<Labels>, proven: Option<Duration>) {
-        self.exported_until.retain(|_, until| now < *until);
-        self.first_seen.retain(|alarm, _| standing.contains(alarm));
-        for alarm in standing {
-            // A node that has just been cut off is still live, and takes everyone else for silent.
-            let is_silence =
-                matches!(alarm.kind, AlarmKind::VesselDark | AlarmKind::IsolationUnknown);
-            let first_seen = self.first_seen.entry(alarm.clone()).or_insert(Some(now));
-            if first_seen.take_if(|at| !is_silence || proven >= Some(*at)).is_some() {
-                self.exported_until.insert(alarm, now + EXPORTED_FOR);
-            }
-        }
-    }
+    let standing = by_id(node, now, &alarms::standing(node, now));
+    Look { standing, sight, uptime: now.uptime, proven: node.proven(), time: node.alarm_time(now) }
 }
 
 pub async fn follow(api: Api) -> Result<(), Problem> {
+    tokio::spawn(save(api.pages.clone()));
+    tokio::spawn(follow_acknowledgements(api.clone()));
     let mut ordered = api.node.ordered();
     loop {
-        let look = api.node.with(move |node, now, _| {
-            let is_live = node.state(now) == State::Live;
-            let standing = if is_live { alarms::standing(node, now) } else { vec![] };
-            (now.uptime, labels(node, now, &standing), node.proven())
-        });
-        let (now, standing, proven) = look.await?;
-        api.new_alarms.send_modify(|it| it.note(now, standing, proven));
+        let look = api.node.with(|node, now, _| look(node, now)).await?;
+        api.pages.change(|it| it.note(&look));
         // A NOT isolated can be answered in less time than there is between two looks.
         let retraction = async {
             loop {
@@ -103,35 +132,43 @@ pub async fn follow(api: Api) -> Result<(), Problem> {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn look(alarms: &mut NewAlarms, now_s: u64, kinds: &[AlarmKind], proven_s: u64) -> usize {
-        let standing = kinds.iter().map(|&kind| Labels { kind, id: String::new() }).collect();
-        alarms.note(Duration::from_secs(now_s), standing, Some(Duration::from_secs(proven_s)));
-        alarms.exported().count()
+/// Observed state may be slow to read, and no look waits for it.
+async fn follow_acknowledgements(api: Api) {
+    let mut changes = api.pages.annunciator.subscribe();
+    while changes.wait_for(|it| it.raised().any(|it| it.needs_acknowledgement)).await.is_ok() {
+        if let Ok(found) = api.declared_at_a_glance(Topic::Acknowledgements).await {
+            api.pages.change(|it| found.all.iter().for_each(|signed| acknowledge(it, signed)));
+        }
+        sleep(LOOK_EVERY).await;
     }
+}
 
-    #[test]
-    fn an_alarm_that_was_seen_once_is_exported_for_ninety_seconds_each_time() {
-        let alarms = &mut NewAlarms::default();
-        assert_eq!(look(alarms, 10, &[AlarmKind::NotIsolated, AlarmKind::StrayLock], 5), 2);
-        assert_eq!(look(alarms, 11, &[], 5), 2);
-        assert_eq!(look(alarms, 50, &[AlarmKind::NotIsolated], 45), 2);
-        assert_eq!(look(alarms, 99, &[], 95), 2);
-        assert_eq!(look(alarms, 100, &[], 95), 1);
-        assert_eq!(look(alarms, 140, &[], 135), 0);
+fn acknowledge(annunciator: &mut Annunciator, Declared { says, at, node, person, .. }: &Declared) {
+    if let Says::Acknowledgement { alarm, .. } = says {
+        let (by, at, node) = (person.clone(), (*at).into(), node.clone());
+        annunciator.acknowledge(alarm, Acknowledged { by, at, node });
     }
+}
 
-    #[test]
-    fn a_silence_is_exported_only_once_the_node_has_heard_the_fleet_since() {
-        let (alarms, silences) =
-            (&mut NewAlarms::default(), [AlarmKind::VesselDark, AlarmKind::IsolationUnknown]);
-        assert_eq!(look(alarms, 20, &silences, 9), 0);
-        assert_eq!(look(alarms, 30, &silences, 9), 0);
-        assert_eq!(look(alarms, 31, &[], 30), 0);
-        assert_eq!(look(alarms, 50, &silences, 48), 0);
-        assert_eq!(look(alarms, 53, &silences, 51), 2);
+/// The disk may hang or be full, and no look waits for it.
+async fn save(Pages { annunciator, path }: Pages) {
+    let mut changes = annunciator.subscribe();
+    let mut saved = Vec::from_iter(changes.borrow().raised().cloned());
+    drop(annunciator);
+    loop {
+        let (latest, path) = (changes.borrow_and_update().clone(), path.clone());
+        if !latest.raised().eq(&saved) {
+            let shown = latest.raised().cloned().collect();
+            match tokio::task::spawn_blocking(move || files::write_json(&path, &latest)).await {
+                Ok(Ok(())) => saved = shown,
+                _ => {
+                    sleep(LOOK_EVERY).await;
+                    continue;
+                }
+            }
+        }
+        if changes.changed().await.is_err() {
+            return;
+        }
     }
 }

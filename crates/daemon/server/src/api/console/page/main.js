@@ -1,6 +1,7 @@
 // Signs in, then keeps the view fresh and the page drawn from it.
 
 import { showAlarms } from "./alarms.js";
+import { showAnnunciator, startAnnunciator } from "./annunciator.js";
 import { byId, setText } from "./dom.js";
 import { refreshHealth, showFleet } from "./fleet.js";
 import { isolation, lockOut } from "./forms.js";
@@ -23,7 +24,7 @@ import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, t
 import { refreshWhatIf } from "./what-if.js";
 
 /** Alarms first: if a later panel fails to draw, the page still says how far to trust it. */
-const PANELS = [showAlarms, showPermit, showCaution, showMore, showRequests, showRegister, showMuster];
+const PANELS = [showAlarms, showAnnunciator, showPermit, showCaution, showMore, showRequests, showRegister, showMuster];
 /** These are drawn only while their tab is shown. */
 const TABS = { work: [showMine, showLockouts, showPending], fleet: [showFleet], telemetry: [showTelemetry], record: [showOrder] };
 
@@ -87,6 +88,7 @@ async function signIn() {
 
   for (const tab of Object.keys(TABS)) offerTab(tab);
   onTabChange(draw);
+  startAnnunciator(draw);
   startMuster(draw);
   watch(node);
   keep(refreshLockouts, 1000, draw);

@@ -21,6 +21,8 @@ export const view = {
   members: [],
   equivocations: [],
   alarms: [],
+  /** The occurrences that people acknowledge. */
+  raised: [],
   /** Even a live node may not yet know who is silent. */
   areAlarmsCurrent: false,
   drafts: [],
@@ -64,10 +66,10 @@ export async function refreshLockouts() {
   if (!view.ledger || view.ledger === UNREAD) Object.assign(view, { asked, status, ledger: UNREAD });
   // Pending first: a proposal that becomes final between the two reads is then in both, not neither.
   const { pending } = await readAll("pending", "pending");
-  const [ledger, { alarms, current: areAlarmsCurrent }] = await Promise.all([read("lockouts"), read("alarms")]);
+  const [ledger, { alarms, raised, current: areAlarmsCurrent }] = await Promise.all([read("lockouts"), read("alarms")]);
   const granted = ledger.lockouts.flatMap(({ id, dispatch }) => [id, dispatch?.id]);
   const ordered = new Set([...granted, ...view.order.map(({ id }) => id)]);
-  Object.assign(view, { asked, status, ledger, alarms, areAlarmsCurrent, pending: pending.filter(({ id }) => !ordered.has(id)) });
+  Object.assign(view, { asked, status, ledger, alarms, raised, areAlarmsCurrent, pending: pending.filter(({ id }) => !ordered.has(id)) });
 }
 
 export async function refreshOrder() {

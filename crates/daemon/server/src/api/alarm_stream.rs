@@ -1,0 +1,100 @@
+//! Following and acknowledging the alarms that a node has raised.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::sse::{Event, Sse};
+use futures_util::{Stream, StreamExt, stream};
+use serde::Serialize;
+use tidewatch_api_types::record::name;
+use tidewatch_api_types::{AlarmsState, DeclarationDraft, HEARTBEAT, RaisedAlarm};
+use tidewatch_ledger::Says;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::access::{Proposer, authenticate};
+use super::annunciator::{Annunciator, occurrence_name};
+use super::extract::{Json, Path};
+use super::{Api, Problem};
+
+/// With a passkey's signature, an acknowledgement must fit one value of observed state.
+const ABOUT_CHARS_MAX: usize = 500;
+
+/// One client of the stream.
+struct Follower {
+    api: Api,
+    headers: HeaderMap,
+    changes: watch::Receiver<Annunciator>,
+    sent: BTreeMap<String, RaisedAlarm>,
+}
+
+/// Follow the raised alarms, as server-sent events. It answers in a cut too.
+///
+/// An `alarm` event has a `RaisedAlarm`. One comes for each at first, and another whenever it changes. A `state`
+/// event, with an `AlarmsState`, follows each batch and comes every few seconds. To resume, connect again.
+#[utoipa::path(
+    get, path = "/v1/alarms/stream", tag = "fleet",
+    responses((status = OK, content_type = "text/event-stream", body = RaisedAlarm)),
+)]
+pub async fn stream(
+    State(api): State<Api>,
+    headers: HeaderMap,
+) -> Sse<impl Stream<Item = Result<Event, Infallible>>> {
+    let mut changes = api.pages.annunciator.subscribe();
+    changes.mark_changed();
+    let follower = Follower { api, headers, changes, sent: BTreeMap::new() };
+    let batches = stream::unfold(follower, |mut follower| async {
+        Some((stream::iter(follower.next().await.ok()?), follower))
+    });
+    Sse::new(batches.flatten().map(Ok))
+}
+
+impl Follower {
+    /// It fails once the token is revoked. The stream has no other heartbeat, so it is silent if the node is stuck.
+    async fn next(&mut self) -> Result<Vec<Event>, Problem> {
+        let _ = timeout(HEARTBEAT, self.changes.changed()).await;
+        authenticate(&self.api.tokens, &self.headers).await?;
+        let node = self.api.node.with(|node, _, _| name(node.latest_roster(), node.me())).await?;
+        let annunciator = self.changes.borrow_and_update();
+        let news = annunciator.raised().filter(|it| self.sent.get(&it.id) != Some(it));
+        let mut events = Vec::from_iter(news.map(|it| event("alarm", it)));
+        events.push(event("state", &AlarmsState { node, current: annunciator.is_current() }));
+        self.sent = annunciator.raised().map(|it| (it.id.clone(), it.clone())).collect();
+        Ok(events)
+    }
+}
+
+fn event(name: &str, data: &impl Serialize) -> Event {
+    Event::default().event(name).json_data(data).expect("it has only text for keys")
+}
+
+/// Draft an acknowledgement of a raised alarm, for a person to sign.
+///
+/// Post the signed draft to `/v1/declarations`. It covers this occurrence alone, and works in a cut.
+#[utoipa::path(
+    post, path = "/v1/alarms/{id}/acknowledgement", tag = "fleet",
+    params(("id" = String, Path, description = "The `id` of a raised alarm")),
+    responses((status = OK, body = DeclarationDraft)),
+)]
+pub async fn acknowledgement(
+    State(api): State<Api>,
+    _: Proposer,
+    Path(id): Path<String>,
+) -> Result<Json<DeclarationDraft>, Problem> {
+    let alarm = api.pages.raised().into_iter().find(|it| it.id == id);
+    let unknown =
+        || Problem::not_found(format!("this node has raised no alarm {id}. /v1/alarms lists them"));
+    let alarm = alarm.ok_or_else(unknown)?;
+    if !alarm.needs_acknowledgement {
+        let detail = match &alarm.acknowledged {
+            Some(it) => format!("{} acknowledged that alarm at {}", it.by, it.at),
+            None => "that alarm has ended, and needs no acknowledgement".into(),
+        };
+        return Err(Problem::new(StatusCode::CONFLICT, "needs_no_acknowledgement", detail));
+    }
+    let about = format!("{:.ABOUT_CHARS_MAX$} Raised at {:.0}.", alarm.summary, alarm.raised_at.0);
+    let says = Says::Acknowledgement { alarm: occurrence_name(&alarm), about };
+    api.draft_declaration(says, Some(alarm.raised_at.into())).await
+}
