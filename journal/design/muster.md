@@ -15,7 +15,7 @@ A person signs a *declaration*: what they say, a date, and the node. That node s
 | Where is it kept? | `NODE/$alarms/TOPIC/DATE-ID`. Only that node can delete it. The word "alarm" makes the key urgent under the rule that 0.3.0 has, so the wire format is unchanged. | `fleet/` keys: any member could delete a roll call. A new urgent word: authors and readers must agree on those, and old nodes would not. |
 | Who keeps the draft? | The client. It sends the declaration back with the signature, so a restart loses nothing. The signing page and the form of a signature are those of a decision. | The drafts of decisions: they wrap a ledger request, and their life cycle is about proposing. |
 | What stops a replay? | The signature covers the date, the node and the roll call. A copy is the same fact again. | A set of spent signatures: readers in a cut can't agree on one. |
-| A revoked key? | Its sightings stop counting, since a thief can backdate. A roll call that it started goes on. | |
+| A revoked key? | Its sightings stop counting, since a thief can backdate. A roll call that it started goes on, and a sighting that it took back stays taken back. | Dropping its taking back too, as the first build did: the mistaken sighting then accounted for the person again. |
 
 These were compared by reasoning, and only the chosen design was built.
 

@@ -16,8 +16,8 @@ use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::{Crypto, Hash, Purpose, Timestamp};
 use tidewatch_host::clock;
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Consent, Decision, Declaration, PersonalKey, Request, Retracted, Says,
-    is_same_name, words,
+    CLOCK_ERROR_MAX, Consent, Decision, Declaration, PersonalKey, Request, Retracted, is_same_name,
+    words,
 };
 
 use super::print;
@@ -118,11 +118,9 @@ impl Signer {
 
     pub fn sign_declaration(&self, declaration: &Declaration, fleet: Hash) -> Result<Signing> {
         let (Declaration { says, at, .. }, now) = (declaration, clock::wall());
-        // A date ahead would let the node keep it for later. No clock may hold up a roll call.
+        // A date ahead would let the node keep it for later. No clock may hold up a search.
         ensure!(
-            *at <= now.after(CLOCK_ERROR_MAX)
-                || now < START_OF_2026
-                || matches!(says, Says::RollCall { .. }),
+            *at <= now.after(CLOCK_ERROR_MAX) || now < START_OF_2026 || says.protects(),
             "nothing was signed: the node dated it {}, well ahead of this machine's clock. Check both clocks",
             print::time((*at).into())
         );

@@ -96,6 +96,13 @@ impl Topic {
     }
 }
 
+impl Says {
+    /// Whether it can only make people be looked for. In doubt, such a declaration counts.
+    pub fn protects(&self) -> bool {
+        matches!(self, Says::RollCall { .. } | Says::Sighting { place: Place::Unknown, .. })
+    }
+}
+
 impl Declaration {
     /// What a key file signs.
     pub fn id(&self, fleet: Hash) -> Hash {
@@ -202,8 +209,8 @@ impl Declarers {
         &self.register
     }
 
-    /// What a revoked key signed stops counting, since a thief can date it at will. A roll call is the exception:
-    /// it only makes people be looked for, and must not vanish with its starter's phone.
+    /// What a revoked key signed stops counting, since a thief can date it at will. What protects is the exception:
+    /// a search must not end because a phone was lost.
     pub fn check(&self, signed: SignedDeclaration) -> Result<Declared, Refusal> {
         let seal = Hash::of("signed declaration", &signed);
         let SignedDeclaration { declaration, person, signature } = signed;
@@ -211,7 +218,7 @@ impl Declarers {
         let holds = |key| self.holds(&signature, key, id, &declaration);
         let enrolled = self.register.person(&person).ok().filter(|it| it.name == person);
         let is_signed = enrolled.and_then(|it| it.key.as_ref()).is_some_and(holds)
-            || matches!(declaration.says, Says::RollCall { .. })
+            || declaration.says.protects()
                 && (self.ended_keys.of(&person, at, Edition::Rules8).into_iter())
                     .any(|(key, ended)| at <= *ended && holds(key));
         if !is_signed {

@@ -8,6 +8,7 @@ use tidewatch_api_types::DeclarationDraft;
 use tidewatch_cli::keystore::Key;
 use tidewatch_cli::signing::Signer;
 use tidewatch_client::ClientError;
+use tidewatch_storage::folder::Interests;
 
 use crate::support::{Fleet, TIDEWATCH, eventually, until};
 
@@ -191,4 +192,29 @@ fn a_bad_transfer_or_filter_names_its_field_and_saves_nothing() {
     let refusal = fleet.client(P001).post::<Value>("/v1/transfers", &too_many).unwrap_err();
     assert!(refusal.to_string().contains("1 to 100 names"), "{refusal}");
     shows(fleet, P001, "unknown 7");
+}
+
+#[test]
+fn a_roll_call_reaches_a_metered_vessel_at_once_and_outlasts_the_disk_of_the_node_that_began_it() {
+    let mut fleet = Fleet::with_register_under_sky(5, Duration::from_millis(20));
+    let interests =
+        Interests { farms: Vec::new(), prefixes: vec!["p003/".into()], period_s: Some(86_400) };
+    fleet.configure(V001, |config| config.interests = Some(interests));
+    fleet.start_all();
+    run(&fleet, P001, "observed set p001/speed 1");
+    until("the vessel to take p001 only on a period", || {
+        run(&fleet, V001, "observed list p001/speed --json").contains("delayed")
+    });
+    run(&fleet, P001, "roll-call start @cat");
+    run(&fleet, P001, "transfer cat cy --to ashore @cat");
+    assert!(!shows(&fleet, V001, "5 of 7 are UNACCOUNTED FOR").contains("may be missing"));
+    shows(&fleet, P002, "5 of 7 are UNACCOUNTED FOR");
+
+    fleet.kill(P001);
+    std::fs::remove_dir_all(fleet.folder(P001).join("data")).unwrap();
+    fleet.start(P001);
+    fleet.await_state(P001, "live");
+    shows(&fleet, P001, "5 of 7 are UNACCOUNTED FOR");
+    run(&fleet, P001, "transfer cy --to unknown @cat");
+    shows(&fleet, V001, "6 of 7 are UNACCOUNTED FOR");
 }

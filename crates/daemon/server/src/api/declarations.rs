@@ -55,7 +55,7 @@ struct Checked {
 pub(super) struct Found {
     /// Oldest first.
     pub all: Vec<Arc<Declared>>,
-    /// The members of whom some were left unread.
+    /// The members of whom some may be missing, since this node is behind on them or has left some unread.
     pub unread: Vec<String>,
     /// This node's own keys that count for nothing any more.
     lapsed: Vec<String>,
@@ -125,7 +125,9 @@ impl Checked {
         let mut before = std::mem::take(&mut self.by_key);
         for (_, member) in view.roster.iter() {
             let (mut failures, mut has_news) = (0, false);
-            for key in view.keys(&folder(&member.name, topic), "", READ_MAX) {
+            let folder = folder(&member.name, topic);
+            found.unread.extend(view.delay(&folder).map(|_| member.name.clone()));
+            for key in view.keys(&folder, "", READ_MAX) {
                 let (key, declared) = match before.remove_entry(key) {
                     Some(known) => known,
                     None if failures == FAILURES_MAX => {
@@ -147,9 +149,8 @@ impl Checked {
                 if date_in(&key).is_some_and(|at| date.is_past(at, topic.life())) {
                     found.lapsed.extend((member.name == own).then(|| key.clone()));
                 } else {
-                    // One that is dated ahead would outrank all that follow. A roll call only makes people be looked for.
-                    let counts =
-                        |it: &&Arc<Declared>| topic == Topic::RollCalls || !date.is_before(it.at);
+                    // One that is dated ahead would outrank all that follow.
+                    let counts = |it: &&Arc<Declared>| it.says.protects() || !date.is_before(it.at);
                     found.all.extend(declared.as_ref().filter(counts).cloned());
                 }
                 self.by_key.insert(key, declared);
@@ -301,4 +302,83 @@ pub async fn declare(
     let sender = Sender { token: WRITER.into(), key: None, ticket: None };
     api.node.telemetry().write(sender, || Ok::<_, Problem>((updates, None))).await?;
     Ok(Json(SavedDeclaration { id: declared.id, signed_by: declared.person, only_here }))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Crypto, MemberId, trial};
+    use tidewatch_ledger::trial::{Phone, register};
+    use tidewatch_ledger::{Ledger, Place, Register, words};
+    use tidewatch_observed::{Config, Output, Recovered, Replica};
+
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1_800_000_000_000);
+
+    fn ledger() -> Ledger {
+        let mut genesis = trial::genesis(&[1; 4]);
+        let register = Register::default().amended(&register(1, 1, 2), &genesis.roster()).unwrap();
+        genesis.inheritance = Some(Ledger::endow(register));
+        Ledger::found(&genesis)
+    }
+
+    /// A sighting in the name of `person0`, under the key of p001's that an honest node would give it.
+    fn sighting(signer: &str, node: &str, at: Timestamp) -> Update {
+        let says = Says::Sighting {
+            people: vec!["person1".into()],
+            place: Place::Ashore,
+            answers: vec![],
+        };
+        let declaration = Declaration { says, at, node: node.into() };
+        let (id, lines) = (declaration.id(ledger().first_fleet()), declaration.words());
+        let signature =
+            Phone::pack(words::challenge(id, &lines), Phone::of(signer).answer(id, &lines));
+        let key =
+            format!("{}{:016x}-{:.12}", folder("p001", Topic::Sightings), !at.0, id.to_string());
+        let signed = SignedDeclaration { declaration, person: "person0".into(), signature };
+        Update { key, action: Action::Set(Value::Text(serde_json::to_string(&signed).unwrap())) }
+    }
+
+    /// What a reader makes of all that p001 has written, at its first read and at its second.
+    fn read_twice(updates: &[Update]) -> [Found; 2] {
+        let (ledger, key) = (ledger(), trial::member_key(0));
+        let (roster, crypto) = (ledger.roster().clone(), Crypto::new(ledger.fleet()));
+        let config =
+            Config { me: MemberId(0), roster, crypto, former_fleets: vec![], key, seed: [0; 32] };
+        let mut liar = Replica::start(config, Recovered::default());
+        let (now, out) = (Now { wall: NOW, uptime: Duration::ZERO }, &mut Vec::new());
+        liar.write(now, updates, out).unwrap();
+        while std::mem::take(out).iter().any(|it| matches!(it, Output::Disk(_))) {
+            liar.flushed(now, out);
+        }
+        let mut checked =
+            Checked { declarers: ledger.declarers().map(Arc::new), ..Checked::default() };
+        let date = Date { now: NOW, guess: NOW, is_the_fleets: true };
+        [(); 2].map(|()| checked.read(&liar.view(), Topic::Sightings, ("p002", date)).0)
+    }
+
+    #[test]
+    fn a_reader_counts_no_sighting_that_is_forged_copied_dated_ahead_or_lapsed() {
+        let honest = sighting("person0", "p001", NOW);
+        let junk = Update { key: format!("{}junk", honest.key), action: Action::Add(1) };
+        let [found, _] = read_twice(&[
+            sighting("person1", "p001", Timestamp(NOW.0 - 1)),
+            sighting("person0", "p002", NOW),
+            sighting("person0", "p001", NOW.after(2 * CLOCK_ERROR_MAX)),
+            sighting("person0", "p001", NOW.before(2 * Topic::Sightings.life())),
+            Update { key: format!("{}0", honest.key), ..honest.clone() },
+            junk,
+            honest,
+        ]);
+        assert_eq!(Vec::from_iter(found.all.iter().map(|it| (it.at, &*it.node))), [(NOW, "p001")]);
+    }
+
+    #[test]
+    fn a_flood_of_forgeries_is_read_in_parts_and_its_author_is_named_meanwhile() {
+        let dated = |signer, ago| sighting(signer, "p001", Timestamp(NOW.0 - ago));
+        let forged = (0..FAILURES_MAX as u64 + 1).map(|ago| dated("person1", ago));
+        let [first, second] = read_twice(&Vec::from_iter(forged.chain([dated("person0", 1000)])));
+        assert_eq!((first.all.len(), first.unread), (0, vec!["p001".into()]));
+        assert_eq!((second.all.len(), second.unread), (1, vec![]));
+    }
 }

@@ -71,7 +71,7 @@ fn anyone_starts_a_roll_call_and_only_a_supervisor_ends_it() {
 }
 
 #[test]
-fn of_what_an_ended_key_declared_only_an_earlier_roll_call_still_counts() {
+fn of_what_an_ended_key_declared_only_an_earlier_roll_call_or_taking_back_still_counts() {
     let fleet = &mut with_phones();
     let before = fleet.ledger.agreed_time();
     let removal = Amendment { remove_people: vec!["sam".into()], ..Amendment::default() };
@@ -80,6 +80,9 @@ fn of_what_an_ended_key_declared_only_an_earlier_roll_call_still_counts() {
     let start = || Says::RollCall { reason: None, replaces: vec![] };
     assert!(counts(start(), before));
     assert!(!counts(start(), fleet.ledger.agreed_time().after(MINUTE)));
+    let taking_back =
+        Says::Sighting { people: vec!["bo".into()], place: Place::Unknown, answers: vec![] };
+    assert!(counts(taking_back, before));
     assert!(!counts(sighting("bo", vec![]), before));
     assert!(!counts(Says::EndOfRollCall { ends: vec![], unaccounted: 0 }, before));
 }

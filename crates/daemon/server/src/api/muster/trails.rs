@@ -83,7 +83,10 @@ impl Trails {
             match (decision, refusal) {
                 (Decision::LockOn { .. }, None) => note_in(&mut self.of(person).lock_on),
                 (_, None) => note_in(&mut self.of(person).lock_off),
-                (Decision::LockOff { lock }, Some(Refusal::Expired)) => {
+                // Any member can have an unsigned one refused.
+                (Decision::LockOff { lock }, Some(Refusal::Expired))
+                    if entry.scope.signed_by.contains(person) =>
+                {
                     let asked = self.of(person).expired.entry(*lock).or_default();
                     *asked = entry.proposal.made().max(*asked);
                 }
