@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
-use tidewatch_mesh::RELAY_BITS_S;
+use tidewatch_mesh::{Class, Lane, RELAY_BITS_S};
 use tidewatch_observed::{Config, FleetTime, Report, Routes};
 
 use super::Node;
@@ -43,6 +43,10 @@ impl Node {
         report.mail.retain(|(peer, ..)| may_hear.contains(*peer));
         for (peer, class, envelope) in std::mem::take(&mut report.mail) {
             let bytes = codec::encode(&Message::Observed(envelope));
+            // It is a lifeline. The stream may be stuck for half a minute behind what a fade has lost.
+            if class == Class::Decisions {
+                out.push(Effect::Send { peer, lane: Lane::Express, bytes: bytes.clone() });
+            }
             out.push(Effect::Send { peer, lane: class.into(), bytes });
         }
         report.equivocations.iter().for_each(|proof| self.inquiry(now).accuse(proof.clone()));

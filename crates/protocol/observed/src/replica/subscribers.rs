@@ -44,6 +44,8 @@ const LIFELINES: usize = 2;
 const OVERDUE: Duration = Duration::from_secs(3);
 /// They outlast the need, since a push that overtakes one on the other lane can't be taken.
 const LIFELINE_LASTS: Duration = Duration::from_secs(30);
+/// A downlink with a queue this long may be losing packets, and with them the acknowledgements of ours.
+const LOSING_QUEUE: Duration = Duration::from_millis(400);
 /// Each takes at most one part in so many of the uplink.
 const LIFELINE_ONE_IN: f64 = 32.0;
 
@@ -75,7 +77,8 @@ struct Subscriber {
     lifeline_until: Duration,
     is_drafted: bool,
     /// Its footings for us at two earlier times, and when the later was noted. The last pushes may
-    /// still be queued when a lifeline begins, so that goes on from the earlier.
+    /// still be queued when a lifeline begins, so that goes on from the earlier. Few are noted while the
+    /// link is overfilled, since what is pushed then may not arrive before the fade is over.
     landmarks: ([Vec<Footing>; 2], Duration),
 }
 
@@ -327,6 +330,8 @@ impl Subscriber {
         let bytes_max = outbox.turn_bytes(peer).min(share_bytes).max(PACKET_BYTES);
         let is_busy = link.sent_bits_s[Class::Observed as usize] > link.up.capacity_bits_s / 3;
 
+        let landmark_every = if link.down.queue > LOSING_QUEUE { LIFELINE_LASTS } else { OVERDUE };
+
         // Our own have a head start, since they are on one disk until they leave.
         let may_go = |due: Duration| now >= due.max(self.lifeline_until);
         let ready = self.pending.iter().filter(|&(&author, &due)| author != me || may_go(due));
@@ -343,7 +348,7 @@ impl Subscriber {
                 break;
             }
             let is_short = is_busy || now > due + cadence.round_trip;
-            if author == me && now >= self.landmarks.1 + OVERDUE {
+            if author == me && now >= self.landmarks.1 + landmark_every {
                 let later = mem::take(&mut self.landmarks.0[1]);
                 self.landmarks = ([later, cursor.footings.clone()], now);
             }
