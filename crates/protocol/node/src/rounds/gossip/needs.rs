@@ -192,6 +192,26 @@ impl Gossip {
         survey.sponsored.inspect(|&height| self.stir(height));
         survey.needs
     }
+
+    /// For a node that is behind: the lists and cargo that the fleet's last rounds cite, and that pushes
+    /// have missed. For want of one it could read no sum of that round, and would later fetch it whole.
+    pub(super) fn holes_in_pushes(&self) -> Vec<Need> {
+        let lowest = Height { round: self.fleet.round.saturating_sub(2), ..self.fleet };
+        let mut holes = BTreeMap::<(Height, Place), MemberSet>::new();
+        for (&height, inbox) in self.rounds.range(lowest..=self.fleet) {
+            for unread in &inbox.sums.unread {
+                let lacks = unread.lacks.iter().filter(|&&it| self.hash_of(it, height).is_none());
+                for hole in lacks.filter_map(|&place| Some((place.below(height)?, place))) {
+                    holes.entry(hole).or_default().insert(unread.source.peer);
+                }
+            }
+        }
+        let need = |((height, place), holders)| {
+            let (why, wanted) = (Why::Idle(place, None), Wanted::Event(place, None));
+            Need { height, why, wanted, holders, due_at: Duration::ZERO }
+        };
+        holes.into_iter().map(need).collect()
+    }
 }
 
 impl Survey<'_> {

@@ -416,6 +416,9 @@ impl Gossip {
         if let Some(first) = self.first_on_its_way(post.now.uptime, around) {
             needs.retain(|need| need.height < first);
         }
+        if around.is_behind && !self.is_guest() {
+            needs.extend(self.holes_in_pushes());
+        }
         if !post.has_room(Class::Decisions) {
             return;
         }
