@@ -439,9 +439,10 @@ impl Pool {
         self.fresh.len() - self.fresh.partition_point(|&(until, _)| until < then + FRESH)
     }
 
-    /// And whose they are.
-    pub fn authors_since(&self, then: Duration) -> MemberSet {
-        self.fresh.iter().rev().take(self.fresh_since(then)).map(|(_, id)| id.author()).collect()
+    /// The authors of those that were made so recently. A node that is catching up is handed many older ones at once.
+    pub fn authors_within(&self, span: Duration) -> MemberSet {
+        let recent = self.proposals().filter(|(it, _)| self.wall.since(it.made()) < span);
+        recent.map(|(it, _)| it.author()).collect()
     }
 
     /// Notes that a proposal which is here has come from its author, and says whether that is the first

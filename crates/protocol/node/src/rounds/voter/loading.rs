@@ -89,7 +89,7 @@ impl Loading<'_> {
         let mut load = Payload {
             markers: self.voter.markers.to_carry(CANDIDACY_MARKERS_MAX),
             closes_bidding: self.voter.bidding.has_trouble_to_report(self.view.at(round))
-                || self.pool.authors_since(self.now.saturating_sub(RUSH_WITHIN)).len() > RUSH,
+                || self.pool.authors_within(RUSH_WITHIN).len() > RUSH,
             ..Payload::default()
         };
         let is_heavy =
