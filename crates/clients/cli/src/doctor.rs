@@ -44,6 +44,8 @@ const CERTIFICATE_NOTICE: Duration = Duration::from_secs(14 * 86_400);
 
 /// A round waits for a flush, so a slower disk keeps this node's votes from counting.
 const FLUSH_MAX_S: f64 = 0.5;
+/// A decision takes eight hops, and a round's own burst makes about half of this on a vessel's uplink.
+const QUEUE_MAX_S: f64 = 0.3;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 /// For all checks together, which run side by side.
 const HANG_MAX_S: u64 = 30;
@@ -139,6 +141,7 @@ fn running_node(folder: &Folder, config: &Config) -> Findings {
                 ("flushes", flushes(&metrics)),
                 ("version", version(&metrics)),
                 ("paths", paths(&metrics, folder, config)),
+                ("queue", Ok(modem_queue(&metrics))),
                 ("fleet", reach(&metrics, config)),
                 ("key", use_of_keys(&metrics)),
                 ("clock", clock_against_fleet(&metrics)),
@@ -381,6 +384,21 @@ fn paths(metrics: &Metrics, folder: &Folder, config: &Config) -> Result<Finding>
         _ if notes.is_empty() => Sound(format!("no uplink is down; {text}")),
         _ => Note(text),
     })
+}
+
+fn modem_queue(metrics: &Metrics) -> Finding {
+    let [up, down] = ["up", "down"]
+        .map(|way| metrics.get(&format!("link_queue_peak_seconds{{direction=\"{way}\"}}")));
+    let waits =
+        format!("{:.0} ms on the way up and {:.0} ms on the way down", up * 1e3, down * 1e3);
+    if up.max(down) <= QUEUE_MAX_S {
+        return Sound(format!("packets have lately waited at most {waits}"));
+    }
+    Note(format!(
+        "packets have lately waited {waits} in the modem's queue, which slows every decision here. A fade \
+         or someone's transfer is filling the link. Have the router or the modem put DSCP AF21 first: \
+         networks.md has a recipe"
+    ))
 }
 
 fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {

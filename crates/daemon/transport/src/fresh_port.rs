@@ -43,7 +43,7 @@ impl Transport {
                     Transmit { destination, size, ecn: None, segment_size: None, src_ip: None };
                 socket.send(&to, &packet);
                 self.shapers.of(path.via).sent(uptime, None, bytes_on_link(address, size));
-                link.probe_port = Some(socket);
+                link.probe_port = Some(socket.into());
             }
         }
     }
@@ -52,7 +52,7 @@ impl Transport {
     pub(super) fn redial_if_probe_was_answered(&mut self, now: Instant, handle: ConnectionHandle) {
         let (uptime, link) = (self.uptime(now), self.link(handle));
         let path = link.path;
-        let is_answered = |socket: &mut Socket| {
+        let is_answered = |socket: &mut Box<Socket>| {
             socket.receive(uptime).is_some_and(|packet| packet.from.ip() == path.address.ip())
         };
         if let Stage::Dialing(peer) = link.stage

@@ -75,6 +75,10 @@ impl Lanes {
         bytes
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.unsent_bytes > 0
+    }
+
     pub fn release(&mut self, lane: Lane, bytes: usize) {
         self.lane(lane).released_bytes += bytes;
     }

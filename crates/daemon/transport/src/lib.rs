@@ -177,6 +177,12 @@ impl Transport {
         Input::Gauged(self.shapers.reading(way_out).into())
     }
 
+    /// For the node, last before each tick.
+    pub fn departures(&self, now: Instant) -> Input {
+        let departing = self.links.values().filter(|link| link.is_departing(now));
+        Input::Departing(departing.filter_map(Link::peer).collect())
+    }
+
     /// Ends in a `Connected` or a `Disconnected`, unless a link or another dial is left.
     /// With no `key`, whoever answers is taken for `peer`.
     pub fn dial(&mut self, now: Instant, peer: MemberId, key: Option<PublicKey>, path: Path) {
@@ -197,7 +203,7 @@ impl Transport {
         now: Instant,
         (peer, key): (MemberId, Option<PublicKey>),
         path: Path,
-        own_port: Option<Socket>,
+        own_port: Option<Box<Socket>>,
     ) {
         let (address, other_key) = (path.address, Arc::new(OnceLock::new()));
         let mut client = ClientConfig::new(self.tls.client(key, other_key.clone()));
@@ -240,6 +246,7 @@ impl Transport {
             && let Stage::Linked(_, lanes) = &mut link.stage
         {
             let message = link.wire.write(Item::Message, message);
+            link.has_fresh_mail |= !lanes.has_unsent();
             self.shapers.of(link.path.via).queued(
                 peer,
                 lane,
@@ -518,9 +525,10 @@ impl Transport {
         let mut overdue = Vec::new();
         for (&handle, link) in &mut self.links {
             if let Some(peer) = link.peer() {
-                let round_trip = link.connection.rtt();
-                self.shapers.of(link.path.via).measured(peer, round_trip);
-                self.inputs.push(Input::Measured { peer, round_trip });
+                if let Some(round_trip) = link.changed_round_trip() {
+                    self.shapers.of(link.path.via).measured(peer, round_trip);
+                    self.inputs.push(Input::Measured { peer, round_trip });
+                }
                 let address = link.connection.remote_address();
                 if mem::replace(&mut link.path.address, address) != address {
                     self.inputs.push(Input::Network(Notice::Moved(peer, address)));

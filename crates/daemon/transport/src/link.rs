@@ -15,7 +15,7 @@ use tidewatch_node::TICK;
 
 use super::lanes::Lanes;
 use super::pieces::{self, SMALL_BYTES_MAX};
-use super::settings::{ACK_DELAY_MAX, NoWindow};
+use super::settings::{NoWindow, ack_delay_max};
 use super::socket::{Socket, bytes_on_link};
 use super::sockets::Sockets;
 
@@ -60,15 +60,17 @@ pub struct Link {
     /// The key that our dial expects.
     pub dialed_key: Option<PublicKey>,
     /// The fresh port from which this dial, while unanswered, has sent a probe.
-    pub probe_port: Option<Socket>,
+    pub probe_port: Option<Box<Socket>>,
     /// The fresh port that this link uses in place of the node's usual one.
-    pub own_port: Option<Socket>,
+    pub own_port: Option<Box<Socket>>,
     /// The key that answered our dial in place of the one that we expected.
     pub other_key: Arc<OnceLock<PublicKey>>,
     /// How many more of its messages are delivered.
     pub messages_left: u64,
     /// Something has happened to the connection since its events were last read.
     pub stirred: bool,
+    /// It has been given a message in this turn, with no older one waiting for credit.
+    pub has_fresh_mail: bool,
     /// With none waiting. It is less than the size of the buffer.
     datagram_space: usize,
     send_by: Option<Instant>,
@@ -76,6 +78,7 @@ pub struct Link {
     timer: Option<Instant>,
     unacknowledged_packets: u32,
     lost_packets: u64,
+    told_round_trip: Duration,
 }
 
 impl Link {
@@ -97,10 +100,12 @@ impl Link {
             other_key: Arc::default(),
             messages_left: u64::MAX,
             stirred: true,
+            has_fresh_mail: false,
             send_by: Some(now),
             timer: None,
             unacknowledged_packets: 0,
             lost_packets: 0,
+            told_round_trip: Duration::ZERO,
         }
     }
 
@@ -133,9 +138,13 @@ impl Link {
             || self.unacknowledged_packets >= UNACKNOWLEDGED_PACKETS_MAX;
         self.has_lost |= lost_packets > self.lost_packets;
         self.lost_packets = lost_packets;
+        self.send_by(if pressing { now } else { now + self.patience() });
+    }
+
+    /// How long an acknowledgement waits for data.
+    pub fn patience(&self) -> Duration {
         // The peer allows us the shorter of these two, and each end's tick takes a share.
-        let patience = ACK_DELAY_MAX.min(self.connection.rtt()).saturating_sub(2 * TICK);
-        self.send_by(if pressing { now } else { now + patience });
+        ack_delay_max(self.wire.version).min(self.connection.rtt()).saturating_sub(2 * TICK)
     }
 
     /// A handshake that comes in pieces is answered in pieces.
@@ -183,6 +192,20 @@ impl Link {
         if let Stage::Linked(peer, _) = self.stage { Some(peer) } else { None }
     }
 
+    /// Whether it will most likely send a packet at `now`, whatever else it is given.
+    pub fn is_departing(&self, now: Instant) -> bool {
+        self.has_fresh_mail || self.send_by.is_some_and(|time| time <= now)
+    }
+
+    /// The round trip, unless it is much as this last gave it.
+    pub fn changed_round_trip(&mut self) -> Option<Duration> {
+        let (measured, told) = (self.connection.rtt(), self.told_round_trip);
+        (measured.abs_diff(told) > told / 32).then(|| {
+            self.told_round_trip = measured;
+            measured
+        })
+    }
+
     pub fn has_datagrams(&mut self) -> bool {
         self.connection.datagrams().send_buffer_space() < self.datagram_space
     }
@@ -196,6 +219,7 @@ impl Link {
         buffer: &mut Vec<u8>,
     ) {
         let (peer, shaper) = (self.peer(), shapers.of(self.path.via));
+        self.has_fresh_mail = false;
         if let Some(report) = peer.and_then(|peer| shaper.report(uptime, peer)) {
             let _ = self.connection.datagrams().send(report.into(), true);
             self.send_by(now);
@@ -231,7 +255,7 @@ impl Link {
             let may_be_lost = packet.len() > SMALL_BYTES_MAX && !is_probe;
             let is_unanswered = matches!(self.stage, Stage::Dialing(_))
                 && CUT_DIAL_AT.contains(&(now - self.since));
-            let socket = self.own_port.as_ref().or_else(|| sockets.on(self.path));
+            let socket = self.own_port.as_deref().or_else(|| sockets.on(self.path));
             let send = |bytes: &[u8]| _ = socket.inspect(|socket| socket.send(&transmit, bytes));
             if !may_be_lost || self.probe_at.is_none() {
                 send(packet);

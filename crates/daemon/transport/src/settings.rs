@@ -16,7 +16,9 @@ use super::black_hole::Watch;
 
 /// How long an acknowledgement may wait for data to ride on. A lost last packet is noticed that
 /// much later. QUIC cuts it to the round trip on a faster path.
-pub const ACK_DELAY_MAX: Duration = Duration::from_millis(300);
+const ACK_DELAY_MAX: Duration = Duration::from_millis(600);
+/// What a peer allows before wire format 11. It would count a longer wait into the round trip.
+const OLD_ACK_DELAY_MAX: Duration = Duration::from_millis(300);
 /// Neighbours speak every second, so this much silence is a dead link.
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// The first retransmission comes after three times this: just over a geostationary round trip.
@@ -29,6 +31,11 @@ const STREAMS_MAX: u32 = 32;
 const DATAGRAM_BUFFER_BYTES: usize = 256 << 10;
 /// What a stream may have unread, which a 20 Mbit/s link fills in a geostationary round trip.
 const STREAM_WINDOW_BYTES: u32 = 1536 << 10;
+
+/// The longest that a peer on this wire format lets us hold an acknowledgement.
+pub fn ack_delay_max(wire_version: u8) -> Duration {
+    if wire_version >= 11 { ACK_DELAY_MAX } else { OLD_ACK_DELAY_MAX }
+}
 
 pub fn endpoint(key: &SecretKey) -> Arc<EndpointConfig> {
     // The same after a restart, so that we can tell a peer at once that its old link is gone.

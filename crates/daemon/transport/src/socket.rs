@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use nix::libc;
 use nix::sys::socket::sockopt::{
-    BindToDevice, Ipv4PacketInfo, Ipv6RecvPacketInfo, ReceiveTimestamp,
+    BindToDevice, Ipv4PacketInfo, Ipv4Tos, Ipv6RecvPacketInfo, Ipv6TClass, ReceiveTimestamp,
 };
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
@@ -28,6 +28,9 @@ use tracing::debug;
 const PACKET_BYTES_MAX: usize = 1500;
 /// Packets wait in the kernel for the next tick. It grants less if its own limit is lower.
 const BUFFER_BYTES: usize = 2 << 20;
+/// DSCP AF21, by which a router or a modem can put the node ahead of crews' transfers. Every packet
+/// has it: if decisions alone did, QUIC would take the packets that they overtook for lost.
+const TRAFFIC_CLASS: i32 = 18 << 2;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Binding {
@@ -95,6 +98,9 @@ impl Socket {
         sockopt::set_socket_recv_buffer_size(&udp, BUFFER_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, BUFFER_BYTES)?;
         setsockopt(&udp, ReceiveTimestamp, &true)?;
+        // Unmarked packets do no harm, so a host may refuse either.
+        let _ = setsockopt(&udp, Ipv4Tos, &TRAFFIC_CLASS);
+        let _ = setsockopt(&udp, Ipv6TClass, &TRAFFIC_CLASS);
         let (ancillary, arrivals) =
             (nix::cmsg_space!(TimeVal, libc::in6_pktinfo), Arrivals::default());
         let is_dual_stack = is_wildcard && address.is_ipv6();

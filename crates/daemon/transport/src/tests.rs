@@ -403,3 +403,110 @@ fn a_link_knows_when_its_datagrams_have_left() {
     step(&mut now, STEP, &mut [&mut a]);
     assert!(!a.transport.link(handle).has_datagrams());
 }
+
+/// Two ends with a geostationary hop between them.
+struct Hop {
+    now: Instant,
+    ends: [End; 2],
+    router: std::net::UdpSocket,
+    flying: std::collections::VecDeque<(Instant, SocketAddr, Vec<u8>)>,
+    loss: f64,
+    rng: StdRng,
+}
+
+impl Hop {
+    fn linked(wire: &'static [Format]) -> Hop {
+        let (now, mut ends) = (Instant::now(), [end(0), end(1)]);
+        let router = std::net::UdpSocket::bind("127.0.0.6:0").unwrap();
+        router.set_nonblocking(true).unwrap();
+        ends[0].transport.tls.offer = wire::Offer::new(Hash::ZERO, wire);
+        let key = Some(trial::member_key(1).public());
+        ends[0].transport.dial(now, id(1), key, router.local_addr().unwrap().into());
+        let (flying, rng) = (Default::default(), StdRng::seed_from_u64(1));
+        let mut hop = Hop { now, ends, router, flying, loss: 0.0, rng };
+        (0..250).for_each(|_| hop.step());
+        assert_eq!(hop.ends.each_mut().map(End::take), [vec![Dialed(1)], vec![Answered(0)]]);
+        hop
+    }
+
+    fn step(&mut self) {
+        step(&mut self.now, STEP, &mut self.ends.each_mut());
+        let (mut packet, [first, second]) = ([0; 1500], self.ends.each_ref().map(End::address));
+        while let Ok((length, from)) = self.router.recv_from(&mut packet) {
+            if !self.rng.random_bool(self.loss) {
+                let to = if from == first { second } else { first };
+                self.flying.push_back((self.now + 14 * STEP, to, packet[..length].into()));
+            }
+        }
+        while let Some((_, to, packet)) = self.flying.pop_front_if(|it| it.0 <= self.now) {
+            self.router.send_to(&packet, to).unwrap();
+        }
+    }
+
+    /// Each end sends twice a second, as in rounds. Gives how long each of the first end's `requests` took.
+    fn time_requests(&mut self, requests: usize) -> Vec<Duration> {
+        let (mut sent, mut waits) = (Vec::new(), Vec::new());
+        while waits.len() < requests {
+            for (at, end) in self.ends.iter_mut().enumerate() {
+                if self.rng.random_ratio(1, 25) {
+                    end.transport.send(self.now, id(1 - at), Lane::Express, vec![0; 150]);
+                }
+            }
+            if self.rng.random_ratio(1, 100) {
+                self.ends[0].transport.send(self.now, id(1), Lane::Control, vec![1]);
+                sent.push(self.now);
+            }
+            self.step();
+            for _ in self.ends[1].take().iter().filter(|it| **it == Heard(0, vec![1])) {
+                waits.push(self.now - sent[waits.len()]);
+            }
+        }
+        waits.sort_unstable();
+        waits
+    }
+}
+
+#[test]
+fn an_acknowledgement_waits_for_data_no_longer_than_the_peers_release_allows() {
+    for (wire, allowed_ms) in [(THIS.wire, 400..=600), (&THIS.wire[1..], 100..=300)] {
+        let mut hop = Hop::linked(wire);
+        hop.time_requests(10);
+        let handle = hop.ends[1].transport.linked[&id(0)];
+        let waited = hop.ends[1].transport.link(handle).patience();
+        assert!(allowed_ms.contains(&waited.as_millis()), "{waited:?}");
+    }
+}
+
+#[test]
+fn late_acknowledgements_leave_the_round_trip_true_and_requests_prompt_in_a_fade() {
+    for loss in [0.005, 0.06] {
+        let mut hop = Hop { loss, ..Hop::linked(THIS.wire) };
+        let (began, waits) = (hop.now, hop.time_requests(1000));
+        let End { transport, meters, .. } = &mut hop.ends[0];
+        let round_trip = transport.link(transport.linked[&id(1)]).connection.rtt();
+        let packets_s = meters.packets_sent.get() as f64 / (hop.now - began).as_secs_f64();
+        let [p95, p99] = [waits[949], waits[989]];
+        println!("loss {loss}: {packets_s:.2} packets/s, p95 {p95:?}, p99 {p99:?}, {round_trip:?}");
+        assert!((590..680).contains(&round_trip.as_millis()) && p99 < Duration::from_secs(4));
+    }
+}
+
+#[test]
+fn the_node_is_told_of_a_lone_acknowledgement_in_time_to_send_something_with_it() {
+    let mut hop = Hop::linked(THIS.wire);
+    let (mut unannounced, mut announced) = (0, 0);
+    for turn in 0..1000 {
+        if turn % 40 == 0 {
+            hop.ends[0].transport.send(hop.now, id(1), Lane::Express, vec![0]);
+        }
+        let is_told = hop.ends[1].transport.departures(hop.now + STEP)
+            != Input::Departing(Default::default());
+        let before = hop.ends[1].meters.packets_sent.get();
+        hop.step();
+        let sent = hop.ends[1].meters.packets_sent.get() - before;
+        *(if is_told { &mut announced } else { &mut unannounced }) += sent;
+        assert!(!is_told || sent == 1);
+    }
+    // The rest are the shaper's own reports.
+    assert!(announced >= 8 && unannounced <= 17, "{announced} and {unannounced}");
+}

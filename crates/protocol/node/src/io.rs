@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, PublicKey};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, PublicKey};
 use tidewatch_ledger::{Chain, Entry};
 use tidewatch_mesh::{Lane, Notice, Owed, Path, Reading, SavedAddresses};
 use tidewatch_observed::{Briefing, Report};
@@ -47,6 +47,8 @@ pub enum Input {
     Archive(archive::Report),
     /// The whole link, before each tick.
     Gauged(Box<Reading>),
+    /// The peers that are sent a packet after this tick in any case, such as an acknowledgement.
+    Departing(MemberSet),
     Flushed(Ticket),
     FlushFailed(String),
     /// The answer to an [`Effect::Brief`].

@@ -41,6 +41,8 @@ pub(crate) struct Neighbours {
     /// Of the links by the sky, when there last were any.
     sky_round_trip: Option<Duration>,
     survey_due: Duration,
+    /// As the transport has said for this tick.
+    departing: MemberSet,
 }
 
 /// Medians over the neighbours, so that a few liars can't move them.
@@ -149,16 +151,20 @@ impl Neighbours {
         }
     }
 
-    /// `feeds` are those whose rows and columns this node takes, and `busy` are the peers that get
-    /// a packet in this tick anyway.
+    pub fn note_departing(&mut self, peers: MemberSet) {
+        self.departing = peers;
+    }
+
+    /// `feeds` are those whose rows and columns this node takes, and `pushed` are the peers that
+    /// the rounds have sent to in this tick.
     pub fn summarise(
         &mut self,
         summary: Summary,
         feeds: &[MemberSet; 2],
-        busy: &MemberSet,
+        pushed: &MemberSet,
         post: &mut Post,
     ) {
-        let now = post.now.uptime;
+        let (now, busy) = (post.now.uptime, std::mem::take(&mut self.departing).union(pushed));
         for (&peer, link) in &mut self.links {
             let lines = feeds.each_ref().map(|feeds| feeds.contains(peer));
             let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };

@@ -54,6 +54,7 @@ impl Profile {
             down_kbit: capacity.down_bits_s / 1_000,
             loss: self.loss,
             buffer_ms: round_trip_ms.max(BUFFER_MIN_MS),
+            fair_queue: false,
         }
     }
 }

@@ -24,6 +24,8 @@ pub struct Link {
     pub loss: f64,
     /// The modem drops what would wait longer than this.
     pub buffer_ms: u64,
+    /// Marked packets have a queue of their own each way, with three quarters of the rate if they need it.
+    pub fair_queue: bool,
 }
 
 impl Profile {
@@ -35,6 +37,6 @@ impl Profile {
             Self::Geo => (600, 600, geo_up_kbit, 2_000),
             Self::Geo2 => (1_200, 1_200, geo_up_kbit, 2_000),
         };
-        Link { round_trip_ms, up_kbit, down_kbit, loss: 0.005, buffer_ms }
+        Link { round_trip_ms, up_kbit, down_kbit, loss: 0.005, buffer_ms, fair_queue: false }
     }
 }

@@ -99,9 +99,19 @@ impl Modem {
 
     /// When the packet has left the uplink. One that is lost has used its time there all the same.
     pub fn send(&mut self, now: Duration, bytes: usize) -> Result<Duration, Dropped> {
+        self.send_marked(now, bytes, true)
+    }
+
+    /// The same for a packet that may lack the mark which nodes give theirs.
+    pub fn send_marked(
+        &mut self,
+        now: Duration,
+        bytes: usize,
+        is_marked: bool,
+    ) -> Result<Duration, Dropped> {
         let is_dark = self.is_dark(now);
         self.up.traffic.offered_bytes += bytes as u64;
-        let through_at = self.up.push(now, bytes)?;
+        let through_at = self.up.push(now, bytes, is_marked && self.link.fair_queue)?;
         let is_lost = self.up.bursts(&self.weather, &mut self.rng) || is_dark;
         if is_lost { Err(Dropped::Lost) } else { Ok(through_at) }
     }
@@ -121,9 +131,19 @@ impl Modem {
 
     /// When a packet that arrives `now` is through the downlink. Call it in order of arrival.
     pub fn receive(&mut self, now: Duration, bytes: usize) -> Result<Duration, Dropped> {
+        self.receive_marked(now, bytes, true)
+    }
+
+    /// The same for a packet that may lack the mark.
+    pub fn receive_marked(
+        &mut self,
+        now: Duration,
+        bytes: usize,
+        is_marked: bool,
+    ) -> Result<Duration, Dropped> {
         let is_dark = self.is_dark(now);
         self.down.traffic.offered_bytes += bytes as u64;
-        let through_at = self.down.push(now, bytes)?;
+        let through_at = self.down.push(now, bytes, is_marked && self.link.fair_queue)?;
         let is_lost = self.down.bursts(&self.weather, &mut self.rng)
             || self.rng.random_bool(self.link.loss)
             || is_dark;
@@ -172,11 +192,12 @@ impl Modem {
 }
 
 impl Direction {
-    fn push(&mut self, now: Duration, bytes: usize) -> Result<Duration, Dropped> {
+    fn push(&mut self, now: Duration, bytes: usize, goes_first: bool) -> Result<Duration, Dropped> {
         if let Some(transfers) = &mut self.transfers {
             transfers.run(now, &mut self.queue);
         }
-        let Some(through_at) = self.queue.push(now, bytes) else {
+        let push = if goes_first { Queue::push_marked } else { Queue::push };
+        let Some(through_at) = push(&mut self.queue, now, bytes) else {
             self.traffic.overflows += 1;
             return Err(Dropped::QueueFull);
         };
@@ -264,6 +285,17 @@ mod tests {
         assert!(waits.len() > 100 && waits.iter().all(|&wait| wait > ms(150)), "{waits:?}");
         assert!(waits.iter().any(|&wait| wait < ms(350)), "they back off");
         assert!(times().all(|at| modem.send(at, 250) == Ok(at + ms(1))));
+    }
+
+    #[test]
+    fn a_fair_queue_lets_only_marked_packets_pass_a_download_and_at_three_quarters_of_the_rate() {
+        let mut modem =
+            Modem::new(Link { loss: 0.0, fair_queue: true, ..Profile::Geo.link(false) }, 1);
+        modem.fade(ZERO, Weather { downloads: 2, ..Weather::CLEAR });
+        for at in (10..60).map(Duration::from_secs) {
+            assert_eq!([(); 2].map(|()| modem.receive(at, 750)), [Ok(at + ms(4)), Ok(at + ms(8))]);
+            assert!(modem.receive_marked(at, 50, false).ok().is_none_or(|it| it > at + ms(100)));
+        }
     }
 
     #[test]

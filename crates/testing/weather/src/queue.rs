@@ -21,6 +21,8 @@ pub(crate) struct Queue {
     pub kbit: u64,
     pub depth: Duration,
     empty_at: Duration,
+    /// The same for the marked packets' own queue.
+    marked_empty_at: Duration,
 }
 
 impl Queue {
@@ -33,8 +35,23 @@ impl Queue {
         if self.wait(now) > self.depth {
             return None;
         }
-        let takes = Duration::from_nanos(bytes as u64 * 8_000_000 / self.kbit.max(1));
-        self.empty_at = self.empty_at.max(now) + takes;
+        self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
         Some(self.empty_at)
+    }
+
+    /// The same in the marked packets' own queue. What it takes of the link delays later unmarked packets.
+    pub fn push_marked(&mut self, now: Duration, bytes: usize) -> Option<Duration> {
+        if self.marked_empty_at > now + self.depth {
+            return None;
+        }
+        let (begins_at, takes) = (self.marked_empty_at.max(now), self.time_for(bytes));
+        let is_contended = self.empty_at > begins_at;
+        self.marked_empty_at = begins_at + if is_contended { takes * 4 / 3 } else { takes };
+        self.empty_at = self.empty_at.max(now) + takes;
+        Some(self.marked_empty_at)
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_nanos(bytes as u64 * 8_000_000 / self.kbit.max(1))
     }
 }

@@ -228,6 +228,9 @@ impl Scrape {
         );
         let help = "How long packets wait in the modem";
         self.split("link_queue_seconds", help, "direction", ways(|it| it.queue.as_secs_f64()));
+        let help = "The longest that packets have lately waited in the modem";
+        let peaks = ways(|it| it.peak_queue.as_secs_f64());
+        self.split("link_queue_peak_seconds", help, "direction", peaks);
         let sent =
             Class::ALL.map(|class| (class.name(), link.sent_bits_s[class as usize] as f64 / 8.0));
         self.split("link_sent_bytes_per_second", "What each class has lately sent", "class", sent);

@@ -271,6 +271,7 @@ impl Runtime {
             Ok(Some(report)) => self.feed(now, Input::Report(report.into())),
             Err(Stopped) => self.ending = Some(Err(anyhow!("the thread for telemetry has failed"))),
         }
+        self.feed(now, self.transport.departures(instant));
         self.feed(now, Input::Tick);
         self.log.look(instant);
         self.mark_unsaved_doubts();

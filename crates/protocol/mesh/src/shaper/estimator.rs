@@ -32,6 +32,9 @@ const DRAIN: Duration = Duration::from_secs(4);
 /// Behind another's queue we still drain this often, in case it has become ours (as LEDBAT++ does).
 const DRAIN_EVERY: Duration = Duration::from_secs(16);
 
+/// The time constant with which a peak of the queue is forgotten.
+const PEAK_FADES: Duration = Duration::from_secs(30);
+
 /// Below this, any delay that could pass for jitter is that of a packet or two.
 const LOADED_LEAST: f64 = 40_000.0;
 /// A smaller cut is within the samples' noise.
@@ -102,6 +105,7 @@ pub(super) struct Estimator {
     witnessed: Option<(f64, Duration)>,
     spell: Option<Spell>,
     queue: Duration,
+    peak_queue: Duration,
     /// Each peer's latest, with when it came.
     samples: BTreeMap<MemberId, Vec<(Duration, Sample)>>,
     round_trip: Duration,
@@ -124,6 +128,7 @@ impl Estimator {
             witnessed: None,
             spell: None,
             queue: Duration::ZERO,
+            peak_queue: Duration::ZERO,
             samples: BTreeMap::new(),
             round_trip: ROUND_TRIP_GUESS,
             reviewed_at: Duration::ZERO,
@@ -143,6 +148,11 @@ impl Estimator {
     /// How long packets now wait in the modem.
     pub fn queue(&self) -> Duration {
         self.queue
+    }
+
+    /// The longest of those waits lately. A transfer fills and drains a queue by turns.
+    pub fn peak_queue(&self) -> Duration {
+        self.peak_queue
     }
 
     pub fn is_congested(&self) -> bool {
@@ -174,6 +184,8 @@ impl Estimator {
         (self.reviewed_at, self.round_trip) = (now, round_trip);
         let Some(common) = self.common(now) else { return };
         self.queue = common.delay;
+        let kept = 1.0 - elapsed / PEAK_FADES.as_secs_f64();
+        self.peak_queue = self.peak_queue.mul_f64(kept).max(common.delay);
         self.proven = self.proven.max(common.at_least);
         if let Some(spell) = self.spell.take_if(|spell| now > spell.seen_at + feedback) {
             // It went away when we gave way, so it was ours.

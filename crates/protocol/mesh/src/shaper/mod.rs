@@ -98,6 +98,8 @@ pub struct Direction {
     pub used_bits_s: u64,
     /// How long packets wait in the modem.
     pub queue: Duration,
+    /// The longest that they have waited in the last half minute or so.
+    pub peak_queue: Duration,
 }
 
 impl Reading {
@@ -135,6 +137,7 @@ impl Default for Reading {
             usable_bits_s: bits_s,
             used_bits_s: 0,
             queue: Duration::ZERO,
+            peak_queue: Duration::ZERO,
         };
         Reading {
             up: direction,
@@ -312,6 +315,7 @@ impl Shaper {
             usable_bits_s: bits(estimator.usable()),
             used_bits_s: bits(used.bytes_s),
             queue: estimator.queue(),
+            peak_queue: estimator.peak_queue(),
         };
         let mut reading = Reading {
             up: direction(&self.up, &self.sent_in_all),

@@ -161,6 +161,7 @@ impl Node {
                 Err(error) => tracing::debug!(%peer, %error, "refused a message"),
             },
             Input::Measured { peer, round_trip } => self.mesh.measured(peer, round_trip),
+            Input::Departing(peers) => self.neighbours.note_departing(peers),
             Input::Network(notice) => self.mesh.notice(now, notice),
             Input::Gauged(reading) => {
                 self.mesh.set_capacity(reading.capacity());

@@ -174,6 +174,7 @@ struct Held {
     /// The downlink is booked only on arrival, so that packets take it in order of arrival.
     flying_to: Option<usize>,
     bytes: u16,
+    is_marked: bool,
     /// The longest that it can have waited to be read.
     unread: Duration,
 }
@@ -230,7 +231,8 @@ impl Forwarder {
         let flies =
             self.shared.modem_of[from].load(Relaxed) != self.shared.modem_of[to].load(Relaxed);
         if flies && self.shared.here[from] {
-            let sent = self.shared.modem(from).send(now, packet.bytes.into());
+            let sent =
+                self.shared.modem(from).send_marked(now, packet.bytes.into(), packet.is_marked);
             due = sent.map_err(|why| self.tally.note(why, |tally| &mut tally.up_full)).ok()?;
         }
         let comes_down = flies && self.shared.here[to];
@@ -243,6 +245,7 @@ impl Forwarder {
             ticket: packet.ticket,
             flying_to: comes_down.then_some(to),
             bytes: packet.bytes,
+            is_marked: packet.is_marked,
             unread: now - drained_at,
         })
     }
@@ -251,10 +254,9 @@ impl Forwarder {
         let now = self.shared.now();
         while self.held.peek().is_some_and(|Reverse(held)| held.due <= now) {
             let Some(Reverse(held)) = self.held.pop() else { break };
-            match held
-                .flying_to
-                .map(|to| self.shared.modem(to).receive(held.due, held.bytes.into()))
-            {
+            match held.flying_to.map(|to| {
+                self.shared.modem(to).receive_marked(held.due, held.bytes.into(), held.is_marked)
+            }) {
                 Some(Ok(due)) => self.held.push(Reverse(Held { due, flying_to: None, ..held })),
                 Some(Err(why)) => {
                     self.tally.note(why, |tally| &mut tally.down_full);

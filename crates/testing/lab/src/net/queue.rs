@@ -24,6 +24,7 @@ const CONFIG_LENGTH: u16 = 3;
 const COMMAND_BIND: [u8; 4] = [1, 0, 0, 0];
 /// Copy 24 bytes of each packet: its IP header and its ports.
 const COPY_HEADERS: [u8; 5] = [0, 0, 0, 24, 2];
+const DSCP_AF21: u8 = 18;
 const MESSAGE_HEADER_BYTES: usize = 20;
 
 /// Far more than a queue's share of a thousand full links holds in flight.
@@ -45,6 +46,8 @@ pub struct Packet {
     pub from: SocketAddrV4,
     pub to: SocketAddrV4,
     pub bytes: u16,
+    /// It has the DSCP that nodes give their packets.
+    pub is_marked: bool,
 }
 
 pub enum Received {
@@ -174,5 +177,6 @@ fn packet(message: &[u8]) -> Option<Packet> {
         from: address(12, 20)?,
         to: address(16, 22)?,
         bytes: u16::from_be_bytes(field(ip, 2)?),
+        is_marked: ip.get(1)? >> 2 == DSCP_AF21,
     })
 }

@@ -134,6 +134,7 @@ struct OwnLink {
     down_kbit: Option<u64>,
     loss: Option<f64>,
     buffer_ms: Option<u64>,
+    fair_queue: Option<bool>,
 }
 
 /// A phase, as the file has it.
@@ -323,6 +324,7 @@ impl Scenario {
                     down_kbit: own.down_kbit.unwrap_or(usual.down_kbit),
                     loss: own.loss.unwrap_or(usual.loss),
                     buffer_ms: own.buffer_ms.unwrap_or(usual.buffer_ms),
+                    fair_queue: own.fair_queue.unwrap_or(usual.fair_queue),
                 };
             }
         }
