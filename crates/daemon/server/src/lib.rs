@@ -1,6 +1,7 @@
 //! The daemon: the threads that drive a node, its HTTP API, and the console.
 
 pub mod api;
+mod chores;
 mod month;
 pub mod permit;
 pub mod run;

@@ -28,6 +28,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -57,6 +58,8 @@ use self::wire::Agreed;
 
 /// So that a flood can't keep the node from its tick.
 const PACKETS_A_TICK_MAX: usize = 2048;
+/// One allocation then serves most ticks.
+const INPUTS_A_TICK_USUAL: usize = 32;
 /// Two dials that finish this close together crossed on the way.
 const CROSSING_MAX: Duration = Duration::from_secs(4);
 /// Enough for thousands of successions. Anyone may be a visitor, and a packet holds hundreds of messages.
@@ -151,6 +154,7 @@ impl Transport {
         now: Instant,
         admits: impl Fn(&PublicKey) -> Option<MemberId>,
     ) -> Vec<Input> {
+        self.inputs.reserve(INPUTS_A_TICK_USUAL);
         (0..self.sockets.open.len()).for_each(|at| self.read_socket(now, at));
         self.read_fresh_ports(now);
         let mut stirred = Vec::new();
@@ -259,27 +263,31 @@ impl Transport {
     }
 
     pub fn transmit(&mut self, now: Instant) {
-        let (clocks, mut breaches) = ((now, self.uptime(now)), Vec::new());
-        for Release { peer, lane, bytes } in self.shapers.release(clocks.1) {
+        let (began, uptime, mut breaches) = (Instant::now(), self.uptime(now), Vec::new());
+        for Release { peer, lane, bytes } in self.shapers.release(uptime) {
             let link = self.link(self.linked[&peer]);
             if let Stage::Linked(_, lanes) = &mut link.stage {
                 lanes.release(lane, bytes);
                 link.send_by(now);
             }
         }
-        let mut links: Vec<_> = self.links.iter_mut().collect();
-        let first = links.partition_point(|(handle, _)| **handle <= self.first);
-        links.rotate_left(first);
-        self.first = links.first().map_or(self.first, |(handle, _)| **handle);
-        for (&handle, link) in links {
-            if let Stage::Linked(_, lanes) = &mut link.stage {
-                match lanes.write(&mut link.connection) {
-                    Ok(true) => link.send_by(now),
-                    Ok(false) => {}
-                    Err(breach) => breaches.push((handle, breach)),
+        let later = self.links.range((Excluded(self.first), Unbounded));
+        self.first = later.chain(&self.links).next().map_or(self.first, |(&handle, _)| handle);
+        let mut clocks = (now, uptime + began.elapsed());
+        for turns in [(Included(self.first), Unbounded), (Unbounded, Excluded(self.first))] {
+            for (&handle, link) in self.links.range_mut(turns) {
+                if let Stage::Linked(_, lanes) = &mut link.stage {
+                    match lanes.write(&mut link.connection) {
+                        Ok(true) => link.send_by(now),
+                        Ok(false) => {}
+                        Err(breach) => breaches.push((handle, breach)),
+                    }
+                }
+                // A report that was dated before a wait for the processor would show a queue.
+                if link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer) {
+                    clocks.1 = uptime + began.elapsed();
                 }
             }
-            link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer);
         }
         for (handle, breach) in breaches {
             self.end(now, handle, breach);

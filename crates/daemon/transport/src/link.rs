@@ -210,14 +210,14 @@ impl Link {
         self.connection.datagrams().send_buffer_space() < self.datagram_space
     }
 
-    /// `uptime` is `now` on the shaper's clock.
+    /// `uptime` is the time on the shaper's clock. Says whether the link had anything due.
     pub fn transmit(
         &mut self,
         (now, uptime): (Instant, Duration),
         shapers: &mut Shapers,
         sockets: &Sockets,
         buffer: &mut Vec<u8>,
-    ) {
+    ) -> bool {
         let (peer, shaper) = (self.peer(), shapers.of(self.path.via));
         self.has_fresh_mail = false;
         if let Some(report) = peer.and_then(|peer| shaper.report(uptime, peer)) {
@@ -234,7 +234,7 @@ impl Link {
             self.send_by(now);
         }
         if self.send_by.take_if(|time| *time <= now).is_none() {
-            return;
+            return false;
         }
         let mut left_at = now;
         // The first packet has the acknowledgements, and datagrams are packed ahead of streams.
@@ -275,5 +275,6 @@ impl Link {
         }
         self.timer = self.connection.poll_timeout();
         self.unacknowledged_packets = 0;
+        true
     }
 }

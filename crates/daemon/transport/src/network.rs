@@ -115,15 +115,21 @@ fn watch(
 ) -> Result<(), SendError<Finding>> {
     let (mut mdns, mut told) = (search(identity, &survey), Vec::new());
     // The survey was made before we listened for changes.
-    let mut is_first = true;
+    let mut is_stirred = true;
     loop {
         match &mut mdns {
             Some(mdns) => mdns.listen(LOOK_EVERY),
-            None => thread::sleep(LOOK_EVERY),
+            None if is_stirred => thread::sleep(LOOK_EVERY),
+            None => {
+                // With no LAN to search, only the kernel can have news. An error may stand for lost news.
+                let _ = socket::recv(changes.as_raw_fd(), &mut [0], MsgFlags::empty());
+                is_stirred = true;
+                continue;
+            }
         }
         let read = || socket::recv(changes.as_raw_fd(), &mut [0], MsgFlags::MSG_DONTWAIT).ok();
-        let has_changed = std::iter::from_fn(read).count() > 0 || is_first;
-        is_first = false;
+        let has_changed = std::iter::from_fn(read).count() > 0 || is_stirred;
+        is_stirred = false;
         if let Some(next) = has_changed.then(|| surveyor.look()).filter(|next| *next != survey) {
             if next.plan.lans != survey.plan.lans {
                 mdns = search(identity, &next);

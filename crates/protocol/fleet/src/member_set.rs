@@ -11,7 +11,7 @@ use crate::{MEMBERS_MAX, MemberId, codec};
 /// of that touches the heap.
 const WORDS_INLINE: usize = 8;
 
-#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "Form", try_from = "Form")]
 pub struct MemberSet {
     /// Never ends in a zero, so that equal sets are equal values.
@@ -53,6 +53,7 @@ impl MemberSet {
         self.words.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.words.is_empty()
     }
@@ -126,7 +127,8 @@ impl MemberSet {
         self.words.len() * 64 - self.words.last().map_or(0, |word| word.leading_zeros() as usize)
     }
 
-    fn below(span: usize) -> MemberSet {
+    /// Every id under `span`.
+    pub fn below(span: usize) -> MemberSet {
         let mut words: SmallVec<_> = smallvec![u64::MAX; span / 64];
         words.push((1 << (span % 64)) - 1);
         let mut set = MemberSet { words };
@@ -147,6 +149,14 @@ impl MemberSet {
                 if next <= MEMBERS_MAX { Ok(MemberId(next as u16 - 1)) } else { Err(TooMany) }
             })
             .collect()
+    }
+}
+
+/// The derived one would copy a word at a time.
+impl Clone for MemberSet {
+    #[inline]
+    fn clone(&self) -> MemberSet {
+        MemberSet { words: SmallVec::from_slice(&self.words) }
     }
 }
 

@@ -139,6 +139,10 @@ impl Routes {
         *self.feeds.get(author.index())?
     }
 
+    pub fn feeds(&self) -> &[Option<MemberId>] {
+        &self.feeds
+    }
+
     /// What neighbours are told.
     pub fn reach(&self) -> &Reach {
         &self.reach

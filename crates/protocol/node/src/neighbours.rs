@@ -35,6 +35,8 @@ const CLAIMS_MAX: usize = 48;
 pub(crate) struct Neighbours {
     links: BTreeMap<MemberId, Link>,
     members: MemberSet,
+    /// Those whose last summary said so.
+    guests: MemberSet,
     typical: Typical,
     /// Until when. It outlasts a link.
     bluffers: BTreeMap<MemberId, Duration>,
@@ -69,16 +71,23 @@ impl Neighbours {
 
     pub fn insert(&mut self, peer: MemberId) {
         self.members.insert(peer);
+        self.guests.remove(peer);
         self.links.insert(peer, Link::default());
     }
 
     pub fn remove(&mut self, peer: MemberId) {
         self.members.remove(peer);
+        self.guests.remove(peer);
         self.links.remove(&peer);
     }
 
     pub fn heard(&mut self, peer: MemberId, summary: Summary) {
-        self.links.entry(peer).and_modify(|link| link.summary = Some(summary));
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.summary = Some(summary);
+        match summary.is_guest {
+            true => self.guests.insert(peer),
+            false => self.guests.remove(peer),
+        };
     }
 
     pub fn summary(&self, peer: MemberId) -> Option<Summary> {
@@ -89,13 +98,13 @@ impl Neighbours {
         &'a self,
         mesh: &'a Mesh,
     ) -> impl Iterator<Item = (MemberId, Summary)> + 'a {
-        mesh.responsive().iter().filter_map(|peer| Some((peer, self.summary(peer)?)))
+        let links = self.links.iter().filter(|(peer, _)| mesh.responsive().contains(**peer));
+        links.filter_map(|(&peer, link)| Some((peer, link.summary?)))
     }
 
     /// Those that have a use for pushes. A guest has all from its host, unless the fleet `is_stalled`.
     pub fn listeners(&self, is_stalled: bool) -> MemberSet {
-        let listens = |link: &Link| is_stalled || link.summary.is_none_or(|it| !it.is_guest);
-        self.links.iter().filter(|(_, link)| listens(link)).map(|(&peer, _)| peer).collect()
+        if is_stalled { self.members.clone() } else { self.members.difference(&self.guests) }
     }
 
     pub fn typical(&self) -> Typical {

@@ -629,7 +629,7 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
             }
         }
         let _ = measure().await;
-        sleep(MEASURE_DISK_EVERY).await;
+        crate::chores::next_turn(MEASURE_DISK_EVERY).await;
     }
 }
 

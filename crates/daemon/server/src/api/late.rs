@@ -156,7 +156,7 @@ pub(super) async fn keep(api: Api) -> Result<(), Problem> {
             let saving = tokio::task::spawn_blocking(move || notes.save());
             is_unsaved = !matches!(saving.await, Ok(Ok(())));
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        crate::chores::next_turn(LOOK_EVERY).await;
     }
 }
 

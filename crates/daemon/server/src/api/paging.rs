@@ -18,7 +18,7 @@ use tidewatch_node::{Isolation, Node, State};
 use tidewatch_storage::folder::Folder;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::annunciator::{Annunciator, Look, Sight, Standing};
 use super::{Api, Problem, alarms};
@@ -128,7 +128,10 @@ pub async fn follow(api: Api) -> Result<(), Problem> {
             }
             ordered = ordered.resubscribe();
         };
-        let _ = timeout(LOOK_EVERY, retraction).await;
+        tokio::select! {
+            () = retraction => {}
+            () = crate::chores::next_turn(LOOK_EVERY) => {}
+        }
     }
 }
 

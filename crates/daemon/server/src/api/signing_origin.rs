@@ -39,7 +39,7 @@ impl Note {
 pub async fn keep(api: Api) -> Result<(), Stopped> {
     let mut saved = api.signing_origin.origin.clone();
     loop {
-        tokio::time::sleep(LOOK_EVERY).await;
+        crate::chores::next_turn(LOOK_EVERY).await;
         let noted = api.signing_origin.clone();
         let look = api.node.with(move |node, _, _| (noted.latest(node), node.ledger().position()));
         let (origin, position) = look.await?;

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use super::freshness::Staleness;
 use super::{Api, Problem};
+use crate::chores::next_turn;
 use crate::runtime::Sender;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -114,7 +115,7 @@ impl Api {
 /// Spares the first read of a quiet bridge its wait, where that costs under one signature a second.
 async fn keep_proofs(api: Api) -> Result<(), Problem> {
     loop {
-        sleep(PROVE_UNREAD_EVERY).await;
+        next_turn(PROVE_UNREAD_EVERY).await;
         let heard = api.node.with(|it, now, _| it.sources_heard(now)).await?;
         let view = api.node.telemetry().glance().view;
         let Some(view) = view.filter(|_| heard.lists_written.len() <= PROVED_UNREAD_MAX) else {
@@ -135,7 +136,7 @@ pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
     tokio::spawn(keep_proofs(api.clone()));
     let mut writing: Option<JoinHandle<()>> = None;
     loop {
-        sleep(LOOK_EVERY).await;
+        next_turn(LOOK_EVERY).await;
         let Some(view) = api.node.telemetry().glance().view else { continue };
         let saved = listed(&view, &own);
         let (shown, listers) = (saved.clone(), listers(&view));

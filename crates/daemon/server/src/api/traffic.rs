@@ -7,7 +7,7 @@ use tidewatch_host::clock;
 use tidewatch_host::files;
 use tidewatch_observed::Interests;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tracing::warn;
 
 use super::{Api, Problem, Time};
@@ -65,6 +65,6 @@ pub(super) async fn govern(
             let _ = spawn_blocking(move || files::write_json(&path, &month)).await;
             saved_at = Instant::now();
         }
-        sleep(COUNT_EVERY).await;
+        crate::chores::next_turn(COUNT_EVERY).await;
     }
 }

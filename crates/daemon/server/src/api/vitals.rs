@@ -10,9 +10,10 @@ use tidewatch_fleet::{Hash, Now, Rules, Timestamp};
 use tidewatch_host::meters::Meters;
 use tidewatch_node::{Node, State, Status};
 use tidewatch_storage::folder::UplinkConfig;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Api, Paths};
+use crate::chores::next_turn;
 use crate::runtime::{Stopped, need_to_upgrade};
 
 /// Many ticks, so that a node which is merely busy answers with what it holds now.
@@ -83,7 +84,7 @@ pub async fn vitals(api: &Api) -> Result<Vitals, Stopped> {
 /// Keeps the last word recent.
 pub async fn follow(api: Api) {
     while ask(&api).await.is_ok() {
-        sleep(LOOK_EVERY).await;
+        next_turn(LOOK_EVERY).await;
     }
 }
 

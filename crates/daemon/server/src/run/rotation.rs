@@ -66,7 +66,7 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
 async fn await_chain(folder: &Folder, node: &Handle) -> (Hash, SecretKey, Chain) {
     let mut dial: Option<JoinHandle<Result<Chain>>> = None;
     loop {
-        tokio::time::sleep(LOOK_EVERY).await;
+        crate::chores::next_turn(LOOK_EVERY).await;
         let path = folder.next_key_path();
         let Ok(Ok(next)) = spawn_blocking(move || folder::read_key(&path)).await else { continue };
         let look = node.with(move |node, now, _| {

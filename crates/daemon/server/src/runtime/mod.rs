@@ -72,6 +72,8 @@ pub struct Runtime {
     step: Step,
     folder: Folder,
     effects: Vec<Effect>,
+    /// During a tick, the effects that would wake another thread. They wait until the packets have left.
+    postponed: Option<Vec<Effect>>,
     clock: Clock,
     transport: Transport,
     network: Network,
@@ -198,6 +200,7 @@ impl Runtime {
             step,
             folder: folder.clone(),
             effects,
+            postponed: None,
             mark,
             clock,
             transport,
@@ -258,6 +261,7 @@ impl Runtime {
 
     fn tick(&mut self) {
         let (instant, now) = (Instant::now(), self.clock.now());
+        self.postponed = Some(Vec::new());
         self.network.follow_roster(self.node.latest_roster());
         while let Some(notice) = self.network.next(&mut self.transport) {
             self.feed(now, Input::Network(notice));
@@ -277,6 +281,7 @@ impl Runtime {
         self.mark_unsaved_doubts();
         let done = Instant::now();
         self.transport.transmit(done);
+        self.stop_postponing(done);
         self.log_state(now);
         self.publish_proof();
         self.log_need_to_upgrade();
@@ -374,8 +379,17 @@ impl Runtime {
         self.effects = effects;
     }
 
+    fn stop_postponing(&mut self, now: Instant) {
+        self.postponed.take().into_iter().flatten().for_each(|effect| self.carry_out(now, effect));
+    }
+
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
+            Effect::Archive(_) | Effect::Ordered(_) | Effect::Brief(_)
+                if let Some(postponed) = &mut self.postponed =>
+            {
+                postponed.push(effect)
+            }
             Effect::Dial { peer, key, path } => self.transport.dial(now, peer, key, path),
             Effect::Resolve(name) => self.network.resolve(name),
             Effect::SaveAddresses(saved) => self.addresses.save(saved),
@@ -384,6 +398,8 @@ impl Runtime {
             Effect::Send { peer, lane, bytes } => self.transport.send(now, peer, lane, bytes),
             Effect::Append(record) => self.log.append(record),
             Effect::Rewrite(records) => {
+                // The archive's earlier tasks come before the barrier.
+                self.stop_postponing(now);
                 let (databases, await_tasks) =
                     (self.databases.clone(), self.handle.storage.barrier());
                 self.log.replace(records, move || {

@@ -48,7 +48,7 @@ impl Mesh {
         self.review_deferring(now);
         // A fleet that is all on one LAN needs no sky.
         let has_partners = || {
-            let partners = self.grid.partners(self.me);
+            let partners = &self.grid_partners;
             let weight = self.roster.weight_of(&self.responsive) + self.roster.weight(self.me);
             partners.overlap(&self.responsive) * 3 > partners.len() * 2
                 || self.responsive.len() > 1 && weight >= self.roster.quorum()

@@ -74,6 +74,8 @@ pub struct Mesh {
     dialable: MemberSet,
     others: usize,
     grid: Grid,
+    /// All that the grid gives us, and those of them that both ends can afford.
+    grid_partners: MemberSet,
     partners: MemberSet,
     is_lean: bool,
     was_lean: bool,
@@ -86,9 +88,14 @@ pub struct Mesh {
 
     /// Sorted by peer.
     links: Vec<Link>,
+    /// Their peers again, in a list small enough to search with cold caches.
+    peers: Vec<MemberId>,
+    informed: MemberSet,
     neighbours: MemberSet,
     responsive: MemberSet,
     routes: Routes,
+    /// Whether they reach a quorum of the roster.
+    has_quorum: bool,
     are_routes_stale: bool,
     dialer: Dialer,
     hang_ups: MemberSet,
@@ -133,6 +140,7 @@ impl Mesh {
             dialable: MemberSet::new(),
             others: 0,
             grid: Grid::default(),
+            grid_partners: MemberSet::new(),
             partners: MemberSet::new(),
             is_lean: false,
             was_lean: false,
@@ -141,10 +149,13 @@ impl Mesh {
             feeds: MemberSet::new(),
             carrying: Carrying::default(),
             links: Vec::new(),
+            peers: Vec::new(),
+            informed: MemberSet::new(),
             neighbours: MemberSet::new(),
             responsive: MemberSet::new(),
             are_routes_stale: true,
             routes: Routes::default(),
+            has_quorum: false,
             dialer: Dialer::default(),
             hang_ups: MemberSet::new(),
             displaced_for: BTreeMap::new(),
@@ -179,10 +190,12 @@ impl Mesh {
         self.dialable = others().filter(|(_, it)| it.address.is_some()).map(|(id, _)| id).collect();
         self.others = others().count();
         self.grid = Grid::of(&roster);
+        self.grid_partners = self.grid.partners(self.me);
         self.are_routes_stale = true;
         self.dialer.reset_back_off(&self.dialable);
         self.book.follow_roster(&self.roster, &roster);
         self.roster = roster;
+        self.weigh_routes();
         self.lean_peers = self.lean_peers.intersection(&self.neighbours);
         self.choose_partners();
     }
@@ -190,7 +203,7 @@ impl Mesh {
     /// As measured. Neighbours are told.
     pub fn set_capacity(&mut self, capacity: Capacity) {
         if capacity != self.measured && self.work_at < self.measured_at + LEAN_UNTIL_WIDE_FOR {
-            let partners = self.grid.partners(self.me).len();
+            let partners = self.grid_partners.len();
             if self.measured.is_lean(partners) && !capacity.is_lean(partners) {
                 return;
             }
@@ -211,7 +224,7 @@ impl Mesh {
 
     /// A lean node can't afford all its partners, and would shed them as often as they called.
     fn choose_partners(&mut self) {
-        let partners = self.grid.partners(self.me);
+        let partners = self.grid_partners.clone();
         let widened = self.measured.widened_for(partners.len());
         // Beside TCP the estimate falls to about what the rounds take. Under half of that is a thin link.
         let is_near = self.measured.up_bits_s * 2 > widened.up_bits_s
@@ -268,6 +281,8 @@ impl Mesh {
         self.hang_ups.remove(peer);
         let at = self.links.partition_point(|link| link.peer < peer);
         self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
+        self.peers.insert(at, peer);
+        self.review_informed();
         self.links[at].was_stranded = was_stranded;
         let seen_at = (!self.links[at].is_local()).then_some(Remark::SeenAt(path.address));
         self.links[at].remarks.extend(seen_at.into_iter().chain([self.book.digest()]));
@@ -310,9 +325,12 @@ impl Mesh {
             link.reach = *reach;
             link.reach.carried = link.reach.carried.iter().take(CARRIED_MAX).collect();
         }
+        if message.terms.is_some() {
+            self.review_informed();
+        }
         self.hear_remarks(now.uptime, at, message.remarks);
         if stated != Some((terms.capacity, terms.is_carried())) {
-            match terms.is_carried() || terms.capacity.is_lean(self.grid.partners(self.me).len()) {
+            match terms.is_carried() || terms.capacity.is_lean(self.grid_partners.len()) {
                 true => self.lean_peers.insert(peer),
                 false => self.lean_peers.remove(peer),
             };
@@ -400,6 +418,11 @@ impl Mesh {
         self.routes.feed(author)
     }
 
+    /// The same for every author, by id. It may end early.
+    pub fn all_feeds(&self) -> &[Option<MemberId>] {
+        self.routes.feeds()
+    }
+
     /// Us, and the members that we have a route to. It is hearsay: fit to show, not to rely on.
     pub fn reachable(&self) -> MemberSet {
         let mut reachable = self.routes.reached().clone();
@@ -408,11 +431,11 @@ impl Mesh {
     }
 
     fn position(&self, peer: MemberId) -> Option<usize> {
-        self.links.binary_search_by_key(&peer, |link| link.peer).ok()
+        self.peers.binary_search(&peer).ok()
     }
 
     fn linked(&self) -> MemberSet {
-        self.links.iter().map(|link| link.peer).collect()
+        self.peers.iter().copied().collect()
     }
 
     fn hang_up(&mut self, now: Duration, peer: MemberId) {
@@ -446,6 +469,8 @@ impl Mesh {
         self.neighbours.remove(peer);
         self.responsive.remove(peer);
         self.are_routes_stale = true;
+        self.informed.remove(peer);
+        self.peers.remove(at);
         Some(self.links.remove(at))
     }
 
@@ -457,7 +482,13 @@ impl Mesh {
                 Routes::new((self.me, self.carrying.lan_hops), members, &self.grid, &self.links);
             self.dialer.reset_back_off(&routes.reached().difference(self.routes.reached()));
             self.routes = routes;
+            self.weigh_routes();
         }
+    }
+
+    fn weigh_routes(&mut self) {
+        let reachable = self.roster.weight_of(self.routes.reached()) + self.roster.weight(self.me);
+        self.has_quorum = reachable >= self.roster.quorum();
     }
 
     fn watch_links(&mut self, now: Duration) {

@@ -120,8 +120,7 @@ impl Mesh {
     }
 
     pub(super) fn reaches_quorum(&self) -> bool {
-        let reachable = self.roster.weight_of(self.routes.reached()) + self.roster.weight(self.me);
-        reachable >= self.roster.quorum()
+        self.has_quorum
     }
 
     /// Routes to a quorum that bring nothing are lies, and every way out of here may be a liar's.
@@ -187,9 +186,6 @@ impl Mesh {
 
     /// How far we are above our target, if we could do without this link.
     pub(super) fn surplus(&self, link: &Link, (links, drawn): (usize, usize)) -> Option<usize> {
-        // Neighbours that are catching up can't yet take the place of those that we would shed.
-        let idle = self.links.iter().filter(|it| it.terms.is_some_and(|terms| !terms.relaying));
-        let idle = if self.relaying { idle.count() } else { 0 };
         let is_needed =
             self.is_needed(link.peer) || (self.is_drawn(link) && drawn <= self.drawn_min());
         // Bytes that are dear are no reason to cut it off again. A link that can't carry them is.
@@ -198,9 +194,15 @@ impl Mesh {
                 && link.reach.neighbours.len() <= 1
                 && !self.measured.is_lean(self.links.len());
         let is_on_trial = link.path.via < self.uplinks.in_use();
+        if is_on_trial || is_needed {
+            return None;
+        }
+        // Neighbours that are catching up can't yet take the place of those that we would shed.
+        let idle = self.links.iter().filter(|it| it.terms.is_some_and(|terms| !terms.relaying));
+        let idle = if self.relaying { idle.count() } else { 0 };
         // It would only dial another, and a handshake costs its farm more than an idle link.
         let kept = self.target() + usize::from(self.carrying.defers);
-        links.checked_sub(kept + idle).filter(|_| !is_on_trial && !is_needed)
+        links.checked_sub(kept + idle)
     }
 
     /// Gives notice on the youngest link that both ends can spare. A lean node can't wait for that,
@@ -288,10 +290,7 @@ impl Mesh {
             dialable: &dialable,
             linked: &self.linked().union(&self.calls.members()),
             reached: self.routes.reached(),
-            stand_ins: &self
-                .feeds
-                .difference(&self.grid.partners(self.me))
-                .difference(&out_of_reach),
+            stand_ins: &self.feeds.difference(&self.grid_partners).difference(&out_of_reach),
             spared: match (is_at_ease, self.others > self.tuning.degree && links > 0) {
                 (true, _) => &self.lean_peers.union(&out_of_reach),
                 (false, true) => &out_of_reach,

@@ -20,13 +20,19 @@ const SHORTER_ROUTE_TURNS: f32 = 4.0;
 impl Mesh {
     /// The last roster that this node can prove.
     pub fn set_proven(&mut self, epoch: Epoch) {
-        self.proven = epoch;
+        if std::mem::replace(&mut self.proven, epoch) != epoch {
+            self.review_informed();
+        }
     }
 
     /// The linked peers that say they know that roster.
     pub fn informed(&self) -> MemberSet {
+        self.informed.clone()
+    }
+
+    pub(super) fn review_informed(&mut self) {
         let knows = |link: &&Link| link.terms.map_or(0, |terms| terms.known) >= self.proven;
-        self.links.iter().filter(knows).map(|link| link.peer).collect()
+        self.informed = self.links.iter().filter(knows).map(|link| link.peer).collect();
     }
 
     /// How many neighbours a neighbour says that it has.
@@ -64,9 +70,11 @@ impl Mesh {
             let link = &mut self.links[at];
             let mut message = Message::default();
             let is_new = link.told_terms.is_none();
-            let is_only_shorter = link.told_reach.within_two == reach.within_two
-                && link.told_reach.neighbours.is_subset(&reach.neighbours);
-            let is_due = if is_only_shorter { turns >= SHORTER_ROUTE_TURNS } else { advertising };
+            let is_only_shorter = || {
+                link.told_reach.within_two == reach.within_two
+                    && link.told_reach.neighbours.is_subset(&reach.neighbours)
+            };
+            let is_due = advertising && (turns >= SHORTER_ROUTE_TURNS || !is_only_shorter());
             if (is_new || is_due) && link.told_reach != *reach {
                 link.told_reach.clone_from(reach);
                 message.reach = Some(reach.clone().into());

@@ -277,7 +277,8 @@ impl Estimator {
         let vote = |samples: &Vec<(Duration, Sample)>| {
             samples.iter().map(|&(_, sample)| sample).min_by_key(|sample| sample.delay)
         };
-        let votes: Vec<Sample> = self.samples.values().filter_map(vote).collect();
+        let mut votes = Vec::with_capacity(self.samples.len());
+        votes.extend(self.samples.values().filter_map(vote));
         (!votes.is_empty()).then(|| Sample::median(&votes))
     }
 

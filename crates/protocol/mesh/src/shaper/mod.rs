@@ -173,6 +173,8 @@ pub struct Shaper {
     /// The longest time between two turns.
     tick: Duration,
     peers: BTreeMap<MemberId, Peer>,
+    /// Those with something queued or to send again, and some that have been served since.
+    backlogged: MemberSet,
     reviewed_at: Duration,
 
     up: Estimator,
@@ -205,6 +207,7 @@ impl Shaper {
         Shaper {
             tick,
             peers: BTreeMap::new(),
+            backlogged: MemberSet::new(),
             reviewed_at: Duration::ZERO,
             up: Estimator::new(caps.up_bits_s),
             sent: Trace::default(),
@@ -325,7 +328,7 @@ impl Shaper {
             ..Reading::default()
         };
         reading.queued_bytes[Class::Decisions as usize] = -self.room_bytes.min(0.0) as usize;
-        for (&id, peer) in &self.peers {
+        for (id, peer) in self.backlogged() {
             for class in Class::PACED {
                 if peer.is_clogged(class) {
                     reading.clogged[class as usize].insert(id);
@@ -339,14 +342,17 @@ impl Shaper {
     }
 
     /// The node has sent these bytes. Decisions are released at once.
-    pub fn queued(&mut self, peer: MemberId, lane: Lane, bytes: usize) {
-        let Some(peer) = self.peers.get_mut(&peer) else { return };
+    pub fn queued(&mut self, id: MemberId, lane: Lane, bytes: usize) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
         match lane.class() {
             Class::Decisions => {
                 peer.released_bytes += bytes;
                 self.sent_by_class[Class::Decisions as usize].add(bytes);
             }
-            class => peer.queued_bytes[class as usize] += bytes,
+            class => {
+                peer.queued_bytes[class as usize] += bytes;
+                self.backlogged.insert(id);
+            }
         }
     }
 
@@ -365,11 +371,14 @@ impl Shaper {
         };
         self.room_bytes = earn(self.room_bytes, rate);
         self.floor_bytes = earn(self.floor_bytes, rate * PACED_SHARE_MIN);
-        self.peers.values_mut().for_each(|peer| peer.earn(now, elapsed));
+        // The room is only taken when packets are seen to leave.
+        let mut decisions = 0;
+        for peer in self.peers.values_mut() {
+            peer.earn(now, elapsed);
+            decisions += peer.released_bytes;
+        }
 
         let spares = self.is_pressed() && rate * PACED_SHARE_MIN > PACKET_PAYLOAD_BYTES as f64;
-        // The room is only taken when packets are seen to leave.
-        let decisions: usize = self.peers.values().map(|peer| peer.released_bytes).sum();
         let (mut room, mut releases) = (self.room_bytes - decisions as f64, Vec::new());
         while (room > 0.0 || self.floor_bytes > 0.0)
             && let Some((release, bytes)) = self.release_packet(spares && self.floor_bytes <= 0.0)
@@ -378,36 +387,33 @@ impl Shaper {
             (room, self.floor_bytes) = (room - bytes, (self.floor_bytes - bytes).max(-bytes));
             releases.push(release);
         }
-        for peer in self.peers.values_mut().filter(|peer| !peer.has_credit()) {
-            let waiting = Class::PACED.into_iter().find(|&class| peer.is_waiting(class));
-            peer.waited = peer.waited.into_iter().chain(waiting).min();
+        for id in std::mem::take(&mut self.backlogged).iter() {
+            let Some(peer) = self.peers.get_mut(&id).filter(|it| it.has_backlog()) else {
+                continue;
+            };
+            self.backlogged.insert(id);
+            if !peer.has_credit() {
+                let waiting = Class::PACED.into_iter().find(|&class| peer.is_waiting(class));
+                peer.waited = peer.waited.into_iter().chain(waiting).min();
+            }
         }
         releases
     }
 
-    /// Whether a connection should send a packet for the sake of its report alone.
-    fn is_report_overdue(&self, now: Duration, peer: MemberId) -> bool {
-        let is_asked = self.owed.bytes.contains_key(&peer);
-        self.peers.get(&peer).is_some_and(|peer| {
-            let has_doubled = peer.grant.bytes_s() > peer.told_grant.bytes_s() * 2.0;
-            let is_urgent =
-                peer.unreported_bytes > REPORT_AFTER_BYTES || peer.waiting.is_some() && has_doubled;
-            let wait = if is_urgent { REPORT_EVERY[0] } else { REPORT_OVERDUE };
-            let wait = if has_doubled && is_asked { Duration::ZERO } else { wait };
-            peer.reported_at.is_none_or(|at| now >= at + wait)
-        })
+    fn backlogged(&self) -> impl Iterator<Item = (MemberId, &Peer)> {
+        self.backlogged.iter().filter_map(|id| Some((id, self.peers.get(&id)?)))
     }
 
     /// A datagram that a connection should send now, in its first packet.
     pub fn report(&mut self, now: Duration, to: MemberId) -> Option<Vec<u8>> {
-        let (every, is_overdue) = (self.report_every(), self.is_report_overdue(now, to));
-        let is_reserved = self.owed.is_behind && self.owed.bytes.contains_key(&to);
+        let (every, is_asked) = (self.report_every(), self.owed.bytes.contains_key(&to));
         let peer = self.peers.get_mut(&to)?;
+        let is_reserved = self.owed.is_behind && is_asked;
         let is_news = peer.waited.is_some() && peer.told_waiting.is_none();
         let wait = if is_news { REPORT_EVERY[0] } else { every };
         // On a bare acknowledgement it would call for another, and so on for ever.
         let is_due = peer.released_bytes > 0 && peer.reported_at.is_none_or(|at| now >= at + wait);
-        (is_due || is_overdue).then(|| {
+        (is_due || is_report_overdue(now, peer, is_asked)).then(|| {
             (peer.reported_at, peer.told_grant, peer.unreported_bytes) = (Some(now), peer.grant, 0);
             peer.told_waiting = peer.waited.take();
             let report = Report {
@@ -442,6 +448,7 @@ impl Shaper {
         if unreleased > 2 * PACKET_OVERHEAD_BYTES {
             peer.spend(unreleased);
             peer.is_resending = true;
+            self.backlogged.extend(to);
         }
     }
 
@@ -453,16 +460,18 @@ impl Shaper {
     /// Weighted fair queueing among the classes, and round robin among the peers in each. A node
     /// that is behind `spares` its uplink, or its requests and grants would be lost in the modem.
     fn release_packet(&mut self, spares: bool) -> Option<(Release, usize)> {
-        let next_in = |class: Class| {
-            let last = self.last_served[class as usize];
-            let mut turns = self
-                .peers
-                .range(last..)
-                .filter(|it| *it.0 != last)
-                .chain(self.peers.range(..=last));
-            let (&id, _) = turns.find(|(_, peer)| peer.has_credit() && peer.wants(class))?;
-            Some((self.served[class as usize], class, id))
-        };
+        // In each class, the first that is ready after the last to be served, or else the first of all.
+        let mut next: ByClass<Option<MemberId>> = [None; _];
+        for (id, peer) in self.backlogged().filter(|(_, peer)| peer.has_credit()) {
+            for class in Class::PACED.into_iter().filter(|&class| peer.wants(class)) {
+                let (next, last) = (&mut next[class as usize], self.last_served[class as usize]);
+                if next.is_none_or(|first| first <= last && id > last) {
+                    *next = Some(id);
+                }
+            }
+        }
+        let next_in =
+            |class: Class| Some((self.served[class as usize], class, next[class as usize]?));
         let ready = Class::PACED
             .into_iter()
             .filter(|&it| !spares || it == Class::DecisionCatchUp)
@@ -543,6 +552,16 @@ impl Shaper {
     fn streamed_bytes_s(&self) -> f64 {
         self.peers.values().map(|peer| peer.streamed.bytes_s).sum()
     }
+}
+
+/// Whether a connection should send a packet for the sake of its report alone.
+fn is_report_overdue(now: Duration, peer: &Peer, is_asked: bool) -> bool {
+    let has_doubled = peer.grant.is_over_twice(peer.told_grant);
+    let is_urgent =
+        peer.unreported_bytes > REPORT_AFTER_BYTES || peer.waiting.is_some() && has_doubled;
+    let wait = if is_urgent { REPORT_EVERY[0] } else { REPORT_OVERDUE };
+    let wait = if has_doubled && is_asked { Duration::ZERO } else { wait };
+    peer.reported_at.is_none_or(|at| now >= at + wait)
 }
 
 /// A rate that forgets with a time constant of a second, which is longer than a round.

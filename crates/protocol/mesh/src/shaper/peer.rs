@@ -136,6 +136,10 @@ impl Peer {
         !self.is_reserved || class <= Class::DecisionCatchUp
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.is_resending || !self.is_empty()
+    }
+
     fn is_empty(&self) -> bool {
         self.queued_bytes.iter().all(|&bytes| bytes == 0)
     }

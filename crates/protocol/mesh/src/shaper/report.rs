@@ -57,6 +57,10 @@ impl Credit {
         Credit(((bytes_s / 64.0).log2() * 12.0) as u8)
     }
 
+    pub fn is_over_twice(self, other: Credit) -> bool {
+        self.0.saturating_sub(other.0) >= 12 && self.bytes_s() > other.bytes_s() * 2.0
+    }
+
     pub fn bytes_s(self) -> f64 {
         64.0 * (f64::from(self.0) / 12.0).exp2()
     }

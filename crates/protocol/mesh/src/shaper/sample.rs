@@ -142,8 +142,10 @@ impl Sample {
     /// can't take any figure outside the range of the others'.
     pub fn median(samples: &[Sample]) -> Sample {
         let (low, high) = ((samples.len() - 1) / 2, samples.len() / 2);
-        let nth = |rank: usize, field: fn(&Sample) -> f64| {
-            let mut values: Vec<f64> = samples.iter().map(field).collect();
+        let mut values = Vec::with_capacity(samples.len());
+        let mut nth = |rank: usize, field: fn(&Sample) -> f64| {
+            values.clear();
+            values.extend(samples.iter().map(field));
             *values.select_nth_unstable_by(rank, f64::total_cmp).1
         };
         Sample {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
+use tidewatch_fleet::{MemberSet, Now, codec};
 use tidewatch_mesh::{Class, Lane, RELAY_BITS_S};
 use tidewatch_observed::{Config, FleetTime, Report, Routes};
 
@@ -65,7 +65,8 @@ impl Node {
 
     fn routes(&self, now: Now, time: FleetTime) -> Routes {
         let (mesh, neighbours) = (&self.mesh, self.neighbours.members());
-        let authors = (0..self.latest_roster().members.len() as u16).map(MemberId);
+        let mut feeds = mesh.all_feeds().to_vec();
+        feeds.resize(self.latest_roster().members.len(), None);
         let down_bits_s = |peer| Some((peer, mesh.capacity(peer)?.down_bits_s));
         let is_wide =
             |&peer: &_| mesh.capacity(peer).is_some_and(|it| it.up_bits_s >= RELAY_BITS_S);
@@ -73,7 +74,7 @@ impl Node {
             is_live: self.state(now) == State::Live,
             neighbours: neighbours.clone(),
             ready: mesh.responsive().intersection(&self.may_hear_updates()),
-            feeds: authors.map(|author| mesh.feed(author)).collect(),
+            feeds,
             far: self.far(now),
             down_bits_s: neighbours.iter().filter_map(down_bits_s).collect(),
             wide_uplinks: neighbours.iter().filter(is_wide).collect(),

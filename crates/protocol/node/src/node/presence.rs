@@ -135,7 +135,8 @@ impl Node {
     /// Those that have been heard too lately to be dark, though no route leads to them.
     pub fn far(&self, now: Now) -> MemberSet {
         let heard = self.presence.contacts().heard_within(now.uptime, DARK_AFTER);
-        heard.iter().filter(|&it| it != self.me && self.mesh.feed(it).is_none()).collect()
+        let unreached = heard.difference(&self.mesh.reachable());
+        unreached.iter().filter(|&it| self.mesh.feed(it).is_none()).collect()
     }
 
     pub fn contact(&self, now: Now, member: MemberId) -> Contact {

@@ -69,6 +69,10 @@ impl Node {
         let (ledger, whole, roster) =
             (self.ledger(), self.agreement.whole_round(), self.ledger().roster());
         let proven = self.freshness.proven();
+        // The view has weighed its own roster already, and the ledger's differs only as an epoch ends.
+        let view = Some(self.view()).filter(|view| view.roster().epoch == roster.epoch);
+        let weigh =
+            |set: &MemberSet| view.map_or_else(|| roster.weight_of(set), |it| it.weight_of(set));
         let on_our_clock = |proven| {
             Timestamp(
                 now.wall.0.saturating_sub(now.uptime.saturating_sub(proven).as_millis() as u64),
@@ -96,10 +100,10 @@ impl Node {
             bodies: whole.bodies,
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
-            reachable_weight: roster.weight_of(&self.counted_on(now)),
-            signing_weight: roster.weight_of(whole.signers),
-            needed_weight: roster.quorum(),
-            total_weight: roster.total_weight(),
+            reachable_weight: weigh(&self.counted_on(now)),
+            signing_weight: weigh(whole.signers),
+            needed_weight: view.map_or_else(|| roster.quorum(), |it| it.quorum()),
+            total_weight: view.map_or_else(|| roster.total_weight(), |it| weigh(it.voters())),
             voting: self.is_voting(now) && has_vote && self.missing_rules().is_none(),
             following: self.mesh.is_lean() && self.is_behind() && self.state(now) != State::Live,
             is_stranded_by_its_disk: self.is_stranded_by_its_disk(),
@@ -130,9 +134,7 @@ impl Node {
     /// also seen to sign. A node with no current rounds to look at has only its routes.
     pub fn in_reach(&self, now: Now) -> MemberSet {
         let routed = self.mesh.reachable().difference(&self.unheard_non_voters(now));
-        let roster = self.agreement.roster();
-        let claims_quorum = roster.weight_of(&routed) >= roster.quorum();
-        if !claims_quorum || self.state(now) == State::CatchingUp {
+        if !self.view().is_quorum(&routed) || self.state(now) == State::CatchingUp {
             return routed;
         }
         // In a stall, some signed just before they went dark, so only neighbours are sure.
@@ -141,7 +143,7 @@ impl Node {
             .recent_signers()
             .filter(|_| self.rounds.progress.has_moved_within(now, MOVING));
         let seen = signers.unwrap_or_else(|| self.mesh.responsive().clone());
-        let mut unseen = roster.voters().difference(&seen);
+        let mut unseen = self.view().voters().difference(&seen);
         unseen.remove(self.me);
         routed.difference(&unseen)
     }
@@ -159,9 +161,10 @@ impl Node {
     /// The members of weight 0 of whom there is nothing but hearsay.
     fn unheard_non_voters(&self, now: Now) -> MemberSet {
         let heard = self.presence.signing(now.uptime).union(self.mesh.responsive());
-        let is_heard = |id| id == self.me || heard.contains(id);
-        let members = self.agreement.roster().all_active();
-        members.filter(|&(id, member)| member.weight == 0 && !is_heard(id)).map(|it| it.0).collect()
+        let (view, roster) = (self.view(), self.agreement.roster());
+        let unheard = MemberSet::below(roster.members.len()).difference(view.voters());
+        let unheard = unheard.difference(&heard);
+        unheard.iter().filter(|&id| id != self.me && roster.active(id).is_some()).collect()
     }
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.
@@ -173,8 +176,7 @@ impl Node {
     }
 
     pub(super) fn has_routes_to_a_quorum(&self) -> bool {
-        let roster = self.agreement.roster();
-        roster.weight_of(&self.mesh.reachable()) >= roster.quorum()
+        self.view().is_quorum(&self.mesh.reachable())
     }
 
     fn may_reach_a_quorum(&self) -> bool {
@@ -191,7 +193,7 @@ impl Node {
         };
         // A member that was removed has fresh evidence for a while yet, and will hear no more.
         let alone =
-            self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
+            self.neighbours.members().is_empty() && roster.weight(self.me) < self.view().quorum();
         // Until then it knows of people on a turbine that its ledger may call free.
         let is_whole = self.proposals.forwarding.restores(self.ledger()).next().is_none()
             && self.missing_rules().is_none();

@@ -28,12 +28,14 @@ impl Node {
             self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
         listeners.extend(self.rounds.host());
         listeners = listeners.union(&self.guests_that_make_the_heads(&listeners));
+        let mut neighbours = Vec::with_capacity(self.neighbours.members().len());
+        neighbours.extend(self.neighbours.responsive(&self.mesh).map(neighbour));
         let context = &Context {
             me: self.me,
             reach: self.reach(),
             agreement: &self.agreement,
             pool: &self.pool,
-            neighbours: self.neighbours.responsive(&self.mesh).map(neighbour).collect(),
+            neighbours,
             round_trip: self.neighbours.typical().round_trip,
             catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             down_bits_s: self.budget.reading().unhurried_down_bits_s(),

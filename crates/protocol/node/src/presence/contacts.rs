@@ -54,8 +54,10 @@ impl Contacts {
     }
 
     pub fn heard_within(&self, now: Duration, span: Duration) -> MemberSet {
-        let known = self.heard.iter().chain(self.lost_at.keys().copied());
-        known.filter(|&id| self.last_heard(id).is_some_and(|at| now < at + span)).collect()
+        let lost = self.lost_at.iter().filter(|(_, at)| now < **at + span).map(|(&id, _)| id);
+        let lost = MemberSet::from_iter(lost).difference(&self.heard);
+        let is_current = self.looks.is_some_and(|(_, latest)| now < latest + span);
+        if is_current { lost.union(&self.heard) } else { lost }
     }
 }
 

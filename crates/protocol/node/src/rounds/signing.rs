@@ -306,7 +306,7 @@ impl Rounds {
     /// leave its uplink no room to hand over its backlog. Each signs as soon as the fleet is
     /// short of votes, so this can slow a quorum and never withhold one.
     fn is_spared(&mut self, scene: &Scene) -> bool {
-        let (view, roster) = (&scene.agreement.view, scene.agreement.roster());
+        let view = &scene.agreement.view;
         let round_bytes = link_bytes_s(scene) * self.voter.cadence.round_time().as_secs_f32();
         let has_backlog = || scene.pool.backlog().iter().any(|it| it.author == self.me);
         let is_late = self.is_remote_guest(scene.mesh)
@@ -319,8 +319,8 @@ impl Rounds {
         let due_in = self.timing(scene).answer() * if is_signed { 8 } else { 3 };
         let mut others = view.authors(view.frontier().saturating_sub(2)).difference(view.forkers());
         others.remove(self.me);
-        let spare = roster.weight_of(&others).saturating_sub(roster.quorum());
-        let is_ample = spare * AMPLE_ONE_IN >= roster.total_weight()
+        let spare = view.weight_of(&others).saturating_sub(view.quorum());
+        let is_ample = spare * AMPLE_ONE_IN >= view.weight_of(view.voters())
             && self
                 .progress
                 .has_moved_within(scene.now, due_in + self.period(scene.agreement, scene.pool))
