@@ -71,3 +71,10 @@ On a busy machine that took 9.9 minutes of processor. The demo's 13 real nodes t
 
 The simulated tests could likewise leave the `dev` profile. Twelve seeds of `swarm` took 50.6 s of processor in `dev` and 33.9 s in the `swarm` profile, and the profile of a story is flat.
 A second build would use up half of that gain, so the tests stay in `dev`.
+
+## Profile-guided optimisation: two tries with no figure
+
+The plan was to train on `fade-third` among 60 real nodes, and then to compare a plain build, fat LTO, and fat LTO with the profile, among 480.
+
+1. The lab kills its nodes, so they must write their counters as they run: `-Cprofile-generate -Cllvm-args=-runtime-counter-relocation`, with `LLVM_PROFILE_FILE=%p%c.profraw`. Every file was then "truncated", since that mode writes no value profiles. A small program showed the cure: add `-Cllvm-args=-disable-vp` to both builds. Debian's `llvm-22` merges the files.
+2. With that cure, the five builds and the training did not finish in the 22 minutes that we allowed them on 32 cores. The next try should train and merge beforehand, and build only the two programs that it compares.
