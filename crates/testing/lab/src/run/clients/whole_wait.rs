@@ -30,15 +30,13 @@ pub async fn work(mut arrivals: Arrivals) {
             return clients.surprise(0, "the register has no turbine left to board");
         };
         let (name, platform) = whole_wait_name(number, platforms.len());
-        let [vessel, speaker] = [&vessels, &platforms]
-            .map(|some| *some.choose(&mut arrivals.random).unwrap_or(&platform));
+        let vessel = *vessels.choose(&mut arrivals.random).unwrap_or(&platform);
         if [platform, vessel].iter().all(|&it| clients.notes().situation.connected(it)) {
-            let (job, speaker) =
-                (Job { clients: clients.clone(), name, platform, vessel }, speaker);
+            let job = Job { clients: clients.clone(), name, platform, vessel };
             clients.notes().open[vessel] += 1;
             tokio::spawn(async move {
                 tokio::select! {
-                    _ = job.board(load.in_five_steps, speaker) => {}
+                    _ = job.board(load.in_five_steps) => {}
                     _ = job.play_the_plant() => {}
                 }
                 job.clients.notes().open[vessel] -= 1;
@@ -56,14 +54,14 @@ struct Job {
 }
 
 impl Job {
-    async fn board(&self, in_five_steps: bool, speaker: usize) -> Option<()> {
+    async fn board(&self, in_five_steps: bool) -> Option<()> {
         let clients = &self.clients;
         match in_five_steps {
             true => clients.time_once(self.vessel, Stage::Whole, self.five_steps()).await?,
             false => clients.time_once(self.vessel, Stage::Whole, self.two_steps()).await?,
         }
-        let speaker = Some(speaker).filter(|&it| clients.notes().situation.connected(it))?;
-        clients.time_once(speaker, Stage::NotIsolated, self.say_not_isolated(speaker)).await
+        let speaker = Some(self.platform).filter(|&it| clients.notes().situation.connected(it))?;
+        clients.time_once(speaker, Stage::NotIsolated, self.say_not_isolated()).await
     }
 
     /// As the manual of release 0.3.0 has it.
@@ -97,9 +95,10 @@ impl Job {
         }
     }
 
-    async fn say_not_isolated(&self, speaker: usize) -> Option<()> {
+    /// At the turbine's platform, since release 0.3.0 takes it nowhere else without a key.
+    async fn say_not_isolated(&self) -> Option<()> {
         let path = format!("turbines/{}/isolation", self.name);
-        self.post(speaker, &path, &json!({"isolated": false})).await?;
+        self.post(self.platform, &path, &json!({"isolated": false})).await?;
         let clients = &self.clients;
         let await_one = |node| async move {
             let has_heard = |it: &Value| {
