@@ -15,7 +15,7 @@ const FREEING_EXPIRY: Duration = Duration::from_secs(120);
 /// Time for a second person to read it and sign.
 const OVERRIDE_EXPIRY: Duration = Duration::from_secs(300);
 /// A crew that was sent in a cut must not be put on a turbine days later.
-const USUAL_EXPIRY: Duration = Duration::from_secs(600);
+pub(crate) const USUAL_EXPIRY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]

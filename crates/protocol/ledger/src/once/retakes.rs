@@ -14,12 +14,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
+use crate::decision::USUAL_EXPIRY;
 use crate::edition::Edition;
 use crate::lockouts::Lockouts;
 use crate::{Decision, Lockout, is_same_name, words};
 
 /// Of each person's, so many are kept whose grants are not live. Those may yet be ordered.
 const IDLE_MAX: usize = 4;
+/// A dispatch that makes its own lockout cites no live grant, and one command can withdraw this many.
+/// Their receipts are kept too, for as long as another try takes to expire.
+const RECENT_DISPATCHES_MAX: usize = 64;
 /// Of each node's, live or not, since a liar's tokens can ask for something on every lockout.
 const OF_TOKENS_MAX: usize = 32;
 /// A person's next receipt takes the place of their last. A draft names those of two people, so
@@ -151,7 +155,14 @@ impl Retakes {
         let may_go = |it: &Retake| {
             it.by == by && (is_token || it.grant.is_some_and(|grant| !live.contains(&grant)))
         };
-        let kept = if is_token { OF_TOKENS_MAX } else { IDLE_MAX };
+        let may_yet_be_tried = |it: &&Retake| {
+            edition >= Edition::Rules8
+                && may_go(it)
+                && it.kind.starts_with("dispatch")
+                && agreed <= it.agreed.after(USUAL_EXPIRY)
+        };
+        let recent = self.kept.iter().filter(may_yet_be_tried).take(RECENT_DISPATCHES_MAX).count();
+        let kept = if is_token { OF_TOKENS_MAX } else { IDLE_MAX + recent };
         let surplus = self.kept.iter().filter(|it| may_go(it)).count().saturating_sub(kept);
         let gone = self.kept.extract_if(.., |it| may_go(it)).take(surplus);
         self.horizons.extend(gone.filter_map(|it| Some((it.by.node()?, it.agreed))));

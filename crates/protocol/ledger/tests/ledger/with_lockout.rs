@@ -2,12 +2,12 @@
 
 use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_ledger::{
-    Basis, Decision, Enclosed, Proposal, Refusal, Request, dispatch_made_with, words,
+    Amendment, Basis, Decision, Enclosed, Proposal, Refusal, Request, dispatch_made_with, words,
 };
 
 use crate::fleet::{Boardable, Fleet, MINUTE, lockout, retraction};
 use crate::refounding::draft;
-use crate::site::founding;
+use crate::site::{founding, turbine};
 
 fn signed(fleet: &mut Fleet, via: u16, person: &str, turbine: &str, crew: &str) -> Request {
     fleet.wait(MINUTE / 60);
@@ -100,6 +100,21 @@ fn withdrawing_a_lockout_with_a_crew_voids_its_other_tries_unless_one_came_first
             assert_eq!(fleet.order(&[&first, &second]), [Err(Refusal::SignerTookBack)]);
             ask(&mut fleet, "T002", "C1").unwrap();
         }
+    }
+}
+
+#[test]
+fn withdrawing_twenty_lockouts_with_crews_voids_the_other_try_at_each() {
+    let turbines = Vec::from_iter((1..=20).map(|number| turbine(&format!("T{number}"), true)));
+    let mut fleet = Fleet::with(&Amendment { turbines: turbines.clone(), ..founding() });
+    let tries =
+        turbines.iter().map(|it| [0, 1].map(|via| proposed(&mut fleet, via, &it.name, "C1")));
+    let tries = Vec::from_iter(tries);
+    for [first, _] in &tries {
+        fleet.ask(0, &["sam"], Decision::Withdraw(Enclosed::of(first))).unwrap();
+    }
+    for [_, second] in &tries {
+        assert_eq!(fleet.order(&[second]), [Err(Refusal::SignerTookBack)]);
     }
 }
 
