@@ -271,6 +271,18 @@ impl<P> View<P> {
         bodies.map(|(&hash, body)| (hash, &body.beat, &body.signers))
     }
 
+    /// Those whose beats at `height` leave out a candidacy that over half of all weight cites.
+    pub fn shunners(&self, height: Height) -> MemberSet {
+        let layer = self.layers.get(&height.round).filter(|_| height.epoch == self.roster.epoch);
+        let Some(layer) = layer else { return MemberSet::new() };
+        let is_cited = |(slot, citers): &(&Slot, &MemberSet)| {
+            slot.role == Role::Candidacy
+                && self.weight_of(citers) * 2 > self.weight_of(&self.voters)
+        };
+        let cited = layer.slot_citers.iter().filter(is_cited);
+        cited.fold(MemberSet::new(), |all, (&slot, _)| all.union(&layer.not_citing(slot)))
+    }
+
     pub fn lists(&self, round: Round) -> impl Iterator<Item = &Checked<List<P>>> {
         self.listed_in(round).map(|listed| &listed.list)
     }

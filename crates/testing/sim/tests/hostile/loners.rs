@@ -8,7 +8,7 @@ use tidewatch_liars::Character;
 use tidewatch_node::State;
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
-use crate::listers::FINAL_MAX;
+use crate::listers::{FINAL_MAX, busy_fleet};
 
 type Outcome = Result<(), Violation>;
 
@@ -35,6 +35,7 @@ fn fleet_with_loners() -> Result<(Fleet, Crews), Violation> {
 fn loners_listed(fleet: &Fleet) -> usize {
     let view = fleet.hosts[0].node().unwrap().view();
     let lists = (view.frontier() - 6..view.frontier()).flat_map(|round| view.lists(round));
+    let lists = lists.filter(|list| fleet.hosts[list.author.index()].is_honest());
     let mut named = Vec::from_iter(lists.map(|list| list.members.overlap(&loners())));
     named.sort_unstable();
     named[named.len() / 2]
@@ -56,6 +57,15 @@ fn loners_are_listed_only_as_a_quorum_needs_them_and_stay_live() -> Outcome {
     let timed = fleet.audit().proposals().filter(|it| it.proposed_at >= began && is_timed(it.host));
     let wait = timed.map(|it| it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at).max().unwrap();
     assert!(wait < FINAL_MAX, "a lockout took {wait:?}");
+    Ok(())
+}
+
+#[test]
+fn liars_who_shun_candidacies_in_packs_are_left_out_of_honest_lists() -> Outcome {
+    let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;
+    loners().iter().for_each(|liar| fleet.hosts[liar.index()].corrupt(Character::Mingle));
+    crews.work(&mut fleet, Duration::from_secs(25))?;
+    assert!(loners_listed(&fleet) < 5, "lists name {} liars", loners_listed(&fleet));
     Ok(())
 }
 

@@ -1,7 +1,8 @@
-//! Members who keep signing bodies that hardly anyone else does.
+//! Members who keep signing bodies that hardly anyone else does, or that leave out a candidacy which most cite.
 //!
 //! Each body adds to every check of a sum that has it, and a sum can't be split. So a third of a large
-//! fleet could make each check ten times as dear, with no lie that convicts them. When such *loners* are many,
+//! fleet could make each check ten times as dear, with no lie that convicts them. And a list that names those
+//! who shun a candidacy may elect nothing, in whatever packs they sign. When such *loners* are many,
 //! relays add their beats up apart, and a node sets those sums aside. It takes what a quorum or another's
 //! list needs of them, and checks the rest once, when the round is over.
 //!
@@ -22,16 +23,18 @@ const RARE_ONE_IN: usize = 100;
 /// Longer than it takes to check what was set aside.
 const REMEMBERED_ROUNDS: usize = 32;
 
-/// Those of whose last four beats at least one had a rare body, at least two, and so on. `rounds` are newest first.
+/// Those of whose last four beats at least one was odd, at least two, and so on. `rounds` are newest first.
 fn alone_in<'a>(
-    rounds: impl Iterator<Item = &'a Signatures>,
-    signers_max: usize,
+    rounds: impl Iterator<Item = (Height, &'a Signatures)>,
+    view: &View<Payload>,
 ) -> [MemberSet; 4] {
+    let signers_max = view.voters().len().div_ceil(RARE_ONE_IN);
     let (mut seen, mut alone) = <([MemberSet; 4], [MemberSet; 4])>::default();
-    for round in rounds {
+    for (height, round) in rounds {
+        let mut odd = view.shunners(height);
         let rare = round.parts().filter(|(_, signers)| signers.len() <= signers_max);
-        let rare = MemberSet::from_iter(rare.flat_map(|(_, signers)| signers.iter()));
-        count(&mut alone, rare.difference(&seen[3]));
+        rare.for_each(|(_, signers)| odd.insert_all(signers));
+        count(&mut alone, odd.difference(&seen[3]));
         count(&mut seen, round.authors().clone());
     }
     alone
@@ -54,9 +57,8 @@ impl Gossip {
     pub(super) fn review_loners(&mut self, view: &View<Payload>) {
         let frontier = view.frontier();
         let recent = self.rounds.range(..view.at(frontier)).rev().take(REMEMBERED_ROUNDS);
-        let signers_max = view.voters().len().div_ceil(RARE_ONE_IN);
         let [_, twice, thrice, always] =
-            alone_in(recent.map(|(_, inbox)| &inbox.sums.signatures), signers_max);
+            alone_in(recent.map(|(&height, inbox)| (height, &inbox.sums.signatures)), view);
         // Honest members are sometimes alone too, and the rest should be a quorum.
         let loners =
             [twice, thrice].into_iter().find(|it| !has_honest_member(it, view)).unwrap_or(always);
