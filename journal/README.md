@@ -49,6 +49,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [What a member signs, and when](design/what-a-member-signs-and-when.md)
 - [What a round takes above its two hops](design/lines-on-trust.md)
 - [A round, hop by hop, and six cures for slow ones that we did not keep](design/a-round-hop-by-hop.md)
+- [One check of sums in a round](design/one-check-a-round.md)
+- [Plain reads share a resting round](design/reads-share-a-round.md)
 
 ## The ledger
 
