@@ -109,16 +109,22 @@ impl Presence {
         wanted.remove(world.me);
         let has_offered = |it: &MemberId| self.reach.offered_by(*it).next().is_some();
         let offering: MemberSet = world.linked.iter().filter(has_offered).collect();
+        let is_untried = |it: &MemberId| !self.reach.was_asked_lately(world.now, *it);
+        let untried: MemberSet =
+            world.linked.iter().filter(|it| !wanted.is_empty() && is_untried(it)).collect();
         let among = match rng.random_range(0..8) {
             _ if wanted.is_empty() => &offering,
             0..4 if !offering.is_empty() => &offering,
             7 => world.linked,
+            // A guest may be the only way, and by chance alone its turn could be minutes off.
+            _ if !untried.is_empty() && untried.overlap(&world.well_linked) == 0 => &untried,
             _ => &world.well_linked,
         };
         let pace = if world.is_lean { LEAN_WANTS } else { WANTS };
         if let Some(peer) = among.iter().choose(rng)
             && self.spend(world.now, Spending::OwnWants, pace)
         {
+            self.reach.note_asked(world.now, peer);
             wanted.extend(self.reach.offered_by(peer));
             out.push(Output::Send(peer, Message::WantSigns(wanted)));
         }

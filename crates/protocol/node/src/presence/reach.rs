@@ -25,6 +25,8 @@ const ASKED_FOR: Duration = Duration::from_secs(60);
 /// No sooner than an unheard author's last sign is dropped, after which its next is news.
 const FOLLOWED_FOR: Duration = SOURCE_SPAN.saturating_mul(2);
 const RENEWED_EVERY: Duration = Duration::from_secs(20);
+/// A guest is asked for missing signs this often, once all other neighbours have been asked in vain.
+const TURN_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Reach {
@@ -50,6 +52,8 @@ struct Peer {
     owed: MemberSet,
     /// Whom this node follows there.
     feeds: (MemberSet, Duration),
+    /// When this node last asked it for signs.
+    asked_at: Option<Duration>,
 }
 
 impl Reach {
@@ -139,6 +143,14 @@ impl Reach {
 
     pub fn offered_by(&self, peer: MemberId) -> impl Iterator<Item = MemberId> {
         self.peers.get(&peer).into_iter().flat_map(|it| it.offers.keys().copied())
+    }
+
+    pub fn note_asked(&mut self, now: Duration, peer: MemberId) {
+        self.peers.entry(peer).or_default().asked_at = Some(now);
+    }
+
+    pub fn was_asked_lately(&self, now: Duration, peer: MemberId) -> bool {
+        self.peers.get(&peer).and_then(|it| it.asked_at).is_some_and(|at| now < at + TURN_EVERY)
     }
 
     pub fn take_owed(&mut self, peer: MemberId) -> MemberSet {
