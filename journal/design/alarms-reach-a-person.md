@@ -43,5 +43,7 @@ A stream would hold one of the browser's six connections to the node for each op
 
 ## Tests
 
-`tests/cases/alarm_pages.py` plays the notifier on real processes: a cut, a pause, a kill and a lost disk of its node, and Debian's Alertmanager 0.25. A case of `console_cases.py` listens to the page's sound in Chromium, and acknowledges with a virtual passkey.
+`tests/cases/alarm_pages.py` plays the notifier on real processes: a cut, a pause, a kill and a lost disk of its node, and Debian's Alertmanager 0.25. The first post came 0.2 s after the NOT isolated was final, and 300 alarms were all posted within 0.4 s of the last (one run each, on loopback, on a busy machine). A case of `console_cases.py` listens to the page's sound in Chromium, and acknowledges with a virtual passkey.
 No real ntfy, chat service or loudspeaker was tried.
+
+The first console had two more buttons in its header. At 320 px they took a third of the screen, so the tab's count replaced one, and *Silence* floats on a phone.

@@ -13,6 +13,7 @@ import signal
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import bridges
 import edges
@@ -303,6 +304,31 @@ def stream_of_alarms_ends_when_its_token_is_revoked(site):
     site.must("token", "revoke", "wall", "--dir", "fleet/p001")
     rest = sum(1 for _ in zip(range(20), answer, strict=False))
     return first == b"event: state\n" and rest < 20, f"it began with {first}, and had {rest} more lines"
+
+
+@case
+def storm_of_three_hundred_alarms_is_posted_whole_and_acknowledged_by_one_command(site):
+    names = range(300)
+    turbines = "".join(f"W{it},54,6,p001\n" for it in names)
+    crews = "".join(f"K{it},\n" for it in names)
+    edges.REGISTER["turbines.csv"] = "name,latitude,longitude,platform\n" + turbines
+    edges.REGISTER["crews.csv"] += crews
+    site.found(4, register=True)
+    notify(site, (receiver := Receiver(site)).url)
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda it: site.must("lockout", f"W{it}", "--crew", f"K{it}", *edges.SAM, node="p002"), names))
+    for it in names:
+        site.call("POST", f"/v1/turbines/W{it}/isolation", {"isolated": False})
+    said = time.monotonic()
+    receiver.await_event("raised", len(names))
+    late_s, alarms = (
+        time.monotonic() - said,
+        {it["alarm"]["turbine"]: it["alarm"]["id"] for it in receiver.posts("raised")},
+    )
+    site.must("acknowledge", *alarms.values(), *keys("cat"), node=ROOM)
+    receiver.await_event("acknowledged", len(names))
+    holds = len(alarms) == len(names) and stays_quiet(receiver)
+    return holds, f"{len(alarms)} turbines were posted within {late_s:.1f} s of the last NOT isolated"
 
 
 class Alertmanager:

@@ -32,8 +32,10 @@ enum Step {
     Type(&'static str, &'static str),
     /// The same, unseen, until what it prints has this in it.
     Await(&'static str, &'static str, &'static str),
+    /// At a node, the first alarm that needs it, with this `@name`'s key.
+    Acknowledge(&'static str, &'static str),
 }
-use Step::{Await, Tell, Type};
+use Step::{Acknowledge, Await, Tell, Type};
 
 const BOARDING: &[Step] = &[
     Tell("Only a known turbine can be locked out, and only by a person who may."),
@@ -62,8 +64,10 @@ const RELIEF: &[Step] = &[
 
 const DARK: &[Step] = &[
     Tell("The vessel of Ada and Bo is dark."),
-    Await("p001", "alarms", "v001 is dark"),
+    Await("p001", "alarms", "vessel is not heard"),
     Type("p001", "alarms"),
+    Tell("Consoles sound and pagers repeat until someone signs for the alarm."),
+    Acknowledge("p001", "@cat"),
     Tell(
         "Ada comes off by the other vessel. Bo is ashore without his key, so two controllers act.",
     ),
@@ -162,15 +166,12 @@ impl Terminal {
     fn take(&self, step: &Step) {
         match *step {
             Tell(words) => say(words),
-            Type(node, line) => {
-                say(format!("  {node}$ tidewatch {}", arguments(line).join(" ")));
-                // Ids and the permit's code are for programs.
-                let is_for_people =
-                    |it: &&str| !it.starts_with("id ") && !it.starts_with("TIDEWATCH-");
-                self.run(node, line)
-                    .lines()
-                    .filter(is_for_people)
-                    .for_each(|it| say(format!("    {it}")));
+            Type(node, line) => self.show(node, line),
+            Acknowledge(node, key) => {
+                let listed = self.run(node, "alarms");
+                let row = listed.lines().find(|it| it.contains(" NO "));
+                let id = row.and_then(|it| it.split_whitespace().next()).unwrap_or_default();
+                self.show(node, &format!("acknowledge {id} {key}"));
             }
             Await(node, line, text) => {
                 while !self.run(node, line).contains(text) {
@@ -178,6 +179,13 @@ impl Terminal {
                 }
             }
         }
+    }
+
+    fn show(&self, node: &str, line: &str) {
+        say(format!("  {node}$ tidewatch {}", arguments(line).join(" ")));
+        // Ids and the permit's code are for programs.
+        let is_for_people = |it: &&str| !it.starts_with("id ") && !it.starts_with("TIDEWATCH-");
+        self.run(node, line).lines().filter(is_for_people).for_each(|it| say(format!("    {it}")));
     }
 
     fn run(&self, node: &str, line: &str) -> String {

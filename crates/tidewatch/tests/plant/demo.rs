@@ -98,6 +98,7 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
         "REFUSED: ada has a lock on",
         "PERMIT: T042",
         "their vessel v001 is dark",
+        "I have seen alarm",
         "Recorded aboard: crew C4, and the locks of bo, dag",
         "final: release T042",
         "2 of 8 are UNACCOUNTED FOR",

@@ -28,6 +28,7 @@ struct Follower {
     headers: HeaderMap,
     changes: watch::Receiver<Annunciator>,
     sent: BTreeMap<String, RaisedAlarm>,
+    _counted: watch::Receiver<()>,
 }
 
 /// Follow the raised alarms, as server-sent events. It answers in a cut too.
@@ -44,7 +45,8 @@ pub async fn stream(
 ) -> Sse<impl Stream<Item = Result<Event, Infallible>>> {
     let mut changes = api.pages.annunciator.subscribe();
     changes.mark_changed();
-    let follower = Follower { api, headers, changes, sent: BTreeMap::new() };
+    let _counted = api.pages.followers.subscribe();
+    let follower = Follower { api, headers, changes, sent: BTreeMap::new(), _counted };
     let batches = stream::unfold(follower, |mut follower| async {
         Some((stream::iter(follower.next().await.ok()?), follower))
     });

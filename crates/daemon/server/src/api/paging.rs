@@ -32,6 +32,8 @@ const STARTED_AFTER: Duration = Duration::from_secs(20);
 pub struct Pages {
     /// Its receivers hear of each change that a client can see.
     pub annunciator: watch::Sender<Annunciator>,
+    /// Each client of the stream holds one of its receivers.
+    pub followers: watch::Sender<()>,
     path: PathBuf,
 }
 
@@ -40,11 +42,17 @@ impl Pages {
     pub fn open(folder: &Folder) -> Pages {
         let path = folder.data().join("alarms.json");
         let saved = files::read_json(&path, "a list of alarms").unwrap_or_default();
-        Pages { annunciator: watch::Sender::new(saved), path }
+        Pages { annunciator: watch::Sender::new(saved), followers: Default::default(), path }
     }
 
     pub fn raised(&self) -> Vec<RaisedAlarm> {
         self.annunciator.borrow().raised().cloned().collect()
+    }
+
+    /// Whether anything turns on the node's being sure of its alarms. To find that out holds up the votes.
+    fn must_be_sure(&self) -> bool {
+        !self.followers.is_closed()
+            || self.annunciator.borrow().raised().any(|it| it.ended_at.is_none())
     }
 
     fn change(&self, change: impl FnOnce(&mut Annunciator)) {
@@ -99,14 +107,17 @@ pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standi
     all
 }
 
-fn look(node: &Node, now: Now) -> Look {
+fn look(node: &Node, now: Now, must_be_sure: bool) -> Look {
     let sight = match node.state(now) {
-        State::Live if alarms::is_unsure(node, now) => Sight::Live,
+        State::Live if !must_be_sure || alarms::is_unsure(node, now) => Sight::Live,
         State::Live => Sight::Sure,
         State::Isolated if now.uptime >= STARTED_AFTER => Sight::CutOff,
         _ => Sight::CatchingUp,
     };
-    let standing = by_id(node, now, &alarms::standing(node, now));
+    let standing = match sight == Sight::CatchingUp && node.being_retracted().is_empty() {
+        true => BTreeMap::new(),
+        false => by_id(node, now, &alarms::standing(node, now)),
+    };
     Look { standing, sight, uptime: now.uptime, proven: node.proven(), time: node.alarm_time(now) }
 }
 
@@ -115,7 +126,8 @@ pub async fn follow(api: Api) -> Result<(), Problem> {
     tokio::spawn(follow_acknowledgements(api.clone()));
     let mut ordered = api.node.ordered();
     loop {
-        let look = api.node.with(|node, now, _| look(node, now)).await?;
+        let must_be_sure = api.pages.must_be_sure();
+        let look = api.node.with(move |node, now, _| look(node, now, must_be_sure)).await?;
         api.pages.change(|it| it.note(&look));
         // A NOT isolated can be answered in less time than there is between two looks.
         let retraction = async {
@@ -154,7 +166,7 @@ fn acknowledge(annunciator: &mut Annunciator, Declared { says, at, node, person,
 }
 
 /// The disk may hang or be full, and no look waits for it.
-async fn save(Pages { annunciator, path }: Pages) {
+async fn save(Pages { annunciator, path, .. }: Pages) {
     let mut changes = annunciator.subscribe();
     let mut saved = Vec::from_iter(changes.borrow().raised().cloned());
     drop(annunciator);
