@@ -54,6 +54,13 @@ pub(crate) struct Typical {
     pub round_trip: Duration,
 }
 
+/// Which neighbours' claims say where the fleet is. If none of them has a say, all do.
+pub(crate) enum Voices<'a> {
+    Equal,
+    Weighted(&'a Roster),
+    Only(MemberSet),
+}
+
 #[derive(Default)]
 struct Link {
     summary: Option<Summary>,
@@ -120,7 +127,7 @@ impl Neighbours {
         }
     }
 
-    fn typical_frontier(&mut self, now: Duration, mesh: &Mesh, roster: Option<&Roster>) -> Height {
+    fn typical_frontier(&mut self, now: Duration, mesh: &Mesh, voices: Voices) -> Height {
         self.bluffers.retain(|_, until| now < *until);
         let mut claims = Vec::from_iter(self.responsive(mesh).map(|(by, it)| (it.frontier, by)));
         for &(claim, peer) in &claims {
@@ -131,8 +138,13 @@ impl Neighbours {
         }
         claims.retain(|(_, peer)| !self.bluffers.contains_key(peer));
         claims.sort_unstable();
-        let roster = roster.filter(|it| claims.iter().any(|&(_, peer)| it.weight(peer) > 0));
-        let say = |peer| roster.map_or(1, |it| it.weight(peer));
+        let weight = |peer| match &voices {
+            Voices::Equal => 1,
+            Voices::Weighted(roster) => roster.weight(peer),
+            Voices::Only(peers) => peers.contains(peer).into(),
+        };
+        let has_any_a_say = claims.iter().any(|&(_, peer)| weight(peer) > 0);
+        let say = |peer| if has_any_a_say { weight(peer) } else { 1 };
         let (all, mut below): (Weight, Weight) = (claims.iter().map(|it| say(it.1)).sum(), 0);
         let middle = claims.into_iter().find(|&(_, peer)| {
             below += say(peer);
@@ -141,11 +153,10 @@ impl Neighbours {
         middle.map(|(claim, _)| claim).unwrap_or_default()
     }
 
-    /// A node that is not current gives no `roster`. It may well be behind, whoever says so.
-    pub fn survey(&mut self, now: Duration, mesh: &Mesh, roster: Option<&Roster>) {
+    pub fn survey(&mut self, now: Duration, mesh: &Mesh, voices: Voices) {
         if now >= self.survey_due {
             self.survey_due = now + SURVEY_INTERVAL;
-            let frontier = self.typical_frontier(now, mesh, roster);
+            let frontier = self.typical_frontier(now, mesh, voices);
             let among =
                 |peers: &MemberSet| median(peers.iter().filter_map(|it| mesh.round_trip(it)));
             self.sky_round_trip =
@@ -216,7 +227,7 @@ mod tests {
             let mut neighbours = Neighbours::default();
             neighbours.insert(peer);
             mesh.measured(peer, Duration::from_secs(measured));
-            neighbours.survey(Duration::ZERO, &mesh, None);
+            neighbours.survey(Duration::ZERO, &mesh, Voices::Equal);
             neighbours.typical().round_trip
         };
         assert_eq!([2, 100].map(typical), [Duration::from_secs(2), ROUND_TRIP_MAX]);

@@ -35,6 +35,13 @@ impl Mesh {
         self.informed = self.links.iter().filter(knows).map(|link| link.peer).collect();
     }
 
+    /// The responsive neighbours that do not say they are catching up.
+    pub fn in_step(&self) -> MemberSet {
+        let is_in_step =
+            |link: &&Link| link.is_responsive && link.terms.is_some_and(|it| it.relaying);
+        self.links.iter().filter(is_in_step).map(|link| link.peer).collect()
+    }
+
     /// How many neighbours a neighbour says that it has.
     pub fn links_of(&self, peer: MemberId) -> usize {
         self.position(peer).map_or(0, |at| self.links[at].reach.neighbours.len())

@@ -13,13 +13,16 @@ use tidewatch_mesh::Owed;
 use tidewatch_order::SERVED_ROUNDS;
 
 use super::Node;
-use crate::neighbours::leads;
+use crate::neighbours::{Voices, leads};
+use crate::rounds::DIRECT_MEMBERS_MAX;
 
 /// A node this many rounds under most of its neighbours is catching up, not merely late.
 const BEHIND_ROUNDS: u64 = 2;
 /// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently,
 /// or within four round trips.
 const GAINING: Duration = Duration::from_secs(4);
+/// Time for a returning node's partners to relay again, and for its feeds to bring a whole round.
+const SETTLING_ROUNDS: Round = 4;
 /// A block less than neighbours keep, since their floors rise while a request travels.
 const PURSUIT_ROUNDS: Round = SERVED_ROUNDS - 12;
 /// Entries take a third of the bytes of their rounds, so a lean link that is outrun jumps again sooner.
@@ -40,6 +43,8 @@ pub(super) struct Lag {
     /// A host is bringing it rounds.
     is_hosted: bool,
     jumped_at: Option<Duration>,
+    /// A returning node signs nothing below this frontier.
+    settled_at: Height,
     /// When it last found that the fleet orders more than its link could bring in rounds.
     outrun_at: Option<Duration>,
     /// When this node was last *adrift*: behind its neighbours, or long without a new round.
@@ -49,6 +54,32 @@ pub(super) struct Lag {
 }
 
 impl Node {
+    /// A node that is not current may well be behind, whoever says so. If it is back from a cut, most
+    /// of its neighbours were cut off with it, and by their word it would be level.
+    pub(super) fn survey_neighbours(&mut self, now: Now) {
+        let voices = match () {
+            () if self.freshness.is_current(now.uptime) => {
+                Voices::Weighted(self.agreement.roster())
+            }
+            () if self.is_returning(now) => Voices::Only(self.mesh.in_step()),
+            () => Voices::Equal,
+        };
+        self.neighbours.survey(now.uptime, &self.mesh, voices);
+    }
+
+    /// A certificate has proved that the fleet went on without this node, which is now gaining on it.
+    fn is_returning(&self, now: Now) -> bool {
+        self.sync.progress().is_some()
+            || self.has_just_jumped(now) && self.rounds.progress.has_moved_within(now, GAINING)
+    }
+
+    /// A returning node that has just drawn level is not yet pushed all the lists and cargo. Its beats
+    /// would be late, each with a body of its own, and every node of a large fleet pays for each body.
+    /// So it lets a few rounds pass, but only while rounds come without its vote.
+    pub(super) fn is_settling(&self, now: Now) -> bool {
+        self.agreement.frontier() < self.lag.settled_at && self.is_returning(now)
+    }
+
     pub(super) fn is_behind(&self) -> bool {
         let (theirs, ours) = (self.neighbours.typical().frontier, self.agreement.frontier());
         // Every node is for a moment the last to see an epoch end.
@@ -93,6 +124,12 @@ impl Node {
     }
 
     pub(super) fn review_pursuit(&mut self, now: Now) {
+        let is_large = self.agreement.roster().members.len() > DIRECT_MEMBERS_MAX;
+        if is_large && self.is_returning(now) && self.is_behind() {
+            let fleet = self.neighbours.typical().frontier;
+            self.lag.settled_at =
+                Height { round: fleet.round.saturating_add(SETTLING_ROUNDS), ..fleet };
+        }
         self.lag.is_hosted = self.mesh.is_lean()
             && self.rounds.host().is_some()
             && self.rounds.progress.has_moved_within(now, GAINING);

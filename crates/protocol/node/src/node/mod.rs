@@ -227,8 +227,7 @@ impl Node {
         self.tend_visits(now, out);
         self.follow_trust(now, out);
         self.tend_mesh(now, out);
-        let roster = self.freshness.is_current(now.uptime).then(|| &**self.agreement.roster());
-        self.neighbours.survey(now.uptime, &self.mesh, roster);
+        self.survey_neighbours(now);
         self.advance(now, out);
         if self.missing_rules().is_some() {
             return;

@@ -285,7 +285,7 @@ impl Node {
     fn push_own(&mut self, now: Now) {
         let mut unsent =
             Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
-        let may_bid = self.is_voting(now) && !self.is_behind() && !has_burst(self.me, &self.pool);
+        let may_bid = self.is_in_the_rounds(now) && !has_burst(self.me, &self.pool);
         unsent.retain(|(since, it)| {
             let is_left_to_a_bid = || {
                 may_bid

@@ -54,7 +54,7 @@ impl Node {
             members,
             is_slow: self.rounds.progress.is_slow(now),
             fleet: frontier.max(self.neighbours.typical().frontier),
-            signs: self.is_voting(now) && !self.is_behind() && !self.rounds.is_resting,
+            signs: self.is_in_the_rounds(now) && !self.rounds.is_resting,
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
         let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);

@@ -17,6 +17,11 @@ impl Node {
         self.clearance.is_cleared() && !self.twin.is_likely(now.uptime) && self.has_vote()
     }
 
+    /// Whether its events can be counted on to prove it current, and to carry its proposals.
+    pub(super) fn is_in_the_rounds(&self, now: Now) -> bool {
+        self.is_voting(now) && !self.is_behind() && !self.is_settling(now)
+    }
+
     fn has_vote(&self) -> bool {
         let me = self.agreement.roster().get(self.me);
         self.log.failure.is_none()
@@ -31,7 +36,7 @@ impl Node {
 
     /// All that the view has taken is in the log by now, and so is flushed with the events.
     pub(super) fn sign(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let may_sign = self.is_voting(now) && !self.is_in_the_past(now);
+        let may_sign = self.is_voting(now) && !self.is_in_the_past(now) && !self.is_settling(now);
         let Stage { rounds, scene, key, clearance, .. } = self.stage(now);
         let events = rounds.sign(may_sign.then_some(key), clearance, scene);
         if !events.is_empty() {

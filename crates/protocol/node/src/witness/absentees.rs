@@ -16,7 +16,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, SignedClaim, Sum, codec};
-use tidewatch_mesh::Class;
+use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{CARGO_REACH, View};
 
 use super::sifting::Crier;
@@ -33,7 +33,10 @@ const ROUNDS_RECALLED: Round = 8;
 const ORPHANS_RECALLED: usize = 96;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
-const TELL_EVERY: Duration = Duration::from_secs(1);
+/// In a large fleet the message takes 32 kB, and a third of the fleet may be sending it while those
+/// links fetch the rounds. So it has a small share of the uplink, within these waits between neighbours.
+const UPLINK_ONE_IN: u64 = 32;
+const TELL_EVERY: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(8);
 const RECALL_FOR: Duration = Duration::from_secs(120);
 /// A node may sign again before its recollection has got through.
 const CHECKPOINTS_AFTER_RETURN: u8 = 10;
@@ -166,6 +169,8 @@ impl Absentees {
 /// The side that returns: the last rounds of a view that it has just left behind.
 pub(crate) struct LastRounds {
     exhibits: Vec<Exhibit>,
+    /// The neighbours that were in step with the fleet when it first told one. They hold the other branch.
+    stayers: MemberSet,
     told: MemberSet,
     tell_at: Duration,
     until: Duration,
@@ -197,23 +202,36 @@ impl LastRounds {
         let orphans = odd.into_iter().chain(usual).take(recalled);
         let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));
         let exhibits: Vec<_> = last.chain(orphans).filter(fits).collect();
-        let (told, until) = (MemberSet::new(), now + RECALL_FOR);
-        (!exhibits.is_empty()).then_some(LastRounds { exhibits, told, tell_at: now, until })
+        let (stayers, told, until) = (MemberSet::new(), MemberSet::new(), now + RECALL_FOR);
+        (!exhibits.is_empty()).then_some(LastRounds {
+            exhibits,
+            stayers,
+            told,
+            tell_at: now,
+            until,
+        })
     }
 
     pub fn is_over(&self, now: Duration) -> bool {
         now >= self.until || self.told.len() >= NEIGHBOURS_TOLD
     }
 
-    pub fn tell(&mut self, neighbours: &MemberSet, rng: &mut impl Rng, post: &mut Post) {
-        if post.now.uptime >= self.tell_at
-            && post.has_room(Class::History)
-            && let Some(peer) = neighbours.difference(&self.told).iter().choose(rng)
-        {
-            self.told.insert(peer);
-            self.tell_at = post.now.uptime + TELL_EVERY;
-            post.send(peer, Lane::Bulk, &Message::LastRounds(self.exhibits.clone()));
+    pub fn tell(&mut self, mesh: &Mesh, rng: &mut impl Rng, post: &mut Post) {
+        if post.now.uptime < self.tell_at || !post.has_room(Class::History) {
+            return;
         }
+        if self.told.is_empty() {
+            self.stayers = mesh.in_step();
+        }
+        let untold = mesh.responsive().difference(&self.told);
+        let stayer = untold.intersection(&self.stayers).iter().choose(rng);
+        let Some(peer) = stayer.or_else(|| untold.iter().choose(rng)) else { return };
+        let message = Message::LastRounds(self.exhibits.clone());
+        let share_bits_s = (post.budget.capacity().up_bits_s / UPLINK_ONE_IN).max(1);
+        let wait = Duration::from_secs(8 * codec::encoded_len(&message) as u64 / share_bits_s);
+        self.told.insert(peer);
+        self.tell_at = post.now.uptime + wait.clamp(*TELL_EVERY.start(), *TELL_EVERY.end());
+        post.send(peer, Lane::Bulk, &message);
     }
 }
 

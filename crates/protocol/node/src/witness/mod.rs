@@ -117,7 +117,7 @@ impl Witness {
         let now = post.now.uptime;
         self.last_rounds.take_if(|last_rounds| last_rounds.is_over(now));
         if let Some(last_rounds) = &mut self.last_rounds {
-            last_rounds.tell(mesh.responsive(), rng, post);
+            last_rounds.tell(mesh, rng, post);
         }
         let Agreement { crypto, ledger, checkpoints, .. } = agreement;
         let is_suspect = |id| is_suspect(ledger, self.accusations.accused(), id);

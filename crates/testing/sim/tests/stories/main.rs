@@ -24,6 +24,7 @@ mod reach;
 mod reads;
 mod refounding;
 mod replaced_machines;
+mod returns;
 mod rosters;
 mod signs;
 mod slow_rounds;

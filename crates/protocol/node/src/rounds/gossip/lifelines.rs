@@ -18,7 +18,7 @@ use tidewatch_mesh::{OWN_PACKET_OVERHEAD_BYTES, RELAY_BITS_S};
 
 use super::answers::Held;
 use super::parcels::PUSHED_BYTES_MAX;
-use super::sending::is_far_behind;
+use super::sending::{DIRECT_MEMBERS_MAX, is_far_behind};
 use super::{Gossip, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::rounds::progress::STALL;
@@ -29,6 +29,9 @@ use crate::{Events, Lane};
 const JUDGED_OVER: (Duration, Round) = (Duration::from_secs(5), 3);
 /// One that is far behind is likely to have a host soon, and on a narrow link its pushes may be queued.
 const JUDGED_BEHIND_OVER: Duration = Duration::from_secs(30);
+/// After a jump, a node with many links has its feeds back by then. Judged sooner it would seem unfed
+/// and plead, and every node of the fleet passes each plea on.
+const UNJUDGED_AFTER_JUMP: Duration = Duration::from_secs(10);
 /// That a node asks for. Whatever lies beyond its other neighbours is asked for, or asks in its turn.
 const ASKED_MAX: usize = 6;
 /// Several judgements, even of slow rounds.
@@ -52,6 +55,7 @@ pub(super) struct Lifelines {
     pushed: MemberSet,
     /// and when and where that was.
     judged: (Duration, Height),
+    unjudged_until: Duration,
     asked_at: Duration,
     lines: BTreeMap<MemberId, Line>,
     busy_until: Duration,
@@ -123,8 +127,14 @@ impl Gossip {
         let (now, frontier, view) = (post.now.uptime, agreement.frontier(), &agreement.view);
         let (since, from) = self.lifelines.judged;
         let is_away = self.is_far_behind() || around.is_jumping;
+        if around.is_jumping && around.mesh.responsive().len() > DIRECT_MEMBERS_MAX {
+            self.lifelines.unjudged_until = now + UNJUDGED_AFTER_JUMP;
+        }
         // Such a link is pushed nothing, so that it has room to catch up.
-        if is_away && around.down_bits_s < RELAY_BITS_S || from.epoch != frontier.epoch {
+        if is_away && around.down_bits_s < RELAY_BITS_S
+            || now < self.lifelines.unjudged_until
+            || from.epoch != frontier.epoch
+        {
             return self.lifelines.judged = (now, frontier);
         }
         if now >= self.lifelines.asked_at + LASTS / 2 && self.is_crawling(now, agreement, around) {

@@ -1,5 +1,5 @@
 //! The rounds at a node that can't or won't trade sums with forty partners: one that is *lean*, or is
-//! coming back from far behind.
+//! coming back from far behind on a poor link.
 //!
 //! It is the *guest* of one neighbour, its *host*. That sends it each round whole, in a few kilobytes
 //! (`guests`), and takes its own events into the grid (`carrying`). A guest checks every signature and
@@ -16,6 +16,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
+use tidewatch_mesh::RELAY_BITS_S;
 
 pub(super) use self::guests::Guests;
 use self::stranded::{Outlook, Stranded};
@@ -172,10 +173,13 @@ impl Gossip {
         let Hosting { is_guest, behind_at, .. } = &mut self.hosting;
         // A small fleet pushes everything to everyone, and has no feeds to do without.
         let is_far = !is_direct && is_far_behind(self.reached.0, self.fleet);
-        if is_far || around.is_behind && behind_at.is_some() {
+        let is_poor = around.mesh.is_faded() || around.timing.round_trip() > QUEUED_ROUND_TRIP;
+        // A sound link fetches the gap in a few seconds. A guest gives up its feeds, and would have to
+        // find them again just as it began to sign.
+        let needs_host = is_poor || around.down_bits_s < RELAY_BITS_S;
+        if is_far && needs_host || around.is_behind && behind_at.is_some() {
             *behind_at = Some(now);
         }
-        let is_poor = around.mesh.is_faded() || around.timing.round_trip() > QUEUED_ROUND_TRIP;
         let stay = if is_poor { CONVALESCENCE } else { Duration::ZERO };
         behind_at.take_if(|at| now > *at + stay);
         *is_guest = around.is_lean || behind_at.is_some() && !around.possible_hosts().is_empty();
