@@ -225,12 +225,9 @@ impl Mesh {
     /// A lean node can't afford all its partners, and would shed them as often as they called.
     fn choose_partners(&mut self) {
         let partners = self.grid_partners.clone();
-        let widened = self.measured.widened_for(partners.len());
-        // Beside TCP the estimate falls to about what the rounds take. Under half of that is a thin link.
-        let is_near = self.measured.up_bits_s * 2 > widened.up_bits_s
-            && self.measured.down_bits_s * 2 > widened.down_bits_s;
-        let stays = self.is_keeping_up && is_near && !self.is_lean;
-        self.capacity = if stays { widened } else { self.measured };
+        let stays = self.is_keeping_up && !self.is_lean;
+        self.capacity =
+            if stays { self.measured.widened_for(partners.len()) } else { self.measured };
         if (self.is_frugal || self.was_metered) && !self.grid.is_relay(self.me) {
             self.capacity.up_bits_s = self.measured.up_bits_s.min(FRUGAL.up_bits_s);
             self.capacity.down_bits_s = self.measured.down_bits_s.min(FRUGAL.down_bits_s);
@@ -248,7 +245,7 @@ impl Mesh {
     }
 
     /// Say `true` while the node is level with the fleet and its beats come in time to count. The node then
-    /// stays in the grid unless its link is far too thin, and states at least the rate that this takes. The estimate also falls when
+    /// stays in the grid, and states at least the rate that this takes. The estimate also falls when
     /// telemetry gives way to a TCP flow, but decisions never do, and a guest's vote takes two hops more.
     pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
         if std::mem::replace(&mut self.is_keeping_up, is_keeping_up) != is_keeping_up {
