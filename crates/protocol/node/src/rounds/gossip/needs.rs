@@ -23,6 +23,9 @@ const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
 
+/// A sum that lacks more is from before pushes began, and its round is fetched whole in any case.
+const HOLES_MAX: usize = 2;
+
 /// So many rounds in a row with no head are no accident.
 const HEADLESS_ROUNDS: Round = 4;
 /// A node then asks for candidacies, until none has had to be fetched for this long.
@@ -199,7 +202,7 @@ impl Gossip {
         let lowest = Height { round: self.fleet.round.saturating_sub(2), ..self.fleet };
         let mut holes = BTreeMap::<(Height, Place), MemberSet>::new();
         for (&height, inbox) in self.rounds.range(lowest..=self.fleet) {
-            for unread in &inbox.sums.unread {
+            for unread in inbox.sums.unread.iter().filter(|it| it.lacks.len() <= HOLES_MAX) {
                 let lacks = unread.lacks.iter().filter(|&&it| self.hash_of(it, height).is_none());
                 for hole in lacks.filter_map(|&place| Some((place.below(height)?, place))) {
                     holes.entry(hole).or_default().insert(unread.source.peer);
