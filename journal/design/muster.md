@@ -33,6 +33,10 @@ An end names a roll call's id, and not its seal. A passkey's signature can be al
 
 The ledger forgets a lock that is off, and adding a memory of it would change the rules. So a node reads the last 20,000 entries from its archive at the first muster, and then only new ones. A lock-off that is asked again after a cut is *later* than the sighting on the vessel. So a lock-off never overrides a sighting that came after the lock went on.
 
+## Tried in a mixed fleet
+
+Five real processes were founded by 0.3.0, and two were upgraded. A roll call and a sighting passed between those two under rules 7. A client of an old node then wrote an edited copy of the sighting under its own node's name, which old nodes allow. It counted for nobody.
+
 ## Cost
 
 A node that nobody asks does nothing for the muster. A console that is not on its Muster tab polls only `/v1/roll-calls`, which reads the view that is at hand and so has no telemetry opened early.

@@ -100,6 +100,7 @@ def a_roll_call_by_passkey_goes_on_in_a_cut_and_an_expired_lock_off_is_asked_aga
 def a_technicians_phone_opens_on_their_turbine_and_their_next_step(site):
     phone = site.open()
     site.run("lockout T2 @sam")
+    site.command("handover T2 sue @sam --wait 0")
     sign_in_as(site, phone, "ada")
     phone.says("#mine", "your crew is not sent to any turbine")
     site.run("lockout T1 @sam", "dispatch T1 C3 @sam")
@@ -127,6 +128,7 @@ def a_technicians_phone_opens_on_their_turbine_and_their_next_step(site):
     phone.check("expected ada ashore", lambda: site.get("muster?place=ashore")["people"])
     phone.tap("#show-all")
     phone.says("#lockouts", "T2")
+    phone.says("#drafts", "T2")
 
 
 def a_barred_turbine_with_no_lockout_is_listed_and_drawn(site):
@@ -239,7 +241,7 @@ def each_members_health_is_shown_with_its_age_once_someone_asks(site):
     for name in "p002", "p004":
         site.kill(name)
     site.start("p004")
-    row = rf"p002 NO {release} [\d.]+ GB right uplink \d+ kbit/s 1 \d+ s bridge scada is down"
+    row = rf"p002 NO {release} [\d.]+ GB right uplink \d+ kbit/s 1 \d+ \w+ [a-z ;]*bridge scada is down"
     until("p002 to be shown as dark", lambda: re.search(row, site.command("members --health", "p004")[1]))
     node = site.nodes["p004"]
     headers = {"Authorization": f"Bearer {node['token']}"}

@@ -20,7 +20,11 @@ let listedRegister = null;
 export function showRegister({ state }) {
   const { register } = view;
   // A node that answers leaves out those that have expired.
-  const drafts = view.drafts.filter(({ expires_at }) => state !== "lost" || now() <= Date.parse(expires_at));
+  const open = view.drafts.filter(({ expires_at }) => state !== "lost" || now() <= Date.parse(expires_at));
+  // On a technician's phone, drafts that others must sign would push their own turbine off the screen.
+  const isForMe = ({ needs }) => needs.some((it) => it.startsWith("anyone") || it.split(/[ ,]/).includes(view.who.name));
+  const isOwnView = innerWidth <= 640 && document.body.matches(".technician:not(.sees-all)");
+  const drafts = isOwnView ? open.filter(isForMe) : open;
   byId("register-panel").hidden = !register;
   byId("drafts-panel").hidden = drafts.length === 0;
   if (!register) return;
