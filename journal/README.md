@@ -165,6 +165,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A liar wastes only its turn](design/a-liar-wastes-only-its-turn.md). *Partly superseded.* Its records of peers became [one way to fetch](design/one-way-to-fetch.md).
 - [Bounding the fork bomb](design/bounding-the-fork-bomb.md)
 - [What a liar's beat costs](design/what-a-liars-beat-costs.md)
+- [Liars who shun in packs, and two sums for each line](design/liars-who-shun-in-packs.md)
 - [What forks cost, and what looking for them costs](design/what-forks-cost.md)
 - [A third that fork, and a third that mingle](design/a-third-that-fork.md)
 

@@ -30,6 +30,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [Sound passkey signatures were refused for their layout](in-0.3.0/passkeys-in-other-layouts.md)
 - [The upgrade from 0.3.0 ends each `unheeded` alarm](in-0.3.0/the-upgrade-ends-unheeded-alarms.md)
 - [A recovering author passed for whole](in-0.3.0/a-recovering-author-passed-for-whole.md)
+- [A guest was asked for signs only by chance](in-0.3.0/a-guest-was-asked-for-signs-by-chance.md)
 - [An export missed the outage of keys whose names were dropped](in-0.3.0/an-outage-whose-keys-lost-their-names.md)
 - [Three simulated fault stories have no slack (open)](in-0.3.0/three-stories-with-no-slack.md)
 - [Two faults of metered nodes](in-0.3.0/two-faults-of-metered-nodes.md)

@@ -13,9 +13,9 @@ nodes at 1.24 rounds a second, where they would have signed 0.37. Each node then
 | **A spare candidate stands late** | 3.7 s | One more candidacy in a round carries every marker. |
 
 The third candidate who is heard stands just before a resting round begins, and only if markers wait. The round's beats cite that candidacy, so their quorum proves every read in it.
-The order never waits for that election, since two candidates rank above it. No message and no rule changes, and a read still rests only on a marker that was drawn after it arrived.
+The order waits for that election only if both candidates above it fail. No message and no rule changes, and a read still rests only on a marker that was drawn after it arrived.
 
-**Crews lose nothing.** A read of one turbine, a permit, and any read with `proof_wait` still end the rest. A node does that for four such reads running, and then for one in 20 s. Its other reads share.
+**Crews keep their pace.** A read of one turbine, a permit, and any read with `proof_wait` still end the rest. A node does that for four such reads running, and then for one in 20 s. Its other reads share.
 
 ## Figures
 
