@@ -144,6 +144,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
 - [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)
 - [What telemetry costs a processor](design/what-telemetry-costs-a-processor.md)
+- [Merging telemetry for less](design/merging-for-less.md)
+- [A save waits for no merge](design/a-save-waits-for-no-merge.md)
 - [A write costs what it touches](design/a-write-costs-what-it-touches.md)
 - [An unbroken, dated chain](design/an-unbroken-dated-chain.md)
 - [A value's standing, and a history's coverage](design/standing-and-coverage.md)

@@ -37,3 +37,15 @@ These three change only a constant:
 **What to try next.** Confirm whether a lifeline's first push can be applied. If it can't, begin it from a place that the subscriber has itself named.
 
 [Three stories with no slack](three-stories-with-no-slack.md) tells what followed: packing the head's flags into one byte did not help, and the change to the head was reverted.
+
+## A later trace
+
+Once [the head was mended](a-recovering-author-passed-for-whole.md), seeds 1 to 12 gave 25 17 32 10 17 9 18 31 15 23 20 16, and after others' changes to the rounds 22 39 16 22 18 20 25 25 18 25 16 13. So about one seed in ten fails at any draw.
+We traced the worst node of six runs:
+
+- **The guess above was wrong.** No lifeline's push was refused for beginning too far on. Most began too far back, so the first took 1 to 4 kB, and a late subscription from the peer sometimes sent the cursor back again.
+- Lifelines began 12 to 16 s into the fade. A push counts as gone once the transport has it, so pushes that were then lost put off the start.
+- **Most of the time passed after a lifeline was sent:** 10 to 30 s. From reading the shaper, a packet that the full modem drops is resent only in the paced sixteenth of the uplink, in turn with some twenty neighbours' old telemetry. That was not confirmed.
+
+Counting silent subscribers, sending to them, and keeping a silent one's lifeline gave 23 23 19 34 together on seeds 13 to 16, against 21 25 25 23. None was taken.
+**What to try next** is in the shaper: resend what was lost of the decisions' lane ahead of telemetry.
