@@ -27,4 +27,4 @@ Nothing is saved: the next start finds the repeat in the order. No verdict or me
 **Cost.** A turbine may get two repeats. For twelve hours after the move, a platform that restarts has its turbines `unknown` until it is live and has read that much of the order.
 A proving is not held back while both the platform and the node that took the word are dark.
 
-Four simulated stories in `stories/old_rules.rs` hold this, with restarts and a lost disk.
+Four simulated stories in `stories/old_rules.rs` hold this, with restarts and a lost disk. The case above now holds too, with the program of 0.3.0 (one run).
