@@ -85,6 +85,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Safe has one gate](design/safe-has-one-gate.md)
 - [Any member's NOT isolated counts, and it goes by name](design/any-members-not-isolated-counts.md)
 - [The time after a reboot](design/time-after-a-reboot.md)
+- [The whole wait, from the first request to a permit](design/the-whole-wait.md)
 
 ## The mesh
 

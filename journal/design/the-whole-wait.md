@@ -1,0 +1,86 @@
+# The whole wait
+
+## The problem
+
+One decision is final in about 4 s, but a crew waited for five steps in series: a lockout, a dispatch, a read, a lock and a permit.
+The permit also waited for the next checkpoint, which comes every twelve rounds. A command with several keys proposed for each in turn.
+The goals were a p99 of 20 s from the first request to a permit at 480 nodes, half of 0.3.0's wait, and 6 s for a NOT isolated.
+
+## How it was timed
+
+`scenarios/whole-wait.toml` adds 40 boardings a minute to the full load, with a register and passkeys. Each crew asks at a vessel, and its plant answers
+as soon as its platform shows the lockout. `whole-wait-five-steps.toml` takes the old steps, so 0.3.0 can play it through `--tidewatch`.
+
+These runs had **40 real nodes** on geo links, on a machine that other work kept full (a load of 80 to 150 on 32 cores). Each had 64 or 75 boardings, so its p99 is its worst.
+The builds were 4959347a and 914dd27f, in the release profile with 16 codegen units. All are in seconds.
+
+| Run | To a permit, p50 | p99 | Lockout | then until the lock is final | then until the permit | One decision, p50 and p99 |
+|---|---|---|---|---|---|---|
+| 0.3.0, seed 1 (see below) | 24.5 | 30.7 | 4.9 | 12.8 | 7.2 | 4.3, 6.3 |
+| Interim certificates alone, seed 1 | 20.0 | 22.9 | 4.6 | 12.2 | 3.1 | 4.2, 5.9 |
+| **All three changes, seed 1** | **14.4** | **17.8** | 4.2 | 8.1 | 1.8 | 4.0, 5.8 |
+| 0.3.0, seed 2 | 26.4 | 32.2 | 5.4 | 13.9 | 6.8 | 4.7, 6.8 |
+| **All three changes, seed 2**, beside that run | **16.7** | **22.6** | 5.3 | 9.3 | 1.9 | 4.5, 6.7 |
+| With locks on a pending word, seed 2 (not taken) | 11.7 | 14.9 | 4.5 | 5.4 | 1.9 | 4.0, 5.8 |
+
+The three middle columns are medians. **The wait fell by 1.4 to 1.7 times, which misses the goal of two.** The limit of this design is three decisions in series and one
+round for the certificate, or 13 s at 4 s a decision. The crew spends nearly all of that waiting for rounds.
+
+A NOT isolated took 0.8 to 0.9 s, and at worst 2.4 s, until no node said safe. 0.3.0 takes the same, since a pending NOT isolated already counts at each node that hears it.
+In the first run of 0.3.0 the lab said NOT isolated at another platform, which rules 7 refuse. The lab then went on polling, which loaded that run. It now speaks at the turbine's platform.
+
+By command, in the demo with 8 nodes and a round trip of 600 ms, with a word by hand:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| From the lockout to a permit for three people, three times | 16.5, 14.7, 16.9 | 8.4, 7.2, 6.6 |
+| Three locks off, three times | 5.4, 5.8, 5.7 | 2.7, 2.4, 2.8 |
+| Lockouts of several turbines | 11.8 for six | 2.5 for eight |
+
+## Interim certificates
+
+They took the wait after the lock from 7.2 to 3.1 s by themselves. What is left in five steps is the permit's proof of freshness.
+
+- **More checkpoints of the usual kind** was the plain design, and was not built. Every certificate is a base: it moves the floor, is written to the log, and tells neighbours to jump.
+  Each also hashes and copies the whole ledger. And a node that meets a certificate for a head at which it opened no checkpoint stops.
+- **A checkpoint on request** would have let a liar set the pace, and members would attest at different heads.
+- **An interim checkpoint** has the order's hash, and zeros for the ledger's and the roster's. No listing matches it, so a liar that serves one to a returning node is simply
+  caught serving a false answer. Its form is the same, so old verifiers and phones check its permits unchanged.
+
+A head is interim if an entry since the last checkpoint has a `boarding`, and that checkpoint is three rounds old or more. A node that jumps or restarts does so at a checkpoint,
+where that state is empty, so it agrees with the others.
+
+The cost is reckoned, and not measured by itself. A fleet in which nobody boards pays nothing. At the bound, a block has four certificates in place of one:
+24 kbit/s more, of about 690, and 1.6 ms of BLS for each. A guest gets each from its host, for about 200 bytes and one check. A node does not verify its own interim certificate
+a second time, since it has checked each term and builds nothing on it. In the runs above, cores and traffic differed by less than the noise.
+
+The API also looked for the certificate only once a second. It now looks ten times.
+
+## One signing for a lockout and a dispatch
+
+The first design was a new kind of decision. That is unsafe in a fleet that upgrades node by node. A liar could enclose the new kind in a withdrawal or a forward. 0.3.0 can't read what is
+enclosed and the new release can, so the two would give different verdicts, and even different agreed times, under the same rules 7. Many functions open an enclosed proposal, and several know no rules.
+
+So the request is an ordinary dispatch that cites the hash of its turbine's name, and whose consent names that turbine. Both releases read it, and rules 7 refuse it alike.
+It inherits a dispatch's expiry, authority and withdrawal. The price is that it needs a register, where the consent is signed. Three details differed from a plain dispatch:
+
+- It cites no live grant, so a person's fifth withdrawal let go of the first one's receipt. Such receipts now last for ten minutes, up to 64 of them.
+- In a refounded fleet, its consent names that fleet. Otherwise each new lockout would begin in doubt.
+- A survivor of a refounding restores it as two holds, since its crew may have left.
+
+## One request for the locks and the permit
+
+With the single signing, this took the p50 from 20.0 to 14.4 s. The two were not timed apart. The single signing saves little when the plant is quick, because the dispatch ran beside the word.
+This request drops the read, and proves freshness beside the lock.
+
+**Wrong guess:** that the lock could go on beside the word, which would leave two decisions in series. A lock on a turbine with no word raises `not_isolated`, which pages
+until someone acknowledges it. So the node holds the signatures until the word is final, and starts its proof then.
+
+[locks-on-a-pending-word.patch](locks-on-a-pending-word.patch) hangs the locks as soon as the node hears the word pending. It saves about 3 s, and would meet the goal of two.
+But in one of its 148 boardings the lock was ordered before the word. The two had the same agreed time, so the alarm probably never showed. Whenever a word's bid misses its round,
+the control room would be paged for nothing. The patch should come in only together with a way to order the word first, such as the vessel's bid carrying the word ahead of the lock.
+
+## Many names in one command
+
+The command proposes from one thread for each name, and the node's bids carry them together. A batch in the ledger was not needed: the API already took 29 lockouts at once
+in 4.9 s, and locks and NOT isolated must each be judged alone.
