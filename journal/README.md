@@ -31,6 +31,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Sums along a grid](design/sums-along-a-grid.md)
 - [A slow path under all short cuts](design/the-slow-path.md)
 - [Singles: two stock signatures, and why they lost](design/singles.md)
+- [Cargo in a storm](design/cargo-in-a-storm.md)
 - [What keeps a round rough](design/what-keeps-a-round-rough.md)
 - [Sums against half-aggregated Ed25519](design/against-half-aggregation.md)
 - [Against `aleph-bft`](design/against-aleph-bft.md)

@@ -32,7 +32,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [A recovering author passed for whole](in-0.3.0/a-recovering-author-passed-for-whole.md)
 - [A guest was asked for signs only by chance](in-0.3.0/a-guest-was-asked-for-signs-by-chance.md)
 - [An export missed the outage of keys whose names were dropped](in-0.3.0/an-outage-whose-keys-lost-their-names.md)
-- [Three simulated fault stories have no slack (open)](in-0.3.0/three-stories-with-no-slack.md)
+- [Three simulated fault stories had no slack](in-0.3.0/three-stories-with-no-slack.md)
 - [Two faults of metered nodes](in-0.3.0/two-faults-of-metered-nodes.md)
 - [Two known issues of the ledger that are limits](in-0.3.0/two-limits-of-the-ledger.md)
 - [week-28: in a cut, a command refused a turbine's name](in-0.3.0/week-28-a-name-in-a-cut.md)

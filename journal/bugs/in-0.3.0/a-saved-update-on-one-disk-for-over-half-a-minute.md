@@ -1,6 +1,6 @@
 # A saved update can stay on one disk for over half a minute in a fade
 
-**Open.** All figures are simulated.
+**[Cured](three-stories-with-no-slack.md#the-cures)** after this was written. All figures are simulated.
 
 **How it showed.** `a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link` failed on two of its twelve seeds, with 31 and 32 s against a limit of 30. It had passed a few commits earlier.
 In between, an author's [head](../../design/ask-the-author.md) had grown by one byte, and any change of traffic redraws every seed's figure. We guessed that this byte was the cause, and were wrong: see the end of this entry.

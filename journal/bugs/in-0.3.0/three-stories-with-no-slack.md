@@ -1,6 +1,6 @@
-# Three simulated fault stories have no slack (open)
+# Three simulated fault stories had no slack
 
-All figures are simulated.
+All figures are simulated. [The cures](#the-cures) are at the end.
 
 **How it showed.** A small fix had an author on a new disk say so in its head. With that fix, three stories failed that had passed before it.
 
@@ -33,3 +33,24 @@ Each row has the fix of the head in it, and gives the longest time on one disk i
 | All that, and three lifelines that begin after 1.5 s | 27, 20.3 | 26, 16.9 |
 
 No change moved the mean, and the fresh seeds show no gain. So we took none of them.
+
+## The cures
+
+No story's limit, seed or load was changed.
+
+**The time on one disk.** We logged when each lifeline's push left and when it came. One left 13 s into the fade and came at 33 s. It had waited on the decisions' stream, behind messages that the first seconds of the fade had lost.
+So no change to when a lifeline begins could help. A push now also goes on the express lane, which keeps no order. And a lifeline begins from a place that was pushed before the downlink filled, since later pushes are stuck too.
+
+| Fresh seeds, 13 to 22 | The longest time on one disk, in each | Mean |
+|---|---|---|
+| Before | 17 18 16 20 23 12 20 29 29 28 | 21.2 |
+| With both changes | 9 11 13 17 16 14 16 15 16 15 | 14.2 |
+
+We did not measure the two apart, and changes to the folding of telemetry came in between. A build between these, in which nodes left the grid sooner, had a mean of 15.3 and one seed at 29 s.
+
+**Rounds that come while a ledger is fetched.** A pushed sum leaves out the hashes of what it cites. One lost bid or list therefore left every sum of a round unread, and the node fetched that round whole.
+A node that is behind now asks for such a parcel at once. Before, two of three fresh seeds fetched a round again. After, none of twelve did.
+Those twelve ran before the asking was narrowed to sums that lack one or two parcels.
+
+**Liars that pad their hints.** Relays passed on a bid with whatever total was attached to it, up to eight datagrams, though only a list has a use for a total.
+They now pass on no cargo with a hint, and no bid that is much longer than a valid one. This comes from reading the code, and the story has not been run on fresh seeds.

@@ -34,6 +34,7 @@ mod stranded;
 mod unsaved;
 mod upgrades;
 mod waiting;
+mod weather;
 mod words;
 
 use std::collections::BTreeSet;
