@@ -43,7 +43,7 @@ These three change only a constant:
 Once [the head was mended](a-recovering-author-passed-for-whole.md), seeds 1 to 12 gave 25 17 32 10 17 9 18 31 15 23 20 16, and after others' changes to the rounds 22 39 16 22 18 20 25 25 18 25 16 13. So about one seed in ten fails at any draw.
 We traced the worst node of six runs:
 
-- **The guess above was wrong.** No lifeline's push was refused for beginning too far on. Most began too far back, so the first took 1 to 4 kB, and a late subscription from the peer sometimes sent the cursor back again.
+- **The guess above does not explain the worst times.** None of those six nodes had a push refused for beginning too far on, though other nodes had 39 in 20 runs. Most lifelines began too far back, so the first took 1 to 4 kB, and a late subscription from the peer sometimes sent the cursor back again.
 - Lifelines began 12 to 16 s into the fade. A push counts as gone once the transport has it, so pushes that were then lost put off the start.
 - **Most of the time passed after a lifeline was sent:** 10 to 30 s. From reading the shaper, a packet that the full modem drops is resent only in the paced sixteenth of the uplink, in turn with some twenty neighbours' old telemetry. That was not confirmed.
 
