@@ -77,6 +77,8 @@ pub struct Mesh {
     /// All that the grid gives us, and those of them that both ends can afford.
     grid_partners: MemberSet,
     partners: MemberSet,
+    /// Between two partners the calls are shared out by parity, so that they don't cross.
+    ours_to_call: MemberSet,
     is_lean: bool,
     was_lean: bool,
     /// As each last said.
@@ -142,6 +144,7 @@ impl Mesh {
             grid: Grid::default(),
             grid_partners: MemberSet::new(),
             partners: MemberSet::new(),
+            ours_to_call: MemberSet::new(),
             is_lean: false,
             was_lean: false,
             lean_peers: MemberSet::new(),
@@ -191,6 +194,8 @@ impl Mesh {
         self.others = others().count();
         self.grid = Grid::of(&roster);
         self.grid_partners = self.grid.partners(self.me);
+        let is_ours = |peer: &MemberId| (self.me < *peer) == ((self.me.0 ^ peer.0) & 1 == 0);
+        self.ours_to_call = self.grid_partners.iter().filter(is_ours).collect();
         self.are_routes_stale = true;
         self.dialer.reset_back_off(&self.dialable);
         self.book.follow_roster(&self.roster, &roster);

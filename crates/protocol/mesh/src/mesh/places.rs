@@ -108,15 +108,13 @@ impl Mesh {
         link.dialed && !self.is_needed(link.peer)
     }
 
-    /// Between two platforms the calls are shared out by parity, so that they don't cross. But the
-    /// partners of a node that was lean have stopped calling it, and one behind a NAT calls them all.
+    /// The partners of a node that was lean have stopped calling it, and one behind a NAT calls them all.
     fn partners_to_call(&self) -> MemberSet {
         let behind_nat = self.behind_nat();
         if self.enrolled_address().is_none() || self.was_lean || behind_nat.contains(self.me) {
             return self.partners.clone();
         }
-        let is_ours = |peer: &MemberId| (self.me < *peer) == ((self.me.0 ^ peer.0) & 1 == 0);
-        self.partners.difference(behind_nat).iter().filter(is_ours).collect()
+        self.partners.difference(behind_nat).intersection(&self.ours_to_call)
     }
 
     pub(super) fn reaches_quorum(&self) -> bool {
