@@ -74,6 +74,7 @@ OF_SITES = {
     "narrows": {"follower": "C9", "stuck telemetry": "O15", "absence": "O16", "epochs": "C11"},
     "demo": {"demo": "T9"},
     "worksite": {"person's word": "L14", "proved dead": "L15", "stray locks": "L16"},
+    "control_room": {"paged": "T10", "mustered": "T11"},
     "amnesia": {"tickets": "O23", "doubt": "O24"},
     "clocks": {"clocks": "D24"},
     "interests": {"delayed": "O25", "urgent": "O26"},
