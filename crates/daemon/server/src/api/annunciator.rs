@@ -150,7 +150,7 @@ impl Annunciator {
     fn raise(&mut self, id: &str, standing: &Standing, look: &Look) {
         let last = self.occurrences.remove(id);
         let mut occurrence = match last {
-            Some(last) if last.goes_on() => last,
+            Some(last) if last.goes_on() && !last.was_signed_without(&standing.people) => last,
             last => Occurrence::new(id, standing, look.time, last.as_ref()),
         };
         occurrence.describe(standing);
@@ -203,7 +203,7 @@ impl Occurrence {
         let after_the_last = last.map(|last| {
             let raised_at = Timestamp::from(last.shown.raised_at);
             let ended_at = last.shown.ended_at.map(Timestamp::from).or(last.gone.map(|it| it.1));
-            raised_at.after(time.since(raised_at) / 2).max(ended_at.unwrap_or(time))
+            raised_at.after(time.since(raised_at) / 2).max(ended_at.unwrap_or_default())
         });
         let earliest = time.before(RAISED_APART_MAX).max(after_the_last.unwrap_or_default());
         // Those who were on the turbine last time must not be lost with an alarm that nobody has seen.
@@ -228,6 +228,11 @@ impl Occurrence {
 
     fn goes_on(&self) -> bool {
         self.shown.ended_at.is_none() && self.gone.is_none()
+    }
+
+    /// Nobody has signed for a person who came after the acknowledgement.
+    fn was_signed_without(&self, people: &[String]) -> bool {
+        self.shown.acknowledged.is_some() && people.iter().any(|it| !self.shown.people.contains(it))
     }
 
     fn describe(&mut self, standing: &Standing) {

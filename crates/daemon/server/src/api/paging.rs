@@ -101,7 +101,8 @@ pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standi
             is_pending: alarm.kind == AlarmKind::NotIsolated
                 && lockout.is_some_and(|it| retracted.contains(&it.id)),
         });
-        standing.crews.extend(alarm.crew.clone());
+        // A stray's alarm has the crew that was sent, which may not be the stray's.
+        standing.crews.extend(alarm.crew.clone().filter(|_| alarm.kind != AlarmKind::StrayLock));
         standing.people.extend(alarm.people.iter().cloned());
     }
     all

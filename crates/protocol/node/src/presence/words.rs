@@ -65,7 +65,10 @@ impl Presence {
         }
         let running = watches.running(now).filter_map(|it| world.ledger.lockout_on(it));
         let is_anothers = |it: &&Lockout| platform_of(world.ledger, &it.turbine) != Some(world.me);
-        let objections = running.filter(is_anothers).take(most.min(WORDS_AHEAD_MAX));
+        let mut objections = Vec::from_iter(running.filter(is_anothers));
+        // If not all fit, those that could be called safe come first.
+        objections.sort_by_key(|it| last_word_at(it).is_none());
+        let objections = objections.into_iter().take(most.min(WORDS_AHEAD_MAX));
         words.extend(objections.map(|it| (it.id.into(), Err(Doubt::Retracting))));
         self.words = words.into_iter().collect();
     }

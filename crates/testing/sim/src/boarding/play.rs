@@ -161,7 +161,9 @@ impl Play<'_> {
         for turbine in self.turbines().filter(|_| self.story.has_register) {
             let is_safe = |it: &Play| it.is_safe[turbine].iter().all(|it| *it);
             // A variable that stays true answers no retraction.
-            if self.bridges[turbine].is_mqtt() && !self.needs_a_person {
+            let needs_a_person =
+                self.needs_a_person || self.truth.turbines[turbine].has_a_strangers_bar;
+            if self.bridges[turbine].is_mqtt() && !needs_a_person {
                 self.demand("the plant's word to make it safe", MINUTE, is_safe)?;
             } else if !is_safe(self) {
                 let platform = self.truth.turbines[turbine].platform();
@@ -246,7 +248,7 @@ impl Play<'_> {
                 foreman.learn(&entry, record);
                 if entry.refusal.is_none() {
                     let (id, host) = (entry.proposal.id(), entry.proposal.author().index());
-                    self.needs_a_person |= record.takes_for_a_persons(self.nodes.now(), id, host);
+                    record.learn_grant(self.nodes.now(), id, host);
                 }
             }
             self.note(|| {

@@ -47,6 +47,8 @@ pub struct Record {
     pub denials: Vec<Denial>,
     /// Those that its bridge has proposed.
     retractions: Vec<Hash>,
+    /// One of those was granted at a node that had never been its platform.
+    pub has_a_strangers_bar: bool,
     /// By host.
     pub ears: Vec<Ear>,
     /// When the bridge was last dead, or shut out by its node.
@@ -166,6 +168,7 @@ impl Truth {
                 words,
                 denials,
                 retractions,
+                has_a_strangers_bar: false,
                 ears,
                 bridge_failed_at,
                 run,
@@ -249,12 +252,12 @@ impl Record {
     }
 
     /// For each proposal that is granted. The manual lets no plant answer what its bridge has retracted at a
-    /// node that has never been the turbine's platform. Says whether this is such a retraction.
-    pub fn takes_for_a_persons(&mut self, now: Duration, id: Hash, host: usize) -> bool {
+    /// node that has never been the turbine's platform.
+    pub fn learn_grant(&mut self, now: Duration, id: Hash, host: usize) {
         let is_so = host != 0 && self.moves.is_empty() && self.retractions.contains(&id);
         let denial = Denial { id: Some(id), ..Denial::new(Some(Denier::Keyless), host, now) };
         self.denials.extend(is_so.then_some(denial));
-        is_so
+        self.has_a_strangers_bar |= is_so;
     }
 
     /// Whether the manual promises that a `false` counts at this host.

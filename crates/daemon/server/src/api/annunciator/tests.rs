@@ -156,3 +156,17 @@ fn of_too_many_ended_alarms_those_that_need_an_acknowledgement_go_last() {
     assert_eq!(annunciator.raised().count(), ENDED_MAX);
     assert_eq!(annunciator.raised().filter(|it| it.needs_acknowledgement).count(), 10);
 }
+
+#[test]
+fn an_acknowledged_alarm_is_raised_afresh_when_a_further_person_locks_on() {
+    let mut rig = Rig::default();
+    let with = |people: &[&str]| {
+        let people = people.iter().map(|it| it.to_string()).collect();
+        Some(Standing { people, ..standing(AlarmKind::NotIsolated) })
+    };
+    rig.sees(100, AlarmKind::NotIsolated).signs(100, 110);
+    assert!(!rig.look((120, 120), Sight::Sure, with(&["bo"])).alarm().needs_acknowledgement);
+    rig.look((130, 130), Sight::Sure, with(&["bo", "dag"])).signs(100, 110);
+    assert!(rig.alarm().needs_acknowledgement);
+    assert!(!rig.signs(128, 140).alarm().needs_acknowledgement);
+}
