@@ -31,9 +31,18 @@ So the later acknowledgement is the gain under load, and riding is shown only wh
 | 6% | 220 ms | 3.58 | 1.16 / 1.82 |
 | | 520 ms | 3.01 | 1.36 / 2.04 |
 
-A lost request is 0.2 s later, and the measured round trip stays at 600 ms. Beats and sums are datagrams, which no acknowledgement affects. No whole fleet was compared in a fade or on thin links.
+A lost request is 0.2 s later, and the measured round trip stays at 600 ms. Beats and sums are datagrams, which no acknowledgement affects. The simulator does not model this wait.
 
-A peer of 0.3.0 allows only 300 ms, and would count the rest into its round trip, so it still gets the short wait. QUIC allows no wait longer than the round trip, so low orbits gain nothing.
+Two fleets of 36 then ran side by side. A third of the links faded to 400-900 kbit/s with 3% burst loss for 100 s, and two vessels had 128 kbit/s down and 64 up.
+
+| In the fade | Packets a second | To final, p50 / p99, s | Updates' age, p50 / p99, s | A thin vessel's own verdict, p99, s |
+|---|---|---|---|---|
+| Before | 146 | 3.8 / 5.9 | 0.9 / 15 | 21 |
+| With both changes | 122 | 3.9 / 6.3 | 0.9 / 45 | 12 |
+
+One pair can't say whether the older updates are the change's doing. In both fleets the thin vessels were still fetching telemetry when the lab's 40 s to settle ended, which failed its two checks of observed state.
+
+A peer of 0.3.0 allows only 300 ms, and would count the rest into its round trip, so it still gets the short wait. We allow it 600 ms too, so a lost last packet is resent later on those links as well. QUIC allows no wait longer than the round trip, so low orbits gain nothing.
 
 **Summaries are no rarer.** A node suspects a cut when several neighbours are silent for 1,050 ms, so a link must speak every 0.9 s. The transport now tells the node which peers get a packet in this tick anyway.
 The simulator's datagrams draw no acknowledgements, so it does not use that input.
