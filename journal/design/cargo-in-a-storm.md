@@ -28,6 +28,8 @@ Before and after have the same prices for BLS, those of 0.3.0. A run has about 1
 | Mingle, fresh seeds 111-113 | 3.0 | 19.9 / 30.0 | 14.1 / 27.6 | 30, 30, 27; 25, 28, 23 | 48% to 20% |
 | A calm in Tight's fleet, seeds 101-102 | 2.8 | 4.9 / 5.9 | 4.9 / 6.0 | | None |
 
+With the cheaper checks of sums that came in beside this work, the fresh seeds of Tight give 9.6 / 18.1: 17, 18 and 18.
+
 The calm sends the same bytes, and takes the same processor. Tight sends 3% more. **The goal for Tight was twice the floor, and is missed.**
 
 ## Each step
@@ -38,6 +40,7 @@ These are of Tight, whose floor is about 7.1 s. The seeds differ between rows, a
 |---|---|---|---|---|
 | As it was | 101-103 | 17.4 / 36.3 | 2.96 | 20% |
 | 1, 2 and 3 | 101-103 | 12.0 / 19.7 | 2.30 | 14% |
+| And 4 and 5 | 101-103 | 13.0 / 22.1 | 2.38 | 14% |
 | And 4, 5 and 6, with late asking | 101-102 | 10.9 / 18.2 | 2.24 | 7% |
 | The same | 103-104 | 11.8 / 20.4 | 2.29 | 16% |
 | 1 to 7, as they were kept | 101-104 | 10.5 / 19.7 | 2.11 | 9% |
@@ -55,7 +58,8 @@ These are of Tight, whose floor is about 7.1 s. The seeds differ between rows, a
    Passing on went from neighbour to neighbour, one step in half a second. With step 5, one relay that has the bid brings it to all in two more hops.
 9. **An author behind a full modem aims its cargo later**, by its two queues.
 
-We did not measure 4, 5, 6, 8 and 9 each alone. Steps 8 and 9 together ended the close elections that 4 and 5 had left.
+Steps 4 and 5 gained nothing by themselves, though fewer bids reached only part of the fleet. Step 8 needs step 5. We did not try 8 without 4, so step 4 may not earn its packets.
+Nor did we measure 6, 8 and 9 each alone.
 
 ## What lost
 

@@ -34,3 +34,13 @@ of it used to wait 5 s and then fail, though a live node is meant to answer ever
 - **Answer from what is here.** An old disk would pass off old values as the fleet's.
 - **Hold the read until it can be answered.** Chosen, with a limit of five minutes. `?stale=true` is
   there for a client that would rather not wait.
+
+## Rounds of over 12 s
+
+Nothing was built for these. By argument, no change of a constant can keep a node live in them.
+
+The quickest evidence is a marker in a candidacy, which the next round's beats cite. It is a round and a crossing old when that round has its quorum, and the next evidence comes a round later.
+So evidence is up to two rounds old, and it lapses at 25 s. The promise is 30 s, which leaves room for rounds of about 14 s at best.
+
+Only an answer from a quorum that is no part of a round could do better, such as the words of a roll call. Those grow with the square of the fleet, and the real fleets that had such rounds were short of processor.
+So we worked on [the length of a round in a storm](cargo-in-a-storm.md) instead.
