@@ -286,6 +286,7 @@ def console_shows_paths(site):
     sea.await_live()
     with contextlib.ExitStack() as ending:
         phone = Phone(SimpleNamespace(home=site.dir, ending=ending, nodes=site.nodes), state="")
+        phone.tab("fleet")
         script = "return document.getElementById('uplinks').parentElement.textContent"
         wanted = ["2 by uplink (in use)", "1 by LAN", "p002by LAN", "p003by uplink, at 198.18.3.2:7400"]
         return within(30, lambda: all(it in phone.evaluate(script) for it in wanted)), phone.evaluate(script)

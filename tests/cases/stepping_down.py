@@ -57,6 +57,7 @@ def expect_displays(fleet, node, in_command, in_console):
     with contextlib.ExitStack() as ending:
         nodes = {"p001": {"api": node.api, "token": node.token}}
         phone = Phone(SimpleNamespace(home=fleet.root, ending=ending, nodes=nodes), state="")
+        phone.tab("fleet")
         script = "return document.getElementById('link').textContent"
         assert until(lambda: all(it in phone.evaluate(script) for it in in_console), 30), phone.evaluate(script)
 
