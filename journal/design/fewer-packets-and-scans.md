@@ -40,7 +40,8 @@ Two fleets of 36 then ran side by side. A third of the links faded to 400-900 kb
 | Before | 146 | 3.8 / 5.9 | 0.9 / 15 | 21 |
 | With both changes | 122 | 3.9 / 6.3 | 0.9 / 45 | 12 |
 
-One pair can't say whether the older updates are the change's doing. In both fleets the thin vessels were still fetching telemetry when the lab's 40 s to settle ended, which failed its two checks of observed state.
+One pair can't say whether the older updates are the change's doing, and two more pairs were invalid on an overloaded machine. **Repeat this on a quiet one.** If the cost is real, give a link that has lately lost packets the short wait.
+In both fleets the thin vessels were still fetching telemetry when the lab's 40 s to settle ended, which failed its two checks of observed state.
 
 A peer of 0.3.0 allows only 300 ms, and would count the rest into its round trip, so it still gets the short wait. We allow it 600 ms too, so a lost last packet is resent later on those links as well. QUIC allows no wait longer than the round trip, so low orbits gain nothing.
 
@@ -77,6 +78,17 @@ takes over 250 more instructions a second for each member. The old `sessions::li
 - Inclusive costs failed: a checkpoint, which must hash the roster, made every function above it seem to scan.
 - Under valgrind, `rustix` crashed in its first reading of the clock, until it took the auxiliary vector from the C library.
 - The replica of observed state still looks at every author in each turn, for about 1,900 in all. It has a limit of its own.
+
+## Among 480
+
+With all of this release's other changes, which also add packets, one run each on one quiet host gave:
+
+| In the calm | 0.3.0 | Now |
+|---|---|---|
+| Packets a second | 229 | 213 |
+| The voting thread, ms of a second | 30.6 | 27.2 |
+
+Most of that 3.4 ms is likely BLS. Between two profiles on different hosts, the mesh fell from 0.70 ms to 0.41, and the shaper stayed at 1.1. Nodes that took their links for faded in the return went from 104 of 330 to 4, but those nodes were less starved too.
 
 ## What to try next
 
