@@ -47,3 +47,7 @@ A stream would hold one of the browser's six connections to the node for each op
 No real ntfy, chat service or loudspeaker was tried.
 
 The first console had two more buttons in its header. At 320 px they took a third of the screen, so the tab's count replaced one, and *Silence* floats on a phone.
+
+## What a second reader found
+
+An acknowledged alarm stayed acknowledged when a further person locked on, so nobody was paged for that person. That now begins a new occurrence. A stray lock's page also named the crew that was sent, which is not the stray's, and now names none.
