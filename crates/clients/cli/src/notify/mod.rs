@@ -98,7 +98,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
 }
 
 fn follow<'a>(node: &Client, outbox: &impl Fn() -> MutexGuard<'a, Outbox>) -> Result<Infallible> {
-    for event in node.events("/v1/alarms/stream")? {
+    for event in node.events("/v1/alarms/stream?stale=true")? {
         let event = event?;
         match event.name.as_str() {
             "alarm" => outbox().hear(serde_json::from_str(&event.data)?),

@@ -16,7 +16,8 @@ use tokio::time::timeout;
 
 use super::access::{Proposer, authenticate};
 use super::annunciator::{Annunciator, occurrence_name};
-use super::extract::{Json, Path};
+use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::{Api, Problem};
 
 /// With a passkey's signature, an acknowledgement must fit one value of observed state.
@@ -31,18 +32,20 @@ struct Follower {
     _counted: watch::Receiver<()>,
 }
 
-/// Follow the raised alarms, as server-sent events. It answers in a cut too.
+/// Follow the raised alarms, as server-sent events. With `stale=true` it answers in every state of the node.
 ///
 /// An `alarm` event has a `RaisedAlarm`. One comes for each at first, and another whenever it changes. A `state`
 /// event, with an `AlarmsState`, follows each batch and comes every few seconds. To resume, connect again.
 #[utoipa::path(
-    get, path = "/v1/alarms/stream", tag = "fleet",
+    get, path = "/v1/alarms/stream", tag = "fleet", params(Staleness),
     responses((status = OK, content_type = "text/event-stream", body = RaisedAlarm)),
 )]
 pub async fn stream(
     State(api): State<Api>,
+    Query(staleness): Query<Staleness>,
     headers: HeaderMap,
-) -> Sse<impl Stream<Item = Result<Event, Infallible>>> {
+) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
+    api.read(Tense::Past, staleness, |_, _, _| Ok(())).await?;
     let mut changes = api.pages.annunciator.subscribe();
     changes.mark_changed();
     let _counted = api.pages.followers.subscribe();
@@ -50,7 +53,7 @@ pub async fn stream(
     let batches = stream::unfold(follower, |mut follower| async {
         Some((stream::iter(follower.next().await.ok()?), follower))
     });
-    Sse::new(batches.flatten().map(Ok))
+    Ok(Sse::new(batches.flatten().map(Ok)))
 }
 
 impl Follower {
