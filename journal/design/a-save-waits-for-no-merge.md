@@ -31,7 +31,11 @@ The second build also has [the first three changes to merging](merging-for-less.
 | The replica's thread: ms of a second that it ran, and waited | 15.6, 871 | 10.8, 100 | 17.8, 797 | 11.7, 91 |
 | The niced thread: the same | | 10.5, 454 | | 11.3, 385 |
 
-**The goal of 0.25 s was missed in both runs.** We did not trace the slowest saves. The mean node's thread took a fifth of its process's time, so the busiest probably passed the allowance.
+**The goal of 0.25 s was missed in both of those runs.** We did not trace the slowest saves. The mean node's thread took a fifth of its process's time, so the busiest probably passed the allowance.
+
+Among 480 real nodes on a host of their own, the benchmark's p99 to save was 0.24 s, against 1.40 s for 0.3.0. That is one run of each, and the decisions had also been made cheaper.
+
+**A mistake.** At first a briefing's notice of this member's removal waited for the groundwork, while writes went on being confirmed. A review found that, and notices are now taken first.
 
 **It has a cost.** The starved thread had saved processor by falling behind: it took fewer turns and made fewer flushes. Telemetry now keeps up, and in these runs took a third more processor for that. Each turn with deltas also wakes two more threads.
 The slower p99 to final on seed 1 did not repeat on seed 2, and two runs can't say whether it was chance.

@@ -24,6 +24,19 @@ So it is a quarter less, and not half. Two changes are not in that benchmark:
 
 **The price** is the first read of every key after a quiet spell, which now waits 29 to 33 ms and not 12 to 15: shared writes no longer empty the backlog. With a bridge's readings at every author it waits 45 ms. A gateway is some sixteen times slower.
 
+## Among 480 real nodes there was no gain
+
+One run of each release on one host, with no AVX-512 and some time stolen. These are ms of a node's second, in the replica's and the merging thread together.
+
+| | Steady | Apart | Rejoining |
+|---|---|---|---|
+| 0.3.0 | 13.4 | 7.5 | 11.1 |
+| With these changes and [the two threads](a-save-waits-for-no-merge.md) | 18.2 | 7.9 | 12.7 |
+
+The API's thread fell from 9.5 to 2.2. In the steady phase's profile some 6 ms went on heads, which 0.3.0 does not have, and which [a mend had multiplied](../bugs/in-0.3.0/a-recovering-author-passed-for-whole.md) after a founding. A patch for that is with its account.
+The other two phases have no such cause. The replica is no longer starved and takes all its turns, and each turn wakes two threads. We guess that those eat the benchmark's gain, and did not confirm it.
+In the return, making patches took 2.8 ms at the priority of decisions, a third of it in spelling new keys. That could be groundwork too.
+
 ## What lost, or was only bounded
 
 | Lever | Measured | Why not |

@@ -20,6 +20,9 @@ Release 0.3.0 folds both like any other fact. Such a proof still serves a bridge
 
 **Cost.** After a start of a whole large fleet, a head that comes too early is asked for again, after 2 to 8 s. Reads list that author as `incomplete` meanwhile.
 
+**A mistake that is still open.** A node also asks the recovering authors that are writing, though such an author's first snapshot after it has caught up is the proof. After a founding of 480 real nodes, heads took some 6 ms of each node's second.
+That cause comes from reading the code beside the profile. [The patch](ask-no-writing-author.patch) asks no author whose snapshots keep coming. It changes traffic after a start, so it needs a run of all simulated stories, and has had none. Nor was it measured among 480.
+
 **Test.** `an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself`: quiet, writing, and started twice.
 
 **Three tests had their setup changed, and none its checks.** Two compared the bytes of an author's second batch, which now prunes the note. They let the author catch up first.

@@ -98,6 +98,8 @@ impl Replica {
         if briefing.roster.epoch != self.roster.epoch || !briefing.discards.is_empty() {
             return groundwork;
         }
+        // Writes are confirmed while the groundwork waits for a core, so a notice of removal can't wait for it.
+        self.take_notices(now.uptime, briefing.notices.clone());
         let mut pushed = Vec::new();
         briefing.mail.retain_mut(|(peer, envelope)| {
             let Some(Message::Push { deltas, news }) = envelope.open() else { return true };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
 use tidewatch_observed::state::delta::Delta;
-use tidewatch_observed::{Content, Message};
+use tidewatch_observed::{Briefing, Content, Message, Notice};
 
 use crate::network::{Disk, Network, ring};
 use crate::{add, all, counter, elements, insert, remove, seeds, set};
@@ -128,6 +128,18 @@ fn a_read_during_the_groundwork_takes_in_what_is_being_folded_and_no_add_counts_
     assert!(early >= 15, "only {early} reads came between a turn's two parts");
     assert_eq!(network.read(1, COUNT), counter(25));
     assert_eq!(network.nodes[1].replica.progress().refused_runs, 0);
+}
+
+#[test]
+fn a_notice_of_removal_stops_writes_before_the_groundwork_is_done() {
+    let mut network = square(true);
+    let (now, (vouched, routes, unlinked, mail, discards)) = (network.now(), Default::default());
+    let (roster, notices) = (network.roster.clone(), vec![Notice::Removal]);
+    let mut briefing = Briefing { roster, vouched, routes, unlinked, mail, discards, notices };
+    let replica = &mut network.nodes[1].replica;
+    assert!(!replica.is_shut_out(|| None));
+    replica.lay_groundwork(now, &mut briefing);
+    assert!(replica.is_shut_out(|| None));
 }
 
 #[test]
