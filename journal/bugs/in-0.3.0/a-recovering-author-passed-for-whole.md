@@ -22,6 +22,7 @@ Release 0.3.0 folds both like any other fact. Such a proof still serves a bridge
 
 **A mistake that is still open.** A node also asks the recovering authors that are writing, though such an author's first snapshot after it has caught up is the proof. After a founding of 480 real nodes, heads took some 6 ms of each node's second.
 That cause comes from reading the code beside the profile. [The patch](ask-no-writing-author.patch) asks no author whose snapshots keep coming. It changes traffic after a start, so it needs a run of all simulated stories, and has had none. Nor was it measured among 480.
+**The patch is unfinished: its own test fails.** The reader still got 227 bytes of questions and answers in 20 s, where the test expects none. We did not trace why. A small fleet's `quiet` may be shorter than a snapshot's way, or those may be other nodes' questions.
 
 **Test.** `an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself`: quiet, writing, and started twice.
 
