@@ -62,8 +62,20 @@ Riding makes the check before each beat dearer, and we feared that it would slow
 
 Each cell is one run, so a p99 is nearly its worst proposal. The last column also checks, for an open election, only the rounds that are its rows.
 
+## On 480 real nodes
+
+One profile each, with every other change of the same days. The later host was slower: QUIC took a fifth more there.
+
+| BLS, ms of a node's second | Before | After |
+|---|---|---|
+| Calm | 8.0 | 6.3 |
+| While 150 come back | 11.2 | 5.9 |
+
+The floor is about 2.8, so the calm is still over twice that.
+
 ## What went wrong
 
+- **A list that named a fork waited for a check that a stalled fleet never makes.** It was taken 1.6 s late. `a_third_branch_is_taken_only_when_a_voters_list_names_it` caught that, and in a stall such a list is now checked at once.
 - **A ride is not free.** At first any old round with news rode in every check. Members who come back bring their last beats by ones and twos, and each node then checked 22 totals of old rounds in ten seconds.
   A total that rides costs over half as much as a check of its own. Now only the round two below rides unasked, and older news gathers for 2.4 s.
 - **Nodes asked for beats that they held.** In an idle fleet a list waited 1.4 s for the next check, and after 0.9 s its reader asked neighbours for the beats that it named: 1.7 wants a second. A calm never showed it.

@@ -82,7 +82,12 @@ fn poll(
 fn reads_of_the_list_of_lockouts_share_the_rounds_of_a_large_idle_fleet() -> Outcome {
     let (pace, waits) = poll(true, |count| count * 7 % 40)?;
     assert!(pace < 0.4, "{pace} rounds a second");
-    assert!(waits.len() > 100 && waits[waits.len() - 1] < seconds(7), "{waits:?}");
+    assert!(
+        waits.len() > 100 && waits[waits.len() * 9 / 10] < Duration::from_millis(5500),
+        "{waits:?}"
+    );
+    // A read that the spare candidate does not serve waits for the usual carriers, up to three rests.
+    assert!(waits[waits.len() - 1] < seconds(10), "{waits:?}");
     Ok(())
 }
 

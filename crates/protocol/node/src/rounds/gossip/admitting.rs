@@ -16,6 +16,7 @@ use super::{Admitted, Gossip, Inbox, Timing};
 use crate::agreement::Agreement;
 use crate::pool::Pool;
 use crate::rounds::message::{Parcel, Solo};
+use crate::rounds::progress::STALL;
 use crate::wire::Message;
 use crate::{Events, Payload};
 
@@ -270,6 +271,12 @@ impl Gossip {
         // A list that came by one path only is passed on once it is taken, and others may be waiting for that.
         let needed_at = |list: &Waiting| match () {
             () if sums.is_dear() || self.is_stuck => list.since,
+            // It names a fork, and in a stall there is no check for it to ride in.
+            () if !matches!(list.unfit, Some(Unfit::NeedsBeats(_)))
+                && now > self.reached.1 + STALL =>
+            {
+                list.since
+            }
             () if list.is_to_pass_on && list.holders.len() < 2 => list.since + timing.quiet(),
             () => list.since + timing.answer() * 2,
         };
