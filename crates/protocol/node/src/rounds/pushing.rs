@@ -13,7 +13,7 @@ use tidewatch_ledger::{Proposal, UnverifiedProposal};
 use tidewatch_mesh::Mesh;
 
 use super::signing::link_bytes_s;
-use super::{Rounds, Scene};
+use super::{DIRECT_MEMBERS_MAX, Rounds, Scene};
 use crate::pool::{Entrusted, Note};
 use crate::wire::Message;
 
@@ -37,9 +37,14 @@ impl Rounds {
         let (now, host) = (scene.now.uptime, self.gossip.host());
         let sponsors = host.map_or_else(|| sponsors(&scene), |host| vec![host]);
         let mut packets: Vec<Vec<UnverifiedProposal>> = Vec::new();
+        // A link that has never been filled may be a quarter as wide as it seems. A burst's notes would then
+        // overflow its modem, and nothing but offers would spread those that were lost.
+        let is_burst = proposals.len() > 1
+            && scene.agreement.roster().members.len() > DIRECT_MEMBERS_MAX
+            && codec::encoded_len(&proposals) > PACKET_BYTES_MAX;
         for proposal in proposals {
             let bytes = codec::encoded_len(&proposal);
-            let is_prompt = self.voter.pushing_until < now + QUEUED_MAX;
+            let is_prompt = !is_burst && self.voter.pushing_until < now + QUEUED_MAX;
             if host.is_some() && !proposal.is_bulky() {
                 self.voter.pushing_until =
                     self.voter.pushing_until.max(now) + self.sending_time(bytes, &scene);
