@@ -1,7 +1,7 @@
 # Cargo in a storm
 
-All figures are simulated, with no telemetry. Times are seconds to final at the proposer, pooled over the seeds named.
-The voting rule is unchanged, and so is every message. No real fleet has run these changes in a storm.
+Figures are simulated, with no telemetry, unless they say otherwise. Times are seconds to final at the proposer, pooled over the seeds named.
+The voting rule is unchanged, and so is every message. Only the scenario `hangover` has run these changes on real processes.
 
 ## The problem
 
@@ -96,4 +96,15 @@ The last two columns are from before the cure. After each fault, bidding closed 
 A rush now counts only pending proposals that are dated in the last 4 s.
 
 The fade still closes bidding, because a stalled round gathers a crowd of bids that their authors can't see. Closing for 12 rounds would end that sooner. We left it, since 0.3.0 closes for 40, and liars who heckle would get three times as many turns.
-The lab's scenario `hangover` has all three faults, and has not been run.
+
+The lab's scenario `hangover` has all three faults. One run on 480 real processes, at 53d414e1 with seed 3983429561, **missed three of its six goals**. The p99 was 10.5 s after the crash and 10.6 s after the cut, where 10.4 s was allowed.
+The first new verdict came 16.9 s after the squall, for a goal of 15 s. The squall's own p99 was 26.8 s. A minute after each fault, bytes and processor were as in the calm.
+
+## What came up afterwards
+
+**A vessel's burst overflowed its own modem.** `a_burst_from_a_vessel_is_final_in_seven_seconds` failed at 8.9 s. Of 150 proposals, 24 went as notes and the rest were entrusted. Twelve of the notes spread only by offers.
+The vessel takes its idle uplink for 2 Mbit/s, and has a quarter of that, so we reckon that its second batch of notes met a full queue. In a fleet of over 25, a batch of more than a packet is now entrusted whole. That seed takes 6.1 s, and six fresh seeds 5.4 to 6.2 s.
+Our wrong guesses were the repeat of step 4, and sponsors that already held what they were entrusted. Neither changed the figure.
+
+**Open: a false rush.** A proposal that is dated ahead counts towards a rush for as long as it is pending. So over 48 liars, or a candidate with a slow clock, can close bidding, which costs each decision a round.
+[This patch](../bugs/in-0.3.0/a-stall-with-no-path.patch) cures it, and has not been built.
