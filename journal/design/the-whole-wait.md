@@ -29,6 +29,16 @@ round for the certificate, or 13 s at 4 s a decision. The crew spends nearly all
 A NOT isolated took 0.8 to 0.9 s, and at worst 2.4 s, until no node said safe. 0.3.0 takes the same, since a pending NOT isolated already counts at each node that hears it.
 In the first run of 0.3.0 the lab said NOT isolated at another platform, which rules 7 refuse. The lab then went on polling, which loaded that run. It now speaks at the turbine's platform.
 
+**At 480 real nodes the goal of 20 s is missed too.** These are one run of each on one rented 32-core machine with no AVX-512, which ran nothing else and was nearly full. Each had 113 boardings, and every promise that it tested held.
+
+| Seconds, p50 and p99 | To a permit | NOT isolated | One decision | Busy cores | A node's kbit/s out | Its kB/s to disk |
+|---|---|---|---|---|---|---|
+| 0.3.0 in five steps, seed 3562703409 | 37.5, 48.4 | 1.9, 3.9 | 7.4, 8.7 | 29.0 | 693 | 79 |
+| 53d414e1 in two, seed 1771144749 | 25.7, **28.2** | 1.6, 3.3 | 6.9, 8.6 | 27.3 | 731 | 127 |
+
+That is 1.7 times at the p99 and 1.5 at the median. A decision took 7 s there, since each voting thread waited for a core for 0.3 s of each second, and the wait is 3.7 decisions.
+The second build has every other change of this release as well. The 38 kbit/s and the 48 kB/s more were not traced, and interim certificates may be much of both.
+
 By command, in the demo with 8 nodes and a round trip of 600 ms, with a word by hand:
 
 | | 0.3.0 | Now |
