@@ -6,6 +6,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.3.0
 
+- [An acknowledgement covers the next alarm at a node that missed the first](in-0.3.0/an-acknowledgement-covers-the-next-alarm.md)
 - [A backup that spans a change of key had no usable key](in-0.3.0/a-backup-that-spans-a-change-of-key.md)
 - [A case restarted a node that had not yet ended](in-0.3.0/a-case-restarted-a-node-that-had-not-ended.md)
 - [A case of refounding raced its own stall](in-0.3.0/a-case-that-raced-its-own-stall.md)

@@ -94,3 +94,10 @@ the control room would be paged for nothing. The patch should come in only toget
 
 The command proposes from one thread for each name, and the node's bids carry them together. A batch in the ledger was not needed: the API already took 29 lockouts at once
 in 4.9 s, and locks and NOT isolated must each be judged alone.
+
+## What a second reader found
+
+Six trials on five real nodes gave no wrong answer, and two small faults, which are open.
+
+- A boarding that names one person twice hangs the lock, and then fails as `already_pending`. [a-person-named-twice.patch](a-person-named-twice.patch) refuses it before any lock is hung. Its tests pass, but it came after the last full run of the checks.
+- In a cut, `lock-on T042` does not find that node's own pending `lockout --crew` by the turbine's name.
