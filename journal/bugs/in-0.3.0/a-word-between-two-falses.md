@@ -33,6 +33,11 @@ A bridge that never forgot a moved turbine had the opposite fault. It retracted 
 A captured node can keep turbines `unknown` without a bar in the order, so `mass_bar` does not count them. Each answer names that node, and relays pass on 16 such objections at most.
 A word by hand in the first 20 s after a bridge's restart must be given again, if the plant is silent.
 
+## What no node can know
+
+A former platform that is cut off can't object, just as its NOT isolated can't arrive. Nor can it object between a restart of both its node and its bridge and the plant's next repeat.
+A bridge's very first start, or one that has lost its notes, knows of no plant to wait for. A word by hand then says that no plant is heard.
+
 ## Tests
 
 Each of these cases of `site_changes.py` has a control.

@@ -30,6 +30,15 @@ The oracle was replaced by a stricter one.
 
 The test is `a_supervisor_answers_a_false_that_a_bridge_brought_to_the_wrong_platform`, with all eight seeds.
 
+## Fresh stories after the fix
+
+The goal was 50,000 stories of each oracle, and **it was missed**: the search had only the idle time of a busy machine. All ran on the code of the fix, before that day's changes to rounds, certificates and packets.
+
+| Search | Seeds | Played | Failed |
+|---|---|---|---|
+| `boarding` | From 82,000,000, 83,000,000 and 85,000,000 | 10,700, with 5.1 million safe answers | 0 |
+| `swarm --isolations` | From 84,000,000 and 86,000,000 | 100 | 0 |
+
 ## The stories as they were printed
 
 ```text
