@@ -112,6 +112,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [One way to fetch](design/one-way-to-fetch.md)
 - [Behind in bad weather](design/behind-in-bad-weather.md)
 - [Trust only moves forward](design/trust-only-moves-forward.md)
+- [A third comes back](design/a-third-comes-back.md)
 - [Back in ten seconds, nearly](design/back-in-ten-seconds.md)
 - [Three days dark](design/three-days-dark.md)
 - [Coming back without a stir](design/coming-back-without-a-stir.md). *Partly superseded.* For the return as it now is, see [back in ten seconds](design/back-in-ten-seconds.md).
@@ -121,7 +122,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A return at a thousand](design/a-return-at-a-thousand.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md) and [one way to fetch](design/one-way-to-fetch.md).
 - [A ceiling on the downlink](design/a-ceiling-on-the-downlink.md). *Superseded* by [measuring the link](design/measuring-the-link.md).
 - [A node on a lost disk takes no proposal](design/a-lost-disk-waits.md)
-- [A host for a thin link, and for a node that comes back](design/a-host-for-a-thin-link.md)
+- [A host for a thin link, and for a node that comes back](design/a-host-for-a-thin-link.md). *Partly superseded* by [a third comes back](design/a-third-comes-back.md).
 - [The lives of a folder](design/the-lives-of-a-folder.md)
 - [A snapshot in a stall](design/a-snapshot-in-a-stall.md)
 

@@ -1,5 +1,7 @@
 # A host for a thin link, and for a node that comes back
 
+> *Partly superseded.* A node that [comes back on a sound link](a-third-comes-back.md) no longer takes a host.
+
 All figures are simulated, on geostationary links, unless they are called real. Each is one seed unless several are given.
 
 ## The problems
