@@ -25,4 +25,4 @@ of traffic moved their slowest return between 88 s and over 120. With it, seed 8
 
 **It is not wholly cured.** The first of those tests fails at 8216058c (branch `faded-returns-fail`), with two nodes 18 and 29 s behind, and holds four commits before. By reading, only the length of a sign of life differs for it, by one byte.
 
-It fails again at 5b3c5b91, and is now pinned as `known_bug_a_node_that_returns_on_a_faded_link_behind_a_deep_queue_is_not_live_in_two_minutes`, with its limit and seed unchanged. [A third comes back](../design/a-third-comes-back.md#what-is-left) has the trace, and a cure to try.
+It fails again at 5b3c5b91, and holds in 66 s at ad60048c, after repairs that only draw its traffic afresh. The fault is still there. [A third comes back](../design/a-third-comes-back.md#what-is-left) has the trace, and a cure to try.

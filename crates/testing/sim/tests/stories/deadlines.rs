@@ -229,16 +229,14 @@ const RAIN: Weather = Weather {
     ..Weather::CLEAR
 };
 
-/// One node's link is just too wide to be lean, and it fetches rounds more slowly than the fleet makes them.
 #[test]
-#[should_panic(expected = "have not been live in two minutes")] // Open: returns-9
-fn known_bug_a_node_that_returns_on_a_faded_link_behind_a_deep_queue_is_not_live_in_two_minutes() {
-    return_in(RAIN, 1).unwrap();
+fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes() -> Outcome {
+    return_in(RAIN, 1)
 }
 
 /// Three of the first eight seeds left a node or two behind.
 #[test]
-fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes_on_seed_8() {
+fn so_are_they_in_the_worst_of_eight_draws_of_that_weather() {
     return_in(RAIN, 8).unwrap();
 }
 
