@@ -24,7 +24,7 @@ It must count at every node, and for one occurrence alone. But nodes agree on no
 | Count any signature that is dated after the node raised the alarm. | A slower node would miss a quick signature. With slack for that, a signature covers the next occurrence too. |
 | **Sign the id and the time at which the signer's node raised it.** | Chosen. Each node applies that to the occurrence that it had then, within 30 s. Between two occurrences it takes the nearer. In doubt it pages again. |
 
-A node that is cut off while an alarm ends and begins again sees one occurrence, and does not page for the second. Every node that was live does.
+The first version let a node that was away while an alarm ended and came back see one occurrence, and we took that for a limit. It was [a wrong answer, and is mended](../bugs/in-0.3.0/an-acknowledgement-covers-the-next-alarm.md).
 
 ### What a cut-off node pages for
 

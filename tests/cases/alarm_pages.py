@@ -255,13 +255,47 @@ def not_isolated_in_a_cut_pages_at_its_node_and_can_be_acknowledged_there(site):
     acknowledge(site, alarm["id"], "v001")
     receiver.await_event("acknowledged")
     time.sleep(35)
+    in_the_cut = [it["event"] for it in receiver.posts() if it["alarm"] and it["event"] != "repeated"]
     bridges.heal()
     ashore = until("the alarm ashore", lambda: [it for it in raised(site) if it["id"] == alarm["id"]])
     site.await_live("v001")
     time.sleep(20)
     events = [it["event"] for it in receiver.posts() if it["alarm"] and it["event"] != "repeated"]
-    holds = alarm["summary"] == SUMMARY and events == ["raised", "acknowledged"] and ashore[0]["needs_acknowledgement"]
+    holds = alarm["summary"] == SUMMARY and in_the_cut == ["raised", "acknowledged"] and "ended" not in events
+    holds &= ashore[0]["needs_acknowledgement"]
     return holds, f"the vessel's webhook got {events}, and the control room has {ashore}"
+
+
+def missed_return_story(site, begin, end):
+    """While the control room's node is away, the acknowledged NOT isolated is answered and said again."""
+    calm(site)
+    say_not_isolated(site)
+    first = until("the alarm", lambda: [it for it in raised(site) if it["needs_acknowledgement"]])[0]["id"]
+    acknowledge(site, first)
+    until("the signature to count", lambda: not any(it["needs_acknowledgement"] for it in raised(site)))
+    begin(site)
+    give_the_word(site)
+    say_not_isolated(site)
+    end(site)
+    site.await_live(ROOM)
+    time.sleep(10)
+    waiting = [it["id"] for it in raised(site) if it["needs_acknowledgement"]]
+    return first in waiting, f"the control room has {raised(site)}"
+
+
+@case
+def second_not_isolated_pages_at_a_node_that_was_down_when_the_first_ended(site):
+    return missed_return_story(site, lambda it: it.end(ROOM), lambda it: it.start(ROOM))
+
+
+@case
+def second_not_isolated_pages_at_a_node_that_has_lost_its_disk(site):
+    return missed_return_story(site, lambda it: (it.end(ROOM), lose_disk(it)), lambda it: it.start(ROOM))
+
+
+@case
+def second_not_isolated_pages_at_a_node_that_was_cut_off_for_a_moment(site):
+    return missed_return_story(site, lambda it: bridges.cut(it, ROOM), lambda _: bridges.heal())
 
 
 @case

@@ -9,6 +9,9 @@
 //! **An acknowledgement covers one occurrence.** Nodes raise an alarm seconds apart, and agree on no number for it.
 //! So an acknowledgement names the alarm's id and the time at which the signer's node raised it, and each node
 //! applies it to the occurrence that it had at that time. In doubt it applies to none, and the node pages again.
+//!
+//! **A node that has been down, paused or cut off may have missed an alarm's end and its return.** So it counts only
+//! what is signed after it is back, unless the order shows that the alarm is the same.
 
 #[cfg(test)]
 mod tests;
@@ -24,6 +27,8 @@ use tidewatch_fleet::Timestamp;
 const EXPORTED_FOR: Duration = Duration::from_secs(90);
 /// Two live nodes raise one alarm within this. A proof that a silence is real takes most of it.
 const RAISED_APART_MAX: Duration = Duration::from_secs(30);
+/// Looks come every second. After a longer wait the node was paused.
+const LOOKS_APART_MAX: Duration = Duration::from_secs(10);
 /// For whoever was paged, and comes to look.
 const CLOSED_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A shift's worth in a storm. Past it the oldest go, and those that need an acknowledgement last.
@@ -42,6 +47,8 @@ pub struct Standing {
     pub latches: bool,
     /// It is of a NOT isolated that is pending here, of which no other node may know.
     pub is_pending: bool,
+    /// A number from the order that is another whenever the alarm comes back. Silences and what is pending have none.
+    pub mark: Option<u64>,
 }
 
 /// How far a node can trust what it sees. Each implies those before it.
@@ -78,6 +85,9 @@ pub struct Annunciator {
     is_sure: bool,
     #[serde(skip)]
     looked_at: Duration,
+    /// Since when the node has been live at every look.
+    #[serde(skip)]
+    watching_since: Option<Timestamp>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -86,6 +96,13 @@ struct Occurrence {
     latches: bool,
     /// An acknowledgement that names an earlier time is of an earlier occurrence.
     earliest: Timestamp,
+    /// So may one be that was signed before this.
+    signed_from: Timestamp,
+    /// As it was when the node was last live.
+    mark: Option<u64>,
+    /// The node has been live at every look since it last saw the alarm stand.
+    #[serde(skip)]
+    is_watched: bool,
     /// The uptime and the time at which it was first seen to have gone.
     #[serde(skip)]
     gone: Option<(Duration, Timestamp)>,
@@ -121,6 +138,12 @@ impl Annunciator {
     }
 
     pub fn note(&mut self, look: &Look) {
+        let is_live = look.sight >= Sight::Live;
+        if !is_live || look.uptime > self.looked_at + LOOKS_APART_MAX {
+            self.watching_since = None;
+            self.occurrences.values_mut().for_each(|it| it.is_watched = false);
+        }
+        self.watching_since = self.watching_since.or(is_live.then_some(look.time));
         (self.is_sure, self.looked_at) = (look.sight == Sight::Sure, look.uptime);
         self.unproven.retain(|id, _| look.sight >= Sight::Live && look.standing.contains_key(id));
         for (id, standing) in &look.standing {
@@ -151,10 +174,14 @@ impl Annunciator {
         let last = self.occurrences.remove(id);
         let mut occurrence = match last {
             Some(last) if last.goes_on() && !last.was_signed_without(&standing.people) => last,
-            last => Occurrence::new(id, standing, look.time, last.as_ref()),
+            last => Occurrence {
+                signed_from: self.watching_since.unwrap_or(look.time).min(look.time),
+                ..Occurrence::new(id, standing, look.time, last.as_ref())
+            },
         };
         occurrence.describe(standing);
         if look.sight >= Sight::Live {
+            occurrence.watch(standing.mark, look.time);
             occurrence.exported_at.get_or_insert(look.uptime);
         }
         self.occurrences.insert(id.into(), occurrence);
@@ -165,6 +192,9 @@ impl Annunciator {
         let (id, raised_at) = name.split_once('@')?;
         let (occurrence, raised_at) =
             (self.occurrences.get_mut(id)?, Timestamp(raised_at.parse().ok()?));
+        if Timestamp::from(acknowledged.at) < occurrence.signed_from {
+            return None;
+        }
         let shown = &mut occurrence.shown;
         // Nobody can sign for an alarm that is still to come.
         let latest = shown.ended_at.map_or(acknowledged.at, |it| it.min(acknowledged.at));
@@ -223,11 +253,36 @@ impl Occurrence {
             needs_acknowledgement: true,
         };
         let (latches, earliest) = (standing.latches, earliest.min(time));
-        Occurrence { shown, latches, earliest, gone: None, exported_at: None }
+        Occurrence {
+            shown,
+            latches,
+            earliest,
+            signed_from: time,
+            mark: standing.mark,
+            is_watched: true,
+            gone: None,
+            exported_at: None,
+        }
     }
 
     fn goes_on(&self) -> bool {
         self.shown.ended_at.is_none() && self.gone.is_none()
+    }
+
+    /// For a look of a live node at which it stands. It pages afresh if it may have ended and come back unseen.
+    fn watch(&mut self, mark: Option<u64>, time: Timestamp) {
+        let may_be_new = match self.mark {
+            // A live node can order an end and a return between two looks.
+            Some(_) => mark != self.mark,
+            None => !self.is_watched,
+        };
+        if may_be_new {
+            (self.signed_from, self.earliest) = (time, self.earliest.min(time));
+            let shown = &mut self.shown;
+            (shown.raised_at, shown.acknowledged, shown.needs_acknowledgement) =
+                (time.into(), None, true);
+        }
+        (self.mark, self.is_watched) = (mark, true);
     }
 
     /// Nobody has signed for a person who came after the acknowledgement.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde_json::json;
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{Acknowledged, Alarm, AlarmKind, RaisedAlarm};
-use tidewatch_fleet::{Hash, Now};
+use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_host::files;
 use tidewatch_ledger::{Decision, Declared, Says, Topic};
 use tidewatch_node::presence::vessels_of;
@@ -98,6 +98,17 @@ pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standi
             detail: alarm.detail.clone(),
             // Nobody can sign in a trial fleet.
             latches: latches && ledger.register().is_some(),
+            mark: match alarm.kind {
+                AlarmKind::NotIsolated => {
+                    lockout.filter(|it| it.is_barred()).and_then(|it| it.retraction)
+                }
+                AlarmKind::StrayLock | AlarmKind::Overdue | AlarmKind::Unheeded => {
+                    alarm.since.map(|it| Timestamp::from(it).0)
+                }
+                // No hold comes back.
+                AlarmKind::Held => Some(0),
+                AlarmKind::IsolationUnknown | AlarmKind::VesselDark | AlarmKind::MassBar => None,
+            },
             is_pending: alarm.kind == AlarmKind::NotIsolated
                 && lockout.is_some_and(|it| retracted.contains(&it.id)),
         });

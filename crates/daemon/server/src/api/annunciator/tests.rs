@@ -20,6 +20,7 @@ fn standing(kind: AlarmKind) -> Standing {
         detail: String::new(),
         latches: kind == AlarmKind::NotIsolated,
         is_pending: false,
+        mark: (!is_a_silence(kind)).then_some(7),
     }
 }
 
@@ -105,7 +106,7 @@ fn neither_a_cut_nor_a_restart_ends_an_alarm() {
     for sight in [Sight::CatchingUp, Sight::CutOff, Sight::Live] {
         assert_eq!(rig.look((200, 200), sight, None).alarm().ended_at, None, "{sight:?}");
     }
-    assert_eq!(rig.sees(210, AlarmKind::VesselDark).alarm().raised_at, time(100).into());
+    assert_eq!(rig.sees(210, AlarmKind::VesselDark).alarm().ended_at, None);
     assert_eq!(rig.look((300, 295), Sight::Sure, None).alarm().ended_at, None);
     assert_eq!(rig.look((305, 300), Sight::Sure, None).alarm().ended_at, Some(time(300).into()));
     assert!(rig.alarm().is_closed());
@@ -169,4 +170,49 @@ fn an_acknowledged_alarm_is_raised_afresh_when_a_further_person_locks_on() {
     rig.look((130, 130), Sight::Sure, with(&["bo", "dag"])).signs(100, 110);
     assert!(rig.alarm().needs_acknowledgement);
     assert!(!rig.signs(128, 140).alarm().needs_acknowledgement);
+}
+
+#[test]
+fn a_node_on_an_empty_disk_counts_no_acknowledgement_from_before_it_was_live() {
+    let mut rig = Rig::default();
+    assert!(rig.sees(120, AlarmKind::NotIsolated).signs(100, 105).alarm().needs_acknowledgement);
+    assert!(!rig.signs(115, 125).alarm().needs_acknowledgement);
+}
+
+#[test]
+fn a_node_that_was_away_pages_again_unless_the_order_shows_the_same_alarm() {
+    type Outage = fn(&mut Rig);
+    let outages: [(Outage, u64); 3] = [
+        (|rig| *rig = rig.restarted(), 108),
+        (|rig| _ = rig.look((104, 100), Sight::CutOff, None), 108),
+        (|_| {}, 200),
+    ];
+    let (barred, dark) = (standing(AlarmKind::NotIsolated), standing(AlarmKind::VesselDark));
+    let barred_again = Standing { mark: Some(9), ..barred.clone() };
+    let stories = [(&barred, &barred, false), (&barred, &barred_again, true), (&dark, &dark, true)];
+    for (outage, back_s) in outages {
+        for (before, after, pages) in stories {
+            for is_heard_in_time in [true, false] {
+                let mut rig = Rig::default();
+                rig.sees(100, before.kind);
+                if is_heard_in_time {
+                    rig.signs(100, 102);
+                }
+                outage(&mut rig);
+                rig.look((back_s, back_s), Sight::Sure, Some(after.clone())).signs(100, 102);
+                assert_eq!(rig.alarm().needs_acknowledgement, pages, "{after:?} at {back_s}");
+                assert!(!rig.signs(back_s - 1, back_s + 1).alarm().needs_acknowledgement);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_further_not_isolated_pages_again_but_one_that_becomes_final_does_not() {
+    let with = |mark| Some(Standing { mark, ..standing(AlarmKind::NotIsolated) });
+    let mut rig = Rig::default();
+    rig.look((100, 100), Sight::Sure, with(None)).signs(100, 101);
+    assert!(!rig.look((102, 102), Sight::Sure, with(Some(7))).alarm().needs_acknowledgement);
+    rig.look((103, 103), Sight::Sure, with(Some(9))).signs(100, 101);
+    assert!(rig.alarm().needs_acknowledgement);
 }
