@@ -56,15 +56,21 @@ def commands(trial, here, there):
 
     expect("a lockout", [0], "lockout", "M1")
     expect("its rival", [3], "lockout", "M1", at=there)
+    expect("another lockout", [0], "lockout", "M4")
+    meant = here.get("/v1/lockouts/M4")["lockout"]["id"][:12]
     with alone(trial, [here]):
         until(lambda: here.get("/v1/status")["state"] != "live", NOTICE_S)
         expect("a lockout in a cut", [4], "lockout", "M2", "--wait", 2)
         expect("a rival of that, which wins", [0], "lockout", "M2", at=there)
-        expect("a release by name in a cut", [1], "release", "M1", "--wait", 2)
+        said = expect("a release by name in a cut", [4], "release", "M4", "--wait", 2)
+        trial.record.probe("commands", "it says what the name meant", f"M4 means the lockout {meant}" in said, True)
         expect("the lockouts in a cut", [1], "lockouts")
         pending = here.get_all("/v1/pending", "pending", stale="true")
-        trial.record.probe("commands", "what those proposed", [one["kind"] for one in pending], ["lockout"])
-    expect("a wait for the one that lost", [3], "wait", pending[0]["id"])
+        kinds = sorted(one["kind"] for one in pending)
+        trial.record.probe("commands", "what those proposed", kinds, ["lockout", "release"])
+    ids = {one["kind"]: one["id"] for one in pending}
+    expect("a wait for the one that lost", [3], "wait", ids["lockout"])
+    expect("a wait for the release", [0], "wait", ids["release"])
     trial.recover()
     expect("a release by name", [0], "release", "M1")
     save(there, {"key": "fleet/text", "set": "\x1b]0;title\x07\x9b2J"})
