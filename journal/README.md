@@ -225,6 +225,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [CI, side by side](design/ci-side-by-side.md)
 - [The promises of 0.2.0](design/the-promises-of-0.2.0.md)
 - [The promises of 0.3.0](design/the-promises-of-0.3.0.md)
+- [The promises of 0.4.0](design/the-promises-of-0.4.0.md)
 - [Which limits are limits](design/which-limits-are-limits.md)
 
 ## Measuring
