@@ -16,6 +16,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [A `false` that a change of the site loses](in-0.3.0/a-false-that-a-change-of-site-loses.md)
 - [A node that jumps to a second order is live on it for a moment](in-0.3.0/a-jump-to-a-second-order.md)
 - [One simulated fleet in a thousand stalls: one case had no path at all](in-0.3.0/a-stall-with-no-path.md)
+- [A burst of motions, and a node that comes back](in-0.3.0/a-burst-of-motions.md)
 - [A word counted between two repeats of a plant's `false`](in-0.3.0/a-word-between-two-falses.md)
 - [A bridge that was killed retracts a running turbine once more](in-0.3.0/a-killed-bridge-retracts-once-more.md)
 - [The stewards could write a revoked key again from an old sheet](in-0.3.0/a-revoked-key-from-an-old-sheet.md)
