@@ -205,6 +205,8 @@ fn a_roll_call_reaches_a_metered_vessel_at_once_and_outlasts_the_disk_of_the_nod
     until("the vessel to take p001 only on a period", || {
         run(&fleet, V001, "observed list p001/speed --json").contains("delayed")
     });
+    // For a moment after a founding, every author is on a new disk and may lack updates.
+    until("the founding to be over", || !run(&fleet, V001, "muster").contains("may be missing"));
     run(&fleet, P001, "roll-call start @cat");
     run(&fleet, P001, "transfer cat cy --to ashore @cat");
     assert!(!shows(&fleet, V001, "5 of 7 are UNACCOUNTED FOR").contains("may be missing"));
