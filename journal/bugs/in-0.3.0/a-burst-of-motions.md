@@ -5,5 +5,5 @@
 
 **What we did.** The rule for bursts was meant for crews' work, so a burst with a motion in it travels as it did before. The story passes again, with its seed and limits untouched.
 
-**What we don't know.** Both changes of keys had finished in the failing run, in 16 epochs where the passing run has 15. The failure came after the absent node started, and we did not trace it.
+**What we don't know.** Both changes of keys had finished in the failing run, in 16 epochs where the passing run has 15. Two minutes after its start the absent node was still in epoch 0, and we did not trace why.
 A burst can hardly harm that return itself. So the story has probably found a weak spot in following a long chain, which some draws of the traffic show and this one does not. All of this is simulated.

@@ -62,9 +62,17 @@ impl Browser {
 
     fn start(further_arguments: &[&str], mut options: Value) -> Browser {
         let home = TempDir::new().unwrap();
-        let driver =
-            Process::start(Command::new("chromedriver").arg("--port=0").env("TMPDIR", home.path()));
-        let started = driver.prints("started successfully on port");
+        let launch = || {
+            Process::start(Command::new("chromedriver").arg("--port=0").env("TMPDIR", home.path()))
+        };
+        let mut driver = launch();
+        // The driver draws a free IPv6 port, and exits if that port is taken on IPv4.
+        let started = eventually("the browser's driver to start", || {
+            if !driver.lines_with("port not available").is_empty() {
+                driver = launch();
+            }
+            driver.lines_with("started successfully on port").pop()
+        });
         let port = started.trim_end_matches('.').rsplit(' ').next().unwrap();
 
         let mut arguments = vec![
