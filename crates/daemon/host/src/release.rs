@@ -1,8 +1,9 @@
 //! What this release can speak, read and run. `docs/upgrades.md` says how each version changes.
 //!
 //! The node knows one form of each message and record, the one that its types give. Every other
-//! version of the wire or the disk is a translation of those bytes, made at the edge, so no
-//! protocol code ever asks which version it is dealing with.
+//! version of the wire or the disk is a translation of those bytes, made at the edge, so
+//! protocol code never reads an old form. It asks for a peer's version only before it sends a new
+//! kind of message, which an older peer would drop.
 
 use std::sync::OnceLock;
 

@@ -480,6 +480,8 @@ impl Transport {
         if is_visitor(peer) {
             self.link(handle).messages_left = VISITOR_MESSAGES_MAX;
             self.inputs.push(Input::Proved(peer, key));
+        } else if wire.version == 10 {
+            self.inputs.push(Input::SpeaksWire10(peer));
         }
         // A caller finishes its handshake first, so the peer can't have chosen these dials of ours.
         for unfinished in self.dials_to(peer) {

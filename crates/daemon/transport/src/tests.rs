@@ -16,6 +16,7 @@ const STEP: Duration = Duration::from_millis(20);
 enum Seen {
     Dialed(usize),
     Answered(usize),
+    OnWire10(usize),
     Lost(usize),
     Unrecognised(PublicKey),
     BlackHole(bool),
@@ -74,6 +75,7 @@ impl End {
             self.seen.extend(match input {
                 Input::Connected { peer, dialed: true, .. } => Some(Dialed(peer.index())),
                 Input::Connected { peer, dialed: false, .. } => Some(Answered(peer.index())),
+                Input::SpeaksWire10(peer) => Some(OnWire10(peer.index())),
                 Input::Disconnected(peer) => Some(Lost(peer.index())),
                 Input::Unrecognised(key, _) => Some(Unrecognised(key)),
                 Input::Received { peer, bytes } => Some(Heard(peer.index(), bytes)),
@@ -425,7 +427,12 @@ impl Hop {
         let (flying, rng) = (Default::default(), StdRng::seed_from_u64(1));
         let mut hop = Hop { now, ends, router, flying, loss: 0.0, rng };
         (0..250).for_each(|_| hop.step());
-        assert_eq!(hop.ends.each_mut().map(End::take), [vec![Dialed(1)], vec![Answered(0)]]);
+        let told = |link, peer| {
+            Vec::from_iter(
+                [link].into_iter().chain((wire[0].version == 10).then_some(OnWire10(peer))),
+            )
+        };
+        assert_eq!(hop.ends.each_mut().map(End::take), [told(Dialed(1), 1), told(Answered(0), 0)]);
         hop
     }
 

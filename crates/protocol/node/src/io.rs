@@ -35,6 +35,8 @@ pub enum Input {
     Unrecognised(PublicKey, Path),
     /// Follows the `Connected` of a [visitor](crate::sync::is_visitor), with the key that it proved.
     Proved(MemberId, PublicKey),
+    /// Follows the `Connected` of a peer that runs release 0.3.0, and can't read newer kinds of message.
+    SpeaksWire10(MemberId),
     Received {
         peer: MemberId,
         bytes: Vec<u8>,

@@ -37,6 +37,8 @@ pub(crate) struct Neighbours {
     members: MemberSet,
     /// Those whose last summary said so.
     guests: MemberSet,
+    /// Those whose latest link spoke wire format 10.
+    on_wire_10: MemberSet,
     typical: Typical,
     /// Until when. It outlasts a link.
     bluffers: BTreeMap<MemberId, Duration>,
@@ -86,6 +88,18 @@ impl Neighbours {
         self.members.remove(peer);
         self.guests.remove(peer);
         self.links.remove(&peer);
+    }
+
+    pub fn note_wire(&mut self, peer: MemberId, is_10: bool) {
+        match is_10 {
+            true => self.on_wire_10.insert(peer),
+            false => self.on_wire_10.remove(peer),
+        };
+    }
+
+    /// The peers that would drop a kind of message that is new in wire format 11. Some may no longer be linked.
+    pub fn on_wire_10(&self) -> &MemberSet {
+        &self.on_wire_10
     }
 
     pub fn heard(&mut self, peer: MemberId, summary: Summary) {

@@ -69,6 +69,8 @@ pub struct Routes {
     pub wide_uplinks: MemberSet,
     /// Those on a LAN. What they are sent takes none of the uplink.
     pub local: MemberSet,
+    /// Those that would drop a kind of message that is new in wire format 11.
+    pub on_wire_10: MemberSet,
     pub round_trip: Duration,
     pub link: Reading,
     pub time: FleetTime,

@@ -138,9 +138,11 @@ impl Node {
             Input::Connected { peer, dialed, path } => {
                 self.twin.note_linked(now.uptime);
                 self.unlink(peer);
+                self.neighbours.note_wire(peer, false);
                 self.presence.link(peer);
                 self.mesh.connected(now, peer, dialed, path);
             }
+            Input::SpeaksWire10(peer) => self.neighbours.note_wire(peer, true),
             Input::Disconnected(peer) => {
                 self.twin.note_lost(now.uptime, peer, self.neighbours.members());
                 self.unlink(peer);

@@ -79,6 +79,7 @@ impl Node {
             down_bits_s: neighbours.iter().filter_map(down_bits_s).collect(),
             wide_uplinks: neighbours.iter().filter(is_wide).collect(),
             local: mesh.local(),
+            on_wire_10: self.neighbours.on_wire_10().clone(),
             round_trip: self.neighbours.typical().round_trip,
             link: self.budget.reading().clone(),
             time,
