@@ -172,7 +172,11 @@ impl Trial {
         let mut settled_in = Duration::ZERO;
         if self.rng.random_ratio(1, 3) {
             // The rest are a quorum, and must manage with whatever only the frail ones knew.
-            let dark: BTreeSet<usize> = self.frail.iter().copied().collect();
+            let mut dark: BTreeSet<usize> = self.frail.iter().copied().collect();
+            // Frailty may have passed to the anchor, without which the rest may have no path at all.
+            if self.faults.iter().any(|it| matches!(it, Fault::Path(_))) {
+                dark.remove(&self.anchor);
+            }
             self.tell("but the frail hosts go dark".into());
             self.fleet.cut(&dark);
             self.crews.work(&mut self.fleet, Duration::from_secs(1))?;
