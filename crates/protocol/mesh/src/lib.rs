@@ -8,6 +8,7 @@
 //!
 //! The `shaper` measures the node's one link and shares it out, and `fetch` asks for what is missing.
 
+mod allowance;
 mod budget;
 mod dialer;
 pub mod fetch;
@@ -21,6 +22,7 @@ mod routes;
 mod shaper;
 mod tuning;
 
+pub use allowance::{Allowance, Pace};
 pub use budget::{Budget, OWN_PACKET_OVERHEAD_BYTES};
 pub use grid::{Grid, Line};
 pub use lane::{ByClass, Class, Lane};

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::MemberId;
 
+use crate::Allowance;
 use crate::message::{Reach, Remark, Terms};
-use crate::paths::{Allowance, Exchange};
+use crate::paths::Exchange;
 use crate::{Path, Via};
 
 /// A neighbour sends something every second, so this forgives one lost packet but not two.

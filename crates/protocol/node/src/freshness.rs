@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, Round};
+use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_order::{Order, View};
 
 use crate::agreement::payload::{Marker, Payload};
@@ -47,9 +48,8 @@ const ROUNDS_TO_PROOF: Round = 2;
 pub const PROOF_WAIT: Duration = Duration::from_secs(25);
 /// Reads that come within this of the last marker share the next.
 const PROMPT_GAP: Duration = Duration::from_millis(500);
-/// A node has the fleet hurry for one read in this long, after a first few.
-const HURRY_EVERY: Duration = Duration::from_secs(20);
-const HURRIES_AT_ONCE: u32 = 4;
+/// For how many reads a node has the fleet hurry.
+const HURRIES: Pace = Pace { burst: 4, every: Duration::from_secs(20) };
 /// Of each kind. Older evidence would have lapsed, or been outdone, by the time it came back.
 const EVIDENCE_MAX: usize = (CURRENT_FOR.as_millis() / PROMPT_GAP.as_millis()) as usize;
 /// Evidence is looked for from so far below the first round that is not ordered.
@@ -73,8 +73,9 @@ pub(crate) struct Freshness {
     /// When the latest read came that waits for a proof.
     asked_at: Option<Duration>,
     awaited_until: Duration,
-    /// When the latest read came for which the fleet is to hurry, and until when such reads have been paid for.
-    hurried: (Option<Duration>, Duration),
+    /// When the latest read came for which the fleet is to hurry.
+    hurried_at: Option<Duration>,
+    hurries: Allowance,
 }
 
 /// How a node stands to the rounds.
@@ -109,7 +110,8 @@ impl Freshness {
             marked: None,
             asked_at: None,
             awaited_until: now,
-            hurried: (None, now),
+            hurried_at: None,
+            hurries: Allowance::default(),
         }
     }
 
@@ -154,9 +156,8 @@ impl Freshness {
 
     /// Has the fleet hurry for the read that came at `asked_at`, unless it has done so too often.
     pub fn hurry(&mut self, now: Duration, asked_at: Duration) {
-        let paid_until = self.hurried.1.max(now) + HURRY_EVERY;
-        if self.hurried.0 < Some(asked_at) && paid_until <= now + HURRY_EVERY * HURRIES_AT_ONCE {
-            self.hurried = (Some(asked_at), paid_until);
+        if self.hurried_at < Some(asked_at) && self.hurries.take(now, HURRIES) {
+            self.hurried_at = Some(asked_at);
         }
     }
 
@@ -168,7 +169,7 @@ impl Freshness {
     /// woke it, the nodes that sign only in an idle fleet would keep it busy for ever.
     pub fn is_at_ease(&self, now: Duration, members: usize) -> bool {
         // A small fleet's rounds are cheap and quick, so its reads would lose much and save little.
-        let is_hurried = members <= DIRECT_MEMBERS_MAX || self.proven <= self.hurried.0;
+        let is_hurried = members <= DIRECT_MEMBERS_MAX || self.proven <= self.hurried_at;
         !(is_hurried && self.waiting_read(now).is_some())
             && self.is_current(now)
             && self.proven.is_some_and(|it| now < it + AT_EASE_FOR)

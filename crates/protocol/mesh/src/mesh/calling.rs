@@ -15,9 +15,10 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet};
 
 use super::{Action, Mesh};
+use crate::Pace;
 use crate::link::Link;
 use crate::message::Remark;
-use crate::paths::{Directory, Goal, HOLE_LASTS, MOVE_TAKES, Pace};
+use crate::paths::{Directory, Goal, HOLE_LASTS, MOVE_TAKES};
 use crate::{Path, Via};
 
 /// A platform that has not answered by then may be behind a NAT, and not know it yet.

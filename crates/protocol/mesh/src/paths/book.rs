@@ -16,12 +16,12 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, PublicKey, Roster, SecretKey, codec};
 
-use super::allowance::{Allowance, Pace};
 use super::list::{AddressList, Version, Whereabouts};
 use super::traces::{SavedAddresses, Traces};
 use crate::Capacity;
 use crate::link::Link;
 use crate::message::Remark;
+use crate::{Allowance, Pace};
 
 /// A digest is in so many parts, and a part that differs has all its lists offered.
 pub(crate) const DIGEST_PARTS: usize = 32;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::MemberId;
 
-use super::allowance::{Allowance, Pace};
+use crate::{Allowance, Pace};
 
 const VAIN_DIALS: Pace = Pace { burst: 24, every: Duration::from_secs(120) };
 /// Of those, dials to a member that seems dark. They leave the rest for when it is back.
@@ -54,7 +54,7 @@ impl Guard {
         is_dark: bool,
         mut sure: impl Iterator<Item = SocketAddr>,
     ) -> bool {
-        self.accounts.retain(|_, it| !it.dials.is_full(now) || !it.floor.is_full(now));
+        self.accounts.retain(|_, it| !it.dials.debt(now).max(it.floor.debt(now)).is_zero());
         let all = [by, host(to), subnet(to)];
         let charged = if sure.any(|it| subnet(it) == subnet(to)) { &all[..2] } else { &all };
         let allows = |it: &Spent| {

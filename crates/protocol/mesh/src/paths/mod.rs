@@ -6,7 +6,6 @@
 //!
 //! All of it is hearsay that steers dials. Whoever answers must still prove its key.
 
-mod allowance;
 mod book;
 mod calls;
 mod guard;
@@ -18,7 +17,6 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tidewatch_fleet::MemberId;
 
-pub(crate) use self::allowance::{Allowance, Pace};
 pub(crate) use self::book::{Book, DIGEST_PARTS, Exchange};
 pub use self::calls::is_on_one_machine;
 pub(crate) use self::calls::{Calls, Directory, Goal, HOLE_LASTS};

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
+use tidewatch_mesh::{Allowance, Pace};
 
 pub use self::note::{Entrusted, Hop, Mention, Note, NoteId};
 use self::patchy::Patchy;
@@ -36,13 +37,13 @@ const RETRACTION_PLACES: usize = 2;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 384;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
-const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(50), burst: 64 };
+const BACKLOG_RATE: Pace = Pace { every: Duration::from_millis(50), burst: 64 };
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
-const WORD_RATE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
+const WORD_RATE: Pace = Pace { every: Duration::from_millis(1500), burst: 20 };
 /// Of one author's words, from one neighbour: more than an honest one has to pass on. So whoever
 /// replays old words uses up nobody's rate but its own.
-const HEARING_RATE: Bucket = Bucket { gap: Duration::from_millis(750), burst: 64 };
+const HEARING_RATE: Pace = Pace { every: Duration::from_millis(750), burst: 64 };
 
 /// Someone is likely to be waiting for a proposal this young.
 pub(crate) const FRESH: Duration = Duration::from_secs(20);
@@ -75,11 +76,11 @@ pub(crate) struct Pool {
     mentions: BTreeMap<Mention, Origin>,
     counts: BTreeMap<MemberId, usize>,
     turns: BTreeSet<Turn>,
-    backlog_spent: BTreeMap<MemberId, Duration>,
+    backlog_spent: BTreeMap<MemberId, Allowance>,
     /// By author, and by whether they are recent.
-    words_spent: BTreeMap<(MemberId, bool), Duration>,
+    words_spent: BTreeMap<(MemberId, bool), Allowance>,
     /// By author, and by the neighbour that brought them.
-    hearing_spent: BTreeMap<(MemberId, MemberId), Duration>,
+    hearing_spent: BTreeMap<(MemberId, MemberId), Allowance>,
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
@@ -100,26 +101,6 @@ pub(crate) struct Pool {
     dropped: BTreeSet<NoteId>,
     /// The same, oldest first, with the time at which each is forgotten.
     dropped_until: VecDeque<(Duration, NoteId)>,
-}
-
-/// A token bucket, whose whole state is the time until which it is spent.
-struct Bucket {
-    gap: Duration,
-    burst: u32,
-}
-
-impl Bucket {
-    fn allows(&self, now: Duration, spent_until: Duration) -> bool {
-        spent_until < now + self.gap * self.burst
-    }
-
-    fn take(&self, now: Duration, spent_until: &mut Duration) -> bool {
-        let allowed = self.allows(now, *spent_until);
-        if allowed {
-            *spent_until = now.max(*spent_until) + self.gap;
-        }
-        allowed
-    }
 }
 
 /// A note whose signature has been checked. The pool holds, and is moved by, nothing else.
@@ -216,8 +197,7 @@ impl Pool {
     pub fn has_room_for_backlog(&self, now: Duration, origin: Origin) -> bool {
         let is_crowded = self.backlog.len() >= NOTES_MAX / 2;
         let limit = if is_crowded { NOTES_PER_AUTHOR_CROWDED } else { NOTES_PER_AUTHOR_MAX };
-        let spent = self.backlog_spent.get(&origin.author).copied().unwrap_or_default();
-        BACKLOG_RATE.allows(now, spent)
+        self.backlog_spent.get(&origin.author).is_none_or(|it| it.has_one(now, BACKLOG_RATE))
             && self.is_welcome(origin.author)
             && self.counts.get(&origin.author).is_none_or(|&count| count < limit)
             && !self.notes.contains_key(&NoteId::Proposal(origin))
@@ -233,7 +213,7 @@ impl Pool {
             }
             NoteId::Word(author, serial) => {
                 let spent = self.words_spent.get(&(author, self.is_recent(serial)));
-                WORD_RATE.allows(now, spent.copied().unwrap_or_default())
+                spent.is_none_or(|it| it.has_one(now, WORD_RATE))
             }
         };
         has_room && self.is_new(id)
@@ -287,7 +267,7 @@ impl Pool {
 
     /// Counts a verified word against the neighbour that brought it, and says whether to hear it.
     pub fn take_hearing(&mut self, now: Duration, word: &Word, from: MemberId) -> bool {
-        HEARING_RATE.take(now, self.hearing_spent.entry((word.author, from)).or_default())
+        self.hearing_spent.entry((word.author, from)).or_default().take(now, HEARING_RATE)
     }
 
     /// Counts a proposal that holds, and that was not taken, against its author.
@@ -310,7 +290,7 @@ impl Pool {
 
     fn count_word(&mut self, now: Duration, word: &Word) {
         let account = (word.author, self.is_recent(word.serial));
-        WORD_RATE.take(now, self.words_spent.entry(account).or_default());
+        self.words_spent.entry(account).or_default().take(now, WORD_RATE);
     }
 
     pub fn is_recent(&self, serial: u32) -> bool {
@@ -359,7 +339,7 @@ impl Pool {
         self.remove(note.id());
         self.note_arrival(&proposal);
         self.urge(origin);
-        BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
+        self.backlog_spent.entry(origin.author).or_default().take(now, BACKLOG_RATE);
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
         self.unacknowledged.insert(origin);

@@ -19,7 +19,6 @@ mod contacts;
 mod duties;
 mod listing;
 pub mod message;
-mod pace;
 mod passing;
 mod reach;
 #[cfg(test)]
@@ -37,6 +36,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, SecretKey, Timestamp};
 use tidewatch_ledger::Ledger;
+use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_observed::sessions::{Heard, List};
 
 pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
@@ -48,7 +48,6 @@ pub use self::duties::{platform_of, vessels_of};
 use self::listing::{LastSigns, Listing, RETOLD_EVERY};
 pub use self::message::Doubt;
 use self::message::{Body, Message, Sign, Tip, Word};
-use self::pace::Pace;
 use self::passing::{SIGNS_IN_AN_ANSWER_MAX, WANTS};
 use self::reach::Reach;
 use self::signer::{LENDERS_MAX, Say, Signer};
@@ -128,7 +127,7 @@ pub(crate) struct Presence {
     asked_for: MemberSet,
     words: Vec<Word>,
     seed: [u8; 32],
-    spent_until: BTreeMap<Spending, Duration>,
+    allowances: BTreeMap<Spending, Allowance>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -343,7 +342,7 @@ impl Presence {
     }
 
     fn spend(&mut self, now: Duration, on: Spending, pace: Pace) -> bool {
-        pace.take(now, self.spent_until.entry(on).or_default())
+        self.allowances.entry(on).or_default().take(now, pace)
     }
 
     /// Those who are known to be there at this moment.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_mesh::Pace;
 
 use super::message::{Gist, Message, Sign, Tip};
-use super::pace::Pace;
 use super::words::WORDS_AHEAD_MAX;
 use super::{
     DELAY_MAX, Output, Presence, Spending, VESSEL_SIGNS_EVERY, World, is_watched_as_a_vessel,

@@ -9,9 +9,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_mesh::{Allowance, Pace};
 
 use super::message::{Body, Message, Sign, Tag, Word};
-use super::pace::Pace;
 use super::{Output, World};
 
 /// A change is signed at once, unless there have just been several.
@@ -28,7 +28,7 @@ pub(super) struct Signer {
     serial: u64,
     /// When the neighbours were asked for their heads for the next sign, and what they have said.
     borrowed: Option<(Duration, BTreeMap<MemberId, Option<Tag>>)>,
-    spent_until: Duration,
+    allowance: Allowance,
 }
 
 /// What a sign would say now, and how often that is to be repeated.
@@ -86,7 +86,7 @@ impl Signer {
         let is_borrowing = self.borrowed.as_ref().is_some_and(|(asked_at, lent)| {
             now < *asked_at + LOAN_WAIT && lent.values().any(Option::is_none)
         });
-        if Some(now) < due_at || is_borrowing || !SIGNS.take(now, &mut self.spent_until) {
+        if Some(now) < due_at || is_borrowing || !self.allowance.take(now, SIGNS) {
             return None;
         }
         let lent = self.borrowed.take().into_iter().flat_map(|it| it.1.into_values());

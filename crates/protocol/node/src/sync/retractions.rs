@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Retracted};
+use tidewatch_mesh::Allowance;
 
 use super::Context;
 use crate::Lane;
@@ -35,7 +36,7 @@ const PER_AUTHOR_MAX: usize = 32;
 pub(super) struct Retractions {
     links: BTreeMap<MemberId, Link>,
     due: Duration,
-    spent_until: Duration,
+    share: Allowance,
     /// The neighbours at the last look, and how many retractions had been urged.
     seen: (MemberSet, usize),
 }
@@ -55,7 +56,7 @@ impl Retractions {
     pub fn tick(&mut self, context: &Context, post: &mut Post) {
         let (now, pool) = (post.now.uptime, context.pool);
         let seen = (post.informed.clone(), pool.urged());
-        if now < self.due && seen == self.seen || now + BURST < self.spent_until {
+        if now < self.due && seen == self.seen || self.share.debt(now) > BURST {
             return;
         }
         (self.due, self.seen) = (now + LOOK_EVERY, seen);
@@ -83,9 +84,9 @@ impl Retractions {
             let bytes = codec::encoded_len(next) as u32;
             *free_at = now + LINK_WAIT_PER_BYTE * bytes;
             let wait = WAIT_PER_BYTE * bytes * if context.is_lean { LEAN_SLOWER } else { 1 };
-            self.spent_until = self.spent_until.max(now) + wait;
+            self.share.spend(now, wait);
             post.send(peer, Lane::Control, &Message::Backlog(next.into()));
-            if now + BURST < self.spent_until {
+            if self.share.debt(now) > BURST {
                 return;
             }
         }

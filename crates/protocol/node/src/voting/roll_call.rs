@@ -26,6 +26,7 @@ use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Signature,
     Statement, Timestamp,
 };
+use tidewatch_mesh::Allowance;
 use tidewatch_order::{Fences, Lane};
 
 use super::word_shares::{Way, WordShares};
@@ -167,8 +168,7 @@ pub(crate) struct RollCall {
     serial: u32,
     spoke_at: Option<Duration>,
     called_at: Option<Duration>,
-    /// When the words so far would all have gone, at one for each interval.
-    spent_until: Duration,
+    words: Allowance,
     /// Each member's latest, and ours.
     tags: BTreeMap<MemberId, Tag>,
     /// Nothing tells a replayed call from a new one, so each tag of a caller gets its turn.
@@ -196,7 +196,7 @@ impl RollCall {
             serial,
             spoke_at: None,
             called_at: None,
-            spent_until: Duration::ZERO,
+            words: Allowance::default(),
             tags: BTreeMap::from([(me, tag)]),
             owed: BTreeMap::new(),
             answered: BTreeMap::new(),
@@ -312,7 +312,7 @@ impl RollCall {
         let members = agreement.roster().members.len();
         let gather = GATHER_MIN.max(GATHER_PER_VOTER * members as u32);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
-            || self.spent_until > now + WORD_INTERVAL * WORD_BURST
+            || self.words.debt(now) > WORD_INTERVAL * WORD_BURST
         {
             return None;
         }
@@ -340,7 +340,7 @@ impl RollCall {
         let (answers, crowds) = self.answer(agreement);
         self.serial = self.serial.wrapping_add(1);
         self.spoke_at = Some(now);
-        self.spent_until = self.spent_until.max(now) + WORD_INTERVAL;
+        self.words.spend(now, WORD_INTERVAL);
         if call.is_some() || attestation.is_some() {
             self.called_at = Some(now);
         }

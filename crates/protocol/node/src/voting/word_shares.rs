@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, codec};
+use tidewatch_mesh::Allowance;
 
 use super::roll_call::Word;
 
@@ -34,9 +35,8 @@ pub(crate) enum Way {
     Old,
 }
 
-/// Until when each share is spent.
 #[derive(Default)]
-pub(crate) struct WordShares(BTreeMap<(MemberId, Way), Duration>);
+pub(crate) struct WordShares(BTreeMap<(MemberId, Way), Allowance>);
 
 impl WordShares {
     pub fn allow(&self, now: Duration, share: (MemberId, Way), members: usize) -> bool {
@@ -50,17 +50,17 @@ impl WordShares {
     /// Charges a verified word in full, and says whether any of its share was left for it.
     pub fn take(&mut self, now: Duration, (word, way): (&Word, Way), members: usize) -> bool {
         let is_allowed = self.allow(now, (word.author, way), members);
-        let until = self.0.entry((word.author, way)).or_default();
-        if is_allowed || (way != Way::Direct && *until < now + DEBT_MAX) {
+        let share = self.0.entry((word.author, way)).or_default();
+        if is_allowed || (way != Way::Direct && share.debt(now) < DEBT_MAX) {
             let cost = codec::encoded_len(word) as f64 / bytes_s(members);
-            *until = now.max(*until) + Duration::from_secs_f64(cost);
+            share.spend(now, Duration::from_secs_f64(cost));
         }
         is_allowed
     }
 
     /// As a part of the burst.
     fn used(&self, now: Duration, share: (MemberId, Way), members: usize) -> f64 {
-        let ahead = self.0.get(&share).map(|until| until.saturating_sub(now)).unwrap_or_default();
+        let ahead = self.0.get(&share).map(|it| it.debt(now)).unwrap_or_default();
         let burst = BURST_BYTES + BURST_BYTES_PER_MEMBER * members;
         ahead.as_secs_f64() * bytes_s(members) / burst as f64
     }

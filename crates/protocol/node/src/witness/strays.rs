@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Sum, codec};
+use tidewatch_mesh::Allowance;
 
 use super::sifting::Sieve;
 use crate::wire::Exhibit;
@@ -39,18 +40,8 @@ pub(crate) struct Strays {
 struct Peer {
     /// Newest first, and encoded, since a short sum can take much room once it is read.
     held: VecDeque<(Height, Vec<u8>)>,
-    spent_until: Duration,
+    work: Allowance,
     ignored_until: Duration,
-}
-
-impl Peer {
-    fn spend(&mut self, now: Duration, cost: Duration) -> bool {
-        let is_allowed = self.spent_until < now + DEBT_MAX;
-        if is_allowed {
-            self.spent_until = self.spent_until.max(now) + cost;
-        }
-        is_allowed
-    }
 }
 
 impl Strays {
@@ -69,9 +60,11 @@ impl Strays {
             self.sieve.add(from, stray.clone());
             let compared = self.at(exhibit.height()).map(|(_, held)| held.len() + stray.1.len());
             let cost = PER_EXHIBIT + PER_BYTE * compared.sum::<usize>() as u32;
-            if !self.peers.entry(from).or_default().spend(now, cost) {
+            let work = &mut self.peers.entry(from).or_default().work;
+            if work.debt(now) >= DEBT_MAX {
                 continue;
             }
+            work.spend(now, cost);
             let pair = |rival| [rival, (Some(from), exhibit.clone())];
             self.met.extend(Vec::from_iter(self.rivals_of(&exhibit).map(pair)));
             let (held, mut bytes) = (&mut self.peers.entry(from).or_default().held, 0);

@@ -21,7 +21,7 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::Serialize;
 use tidewatch_fleet::{Claim, Hash, Height, MemberId, MemberSet, Sum, codec};
-use tidewatch_mesh::Class;
+use tidewatch_mesh::{Allowance, Class};
 
 use super::message::{Inventory, Print, Rumour};
 use super::{Exhibit, Held};
@@ -56,30 +56,10 @@ const UPLINK_ONE_IN: u64 = 10;
 /// A neighbour may have so much of its part in advance, which is enough to prove any one fork.
 const ANSWERED_AHEAD_MAX: Duration = Duration::from_secs(20);
 
-/// Until when each member has used its part of the share. It outlasts a link.
-#[derive(Default)]
-struct Share(BTreeMap<MemberId, Duration>);
-
-impl Share {
-    fn allows(&self, now: Duration, peer: MemberId) -> bool {
-        self.0.get(&peer).is_none_or(|&until| until < now + ANSWERED_AHEAD_MAX)
-    }
-
-    fn spend(
-        &mut self,
-        (now, peer): (Duration, MemberId),
-        bytes: usize,
-        (up_bits_s, neighbours): (u64, usize),
-    ) {
-        let part_bits_s = (up_bits_s / UPLINK_ONE_IN / neighbours.max(1) as u64).max(1);
-        let until = self.0.entry(peer).or_default();
-        *until = now.max(*until) + Duration::from_secs_f64(8.0 * bytes as f64 / part_bits_s as f64);
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Rumours {
-    share: Share,
+    /// Each member's part of the share. It outlasts a link.
+    shares: BTreeMap<MemberId, Allowance>,
     rounds: BTreeMap<Height, Telling>,
     /// Whose beats were in this node's last offer of each round.
     offered: BTreeMap<Height, MemberSet>,
@@ -350,9 +330,12 @@ impl Rumours {
     }
 
     pub fn answer(&mut self, held: &Held, neighbours: usize, post: &mut Post) {
-        let (now, uplink) = (post.now.uptime, (post.budget.capacity().up_bits_s, neighbours));
+        let now = post.now.uptime;
+        let part_bits_s =
+            post.budget.capacity().up_bits_s / UPLINK_ONE_IN / neighbours.max(1) as u64;
         self.wanted.retain(|&(height, peer), (authors, places)| {
-            if !self.share.allows(now, peer) || !post.may_answer(peer, Class::History) {
+            let share = self.shares.entry(peer).or_default();
+            if share.debt(now) >= ANSWERED_AHEAD_MAX || !post.may_answer(peer, Class::History) {
                 return true;
             }
             let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
@@ -365,7 +348,7 @@ impl Rumours {
             }
             let terms = terms.map(|it| Message::Orphans(Rumour::Terms(it)));
             for message in terms.into_iter().chain(Message::exhibits(exhibits)) {
-                self.share.spend((now, peer), codec::encoded_len(&message), uplink);
+                share.spend_bytes(now, codec::encoded_len(&message), part_bits_s);
                 post.answer(peer, Lane::Bulk, &message);
             }
             false

@@ -14,7 +14,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet};
-use tidewatch_mesh::{Grid, Line};
+use tidewatch_mesh::{Allowance, Grid, Line};
 
 use super::Surroundings;
 
@@ -33,7 +33,7 @@ const DIAL_EVERY: Duration = Duration::from_secs(2);
 pub(super) struct Feeds {
     by_line: BTreeMap<Line, Feed>,
     shunned_until: BTreeMap<MemberId, Duration>,
-    dials_spent_until: Duration,
+    dials: Allowance,
 }
 
 struct Feed {
@@ -155,8 +155,7 @@ impl Feeds {
                 .or_else(|| grid.relays(line).filter(is_ready).choose(rng))
                 .or_else(|| grid.relays(line).find(|it| dialing.contains(*it) && is_allowed(it)));
 
-            let dials_ahead =
-                self.dials_spent_until.saturating_sub(now).div_duration_f32(DIAL_EVERY);
+            let dials_ahead = self.dials.debt(now).div_duration_f32(DIAL_EVERY);
             let is_worth_a_dial = |relay: &MemberId| {
                 let is_new = *relay != nearest && !around.neighbours.members().contains(*relay);
                 is_new && signing.contains(*relay) && is_allowed(relay)
@@ -170,7 +169,7 @@ impl Feeds {
             if let Some(dialed) = dialed {
                 dialing.insert(dialed);
                 unfed.retain(|&it| grid.lines_of(dialed).all(|mended| mended != it));
-                self.dials_spent_until = self.dials_spent_until.max(now) + DIAL_EVERY;
+                self.dials.spend(now, DIAL_EVERY);
             }
             let relay = linked.or(dialed).unwrap_or(nearest);
             let new = || Feed { relay, starts_at, failures: 0.0, brought: Default::default() };

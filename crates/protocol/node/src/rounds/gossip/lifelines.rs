@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
-use tidewatch_mesh::{OWN_PACKET_OVERHEAD_BYTES, RELAY_BITS_S};
+use tidewatch_mesh::{Allowance, OWN_PACKET_OVERHEAD_BYTES, RELAY_BITS_S};
 
 use super::answers::Held;
 use super::parcels::PUSHED_BYTES_MAX;
@@ -58,7 +58,7 @@ pub(super) struct Lifelines {
     unjudged_until: Duration,
     asked_at: Duration,
     lines: BTreeMap<MemberId, Line>,
-    busy_until: Duration,
+    share: Allowance,
 }
 
 #[derive(Default)]
@@ -67,7 +67,7 @@ struct Line {
     /// Until then the other end has said that it is unfed.
     unfed_until: Duration,
     sent_at: Duration,
-    busy_until: Duration,
+    share: Allowance,
     known: BTreeMap<Height, Known>,
 }
 
@@ -198,7 +198,7 @@ impl Gossip {
     ) {
         let (now, frontier) = (post.now.uptime, agreement.frontier());
         let lowest = agreement.at(frontier.round.saturating_sub(LIVE_ROUNDS));
-        let Lifelines { lines, busy_until, .. } = &mut self.lifelines;
+        let Lifelines { lines, share, .. } = &mut self.lifelines;
         lines.retain(|_, line| now < line.until);
         let mut turns = Vec::from_iter(lines);
         turns.sort_by_key(|(_, line)| line.sent_at);
@@ -212,20 +212,16 @@ impl Gossip {
             for round in lowest.round..=frontier.round + LIVE_ROUNDS {
                 let height = agreement.at(round);
                 let held = held(height, &self.rounds, agreement);
-                let Some(held) = held.filter(|_| line.busy_until.max(*busy_until) < now + BURST)
+                let Some(held) = held.filter(|_| line.share.debt(now).max(share.debt(now)) < BURST)
                 else {
                     continue;
                 };
                 let news = line.known.entry(height).or_default().take_news(peer, held);
                 if !news.is_empty() {
                     let message = Message::Unrouted(Unrouted::Passed(news));
-                    let bits = 8 * (codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES);
-                    let takes =
-                        |bits_s: u64| Duration::from_secs_f64(bits as f64 / bits_s.max(1) as f64);
-                    let up_bits_s = post.budget.capacity().up_bits_s;
-                    *busy_until = now.max(*busy_until) + takes(up_bits_s / UPLINK_ONE_IN);
-                    line.busy_until =
-                        now.max(line.busy_until) + takes(down_bits_s / DOWNLINK_ONE_IN);
+                    let bytes = codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES;
+                    share.spend_bytes(now, bytes, post.budget.capacity().up_bits_s / UPLINK_ONE_IN);
+                    line.share.spend_bytes(now, bytes, down_bits_s / DOWNLINK_ONE_IN);
                     line.sent_at = now;
                     post.send(peer, Lane::Express, &message);
                 }

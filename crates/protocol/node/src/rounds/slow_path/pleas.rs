@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Round, SecretKey, Signature, Statement,
 };
+use tidewatch_mesh::{Allowance, Pace};
 
 use crate::agreement::Agreement;
 use crate::wire::{Mark, Message, Unrouted};
@@ -23,10 +24,8 @@ const GAP: Duration = Duration::from_secs(3);
 const LIFE: Duration = Duration::from_secs(20);
 /// From the frontier, either way.
 const NEAR_ROUNDS: Round = 64;
-/// Each neighbour may have a plea checked this often, which is more than an honest one sends,
-const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// and may be so far ahead of that.
-const CHECKED_AHEAD_MAX: Duration = Duration::from_secs(4);
+/// Of each neighbour's pleas. An honest one sends fewer.
+const CHECKS: Pace = Pace { burst: 40, every: Duration::from_millis(100) };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plea {
@@ -56,8 +55,7 @@ fn digest(mark: Mark, height: Height) -> Hash {
 #[derive(Default)]
 pub(in crate::rounds) struct Pleas {
     by_author: BTreeMap<MemberId, Held>,
-    /// Until when each neighbour has used up its checks.
-    checked_until: BTreeMap<MemberId, Duration>,
+    checks: BTreeMap<MemberId, Allowance>,
 }
 
 struct Held {
@@ -99,7 +97,7 @@ impl Pleas {
             } else if height.epoch == frontier.epoch
                 && height.round.abs_diff(frontier.round) <= NEAR_ROUNDS
                 && self.has_room(now, (mark.author, height), GAP / 2)
-                && self.may_check(now, peer)
+                && self.checks.entry(peer).or_default().take(now, CHECKS)
                 && plea.holds(agreement)
             {
                 let told = MemberSet::from_iter([peer, mark.author]);
@@ -108,14 +106,6 @@ impl Pleas {
             }
         }
         taken
-    }
-
-    fn may_check(&mut self, now: Duration, peer: MemberId) -> bool {
-        let until = self.checked_until.entry(peer).or_default();
-        *until < now + CHECKED_AHEAD_MAX && {
-            *until = now.max(*until) + CHECK_EVERY;
-            true
-        }
     }
 
     /// Those that have waited longest, so that to plead often is to go to the back.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::Origin;
-use tidewatch_mesh::{Class, Mesh};
+use tidewatch_mesh::{Allowance, Class, Mesh};
 use tidewatch_order::{CARGO_REACH, Citation};
 
 use super::super::answers::Held;
@@ -56,7 +56,7 @@ struct Guest {
     signs: VecDeque<Sign>,
     sent_at: Duration,
     /// When its link will have brought all that has gone at once.
-    busy_until: Duration,
+    share: Allowance,
 }
 
 impl Guests {
@@ -286,7 +286,7 @@ impl<'a> Serving<'a, '_> {
 
     fn has_room(&mut self) -> bool {
         match self.pace {
-            Pace::BitsS(_) => self.guest.busy_until < self.post.now.uptime + BURST,
+            Pace::BitsS(_) => self.guest.share.debt(self.post.now.uptime) < BURST,
             Pace::Credit => {
                 self.sent_bytes < TURN_BYTES
                     && self.post.has_room_for(self.peer, Class::DecisionCatchUp)
@@ -300,8 +300,7 @@ impl<'a> Serving<'a, '_> {
         let Pace::BitsS(bits_s) = self.pace else {
             return self.post.send(self.peer, Lane::Bulk, &message);
         };
-        self.guest.busy_until =
-            self.guest.busy_until.max(now) + Duration::from_secs_f64(8.0 * bytes as f64 / bits_s);
+        self.guest.share.spend(now, Duration::from_secs_f64(8.0 * bytes as f64 / bits_s));
         self.post.send(self.peer, Lane::Control, &message);
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
-use tidewatch_mesh::RELAY_BITS_S;
+use tidewatch_mesh::{Allowance, RELAY_BITS_S};
 
 pub(super) use self::guests::Guests;
 use self::stranded::{Outlook, Stranded};
@@ -65,8 +65,8 @@ pub(super) struct Hosting {
     /// Until when each host, and anyone at all, may not know that its pushes are unwanted.
     excused_until: BTreeMap<MemberId, Duration>,
     all_excused_until: Duration,
-    /// Until when each other neighbour has used up what it may push.
-    pushed_until: BTreeMap<MemberId, Duration>,
+    /// What each other neighbour may push.
+    pushes: BTreeMap<MemberId, Allowance>,
 }
 
 struct Host {
@@ -158,14 +158,13 @@ impl Gossip {
             true => PUSH_PER_BYTE,
             false => PUSH_PER_BYTE.min(Duration::from_secs_f64(1.0 / share_bytes_s as f64)),
         };
-        let Hosting { guests, excused_until, all_excused_until, pushed_until, .. } =
-            &mut self.hosting;
+        let Hosting { guests, excused_until, all_excused_until, pushes, .. } = &mut self.hosting;
         let is_hosted = Some(&now) <= excused_until.get(&peer) && !matches!(push, Message::Note(_));
         let is_unasked = now > *all_excused_until && !is_hosted;
         is_unasked && !guests.contains(peer) && {
-            let until = pushed_until.entry(peer).or_default();
-            *until = now.max(*until) + per_byte * bytes as u32;
-            *until > now + PUSHED_AHEAD_MAX
+            let pushed = pushes.entry(peer).or_default();
+            pushed.spend(now, per_byte * bytes as u32);
+            pushed.debt(now) > PUSHED_AHEAD_MAX
         }
     }
 
