@@ -106,5 +106,5 @@ The first new verdict came 16.9 s after the squall, for a goal of 15 s. The squa
 The vessel takes its idle uplink for 2 Mbit/s, and has a quarter of that, so we reckon that its second batch of notes met a full queue. In a fleet of over 25, a batch of more than a packet is now entrusted whole. That seed takes 6.1 s, and six fresh seeds 5.4 to 6.2 s.
 Our wrong guesses were the repeat of step 4, and sponsors that already held what they were entrusted. Neither changed the figure.
 
-**Open: a false rush.** A proposal that is dated ahead counts towards a rush for as long as it is pending. So over 48 liars, or a candidate with a slow clock, can close bidding, which costs each decision a round.
-[This patch](../bugs/in-0.3.0/a-stall-with-no-path.patch) cures it, and has not been built.
+**A false rush.** A proposal that was dated ahead counted towards a rush for as long as it was pending. So over 48 liars, or a candidate with a slow clock, could close bidding, which costs each decision a round.
+A rush now counts only proposals that are dated within 4 s either way.

@@ -12,5 +12,4 @@ The two that were left were a quorum, but both were behind symmetric NAT, with n
 **What it does not explain.** [An earlier search](../../design/paths-at-size.md#the-seeds) found a stall with every link up, and two nodes that did not vote. Their seeds replay only on their own commits, and we did not run those.
 Those two stay open. The goal of 30,000 fresh fleets was not attempted.
 
-[The patch](a-stall-with-no-path.patch) leaves the anchor up in a trial that changes paths. A second reader has accepted it, but it has not been built or applied.
-It also has the cure for [a false rush](../../design/cargo-in-a-storm.md#what-came-up-afterwards).
+A trial that changes paths now leaves its anchor up. A second reader accepted that change.

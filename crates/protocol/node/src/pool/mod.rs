@@ -421,7 +421,7 @@ impl Pool {
 
     /// The authors of those that were made so recently. A node that is catching up is handed many older ones at once.
     pub fn authors_within(&self, span: Duration) -> MemberSet {
-        let recent = self.proposals().filter(|(it, _)| self.wall.since(it.made()) < span);
+        let recent = self.proposals().filter(|(it, _)| is_dated_within(it, self.wall, span));
         recent.map(|(it, _)| it.author()).collect()
     }
 
@@ -572,7 +572,11 @@ impl Pool {
 
 /// One dated ahead would be fresh whenever it came, and never get backlog's turn.
 pub(crate) fn is_fresh(proposal: &Proposal, wall: Timestamp) -> bool {
-    wall.since(proposal.made()).max(proposal.made().since(wall)) <= FRESH
+    is_dated_within(proposal, wall, FRESH)
+}
+
+fn is_dated_within(proposal: &Proposal, wall: Timestamp, span: Duration) -> bool {
+    wall.since(proposal.made()).max(proposal.made().since(wall)) <= span
 }
 
 #[cfg(test)]

@@ -27,6 +27,17 @@ fn a_proposal_that_is_dated_far_ahead_is_no_fresher_than_an_old_one() {
 }
 
 #[test]
+fn a_proposal_that_is_old_or_dated_ahead_is_no_sign_of_a_rush() {
+    let crypto = Crypto::new(trial::genesis(&[1; 4]).fleet());
+    let authors = |made| {
+        let pool =
+            Pool { wall: Timestamp(100_000), ..pool_with(&lockout(&crypto, HONEST, 1, made)) };
+        pool.authors_within(Duration::from_secs(4)).len()
+    };
+    assert_eq!([95_000, 99_000, 105_000].map(authors), [0, 1, 0]);
+}
+
+#[test]
 fn a_backdated_forgery_that_is_ordered_does_not_drop_the_real_proposal() {
     let genesis = trial::genesis(&[1; 4]);
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
