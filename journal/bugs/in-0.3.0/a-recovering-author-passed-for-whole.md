@@ -20,9 +20,10 @@ Release 0.3.0 folds both like any other fact. Such a proof still serves a bridge
 
 **Cost.** After a start of a whole large fleet, a head that comes too early is asked for again, after 2 to 8 s. Reads list that author as `incomplete` meanwhile.
 
-**A mistake that is still open.** A node also asks the recovering authors that are writing, though such an author's first snapshot after it has caught up is the proof. After a founding of 480 real nodes, heads took some 6 ms of each node's second.
-That cause comes from reading the code beside the profile. [The patch](ask-no-writing-author.patch) asks no author whose snapshots keep coming. It changes traffic after a start, so it needs a run of all simulated stories, and has had none. Nor was it measured among 480.
-**The patch is unfinished: its own test fails.** The reader still got 227 bytes of questions and answers in 20 s, where the test expects none. We did not trace why. A small fleet's `quiet` may be shorter than a snapshot's way, or those may be other nodes' questions.
+**The fix's own mistake.** A node also asked the recovering authors that were writing, though such an author's first snapshot after it has caught up is the proof. After a founding of 480 real nodes, heads took some 6 ms of each node's second.
+Each question also counted all the open questions, so that cost grew with the square of the fleet. Now a node asks no author whose recovering snapshots keep coming, and keeps the counts.
+A first patch for that failed its own test: it measured from when a snapshot was signed, and a small fleet's `quiet` is shorter than a snapshot's way. The wait now runs from the snapshot's arrival, and is 8 s at least.
+An idle author is still asked, by every node that started with it.
 
 **Test.** `an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself`: quiet, writing, and started twice.
 

@@ -103,6 +103,7 @@ impl Replica {
             &self.subscribers.authors,
             &self.store.delayed.0,
             &self.heads.owed,
+            &self.heads.unproven,
             &claimed.collect(),
         ];
         let wanted = wanted.into_iter().fold(routes.neighbours.clone(), |all, it| all.union(it));

@@ -94,11 +94,18 @@ enum Stage {
 #[derive(Debug, Default)]
 pub struct Enquiries {
     open: BTreeMap<u64, Open>,
+    /// How many of those each asker has, of each [kind](Open::kind).
+    counts: BTreeMap<(MemberId, bool), usize>,
     /// By author, the neighbour that brought its last head, if the mesh would not have chosen that neighbour.
     detours: BTreeMap<MemberId, MemberId>,
 }
 
 impl Open {
+    /// Its asker, and whether it is for a head.
+    fn kind(&self) -> (MemberId, bool) {
+        (self.asker, self.question.is_for_a_head())
+    }
+
     /// The neighbours to pass the question to.
     fn next_hops(
         &self,
@@ -130,12 +137,22 @@ impl Enquiries {
     }
 
     fn count(&self, asker: MemberId, are_heads: bool) -> usize {
-        let asked = self.open.values().filter(|it| it.asker == asker);
-        asked.filter(|it| it.question.is_for_a_head() == are_heads).count()
+        self.counts.get(&(asker, are_heads)).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, open: Open) {
+        *self.counts.entry(open.kind()).or_default() += 1;
+        self.open.insert(open.question.id, open);
+    }
+
+    fn remove(&mut self, id: u64) {
+        if let Some(open) = self.open.remove(&id) {
+            self.counts.entry(open.kind()).and_modify(|count| *count -= 1);
+        }
     }
 
     pub fn send(&mut self, now: Duration, feeds: &Feeds, rng: &mut impl Rng, outbox: &mut Outbox) {
-        self.open.retain(|_, open| {
+        let mut stays = |open: &mut Open| {
             let (author, is_head) = (open.question.author, open.question.is_for_a_head());
             if now >= open.until {
                 if is_head && matches!(open.stage, Stage::Asked(_)) {
@@ -173,7 +190,10 @@ impl Enquiries {
                 }
                 Stage::Asked(_) | Stage::Answered(_) | Stage::Closed => true,
             }
-        });
+        };
+        for (_, open) in self.open.extract_if(.., |_, open| !stays(open)) {
+            self.counts.entry(open.kind()).and_modify(|count| *count -= 1);
+        }
     }
 }
 
@@ -207,7 +227,7 @@ impl Replica {
         let question = Question::for_head(self.rng.random(), author);
         let stage = if is_retry { Stage::Searching } else { Stage::Unsent };
         let open = Open { question, asker: self.me, stage, until: now + QUESTION_LASTS };
-        self.enquiries.open.insert(open.question.id, open);
+        self.enquiries.add(open);
     }
 
     pub fn enquiry(&mut self, id: u64) -> Enquiry {
@@ -217,7 +237,7 @@ impl Replica {
             true => codec::decode(page).ok().map(Enquiry::Carried),
             false => codec::decode(page).ok().filter(is_within_limits).map(Enquiry::Answered),
         };
-        self.enquiries.open.remove(&id);
+        self.enquiries.remove(id);
         answer.unwrap_or(Enquiry::Failed)
     }
 
@@ -272,7 +292,7 @@ impl Replica {
             Stage::Asked(MemberSet::from_iter([self.me]))
         };
         let open = Open { question, asker, stage, until: now + QUESTION_LASTS };
-        self.enquiries.open.insert(open.question.id, open);
+        self.enquiries.add(open);
     }
 
     /// `routes` are given if the answer came from a neighbour.
@@ -298,7 +318,7 @@ impl Replica {
             Statement { key, purpose: Purpose::History, digest, signature: answer.signature };
         if !self.crypto.verify(&signed) {
             if !is_head {
-                self.enquiries.open.remove(&answer.id);
+                self.enquiries.remove(answer.id);
             }
             return;
         }

@@ -8,7 +8,8 @@
 //!   holds that much, it holds all that the author had saved when it was asked.
 //!
 //! Neither proves that an author is whole while that author is *recovering*: it has started, may be on a new or old disk,
-//! and has yet to catch up. Its head says so, and so does each snapshot that it signs meanwhile.
+//! and has yet to catch up. Its head says so, and so does each snapshot that it signs meanwhile. While such snapshots
+//! keep coming the author is not asked, since the first that it signs after it has caught up is the proof.
 //!
 //! A head is asked for only when something depends on it:
 //!
@@ -92,6 +93,8 @@ struct Author {
     is_disk_stuck: bool,
     /// Since when each of its heads has said that it is recovering.
     recovering_since: Option<Duration>,
+    /// When the last snapshot came that said so too.
+    wrote_recovering_at: Option<Duration>,
     /// When the question that it last answered was asked.
     answered_at: Option<Duration>,
     /// That answer was an older release's.
@@ -240,6 +243,7 @@ impl Replica {
             let is_sound = is_asked && snapshot.contribution.entries_of(RECOVERING).is_empty();
             let it = self.heads.of(author);
             it.is_disk_stuck &= Some(signed_at) < it.answered_at;
+            it.wrote_recovering_at = (is_asked && !is_sound).then_some(now.uptime);
             it.prove(signed_at, true, is_sound);
         }
     }
@@ -377,7 +381,12 @@ impl Replica {
             let whole_at = authors.get(author).and_then(|it| it.whole_at);
             whole_at.is_none_or(|it| now >= it + RENEW_AFTER)
         };
-        let mut wanted = unproven.union(owed);
+        let is_writing = |author: &_| {
+            let wrote_at = authors.get(author).and_then(|it| it.wrote_recovering_at);
+            wrote_at.is_some_and(|it| now < it + self.cadence.quiet.max(RETRY_MAX))
+        };
+        let mut wanted = owed.clone();
+        wanted.extend(unproven.iter().filter(|it| !is_writing(it)));
         wanted.extend(std::mem::take(hinted).iter().filter(is_news));
         let is_unproved = |&(author, &since): &(&MemberId, &Duration)| {
             authors.get(author).is_none_or(|it| it.whole_at < Some(since))

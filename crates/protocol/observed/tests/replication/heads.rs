@@ -241,6 +241,29 @@ fn an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself() {
 }
 
 #[test]
+fn a_recovering_author_that_keeps_writing_is_asked_for_no_head() {
+    let mut network = Network::ring(13, &[1, 2]);
+    network.run(30.0);
+    network.restart(0);
+    network.nodes[0].is_isolated = true;
+    network.restart(6);
+    let write_for = |network: &mut Network, seconds| {
+        for step in 0..seconds {
+            network.write(0, &[set("p001/r", step)]);
+            network.run(1.0);
+        }
+        let node = &network.nodes[6];
+        (Vec::from_iter(node.replica.incomplete().iter()), node.enquiry_bytes)
+    };
+    let (_, bytes) = write_for(&mut network, 20);
+    assert_eq!(write_for(&mut network, 20), (vec![id(0)], bytes));
+    network.nodes[0].is_isolated = false;
+    // The author now asks for heads itself. An answer would be longer than its signature.
+    let (incomplete, later) = write_for(&mut network, 20);
+    assert!(incomplete.is_empty() && later < bytes + 64, "{incomplete:?}, {bytes}, {later}");
+}
+
+#[test]
 fn a_dark_member_is_not_listed_as_incomplete_once_a_quorum_has_answered() {
     let mut network = Network::ring(13, &[1, 2]);
     network.write(0, &[set("p001/r", 0)]);
@@ -367,4 +390,21 @@ fn a_clock_that_leaps_ahead_and_back_between_writes_turns_no_reading_stale() {
         network.run(5.0);
     }
     assert_eq!(is_stale(&mut network), Some(false));
+}
+
+#[test]
+fn a_recovering_author_that_stops_writing_is_asked_for_its_head() {
+    let mut network = Network::ring(13, &[1, 2]);
+    network.run(30.0);
+    network.restart(0);
+    network.nodes[0].is_isolated = true;
+    network.restart(6);
+    for step in 0..20 {
+        network.write(0, &[set("p001/r", step)]);
+        network.run(1.0);
+    }
+    assert!(network.nodes[6].replica.incomplete().contains(id(0)));
+    network.nodes[0].is_isolated = false;
+    network.run(20.0);
+    assert!(network.nodes[6].replica.incomplete().is_empty());
 }
