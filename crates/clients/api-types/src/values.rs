@@ -391,7 +391,6 @@ impl From<WriteError> for Problem {
             WriteError::BatchSize(1..) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             WriteError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused"),
             WriteError::OutcomeUnknown => (StatusCode::CONFLICT, "outcome_unknown"),
-            WriteError::TooOften { .. } => (StatusCode::TOO_MANY_REQUESTS, "busy_key"),
             WriteError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             WriteError::Disk(_) => return Problem::unavailable("disk_failed", error),
             // A bridge drops a batch that gets a 409, and keeps one that gets these.

@@ -116,12 +116,6 @@ pub enum WriteError {
          been saved. Nothing was written now. Read the values, and send what is still needed with a new key"
     )]
     OutcomeUnknown,
-    #[error(
-        "members replace each other's values in {key:?} too often. Try again in {} s, or give each \
-         member a key of its own",
-        retry_after.as_secs() + 1
-    )]
-    TooOften { key: String, retry_after: Duration },
     #[error("this node or its disk is behind with earlier writes; try again shortly")]
     Overloaded,
     #[error(
@@ -259,8 +253,6 @@ pub(crate) struct Composer<'a> {
     pub only_frees: bool,
     /// Those for which it needs a horizon.
     pub forgotten: Buckets,
-    /// The registers in which it replaces other members' values, each with how many members'.
-    pub displaced: Vec<(&'a str, usize)>,
     /// The writers for which it needs floors, each with whether all the tallies that it folds are aged.
     pub folded: BTreeMap<MemberId, bool>,
 }
@@ -268,7 +260,7 @@ pub(crate) struct Composer<'a> {
 impl<'a> Composer<'a> {
     pub fn new(own: &Contribution, time: Timestamp) -> Composer<'a> {
         let (keys, batch) = (own.keys.clone(), Batch::new(own.time, time, Vec::new()));
-        let (new_slots, defined, next_slot, only_frees, forgotten, displaced) = Default::default();
+        let (new_slots, defined, next_slot, only_frees, forgotten) = Default::default();
         Composer {
             keys,
             batch,
@@ -278,7 +270,6 @@ impl<'a> Composer<'a> {
             next_slot,
             only_frees,
             forgotten,
-            displaced,
             folded: BTreeMap::new(),
         }
     }
@@ -365,14 +356,13 @@ impl<'a> Composer<'a> {
         self.account_for(key, &context);
     }
 
-    fn account_for(&mut self, key: &'a str, context: &Context) {
+    fn account_for(&mut self, key: &str, context: &Context) {
         if context.has_forgotten {
             self.forgotten = self.forgotten.with(Buckets::of(key));
         }
         for &(writer, is_aged) in &context.folded {
             *self.folded.entry(writer).or_insert(true) &= is_aged;
         }
-        self.displaced.extend((context.displaced > 0).then_some((key, context.displaced)));
     }
 
     pub(crate) fn time(&self) -> Timestamp {

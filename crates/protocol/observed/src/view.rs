@@ -4,6 +4,7 @@
 //! It shares their pages, so taking one is cheap and reading it holds nobody up.
 
 pub(crate) mod contested;
+pub(crate) mod crowds;
 pub(crate) mod floors;
 mod reading;
 pub(crate) mod rivals;

@@ -24,11 +24,14 @@ pub struct Mix {
     pub shared_alarms: f64,
     /// The share that go to a new key, which is never written again.
     pub written_once: f64,
+    /// The share that set the one register that every plant writes.
+    pub shared_register: f64,
 }
 
 impl Mix {
     /// What the headline figures are measured with.
-    pub const READINGS: Mix = Mix { skew: 0.5, shared_alarms: 0.0, written_once: 0.0 };
+    pub const READINGS: Mix =
+        Mix { skew: 0.5, shared_alarms: 0.0, written_once: 0.0, shared_register: 0.0 };
     pub const VARIED: Mix = Mix { shared_alarms: 0.02, written_once: 0.002, ..Mix::READINGS };
     pub const ALARM_STORM: Mix = Mix { shared_alarms: 0.5, ..Mix::VARIED };
 }
@@ -76,6 +79,9 @@ impl Instruments {
         if kind < mix.shared_alarms + mix.written_once {
             self.serial += 1;
             return (format!("{own}/events/{}", self.serial), Change::Set(rng.random()));
+        }
+        if kind < mix.shared_alarms + mix.written_once + mix.shared_register {
+            return (format!("{shared}/mode"), Change::Set(rng.random()));
         }
         let place = rng.random_range(0..SHARED_KEYS);
         match rng.random_range(0..100) {

@@ -8,7 +8,6 @@ mod absorbing;
 mod dating;
 mod forgetting;
 mod meeting;
-mod rate;
 mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,7 +24,6 @@ use tidewatch_fleet::{
 use self::absorbing::Overlap;
 use self::dating::Dating;
 use self::meeting::Folders;
-use self::rate::Rates;
 use super::store::Store;
 use super::{Client, Config};
 use crate::history::{lost_names, outages};
@@ -93,7 +91,6 @@ pub struct Writer {
     /// What the tip has in each, once that has been asked for.
     held_receipts: Option<BTreeMap<String, Vec<(Request, Place)>>>,
     receipts: u64,
-    rates: Rates,
     pub unpacked: Unpacked,
     /// A branch that was too large may now fit, and the uptime before which that is not tried.
     has_freed: bool,
@@ -147,7 +144,6 @@ impl Writer {
             turns: BTreeMap::new(),
             held_receipts: None,
             receipts: 0,
-            rates: Rates::default(),
             unpacked: Unpacked::default(),
             has_freed: false,
             retry_at: Duration::ZERO,
@@ -211,11 +207,10 @@ impl Writer {
             composer.write(author, updates, |key| sharers(self.me, store, key), &mut unpacked);
         self.unpacked = unpacked;
         written?;
-        self.rates.check(now.uptime, &composer.displaced)?;
         self.doubt_unticketed((updates, client), &mut composer, store);
         let has_facts = self.sign_facts(&mut composer, store);
         receipt.iter().for_each(|(_, key, op)| composer.push(key, op.clone()));
-        let (forgotten, displaced) = (composer.forgotten, mem::take(&mut composer.displaced));
+        let forgotten = composer.forgotten;
         let (only_frees, mut batch) = (composer.only_frees, composer.finish());
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
             batch.nonce = self.nonces.random();
@@ -227,7 +222,6 @@ impl Writer {
             self.charge(client.name, &next, updates, only_frees)?;
         }
 
-        self.rates.charge(now, &displaced, roster.members.len(), store);
         self.append(packed, next, has_facts.then_some(forgotten), store);
         if let Some((entry, (ring, key, _))) = entry.zip(receipt.as_ref()) {
             self.turns.entry(*ring).and_modify(|turns| turns.rotate_left(1));

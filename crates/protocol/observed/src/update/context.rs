@@ -1,7 +1,7 @@
 //! What an author can see of one key as it writes, and what its write must say about that.
 //!
 //! A write takes its own member's entries by being the later, and another member's by naming them in
-//! tombstones. Garbage is collected in two steps, and each rides on a write that was being made anyway:
+//! tombstones, unless they are a [crowd](crowds). Garbage is collected in two steps, and each rides on a write that was being made anyway:
 //!
 //! 1. An author that sees a tombstone for an entry of its own drops that entry.
 //! 2. An author that sees the entry gone drops its tombstone, and leaves a [`Tally`] for readers that lag.
@@ -29,6 +29,7 @@ use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::{SET_BYTES_MAX, TOMBSTONES_MAX};
 use crate::state::vector::{KeyId, Place};
+use crate::view::crowds;
 use crate::view::rivals::{Graves, Rivals};
 use crate::view::tallies::{self, Tally};
 
@@ -67,8 +68,6 @@ pub struct Context<'a> {
     has_remarked: bool,
     /// It needs a horizon.
     pub has_forgotten: bool,
-    /// How many other members' values it has replaced.
-    pub displaced: usize,
     /// The writers of the tallies that it has folded, each with whether the tally was aged.
     pub folded: Vec<(MemberId, bool)>,
 }
@@ -125,7 +124,6 @@ impl<'a> Context<'a> {
             total,
             given,
             has_forgotten: false,
-            displaced: 0,
             folded: Vec::new(),
         }
     }
@@ -273,16 +271,27 @@ impl<'a> Context<'a> {
             subjects.extend(stale_after_s.map(|_| Subject::AgeLimit));
         }
         subjects.retain(|&it| self.swept.insert(it));
-        if subjects.contains(&Subject::Value) {
-            self.displaced =
-                BTreeSet::from_iter(self.others(Subject::Value).map(|it| it.0.author)).len();
-        }
         let contested = self.contested.iter().filter(|it| {
             (*action == Action::Delete || subjects.contains(&it.1.subject()))
                 && !self.graves.has(it.0.author, &it.1)
         });
-        let standing = subjects.iter().flat_map(|&it| self.others(it));
-        for (tag, entry) in standing.chain(contested.map(|it| (it.0, &it.1))) {
+        let mut named = Vec::from_iter(contested.map(|it| (it.0, &it.1)));
+        for &subject in &subjects {
+            let mut rivals = Vec::from_iter(self.others(subject));
+            if crowds::SUBJECTS.contains(&subject) {
+                let is_ahead = |it: &Entry| it.time >= self.now;
+                let earlier = rivals.iter().filter(|it| !is_ahead(it.1)).count();
+                if earlier > 0 && earlier + self.named_lately() > crowds::NAMED_MAX {
+                    rivals.retain(|it| is_ahead(it.1));
+                    tombstones
+                        .extend((!self.keeps_crowd_mark()).then(|| crowds::mark(self.author.me)));
+                }
+                let all = (&self.members[..], &self.graves);
+                rivals.extend(crowds::buried_rivals(all, (&self.members[0], subject), is_ahead));
+            }
+            named.extend(rivals);
+        }
+        for (tag, entry) in named {
             let takes = tombstones.entry(tag).or_default();
             *takes = *takes | Takes::only(&entry.body);
         }
@@ -314,6 +323,33 @@ impl<'a> Context<'a> {
                 _ = tombstones.entry(Tag { author, dot: it.dot }).or_default()
             });
         }
+    }
+
+    /// Whether our cell has a crowd mark of the running start, and anything for it to speak of.
+    fn keeps_crowd_mark(&self) -> bool {
+        let (me, own) = (self.author.me, &self.members[0].1);
+        let is_ours = |it: &Entry| self.author.start.is_none_or(|start| start == it.place().start);
+        self.is_register() && crowds::marks(me, own).iter().any(is_ours)
+    }
+
+    /// How many of other members' writes we have named in the time for which a tombstone is kept.
+    fn named_lately(&self) -> usize {
+        let is_counted = |it: &&Entry| {
+            matches!(it.body, Body::Tombstone(_, takes) if takes != Takes::NOTHING)
+                && self.now.since(it.time) < TOMBSTONE_AGE_MIN
+        };
+        self.members[0].1.iter().filter(is_counted).count()
+    }
+
+    fn is_register(&self) -> bool {
+        crowds::SUBJECTS.iter().any(|&it| !cell::on(&self.members[0].1, it).is_empty())
+    }
+
+    /// Whether an entry of ours may have replaced one that still stands, without naming it.
+    fn outranks_unnamed(&self, entry: &Entry<'a>) -> bool {
+        crowds::SUBJECTS.contains(&entry.subject())
+            && !crowds::marks(self.author.me, &self.members[0].1).is_empty()
+            && self.others(entry.subject()).any(|it| it.1.time < entry.time)
     }
 
     /// Other members' entries on a subject, but for those that are buried.
@@ -356,13 +392,18 @@ impl<'a> Context<'a> {
             }
             // Each of these shows nothing, and is kept only to hide what a lost disk may bring back.
             let is_forgettable = match &entry.body {
-                Body::Tombstone(tag, _) => tag.author == me,
+                Body::Tombstone(tag, takes) => {
+                    tag.author == me && (*tag, *takes) != crowds::mark(me)
+                }
                 Body::Mark(..) => !has_value && !self.is_shared() || is_buried(entry),
                 body => body.is_trace() || is_buried(entry),
             };
             let is_gone = match &entry.body {
                 _ if Tally::of(entry).is_some() => false,
                 Body::Tombstone(tag, _) if tallies::is_denial(entry) => !liars.remove(&tag.author),
+                Body::Tombstone(tag, takes) if (*tag, *takes) == crowds::mark(me) => {
+                    !self.is_register()
+                }
                 Body::Tombstone(tag, takes) if tag.author != me => {
                     self.is_spent((tag, *takes), &mut writes)
                 }
@@ -372,7 +413,9 @@ impl<'a> Context<'a> {
             if is_gone {
                 gone.push(at);
             } else if is_forgettable
-                && (may_forget || is_in_the_way(entry) || is_taken_whole && is_buried(entry))
+                && (may_forget && !self.outranks_unnamed(entry)
+                    || is_in_the_way(entry)
+                    || is_taken_whole && is_buried(entry))
             {
                 forgotten.insert(entry.name(), at);
             }

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Timestamp};
 
-use super::View;
 use super::rivals::{Graves, Rivals};
 use super::tallies::Suspects;
+use super::{View, crowds};
 use crate::state::entry::{Body, Entry, Kind};
 use crate::state::facts::Facts;
 use crate::state::source::{Measured, Quality, Source};
@@ -143,6 +143,7 @@ pub(super) fn read<'a>(
             });
         }
     }
+    heed_crowds(&mut all, members, graves);
     // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
     let mut by_kind =
         Vec::from_iter([Kind::Register, Kind::Set, Kind::Counter].into_iter().filter_map(|kind| {
@@ -157,6 +158,27 @@ pub(super) fn read<'a>(
     by_kind.sort_by_key(|it| it.entry.body.kind());
     let conflicts = by_kind.into_iter().map(|it| it.reading(key, &all).content).collect();
     Some(Reading { conflicts, ..last.reading(key, &all) })
+}
+
+/// Doubts a register's latest entries if a crowd's write may have replaced them, and else drops what they replace.
+fn heed_crowds(all: &mut Vec<Standing>, members: &[(MemberId, Vec<Entry>)], graves: &Graves) {
+    for subject in crowds::SUBJECTS.into_iter().filter(|_| members.len() > 1) {
+        let Some(last) = latest(all.iter().filter(|it| it.entry.subject() == subject)) else {
+            continue;
+        };
+        let (entry, is_sure) = (last.entry, !last.is_in_doubt && !last.is_outdated);
+        let writer = &members[members.partition_point(|it| it.0 < last.author)];
+        let is_later = |it: &Entry| it.time > entry.time;
+        if !crowds::buried_rivals((members, graves), (writer, subject), is_later).is_empty() {
+            all.iter_mut().for_each(|it| it.is_in_doubt |= std::ptr::eq(it.entry, entry));
+        } else if is_sure && !crowds::marks(writer.0, &writer.1).is_empty() {
+            all.retain(|it| {
+                it.author == writer.0
+                    || it.entry.subject() != subject
+                    || it.entry.time >= entry.time
+            });
+        }
+    }
 }
 
 /// `entries` are in the order of their members.

@@ -1,4 +1,4 @@
-//! Twins, sessions, the rate of shared writes, and a liar's facts.
+//! Twins, sessions, and a liar's facts.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use tidewatch_observed::state::dictionary::{Definition, Owner};
 use tidewatch_observed::state::facts::{Fact, STARTS};
 use tidewatch_observed::state::snapshot::Snapshot;
 use tidewatch_observed::state::vector;
-use tidewatch_observed::{Client, Quality, Source, WriteError, compose, record};
+use tidewatch_observed::{Client, Quality, Source, compose, record};
 
 use super::network::{Disk, Network, id};
 use super::rotation::give_a_new_key;
@@ -60,29 +60,6 @@ fn a_write_ties_its_keys_to_its_session_or_unties_them_and_a_mark_does_neither()
     assert_eq!(sessions_after(Some(8), &[mark, remove("fleet/s", "B")]), [Some(7), Some(8)]);
     assert_eq!(sessions_after(None, &same), [None, Some(8)], "the rest of a set is the bridge's");
     assert_eq!(sessions_after(None, &[delete("fleet/s"), insert("fleet/s", "A")]), [None; 2]);
-}
-
-#[test]
-fn members_that_keep_replacing_each_others_values_are_told_when_to_come_back() {
-    let mut network = Network::ring(40, &[1, 7]);
-    let mut refusal = None;
-    for value in 0..100 {
-        for node in 0..40 {
-            refusal = refusal
-                .or(network.try_write(node, &[set("fleet/r", value)]).err().map(|it| (node, it)));
-        }
-        network.try_write(0, &[set("fleet/mine", value), add("fleet/n", 1)]).unwrap();
-        if refusal.is_some() {
-            break;
-        }
-        network.run(0.2);
-    }
-    let Some((node, WriteError::TooOften { key, retry_after })) = refusal else {
-        panic!("{refusal:?}")
-    };
-    assert!(key == "fleet/r" && retry_after.as_secs() < 5);
-    network.run(retry_after.as_secs_f64() + 0.1);
-    network.write(node, &[set("fleet/r", -1)]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ const REMOVER: usize = 0;
 const READER: usize = 1;
 
 /// Starts `node` with one more snapshot on its disk.
-fn give(network: &mut Network, node: usize, snapshot: &Snapshot) {
+pub fn give(network: &mut Network, node: usize, snapshot: &Snapshot) {
     let mut disk: Disk = network.nodes[node].disk.clone();
     disk.log.push(record::snapshot(snapshot, &Default::default()));
     network.restart_on(node, disk);

@@ -86,21 +86,23 @@ pub struct Load {
     pub boardings_per_minute: f64,
     /// Those crews lock out, dispatch, read, lock on and ask for the permit in turn, as release 0.3.0 needs.
     pub in_five_steps: bool,
-    /// These three are the [`Mix`].
+    /// These four are the [`Mix`].
     pub skew: f64,
     pub shared_alarms: f64,
     pub written_once: f64,
+    pub shared_register: f64,
 }
 
 impl Load {
     pub fn mix(&self) -> Mix {
-        Mix { skew: self.skew, shared_alarms: self.shared_alarms, written_once: self.written_once }
+        let Load { skew, shared_alarms, written_once, shared_register, .. } = *self;
+        Mix { skew, shared_alarms, written_once, shared_register }
     }
 }
 
 impl Default for Load {
     fn default() -> Self {
-        let Mix { skew, shared_alarms, written_once } = Mix::READINGS;
+        let Mix { skew, shared_alarms, written_once, shared_register } = Mix::READINGS;
         Self {
             updates_per_second: 5_000.0,
             updates_per_batch: 10,
@@ -112,6 +114,7 @@ impl Default for Load {
             skew,
             shared_alarms,
             written_once,
+            shared_register,
         }
     }
 }

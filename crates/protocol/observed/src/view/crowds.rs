@@ -1,0 +1,61 @@
+//! Registers that many members write at once.
+//!
+//! A write names the values that it replaces, so that clocks don't matter. But each of a crowd of writers would name all
+//! the others, and every node is sent those tombstones. So a writer that has many rivals names only those that are dated
+//! no earlier than its write. The write outranks the rest by its date, and a *crowd mark* in its cell says that it has left
+//! some unnamed. Such a register holds one value for each writer, and a write costs the same however many there are.
+//!
+//! An unnamed value can come to the top again, if a member that had not seen it takes away the value that outranked it.
+//! So the writer keeps its buried value while an earlier one stands, and readers doubt what that would have outranked. A
+//! later write with an earlier date names the buried value, and so is not doubted.
+//!
+//! The same goes for units and age limits. The mark is packed as a tombstone of its own member's that takes nothing, so a
+//! release that does not know it shows the same value, and never the doubt.
+
+use std::cell::LazyCell;
+use std::slice;
+
+use tidewatch_fleet::{MemberId, StartId};
+
+use super::rivals::Graves;
+use crate::state::cell;
+use crate::state::entry::{Entry, Subject, Takes};
+use crate::state::tag::{Dot, Tag};
+use crate::state::vector::Place;
+
+/// A writer names up to so many rivals with earlier dates in 15 s, which takes 20 bytes a second.
+pub(crate) const NAMED_MAX: usize = 16;
+/// Of each of these, readers are shown only the latest entry.
+pub(crate) const SUBJECTS: [Subject; 3] = [Subject::Value, Subject::Unit, Subject::AgeLimit];
+
+const MARK: Dot = Dot { place: Place { start: StartId(0), sequence: 1 }, nonce: 0x7a14 << 16 };
+
+pub(crate) fn mark(writer: MemberId) -> (Tag, Takes) {
+    (Tag { author: writer, dot: MARK }, Takes::NOTHING)
+}
+
+/// Those among a writer's `entries`.
+pub(crate) fn marks<'e, 'a>(writer: MemberId, entries: &'e [Entry<'a>]) -> &'e [Entry<'a>] {
+    let (tag, takes) = mark(writer);
+    cell::on(entries, Subject::Tombstone(tag, takes))
+}
+
+/// The buried entries that would outrank a `writer`'s, and that it has not named. `is_later` goes by their dates.
+pub(crate) fn buried_rivals<'e, 'a, E: AsRef<[Entry<'a>]>>(
+    (members, graves): (&'e [(MemberId, E)], &Graves),
+    (writer, subject): (&(MemberId, E), Subject),
+    is_later: impl Fn(&Entry) -> bool,
+) -> Vec<(Tag, &'e Entry<'a>)> {
+    let named = LazyCell::new(|| Graves::of(slice::from_ref(writer)));
+    let mut rivals = Vec::new();
+    for &(author, ref entries) in members.iter().filter(|it| it.0 != writer.0) {
+        let found = cell::on(entries.as_ref(), subject).iter().filter(|it| {
+            is_later(it)
+                && !marks(author, entries.as_ref()).is_empty()
+                && graves.has(author, it)
+                && !named.has(author, it)
+        });
+        rivals.extend(found.map(|it| (Tag { author, dot: it.dot }, it)));
+    }
+    rivals
+}
