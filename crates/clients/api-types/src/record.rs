@@ -157,6 +157,10 @@ fn subject(
             let names: Vec<_> = members.iter().map(|id| name(roster, id)).collect();
             Subject { member: Some(names.join(",")), ..none }
         }
+        Decision::StopWork { .. } | Decision::LockoutGroup { .. } => none,
+        Decision::Resume { stop, .. } => Subject { decision: Some(stop), ..none },
+        Decision::Extend { grant } => Subject { grant: Some(grant), ..none },
+        Decision::RenewPermit { lockout } => Subject { lockout: Some(lockout), ..none },
         Decision::Announce(_) | Decision::Recall(_) | Decision::EndHold { .. } => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },

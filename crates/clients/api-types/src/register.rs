@@ -104,7 +104,7 @@ impl Register {
 
 impl From<&ledger::Turbine> for Turbine {
     fn from(turbine: &ledger::Turbine) -> Turbine {
-        let ledger::Turbine { name, position: (north, east), platform, needs_isolation } =
+        let ledger::Turbine { name, position: (north, east), platform, needs_isolation, .. } =
             turbine.clone();
         let (latitude, longitude) = (f64::from(north) / MILLIONTHS, f64::from(east) / MILLIONTHS);
         Turbine { name, latitude, longitude, platform, needs_isolation: Some(needs_isolation) }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
+use crate::edition::Edition;
 use crate::{
     Act, Amendment, Approved, Doubt, Forward, Hold, PersonalKey, Proposal, Recall, Restore, Void,
     Vouch, is_same_name,
@@ -108,6 +109,30 @@ pub enum Decision {
         /// From when it was drafted.
         lasts: Duration,
     },
+    /// A supervisor stops work on a group, or with none on the fleet. It never expires, and can't be withdrawn.
+    StopWork {
+        group: Option<String>,
+    },
+    /// A controller lifts one stop.
+    Resume {
+        stop: Hash,
+        /// That stop's, for the signer to read.
+        group: Option<String>,
+    },
+    /// Locks out every turbine of a group, or none.
+    LockoutGroup {
+        group: String,
+        /// All of them, as the register lists them.
+        turbines: Vec<String>,
+    },
+    /// A dispatch or a lockout is due afresh, by its request's `due_in`.
+    Extend {
+        grant: Hash,
+    },
+    /// Makes an entry to cut a permit from, for a lockout that a decision about something else has made safe.
+    RenewPermit {
+        lockout: Hash,
+    },
 }
 
 /// Which turbine a retraction is about.
@@ -167,6 +192,11 @@ impl Enclosed {
     pub fn open(&self) -> Option<Proposal> {
         codec::decode(&self.0).ok()
     }
+
+    /// As a program that has only these rules would.
+    pub(crate) fn open_under(&self, edition: Edition) -> Option<Proposal> {
+        self.open().filter(|it| it.decision().is_known_to(edition))
+    }
 }
 
 impl Decision {
@@ -199,6 +229,41 @@ impl Decision {
             Decision::Enrol { .. } => "enrol",
             Decision::Revoke { .. } => "revoke",
             Decision::Register(_) => "register",
+            Decision::StopWork { .. } => "stop_work",
+            Decision::Resume { .. } => "resume",
+            Decision::LockoutGroup { .. } => "lockout_group",
+            Decision::Extend { .. } => "extend",
+            Decision::RenewPermit { .. } => "renew_permit",
+        }
+    }
+
+    /// Release 0.3.0 can't decode what rules 8 have added. Under older rules every node must judge as that
+    /// release does, so such a proposal holds nowhere, and opens from no enclosure.
+    pub(crate) fn is_known_to(&self, edition: Edition) -> bool {
+        use Decision::*;
+        let has_no_groups = |it: &Amendment| it.turbines.iter().all(|row| row.groups.is_empty());
+        match self {
+            _ if edition >= Edition::Rules8 => true,
+            StopWork { .. } | Resume { .. } | LockoutGroup { .. } => false,
+            Extend { .. } | RenewPermit { .. } => false,
+            Register(it) => has_no_groups(it),
+            Motion(it) if let Act::Register(it) = &it.motion.act => has_no_groups(it),
+            Doubt(it) if let crate::Doubt::Turbine(row) = &**it => row.groups.is_empty(),
+            _ => true,
+        }
+    }
+
+    /// It changes what a node answers as soon as that node has it, so it is spread ahead of all else.
+    pub fn acts_while_pending(&self) -> bool {
+        matches!(self, Decision::Retraction(_) | Decision::StopWork { .. })
+    }
+
+    /// The turbines that it names to be locked out.
+    pub fn turbines(&self) -> &[String] {
+        match self {
+            Decision::Lockout { turbine } => std::slice::from_ref(turbine),
+            Decision::LockoutGroup { turbines, .. } => turbines,
+            _ => &[],
         }
     }
 
@@ -227,7 +292,7 @@ impl Decision {
     pub fn protects(&self) -> bool {
         match self {
             Decision::Withdraw(enclosed) => {
-                enclosed.open().is_some_and(|it| !it.decision().is_guard())
+                enclosed.open_under(Edition::Rules7).is_some_and(|it| !it.decision().is_guard())
             }
             _ => self.is_guard(),
         }
@@ -237,6 +302,7 @@ impl Decision {
     pub fn is_guard(&self) -> bool {
         use Decision::*;
         matches!(self, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
+            || matches!(self, LockoutGroup { .. } | StopWork { .. })
     }
 
     /// Whether it gives this person another key, or removes them.
@@ -264,15 +330,19 @@ impl Decision {
         use Decision::*;
         match self {
             Clear { .. } | Release { .. } | LockOff { .. } => Some(FREEING_EXPIRY),
-            Isolation { .. } => Some(FREEING_EXPIRY),
+            Isolation { .. } | Resume { .. } | RenewPermit { .. } => Some(FREEING_EXPIRY),
             Override(_) | EndHold { overrides: true, .. } | ProveDead { .. } => {
                 Some(OVERRIDE_EXPIRY)
             }
             EndHold { overrides: false, .. } => Some(FREEING_EXPIRY),
-            Dispatch { .. } | Relieve { .. } | Handover { .. } => Some(USUAL_EXPIRY),
+            Dispatch { .. } | Relieve { .. } | Handover { .. } | Extend { .. } => {
+                Some(USUAL_EXPIRY)
+            }
             OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_) => Some(USUAL_EXPIRY),
             Lockout { .. }
             | LockOn { .. }
+            | LockoutGroup { .. }
+            | StopWork { .. }
             | Retraction(_)
             | Withdraw(_)
             | Expel(_)
@@ -298,7 +368,8 @@ impl Decision {
             | ProveDead { lockout: id, .. }
             | Clear { dispatch: id }
             | Relieve { dispatch: id, .. } => Some(*id),
-            LockOff { lock: id } | Handover { grant: id, .. } => Some(*id),
+            LockOff { lock: id } | Handover { grant: id, .. } | Extend { grant: id } => Some(*id),
+            RenewPermit { lockout } => Some(*lockout),
             Retraction(Retracted::Lockout(id)) => Some(*id),
             Override(it) => Some(it.lockout),
             EndHold { hold, .. } => Some(hold.id),

@@ -75,6 +75,49 @@ pub(crate) mod word {
     }
 }
 
+/// A turbine's `needs_isolation`, which was a `bool` and its last field.
+#[derive(Serialize, Deserialize)]
+enum RowTail<Groups> {
+    False,
+    True,
+    Grouped(bool, Groups),
+}
+
+impl Serialize for Turbine {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Turbine::serialize(self, to);
+        }
+        let Turbine { name, position, platform, needs_isolation, groups } = self;
+        let tail = match needs_isolation {
+            _ if !groups.is_empty() => RowTail::Grouped(*needs_isolation, groups),
+            true => RowTail::True,
+            false => RowTail::False,
+        };
+        (name, position, platform, tail).serialize(to)
+    }
+}
+
+impl<'a> Deserialize<'a> for Turbine {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Turbine, D::Error> {
+        if from.is_human_readable() {
+            return Turbine::deserialize(from);
+        }
+        let (name, position, platform, tail): (_, _, _, RowTail<Vec<String>>) =
+            Deserialize::deserialize(from)?;
+        let (needs_isolation, groups) = match tail {
+            RowTail::False => (false, Vec::new()),
+            RowTail::True => (true, Vec::new()),
+            // It would pass for a row that release 0.3.0 can decode.
+            RowTail::Grouped(_, groups) if groups.is_empty() => {
+                return Err(serde::de::Error::custom("a row with no groups has the short form"));
+            }
+            RowTail::Grouped(needs_isolation, groups) => (needs_isolation, groups),
+        };
+        Ok(Turbine { name, position, platform, needs_isolation, groups })
+    }
+}
+
 type Rows = (Vec<Turbine>, Vec<Crew>, Vec<Person>);
 type Removals = [Vec<String>; 3];
 

@@ -86,8 +86,8 @@ impl Lockout {
         self.proved_dead.as_ref().is_some_and(|it| said <= Some(it.until))
     }
 
-    /// As [`Lockout::basis`], if a crew is sent and nothing holds the turbine. Ask
-    /// [`Ledger::gives_permits`](crate::Ledger::gives_permits) too.
+    /// As [`Lockout::basis`], if a crew is sent and nothing holds the turbine. It knows nothing of stops
+    /// or groups: [`Ledger::basis_to_board`](crate::Ledger::basis_to_board) does.
     pub fn boarding(&self, now: Timestamp) -> Option<Basis> {
         self.basis(now).filter(|_| self.has_a_crew_and_no_hold())
     }

@@ -30,6 +30,7 @@ mod premise;
 mod proof;
 mod proposal;
 mod readiness;
+mod reference;
 mod refounding;
 mod refusal;
 mod register;
@@ -70,6 +71,7 @@ pub use proposal::{
     EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
 };
 pub use readiness::{Call, Readiness};
+pub use reference::split_reference;
 pub use refounding::doubt::Doubt;
 pub use refounding::restoring::{Held, Hold, Restore, Void};
 pub use refounding::{Refounding, RefoundingError};
@@ -81,4 +83,6 @@ pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};
 pub use with_lockout::dispatch_made_with;
 pub use work::Offer;
+pub use work::groups::{Group, PARTS_MAX, Part, part_id};
+pub use work::stops::Stop;
 pub use work::supplement::Unheeded;

@@ -9,11 +9,13 @@ use tidewatch_fleet::{
 };
 
 use crate::consent::SIGNATURES_MAX;
+use crate::edition::Edition;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
+use crate::reference::REFERENCE_BYTES_MAX;
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, Doubt, KeyHash, Once, Owner, PROVED_DEAD_MAX,
-    PersonalSignature, Retracted, Turbine, VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, Doubt, KeyHash, Once, Owner, PARTS_MAX, PROVED_DEAD_MAX,
+    PersonalSignature, Retracted, Turbine, VOUCHED_SNAPSHOTS_MAX, part_id,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
@@ -65,7 +67,9 @@ pub enum Invalid {
     NoReason,
     #[error("the expiry must be more than zero and at most a year")]
     Expiry,
-    #[error("only a lockout, a dispatch or a relief can be due, and within a year")]
+    #[error(
+        "only a lockout, a dispatch or a relief can be due, an extension must be, and within a year"
+    )]
     Due,
     #[error(
         "an override must remove locks, hand over or release, and can't do both of the last two"
@@ -79,6 +83,13 @@ pub enum Invalid {
     TooManyRows,
     #[error("a turbine can be proved dead for more than no time, and for at most 12 hours")]
     Lasts,
+    #[error("a group can be locked out only if it has 1 to {PARTS_MAX} turbines")]
+    Parts,
+    #[error(
+        "the reference must be 1 to {REFERENCE_BYTES_MAX} printable ASCII characters, with no `]` and no \
+         space at either end"
+    )]
+    Reference,
 }
 
 impl Request {
@@ -156,7 +167,7 @@ impl Request {
     pub fn expires_at(&self, made: Timestamp) -> Option<Timestamp> {
         let span = match &self.decision {
             decision if decision.is_unasked() => None,
-            Decision::Retraction(_) => None,
+            decision if decision.acts_while_pending() => None,
             decision => self.expires_in.or(decision.default_expiry()),
         };
         let lapses = match &self.decision {
@@ -173,6 +184,21 @@ impl Request {
         match &self.decision {
             Decision::Lockout { turbine } | Decision::Retraction(Retracted::Turbine(turbine)) => {
                 check_name("turbine", turbine)?
+            }
+            Decision::StopWork { group } | Decision::Resume { group, .. } => {
+                group.iter().try_for_each(|it| check_name("group", it))?
+            }
+            Decision::LockoutGroup { turbines, .. }
+                if !(1..=PARTS_MAX).contains(&turbines.len()) =>
+            {
+                return Err(Invalid::Parts);
+            }
+            Decision::LockoutGroup { group, turbines } => {
+                check_name("group", group)?;
+                turbines.iter().try_for_each(|it| check_name("turbine", it))?
+            }
+            Decision::Extend { .. } if self.due_in.is_none_or(|it| it.is_zero()) => {
+                return Err(Invalid::Due);
             }
             Decision::Isolation { source: Some(it), .. } if it.len() > NAME_BYTES_MAX => {
                 return Err(Invalid::Name("bridge"));
@@ -219,8 +245,9 @@ impl Request {
         }
         let mut people = people.into_iter().chain(signatures.iter().map(|(name, _)| name));
         people.try_for_each(|name| check_name("person", name))?;
-        let is_work =
-            matches!(self.decision, Decision::Lockout { .. }) || self.decision.crew().is_some();
+        let is_work = matches!(self.decision, Decision::Extend { .. })
+            || !self.decision.turbines().is_empty()
+            || self.decision.crew().is_some();
         if self.due_in.is_some_and(|span| !is_work || span > EXPIRY_MAX) {
             return Err(Invalid::Due);
         }
@@ -336,6 +363,12 @@ impl Proposal {
         }
     }
 
+    /// Its id, and those of the further lockouts that it would make of a group.
+    pub fn grants(&self) -> impl Iterator<Item = Hash> + use<> {
+        let id = self.id();
+        (0..self.decision().turbines().len().max(1)).map(move |index| part_id(id, index))
+    }
+
     pub fn origin(&self) -> Origin {
         self.origin
     }
@@ -387,7 +420,8 @@ impl Proposal {
 
     /// Whether it is well formed and signed by an active member, and so worth passing on.
     pub fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {
-        roster.active(self.author()).is_some_and(|author| self.is_by(crypto, author.key))
+        self.decision().is_known_to(Edition::of(roster))
+            && roster.active(self.author()).is_some_and(|author| self.is_by(crypto, author.key))
     }
 
     pub(crate) fn is_by(&self, crypto: &Crypto, key: PublicKey) -> bool {

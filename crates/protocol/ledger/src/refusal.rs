@@ -202,6 +202,20 @@ pub enum Refusal {
          since must be given by hand, by someone who has made sure"
     )]
     Unchecked,
+    #[error("the fleet must first move to rules 8")]
+    NeedsRules8,
+    #[error("no turbine of the register is in a group {name}")]
+    UnknownGroup { name: String },
+    #[error("work there is stopped by {stop}, until a controller resumes it")]
+    WorkStopped { stop: Hash },
+    #[error("no stop that is final has that id")]
+    NoSuchStop,
+    #[error("too many stops stand already; have a controller resume some")]
+    TooManyStops,
+    #[error("{turbine} is part of the same group, and has a lock, a hold or a crew: {grant}")]
+    PartInUse { turbine: String, grant: Hash },
+    #[error("it is not safe to board, or its last change holds its permit already")]
+    NothingToRenew,
 }
 
 impl Refusal {
@@ -273,6 +287,13 @@ impl Refusal {
             Refusal::SigningPageNeeded { .. } => "signing_page_needed",
             Refusal::TooOld => "too_old",
             Refusal::TimeWasSet => "time_was_set",
+            Refusal::NeedsRules8 => "needs_rules_8",
+            Refusal::UnknownGroup { .. } => "unknown_group",
+            Refusal::WorkStopped { .. } => "work_stopped",
+            Refusal::NoSuchStop => "no_such_stop",
+            Refusal::TooManyStops => "too_many_stops",
+            Refusal::PartInUse { .. } => "part_in_use",
+            Refusal::NothingToRenew => "nothing_to_renew",
         }
     }
 
@@ -288,6 +309,8 @@ impl Refusal {
             | Refusal::LockOn { lock: id, .. }
             | Refusal::CrewLockedOn { lock: id, .. }
             | Refusal::Held { hold: id }
+            | Refusal::WorkStopped { stop: id }
+            | Refusal::PartInUse { grant: id, .. }
             | Refusal::TooLate { decision: id }
             | Refusal::ApprovalUsed { decision: id }
             | Refusal::AlreadyPending { proposal: id } => Some(id),

@@ -11,18 +11,20 @@ use tidewatch_fleet::{Hash, Roster};
 
 use crate::passkey::{host_of, is_apart};
 use crate::premise::Part;
-use crate::{PersonalKey, Refusal, canonical, is_same_name, names};
+use crate::{Decision, PersonalKey, Refusal, canonical, is_same_name, names};
 
 /// Of each kind: ten times the turbines of the German Bight.
 const ENTRIES_MAX: usize = 16_384;
 /// An override names all who are aboard, and must fit a proposal.
 pub(crate) const PERSON_BYTES_MAX: usize = 20;
 const TEXT_BYTES_MAX: usize = 100;
+/// Of one turbine.
+const GROUPS_MAX: usize = 8;
 /// About 3 MB.
 const SIGNATURES_KEPT_MAX: usize = 65_536;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct Turbine {
     pub name: String,
     /// Latitude and longitude, in millionths of a degree.
@@ -31,6 +33,19 @@ pub struct Turbine {
     pub platform: Option<String>,
     /// It is not safe to board until its platform has said so.
     pub needs_isolation: bool,
+    /// The strings, farms and the like that it is in. Work is stopped, and locked out, by group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+}
+
+impl Turbine {
+    fn group_like(&self, name: &str) -> Option<&String> {
+        self.groups.iter().find(|it| is_same_name(it, name))
+    }
+
+    pub(crate) fn without_groups(&self) -> Turbine {
+        Turbine { groups: Vec::new(), ..self.clone() }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +147,8 @@ pub enum Flaw {
          or have two controllers enrol the old one again"
     )]
     EndedKey,
+    #[error("is in more than {GROUPS_MAX} groups")]
+    TooManyGroups,
 }
 
 impl Flaw {
@@ -217,6 +234,19 @@ impl Register {
         self.turbines.values().filter(move |it| is_unknown && is_same_name(&it.name, name))
     }
 
+    /// Its name as its first row spells it, and its rows.
+    pub fn group(&self, name: &str) -> Result<(&String, Vec<&Turbine>), Refusal> {
+        let spelt = |row| Some((Turbine::group_like(row, name)?, row));
+        let (spellings, rows): (Vec<_>, _) = self.turbines().filter_map(spelt).unzip();
+        Ok((spellings.first().ok_or_else(|| Refusal::UnknownGroup { name: name.into() })?, rows))
+    }
+
+    pub fn lockout_of_group(&self, name: &str) -> Result<Decision, Refusal> {
+        let (group, rows) = self.group(name)?;
+        let turbines = rows.into_iter().map(|it| it.name.clone()).collect();
+        Ok(Decision::LockoutGroup { group: group.clone(), turbines })
+    }
+
     pub fn crew(&self, name: &str) -> Result<&Crew, Refusal> {
         find(&self.crews, name, |it| &it.name)
             .ok_or_else(|| Refusal::UnknownCrew { name: name.into() })
@@ -286,12 +316,15 @@ impl Register {
         let Amendment { turbines, crews, people, .. } = amendment;
         let is_member =
             |name: &String| Flaw::NoSuchMember.unless(roster.by_name(name).is_some(), name);
-        for Turbine { name, position: (north, east), platform, needs_isolation } in turbines {
+        for Turbine { name, position: (north, east), platform, needs_isolation, groups } in turbines
+        {
             let is_on_earth =
                 north.unsigned_abs() <= 90_000_000 && east.unsigned_abs() <= 180_000_000;
             Flaw::BadPosition.unless(is_on_earth, name)?;
             Flaw::NoPlatform.unless(platform.is_some() || !needs_isolation, name)?;
             platform.iter().try_for_each(is_member)?;
+            Flaw::TooManyGroups.unless(groups.len() <= GROUPS_MAX, name)?;
+            groups.iter().try_for_each(|it| Flaw::BadName.unless(names::is_well_formed(it), it))?;
         }
         crews.iter().flat_map(|crew| &crew.vessel).try_for_each(is_member)?;
         let mut people = people.clone();

@@ -88,7 +88,9 @@ impl Work {
         locks().for_each(|(lockout, lock)| places.entry(&lock.person).or_default().push(lockout));
         let strays = locks().filter_map(|(lockout, lock)| {
             let why = match self.is_in_place(lockout, lock, now) {
-                true => Astray::AlsoOn(places[&lock.person].iter().find(|it| it.id != lockout.id)?),
+                true => Astray::AlsoOn(
+                    places[&lock.person].iter().find(|it| !self.is_tied_to(lockout, it.id))?,
+                ),
                 false => Astray::NotDispatched,
             };
             Some(Stray { lockout, lock, why })
@@ -101,6 +103,13 @@ impl Work {
             let is_leaving = lock.relieved.is_some_and(|since| now.since(since) <= LEAVING_MAX);
             return is_leaving || self.is_dispatched(lockout, &lock.person);
         }
+        // A crew is sent to one end of a cable, and hangs its locks at both.
+        if self
+            .other_parts(lockout)
+            .any(|it| it.dispatch.is_some() && self.is_in_place(it, lock, now))
+        {
+            return true;
+        }
         // One crew may hang its locks before it is sent.
         let first = lockout.locks.iter().find_map(|it| self.crew_of(&it.person));
         self.crew_of(&lock.person)
@@ -112,7 +121,7 @@ impl Work {
         let has_any = |it: &&Lockout| !it.locks.is_empty() || !it.holds.is_empty();
         for lockout in self.lockouts.iter().filter(has_any) {
             let is_of_it = |person| self.is_of_crew(person, crew);
-            if lockout.grants().all(|grant| grant != to)
+            if !self.is_tied_to(lockout, to)
                 && let Some((lock, person)) = lockout.locked_on().find(|(_, it)| is_of_it(it))
             {
                 let (person, turbine) = (person.clone(), lockout.turbine.clone());

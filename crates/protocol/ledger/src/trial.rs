@@ -82,6 +82,7 @@ pub fn register(turbines: usize, crews: usize, people: usize) -> Amendment {
         position: (54_000_000 + index as i32 * 300, 6_000_000),
         platform: Some("p001".into()),
         needs_isolation: index.is_multiple_of(4),
+        groups: Vec::new(),
     };
     let person = |index: usize| Person {
         name: person(index),

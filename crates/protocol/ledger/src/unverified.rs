@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Evidence, Roster, SignedClaim, Sum, Timestamp};
 
+use crate::edition::Edition;
 use crate::{Decision, Origin, Proposal};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,12 @@ impl UnverifiedProposal {
     /// As `verify`, but a former member's holds too, so that the order can refuse it.
     pub(crate) fn verify_in(&self, crypto: &Crypto, roster: &Roster) -> Option<&Arc<Proposal>> {
         let author = roster.get(self.0.author())?;
-        self.0.is_by(crypto, author.key).then_some(&self.0)
+        (self.is_known_to(roster) && self.0.is_by(crypto, author.key)).then_some(&self.0)
+    }
+
+    /// Whether every program that has this roster's rules can decode it.
+    pub fn is_known_to(&self, roster: &Roster) -> bool {
+        self.0.decision().is_known_to(Edition::of(roster))
     }
 
     /// Where to look for a copy that was verified. It is no evidence against that copy.
@@ -62,8 +68,8 @@ impl UnverifiedProposal {
     }
 
     /// Whether it is worth checking, whatever else its author has sent.
-    pub fn may_be_a_retraction(&self) -> bool {
-        matches!(self.0.decision(), Decision::Retraction(_))
+    pub fn may_act_while_pending(&self) -> bool {
+        self.0.decision().acts_while_pending()
     }
 
     /// Whether a bid may order it: if it holds at all, it can't change the roster.

@@ -46,12 +46,9 @@ impl Request {
         self.locks_out_and_dispatches().filter(|_| edition >= Edition::Rules8)
     }
 
-    /// The turbine that it would lock out, with a crew or without.
-    pub(crate) fn locks_out(&self, edition: Edition) -> Option<&String> {
-        match &self.decision {
-            Decision::Lockout { turbine } => Some(turbine),
-            _ => self.with_lockout(edition),
-        }
+    /// The turbines that it would lock out, with a crew or without.
+    pub(crate) fn locks_out(&self, edition: Edition) -> &[String] {
+        self.with_lockout(edition).map_or(self.decision.turbines(), std::slice::from_ref)
     }
 
     /// The word that commands, records and screens use for it.

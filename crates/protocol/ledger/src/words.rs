@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 use tidewatch_fleet::{Hash, Timestamp};
 
 use crate::edition::Edition;
+use crate::work::stops::area;
 use crate::{
     Amendment, Decision, Held, Hold, Override, Proposal, Replaced, Request, Retracted, Role,
     Turbine,
@@ -85,7 +86,9 @@ fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
         }
         Decision::Retraction(Retracted::Turbine(name)) => format!("{name} is NOT isolated."),
         Decision::Retraction(Retracted::Lockout(_)) => format!("{on} is NOT isolated."),
-        Decision::Withdraw(enclosed) => return withdrawing(edition, enclosed.open(), on),
+        Decision::Withdraw(enclosed) => {
+            return withdrawing(edition, enclosed.open_under(edition), on);
+        }
         Decision::OfferKey { person, key } => {
             format!("Offer key {} for {person}.", key.fingerprint())
         }
@@ -97,7 +100,20 @@ fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
             format!("The key of {person} signs no more. Their locks stay on.")
         }
         Decision::Register(changes) => return amendment(changes),
+        Decision::StopWork { group } => {
+            format!("STOP all work on {}, until a controller resumes it.", area(group.as_ref()))
+        }
+        Decision::Resume { stop, group } => format!(
+            "LIFT stop {} of {}. Crews may then be sent there, and board.",
+            short(*stop),
+            area(group.as_ref())
+        ),
+        Decision::LockoutGroup { group, turbines } => {
+            format!("Lock out group {group}, all or none of: {}.", turbines.join(", "))
+        }
+        Decision::Extend { .. } => format!("The work on {on} goes on, and is NOT overdue."),
         Decision::Expel(_)
+        | Decision::RenewPermit { .. }
         | Decision::Motion(_)
         | Decision::Vouch(_)
         | Decision::Announce(_)
@@ -176,8 +192,12 @@ pub fn amendment(changes: &Amendment) -> Vec<String> {
         let Turbine { name, position: (north, east), platform, .. } = it;
         let (latitude, longitude) = (degrees(*north), degrees(*east));
         let word = if it.needs_isolation { "needs" } else { "does NOT need" };
+        let groups = match it.groups.join(", ") {
+            none if none.is_empty() => none,
+            some => format!(" Its groups: {some}."),
+        };
         format!(
-            "Turbine {name} at {latitude}, {longitude}, platform {}, {word} its word.",
+            "Turbine {name} at {latitude}, {longitude}, platform {}, {word} its word.{groups}",
             or_none(platform)
         )
     });

@@ -65,7 +65,13 @@ fn keys(ledger: &Ledger) -> Vec<PersonalKey> {
 }
 
 fn turbine(name: &str) -> Turbine {
-    Turbine { name: name.into(), position: (0, 0), platform: None, needs_isolation: false }
+    Turbine {
+        name: name.into(),
+        position: (0, 0),
+        platform: None,
+        needs_isolation: false,
+        groups: Vec::new(),
+    }
 }
 
 fn founded() -> Genesis {

@@ -125,7 +125,13 @@ impl Fleet {
             let rows = rows.as_mut().expect("worksites come with a register");
             rows.crews.push(Crew { name: name.clone(), vessel: site.vessel.map(member) });
             let platform = Some(member(site.platform));
-            rows.turbines.push(Turbine { name, position: (0, 0), platform, needs_isolation: true });
+            rows.turbines.push(Turbine {
+                name,
+                position: (0, 0),
+                platform,
+                needs_isolation: true,
+                groups: Vec::new(),
+            });
         }
         let is_on_old_rules = layout.rules < tidewatch_fleet::RULES_NEWEST;
         let mut fleet = Fleet::found_with(layout, rows, seed);

@@ -56,7 +56,7 @@ impl Changes {
             // The ledger's rows still have this field, for the rules before 8.
             let needs_isolation = platform.is_some() && needs_isolation != Some(false);
             let position = (millionths(latitude), millionths(longitude));
-            Ok(ledger::Turbine { name, position, platform, needs_isolation })
+            Ok(ledger::Turbine { name, position, platform, needs_isolation, groups: Vec::new() })
         };
         let crew = |Crew { name, vessel }| {
             let was = crews.get(&name).and_then(|it| it.vessel.as_ref());

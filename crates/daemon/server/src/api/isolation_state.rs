@@ -159,9 +159,10 @@ impl Api {
     }
 }
 
+/// Those of these lockouts that have a crew, and for which a sign of some part of their group is on its way.
 fn awaited(node: &Node, now: Now, ids: BTreeSet<Hash>) -> BTreeSet<Hash> {
-    let crewed =
-        node.ledger().lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));
-    let isolation = node.isolation(now);
-    crewed.filter(|it| isolation(it).is_awaited()).map(|it| it.id).collect()
+    let (ledger, isolation) = (node.ledger(), node.isolation(now));
+    let crewed = ledger.lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));
+    let is_awaited = |it| ledger.other_parts(it).chain([it]).any(|it| isolation(it).is_awaited());
+    crewed.filter(|it| is_awaited(it)).map(|it| it.id).collect()
 }

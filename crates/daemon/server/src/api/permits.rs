@@ -1,5 +1,7 @@
 //! A permit to print or show.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -7,15 +9,20 @@ use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
 use tidewatch_api_types::Permit;
 use tidewatch_fleet::{Hash, SumKey};
-use tidewatch_ledger::{self as ledger, Proof};
+use tidewatch_ledger::{self as ledger, Decision, Proof, Request};
+use tidewatch_node::ProposeError;
 use tidewatch_storage::folder::tokens::Bearer;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
 use super::freshness::{Pace, Patience, Staleness, Tense, persist};
 use super::{Api, Problem, Time, lockouts, proofs};
 use crate::permit;
+
+/// Two decisions' time through faults.
+const RENEWAL_WAIT: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A permit for a lockout as it stands, which can be checked with no network.
 ///
@@ -56,13 +63,21 @@ pub(super) async fn issue(
                     Ok((
                         lockout.changed_at,
                         time,
-                        lockout.basis(time),
+                        node.ledger().basis_to_board(lockout, time),
                         node.ledger().permitted(lockout),
                         super::isolation_state::isolation_state(node.ledger(), lockout, known)
                             .plant_heard,
                     ))
                 }
-                known if known.allows_boarding() => Err(not_safe()),
+                _ if let Some(stop) = node.stopped()(lockout) => {
+                    Err(refusal(ledger::Refusal::WorkStopped { stop }))
+                }
+                known if known.allows_boarding() => Err(match node.unsafe_part(now)(lockout) {
+                    Some(part) => refusal(format!(
+                        "{part} is part of the same group, and is not known to be locked out and dead"
+                    )),
+                    None => not_safe(),
+                }),
                 other if other.is_awaited() && Some(Instant::now()) < patience => {
                     Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
                 }
@@ -72,9 +87,20 @@ pub(super) async fn issue(
             }
         })
     };
-    let (position, ..) = last_change().await?;
-    let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
-    let id = entries.await??.first().ok_or_else(not_safe)?.proposal.id();
+    let last_entry = || async {
+        let (position, _, basis, ..) = last_change().await?;
+        let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
+        let entry = entries.await??.pop().ok_or_else(not_safe)?;
+        let has_permit = entry.scope.boarding.map(|it| it.isolated) == basis;
+        Ok::<_, Problem>((position, entry.proposal.id(), has_permit))
+    };
+    let (position, id, _) = match last_entry().await? {
+        (.., false) => {
+            renew(api, given, patience).await?;
+            last_entry().await?
+        }
+        found => found,
+    };
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
@@ -117,6 +143,33 @@ pub(super) async fn issue(
         svg: qr.render::<svg::Color>().build(),
         code,
     }))
+}
+
+/// A resume, or a word on another part of its group, has made the lockout safe and left its last entry with no
+/// permit. This returns once a later entry may have one, or the ledger says that none is due.
+async fn renew(api: &Api, given: &str, patience: Option<Instant>) -> Result<(), Problem> {
+    let given = given.to_owned();
+    let propose = api.node.with(move |node, now, out| {
+        let decision = Decision::RenewPermit { lockout: lockouts::find(node, &given).ok()?.id };
+        match node.propose(now, Request::by("tidewatch", decision), None, out) {
+            Err(ProposeError::Refused(ledger::Refusal::AlreadyPending { proposal })) => {
+                Some(proposal)
+            }
+            proposed => proposed.ok(),
+        }
+    });
+    let Some(id) = propose.await? else { return Ok(()) };
+    let deadline = patience.unwrap_or_else(|| Instant::now() + RENEWAL_WAIT);
+    while api.node.with(move |node, _, _| node.is_awaiting(id)).await? {
+        if Instant::now() >= deadline {
+            return Err(Problem::unavailable(
+                "not_certified",
+                "its permit is being renewed; ask again",
+            ));
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }
 
 /// What a phone keeps, to check the permits of one epoch with no network.

@@ -43,13 +43,17 @@ impl Ledger {
         let mut proposals: Vec<_> =
             proposals.into_iter().map(Into::into).filter_map(verify).collect();
         // After a cut, a withdrawal comes together with what it withdraws, and should win.
-        // So should a retraction, or the word that it takes back would be a permit.
+        // So should a retraction or a stop, or what it bars would be a permit.
         proposals.sort_by_key(|it| {
             use Decision::*;
-            !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_) | Restore(_))
+            !matches!(
+                it.decision(),
+                Withdraw(_) | Retraction(_) | StopWork { .. } | Forward(_) | Restore(_)
+            )
         });
         let time = if time < Timestamp::UNKNOWN {
-            let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
+            let unspent = proposals.iter().filter(|it| !self.is_spent(it));
+            let dates = unspent.flat_map(|it| dates(it, Edition::of(self.roster())));
             dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max)
         } else {
             self.set_time(Setting::at(self.agreed_time), Edition::of(self.roster()));
@@ -365,7 +369,9 @@ impl Ledger {
         let (annex, searched) = (&self.work.annex, Some(self.searched_by(proposal)));
         match proposal.decision() {
             _ if case.is_restored => true,
-            Decision::Lockout { .. } => case.edition == Edition::Rules6,
+            Decision::Lockout { .. } | Decision::LockoutGroup { .. } => {
+                case.edition == Edition::Rules6
+            }
             Decision::LockOn { lockout, person } => {
                 annex.locks_off.last(*lockout, person) <= searched
             }
@@ -425,7 +431,7 @@ impl Ledger {
         let mut scope = self.work.scope(about, case.edition);
         let refusal = verdict.as_ref().err().cloned();
         if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
-            let all = self.work.readings(it, case).unwrap_or_default();
+            let all = self.work.with_other_parts(self.work.readings(it, case).unwrap_or_default());
             let said = self.membership.readiness.said(case.author, case.roster);
             if Edition::of_rules(said) < case.edition.min(Edition::Rules7)
                 && !case.request.is_by_a_person()
@@ -446,6 +452,7 @@ impl Ledger {
             }
             self.work.note_retraction(it, refusal.as_ref(), position, case);
         }
+        self.work.note_stop(refusal.as_ref(), position, case);
         scope.signed_by = self.work.spend_signatures(case);
         match verdict {
             Ok(Effect::Work(change)) => {
@@ -523,7 +530,7 @@ impl Ledger {
                 Ok(Effect::Withdrawal)
             }
             // Its platform may have left earlier in this head.
-            _ if case.request.locks_out(case.edition).is_some() => {
+            _ if !case.request.locks_out(case.edition).is_empty() => {
                 self.work.rule(&Case { roster: self.roster(), ..*case }).map(Effect::Work)
             }
             _ => self.work.rule(case).map(Effect::Work),
@@ -566,11 +573,11 @@ impl Ledger {
 }
 
 /// Its own, and those of what it encloses. At most, a forward holds a withdrawal, and that a third.
-fn dates(proposal: &Proposal) -> impl Iterator<Item = Timestamp> + use<> {
-    let within = |it: &Proposal| match it.decision() {
-        Decision::Withdraw(enclosed) => enclosed.open(),
-        Decision::Forward(forward) => forward.proposal.open(),
-        Decision::Restore(restore) => restore.forward.as_ref()?.proposal.open(),
+fn dates(proposal: &Proposal, edition: Edition) -> impl Iterator<Item = Timestamp> + use<> {
+    let within = move |it: &Proposal| match it.decision() {
+        Decision::Withdraw(enclosed) => enclosed.open_under(edition),
+        Decision::Forward(forward) => forward.proposal.open_under(edition),
+        Decision::Restore(restore) => restore.forward.as_ref()?.proposal.open_under(edition),
         _ => None,
     };
     std::iter::successors(Some(proposal.clone()), within).take(3).map(|it| it.made())
@@ -580,10 +587,12 @@ fn dates(proposal: &Proposal) -> impl Iterator<Item = Timestamp> + use<> {
 /// is yet known to have signed it.
 pub(super) fn enclosed(roster: &Roster, request: &Request) -> Option<Proposal> {
     let Decision::Withdraw(enclosed) = &request.decision else { return None };
-    let proposal = enclosed.open().filter(|it| roster.get(it.author()).is_some())?;
+    let proposal =
+        enclosed.open_under(Edition::of(roster)).filter(|it| roster.get(it.author()).is_some())?;
     proposal.request().validate().ok()?;
     let decision = proposal.decision();
     (decision.is_crew_work()
-        && !matches!(decision, Decision::Withdraw(_) | Decision::Retraction(_)))
+        && !decision.acts_while_pending()
+        && !matches!(decision, Decision::Withdraw(_)))
     .then_some(proposal)
 }

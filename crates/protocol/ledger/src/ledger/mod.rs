@@ -21,8 +21,8 @@ use crate::merkle::Peaks;
 use crate::once::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
-    Checkpoint, Decision, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register,
-    Request, Revisions, Stray, Unheeded, Vouches, words,
+    Aboard, Basis, Checkpoint, Decision, Doubt, Group, KeyHash, Lockout, Offer, Origin, Part,
+    Proposal, Readiness, Register, Request, Revisions, Stop, Stray, Unheeded, Vouches, words,
 };
 
 /// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
@@ -187,7 +187,57 @@ impl Ledger {
 
     /// Each NOT isolated that the order has refused and nobody has made good, with the member that brought it.
     pub fn unheeded(&self) -> impl Iterator<Item = (MemberId, &Unheeded)> {
-        self.work.supplement.iter().flat_map(|it| it.unheeded(self.agreed_time))
+        let all = self.work.supplement.iter().flat_map(|it| it.unheeded(self.agreed_time));
+        all.filter(|(_, it)| !it.is_a_stop())
+    }
+
+    /// As [`Ledger::unheeded`], for stops.
+    pub fn refused_stops(&self) -> impl Iterator<Item = (MemberId, &Unheeded)> {
+        let all = self.work.supplement.iter().flat_map(|it| it.unheeded(self.agreed_time));
+        all.filter(|(_, it)| it.is_a_stop())
+    }
+
+    /// Those that are final and have not been lifted, oldest first.
+    pub fn stops(&self) -> impl Iterator<Item = &Stop> {
+        self.work.stops()
+    }
+
+    pub fn stop_on(&self, turbine: &str) -> Option<&Stop> {
+        self.stops().find(|it| it.covers(turbine))
+    }
+
+    /// Whether a stop covers its turbine, or another part of its group.
+    pub fn is_under(&self, lockout: &Lockout, stop: &Stop) -> bool {
+        self.work.is_under(lockout, stop)
+    }
+
+    /// Those of which some part is locked out.
+    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.work.supplement.iter().flat_map(|it| it.groups.iter())
+    }
+
+    pub fn group_of(&self, lockout: &Lockout) -> Option<&Group> {
+        self.work.group_of(lockout)
+    }
+
+    /// The other parts of its group that are still locked out.
+    pub fn other_parts(&self, lockout: &Lockout) -> impl Iterator<Item = &Lockout> + use<'_> {
+        self.work.other_parts(lockout)
+    }
+
+    /// None once the part is released.
+    pub fn lockout_of(&self, part: &Part) -> Option<&Lockout> {
+        part.live(&self.work.lockouts)
+    }
+
+    /// What an override of this lockout must name as seen.
+    pub fn seen_by_override(&self, lockout: &Lockout, release: bool) -> Aboard {
+        self.work.seen_by_override(lockout, release)
+    }
+
+    /// What a permit for it would rest on, by the order alone. None if it may not be boarded.
+    pub fn basis_to_board(&self, lockout: &Lockout, now: Timestamp) -> Option<Basis> {
+        self.work.basis_to_board(lockout, now)
     }
 
     /// The locks that are not where their owners were sent, by turbine.

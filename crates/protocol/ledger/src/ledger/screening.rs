@@ -12,7 +12,7 @@ use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
     Consent, Decision, Invalid, Lockout, Origin, Proposal, Refusal, Request, Restore, Scope,
-    Signer, is_same_name,
+    Signer, Stop, is_same_name,
 };
 
 impl Ledger {
@@ -38,7 +38,9 @@ impl Ledger {
         let (time, decision) = (now.max(self.agreed_time), &request.decision);
         let mut rivals = pending.filter(|it| !it.has_expired(time));
         let signers = match (self.would_grant(author, request, now), decision.cites()) {
-            (Err(Refusal::NoSuchLockout), Some(lockout)) if rivals.any(|it| it.id() == lockout) => {
+            (Err(Refusal::NoSuchLockout), Some(lockout))
+                if rivals.any(|it| it.grants().any(|id| id == lockout)) =>
+            {
                 return Err(Refusal::LockoutNotFinal { lockout });
             }
             (verdict, _) => verdict?,
@@ -58,7 +60,9 @@ impl Ledger {
         let conflict = rivals.find_map(|rival| {
             let defeat = || self.defeat(lockout?, (author, request, now), rival);
             let doubt = || self.doubt((author, request, now), rival);
-            let refusal = self.clash(request, rival).or_else(defeat).or_else(doubt)?;
+            let stop = || self.stop((author, request, now), rival);
+            let refusal =
+                self.clash(request, rival).or_else(defeat).or_else(doubt).or_else(stop)?;
             let unsigned = self.would_grant(rival.author(), rival.request(), now).ok()?;
             unsigned.is_empty().then_some(refusal)
         });
@@ -105,7 +109,9 @@ impl Ledger {
     /// last withdrawal of the like, or else of the last setting of the time.
     pub fn receipt(&self, author: MemberId, decision: &Decision) -> Option<Hash> {
         match decision {
-            Decision::Lockout { .. } => self.work.first_fleet().map(|_| self.fleet),
+            Decision::Lockout { .. } | Decision::LockoutGroup { .. } => {
+                self.work.first_fleet().map(|_| self.fleet)
+            }
             _ => self
                 .work
                 .retakes
@@ -142,13 +148,25 @@ impl Ledger {
         let crypto = &Crypto::new(self.fleet);
         let case = self.case(crypto, self.roster(), proposal);
         let turbines = match decision {
-            Decision::Retraction(it) => self.work.readings(it, &case).unwrap_or_default(),
+            Decision::Retraction(it) => {
+                self.work.with_other_parts(self.work.readings(it, &case).unwrap_or_default())
+            }
             Decision::Doubt(it) if self.work.first_of(it, &case).is_some() => {
                 Vec::from_iter(case.lost_bar().cloned())
             }
             _ => Vec::new(),
         };
         turbines.iter().filter_map(|turbine| self.lockout_on(turbine)).collect()
+    }
+
+    /// The stop that a pending proposal asks for, if a supervisor's signature on it holds and is unspent.
+    pub fn would_stop(&self, proposal: &Proposal) -> Option<Stop> {
+        let Decision::StopWork { group } = proposal.decision() else { return None };
+        let crypto = &Crypto::new(self.fleet);
+        let case = Case { time: proposal.made(), ..self.case(crypto, self.roster(), proposal) };
+        self.ensure_member(case.author, proposal.decision()).ok()?;
+        self.ensure_signed(&case).ok()?;
+        self.work.stop_of(group.as_ref(), &case).ok().filter(|_| !self.is_spent(proposal))
     }
 
     /// The lockouts that a proposal may yet put a hold on, if it is a restore that would be granted.
@@ -192,6 +210,9 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let crypto = &Crypto::new(self.fleet);
         self.ensure_member(author, &request.decision)?;
+        if !request.decision.is_known_to(Edition::of(self.roster())) {
+            return Err(Refusal::NeedsRules8);
+        }
         if let Decision::Motion(approved) = &request.decision {
             self.membership.check_approvals(
                 crypto,
@@ -246,7 +267,7 @@ impl Ledger {
         }
     }
 
-    /// As `clash`, for two that act on one lockout. The rules themselves say, on a copy of it.
+    /// As `clash`, for two that act on one lockout or one group. The rules themselves say, on a copy of it.
     fn defeat(
         &self,
         lockout: &Lockout,
@@ -256,10 +277,7 @@ impl Ledger {
         let cited = rival.decision().cites()?;
         let is_word =
             matches!(request.decision, Decision::Isolation { .. } | Decision::Retraction(_));
-        if is_word
-            || !request.decision.is_crew_work()
-            || !lockout.grants().any(|grant| grant == cited)
-        {
+        if is_word || !request.decision.is_crew_work() || !self.work.is_tied_to(lockout, cited) {
             return None;
         }
         let (crypto, roster) = (&Crypto::new(self.fleet), self.roster());
@@ -291,18 +309,29 @@ impl Ledger {
             .then(|| Refusal::InDoubt { what: doubt.in_words() })
     }
 
+    /// As `clash`, for a rival that is a stop.
+    fn stop(
+        &self,
+        (author, request, made): (MemberId, &Request, Timestamp),
+        rival: &Proposal,
+    ) -> Option<Refusal> {
+        let (stop, crypto) = (self.would_stop(rival)?, &Crypto::new(self.fleet));
+        let ours = Case { author, made, request, ..self.case(crypto, self.roster(), rival) };
+        self.work.sends_a_crew_under(&stop, &ours).then_some(Refusal::WorkStopped { stop: stop.id })
+    }
+
     /// Why `request` would be refused if `rival` were granted first.
     fn clash(&self, request: &Request, rival: &Proposal) -> Option<Refusal> {
         use Decision::{Clear, Dispatch, Isolation, LockOn, Motion, Release, Relieve};
         let (decision, edition) = (&request.decision, Edition::of(self.roster()));
-        let turbines = request
-            .locks_out(edition)
-            .and_then(|ours| Some((ours, rival.request().locks_out(edition)?)));
+        let is_rivals = |ours: &String| {
+            rival.request().locks_out(edition).iter().any(|theirs| is_same_name(ours, theirs))
+        };
         let is_on =
             |lockout, grant| self.work.lockouts.around(grant).is_some_and(|it| it.id == lockout);
         let crews = decision.crew().zip(rival.decision().crew());
         Some(match (decision, rival.decision()) {
-            _ if turbines.is_some_and(|(ours, theirs)| is_same_name(ours, theirs)) => {
+            _ if request.locks_out(edition).iter().any(is_rivals) => {
                 Refusal::TurbineLocked { lockout: rival.id() }
             }
             (Dispatch { lockout: ours, .. }, Dispatch { lockout, .. }) if ours == lockout => {
@@ -315,7 +344,8 @@ impl Ledger {
                 Dispatch { lockout: ours, crew } | Relieve { dispatch: ours, crew },
                 LockOn { lockout, person },
             ) if self.work.is_of_crew(person, crew) && !is_on(*lockout, *ours) => {
-                let turbine = self.work.lockouts.lockout(*lockout).ok()?.turbine.clone();
+                let theirs = self.work.lockouts.lockout(*lockout).ok();
+                let turbine = theirs.filter(|it| !self.work.is_tied_to(it, *ours))?.turbine.clone();
                 Refusal::CrewLockedOn { person: person.clone(), turbine, lock: rival.id() }
             }
             (Dispatch { lockout: ours, .. }, Release { lockout }) if ours == lockout => {
@@ -364,8 +394,8 @@ impl Ledger {
                 self.would_retract(rival).iter().find(|it| it.id == *lockout)?;
                 Refusal::Superseded
             }
-            // The first may be final elsewhere, and a word that names it on its way.
-            (Decision::Retraction(_), _) => return None,
+            // The first may be final elsewhere, and a word or a resume that names it on its way.
+            (ours, _) if ours.acts_while_pending() => return None,
             (ours, theirs) if ours == theirs => Refusal::AlreadyPending { proposal: rival.id() },
             _ => return None,
         })

@@ -162,10 +162,10 @@ impl Lockouts {
         }
     }
 
-    /// With this one just as it is, and nothing else.
-    pub fn only(lockout: Lockout) -> Lockouts {
+    /// With these just as they are, and nothing else.
+    pub fn only<'a>(some: impl Iterator<Item = &'a Lockout>) -> Lockouts {
         let mut lockouts = Lockouts::default();
-        lockouts.put(lockout);
+        some.for_each(|it| lockouts.put(it.clone()));
         lockouts
     }
 

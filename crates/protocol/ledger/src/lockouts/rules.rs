@@ -6,7 +6,7 @@
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
 //! for what is for `authority` to say, and whose word counts for `isolation`.
 
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Change, Dispatch, Lock, Lockout, Lockouts, Owner, Verdict};
 use crate::{Held, Hold, Override, Refusal};
@@ -120,18 +120,32 @@ impl Lockouts {
         }
     }
 
+    pub fn extend(&self, grant: Hash, due: Timestamp) -> Verdict {
+        match self.live_dispatch(grant) {
+            Ok((lockout, _)) => {
+                lockout.with(|it| it.dispatch.iter_mut().for_each(|it| it.due = due))
+            }
+            Err(_) => self.lockout(grant)?.with(|it| it.due = Some(due)),
+        }
+    }
+
+    /// Whose a dispatch or a lockout is.
+    pub fn owner(&self, grant: Hash) -> Result<&Owner, Refusal> {
+        match self.live_dispatch(grant) {
+            Ok((_, dispatch)) => Ok(&dispatch.dispatcher),
+            Err(_) => Ok(&self.lockout(grant)?.holder),
+        }
+    }
+
     /// Does what the grant's owner could have done, and no more: a crew or a lock still blocks.
     pub fn end(&self, grant: Hash) -> Verdict {
         if self.live_dispatch(grant).is_ok() { self.clear(grant) } else { self.release(grant) }
     }
 
-    /// The one way that a lock comes off without its owner.
+    /// The one way that a lock comes off without its owner. The caller has checked what its signers saw.
     pub fn overrule(&self, order: &Override, to: Option<Owner>) -> Verdict {
         let mut next = self.lockout(order.lockout)?.clone();
         let Override { seen, remove, .. } = order;
-        if next.aboard() != *seen {
-            return Err(Refusal::NotAsSigned);
-        }
         if !remove.iter().all(|person| seen.people.contains(person)) {
             return Err(Refusal::NoSuchLock);
         }
@@ -207,7 +221,7 @@ impl Lockout {
 mod tests {
     use std::time::Instant;
 
-    use tidewatch_fleet::{MemberId, Timestamp, codec};
+    use tidewatch_fleet::{MemberId, codec};
 
     use super::*;
     use crate::edition::Edition;

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Standing};
 
+use crate::edition::Edition;
 use crate::once::watermarks::began_after;
 use crate::{Decision, Enclosed, Proposal};
 
@@ -57,9 +58,10 @@ impl Forward {
 
     /// What it encloses, if that makes a grant and ends none, and was signed for a former fleet.
     pub fn open_restored(&self, roster: &Roster, former_fleets: &[Hash]) -> Option<Proposal> {
-        use Decision::{Dispatch, LockOn, Lockout};
-        let only_adds =
-            |it: &Decision| matches!(it, Lockout { .. } | Dispatch { .. } | LockOn { .. });
+        use Decision::{Dispatch, LockOn, Lockout, LockoutGroup};
+        let only_adds = |it: &Decision| {
+            matches!(it, Lockout { .. } | LockoutGroup { .. } | Dispatch { .. } | LockOn { .. })
+        };
         self.open_in(None, roster, former_fleets, only_adds).filter(|it| only_adds(it.decision()))
     }
 
@@ -70,7 +72,9 @@ impl Forward {
         former_fleets: &[Hash],
         is_owed: fn(&Decision) -> bool,
     ) -> Option<Proposal> {
-        let proposal = self.proposal.open().filter(|it| !it.decision().is_unasked())?;
+        let edition = Edition::of(roster);
+        let proposal =
+            self.proposal.open_under(edition).filter(|it| !it.decision().is_unasked())?;
         let author = roster.get(proposal.author())?;
         let is_retired = author.former_keys.contains(&self.key)
             || (author.key == self.key && author.standing != Standing::Active);
@@ -79,7 +83,7 @@ impl Forward {
             it.author() == proposal.author() && began_after(it.origin().start, author, self.key)
         };
         let is_forged = is_later(&proposal)
-            || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
+            || matches!(proposal.decision(), Decision::Withdraw(it) if it.open_under(edition).is_some_and(|it| is_later(&it)));
         let is_owed = author.key == self.key && is_owed(proposal.decision());
         let former = former_fleets.iter().filter(|_| is_retired || is_owed);
         let present = present.filter(|_| is_retired).cloned();

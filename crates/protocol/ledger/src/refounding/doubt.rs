@@ -50,11 +50,11 @@ impl Doubt {
         rows.people.iter().flat_map(Doubt::of).chain(turbines).chain(crews).collect()
     }
 
-    /// A key is the same under any spelling of its owner's name. Where a turbine stands is never in doubt.
+    /// A key is the same under any spelling of its owner's name. A turbine's position and groups are never in doubt.
     pub(crate) fn id(&self) -> Hash {
         match self {
             Doubt::Key { key, .. } => Hash::of("key in doubt", key),
-            Doubt::Turbine(Turbine { name, platform, needs_isolation, position: _ }) => {
+            Doubt::Turbine(Turbine { name, platform, needs_isolation, .. }) => {
                 Hash::of("turbine in doubt", &(name, platform, needs_isolation))
             }
             other => Hash::of("doubt", other),

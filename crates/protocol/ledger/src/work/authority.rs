@@ -72,6 +72,20 @@ impl Work {
             Decision::Lockout { .. } | Decision::Dispatch { .. } if self.register.is_some() => {
                 (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
             }
+            Decision::LockoutGroup { .. } | Decision::StopWork { .. } => {
+                self.register()?;
+                (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
+            }
+            Decision::Resume { .. } => {
+                self.register()?;
+                (People(vec![Signer::Role(Role::Controller)]), Refusal::NotController)
+            }
+            Decision::Extend { grant } => match lockouts.owner(*grant)?.clone() {
+                Owner::Person(it) => {
+                    (People(vec![Signer::PersonOrController(it)]), Refusal::NotDispatcher)
+                }
+                token => ((&token).into(), Refusal::NotDispatcher),
+            },
             it @ (Decision::Clear { dispatch } | Decision::Relieve { dispatch, .. }) => {
                 let dispatcher = &lockouts.live_dispatch(*dispatch)?.1.dispatcher;
                 // A relief sends a crew, so it takes the role that a dispatch does.
@@ -92,10 +106,7 @@ impl Work {
                 (People(vec![only(&lockouts.live_lock(*lock)?.1.person)?]), Refusal::NotOwner)
             }
             Decision::Handover { grant, to } => {
-                let from = match lockouts.live_dispatch(*grant) {
-                    Ok((_, dispatch)) => &dispatch.dispatcher,
-                    Err(_) => &lockouts.lockout(*grant)?.holder,
-                };
+                let from = lockouts.owner(*grant)?;
                 let (from, to) = (only(from.person().ok_or(Refusal::NotHolder)?)?, only(to)?);
                 if from == to {
                     return Err(Refusal::SamePerson);
@@ -307,9 +318,12 @@ impl Work {
             (Dispatch { .. } | Handover { .. } | Isolation { .. } | ProveDead { .. }, None) => {
                 false
             }
+            (Resume { stop, .. }, _) => self.stops().all(|it| it.id != *stop),
             // No other try of these can put anyone at risk.
             (Lockout { .. } | LockOn { .. } | Revoke { .. } | OfferKey { .. }, _) => false,
+            (LockoutGroup { .. } | Extend { .. } | RenewPermit { .. }, _) => false,
             // These can't be withdrawn.
+            (StopWork { .. }, _) => false,
             (Withdraw(_) | Retraction(_) | Motion(_) | Expel(_) | Vouch(_) | Announce(_), _) => {
                 false
             }
@@ -428,7 +442,7 @@ impl Work {
     /// What shows that the key was ended, if it does and has not served before. Its signature may be
     /// spent, since this fleet may have refused it as pending.
     pub fn proof_of(&self, Void { person, key, by }: &Void, case: &Case) -> Option<Hash> {
-        let (by, since) = (by.open()?, self.restored.since?);
+        let (by, since) = (by.open_under(case.edition)?, self.restored.since?);
         by.request().validate().ok()?;
         let (case, person) = (case.of(&by), self.register().ok()?.person(person).ok()?);
         let is_controller = |it: &Signatory| it.person.role == Role::Controller;

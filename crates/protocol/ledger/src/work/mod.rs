@@ -7,8 +7,10 @@
 pub(crate) mod annex;
 mod authority;
 pub(crate) mod ended_keys;
+pub(crate) mod groups;
 mod retracting;
 mod rules7;
+pub(crate) mod stops;
 pub(crate) mod supplement;
 
 use std::collections::BTreeSet;
@@ -20,6 +22,8 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 use self::annex::Annex;
 use self::ended_keys::EndedKeys;
+use self::groups::Group;
+use self::stops::Stop;
 use self::supplement::Supplement;
 use crate::edition::Edition;
 use crate::ledger::time::{Fall, Settings};
@@ -33,7 +37,8 @@ use crate::refounding::restoring::Restored;
 use crate::{
     Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
     Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal, Register, Request,
-    Restore, Retracted, Role, Scope, Void, dispatch_made_with, has_same_readings, is_same_name,
+    Restore, Retracted, Role, Scope, Turbine, Void, dispatch_made_with, has_same_readings,
+    is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -136,6 +141,10 @@ pub(crate) enum Change {
     Offer(Offer),
     /// With the retraction that it counts as, if it is of a turbine.
     Doubt(Doubt, Isolation),
+    /// To several lockouts at once, with the group that they become.
+    Parts(Vec<lockouts::Change>, Option<Group>),
+    Stop(Stop),
+    Resume(Hash),
 }
 
 impl Work {
@@ -173,12 +182,18 @@ impl Work {
         )
     }
 
-    /// A small copy, on which to try what concerns one lockout.
+    /// A small copy, on which to try what concerns one lockout and its group.
     pub fn with_only(&self, lockout: &Lockout) -> Work {
         let (register, former_fleets) = (self.register.clone(), self.former_fleets.clone());
         let older_grants = lockout.grants().filter(|it| self.older_grants.contains(it)).collect();
-        let lockouts = Lockouts::only(lockout.clone());
-        Work { register, lockouts, former_fleets, older_grants, ..Work::default() }
+        let lockouts = Lockouts::only(self.other_parts(lockout).chain([lockout]));
+        let supplement = self.supplement.as_ref().map(|whole| {
+            let mut small = Supplement::default();
+            small.resumed_at = whole.resumed_at;
+            self.group_of(lockout).into_iter().for_each(|it| small.groups.insert(it.clone()));
+            small
+        });
+        Work { register, lockouts, former_fleets, older_grants, supplement, ..Work::default() }
     }
 
     /// People go on signing for it, so that a lock that was pending there still holds here.
@@ -212,7 +227,25 @@ impl Work {
                 if let Some((supplement, turbine)) = self.supplement.as_mut().zip(change.lifts()) {
                     supplement.forget_bar(turbine);
                 }
+                if let (Some(supplement), lockouts::Change::Free { turbine }) =
+                    (&mut self.supplement, &change)
+                {
+                    self.lockouts.on(turbine).inspect(|it| supplement.groups.release(it.id));
+                }
                 return self.lockouts.make(change, position, edition);
+            }
+            Change::Parts(changes, group) => {
+                if let Some((supplement, group)) = self.supplement.as_mut().zip(group) {
+                    supplement.groups.insert(group);
+                }
+                let changes = changes.into_iter().map(Change::Lockouts);
+                return changes.for_each(|it| self.make(it, position, time, edition));
+            }
+            Change::Stop(stop) => self.supplement.get_or_insert_default().stops.push(stop),
+            Change::Resume(stop) => {
+                let supplement = self.supplement.get_or_insert_default();
+                supplement.stops.retain(|it| it.id != stop);
+                supplement.resumed_at = position;
             }
             Change::Doubt(doubt, word) => {
                 self.restored.doubt(&doubt);
@@ -240,6 +273,7 @@ impl Work {
                 }
                 if let Some(supplement) = &mut self.supplement {
                     supplement.forget_former_rows(&register);
+                    supplement.stops.iter_mut().for_each(|it| it.take_in_newcomers(&register));
                     self.doubt_words_from_before_their_rows(&register, position);
                 }
                 self.register = Some(Arc::new(register));
@@ -314,8 +348,10 @@ impl Work {
     /// Before anything else, so that a slip of the finger is answered as one.
     pub fn check_names(&self, case: &Case) -> Result<(), Refusal> {
         let decision = &case.request.decision;
+        decision.is_known_to(case.edition).then_some(()).ok_or(Refusal::NeedsRules8)?;
         if let Some(register) = &self.register {
-            case.request.locks_out(case.edition).map(|it| register.turbine(it)).transpose()?;
+            let mut turbines = case.request.locks_out(case.edition).iter();
+            turbines.try_for_each(|it| register.turbine(it).map(drop))?;
             decision.crew().map(|crew| register.crew(crew)).transpose()?;
         }
         decision.people().iter().try_for_each(|person| self.register()?.person(person).map(drop))
@@ -332,6 +368,7 @@ impl Work {
         };
         let word = |isolated| Isolation { isolated, by: author, said: time, source: None };
         self.ensure_no_doubt(self.rows_behind(case).into_iter())?;
+        self.ensure_not_stopped(case)?;
         let change = match &request.decision {
             _ if let Some(turbine) = case.lost_bar() => {
                 lockouts.retract(vec![turbine.clone()], word(false), case.token())
@@ -373,9 +410,16 @@ impl Work {
             }
             Decision::LockOff { lock } => lockouts.lock_off(*lock),
             Decision::Handover { grant, to } => lockouts.hand_over(*grant, self.grantee(to)?),
-            Decision::Override(order) => {
-                lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
+            Decision::Extend { grant } => {
+                lockouts.extend(*grant, time.after(request.due_in.unwrap_or(SHIFT)))
             }
+            Decision::Override(order) => return self.overrule(order),
+            Decision::LockoutGroup { group, turbines } => {
+                return self.lock_out_group(group, turbines, case);
+            }
+            Decision::RenewPermit { lockout } => self.renew_permit(*lockout, time),
+            Decision::StopWork { group } => return self.stop(group.as_ref(), case),
+            Decision::Resume { stop, group } => return self.resume(*stop, group),
             Decision::Isolation { lockout, source: Some(_), .. }
                 if self.is_unchecked(&lockouts.lockout(*lockout)?.turbine, case.edition) =>
             {
@@ -447,7 +491,7 @@ impl Work {
         if let Some((crew, to)) = request.decision.crew().zip(request.decision.cites()) {
             self.ensure_no_locks_elsewhere(crew, to)?;
         }
-        Ok(Change::Lockouts(change))
+        self.unless_a_part_is_in_use(change).map(Change::Lockouts)
     }
 
     /// No crew goes to work, and no word counts, by a row that is in doubt.
@@ -506,10 +550,6 @@ impl Work {
 
     fn lockout(&self, turbine: &String, case: &Case) -> Result<Lockout, Refusal> {
         let listed = self.register.as_ref().map(|it| it.turbine(turbine)).transpose()?;
-        let tag = |reason: &String| match reason.floor_char_boundary(TAG_BYTES_MAX) {
-            end if end < reason.len() => format!("{}…", &reason[..end]),
-            _ => reason.clone(),
-        };
         let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
         // It may have been in force in a former fleet, under this id, and have had words there.
         let (Request { after, consent, .. }, fleet) = (case.request, case.crypto.fleet());
@@ -525,7 +565,7 @@ impl Work {
             id: case.id,
             turbine: listed.map_or(turbine, |it| &it.name).clone(),
             holder: self.asker(case),
-            reason: case.request.reason.as_ref().map(tag),
+            reason: case.request.reason.as_deref().map(tag),
             since: case.time,
             due: case.request.due_in.map(|span| case.time.after(span)),
             dispatch: None,
@@ -635,7 +675,10 @@ impl Work {
                 // Its word ends as the row comes in.
                 (Err(_), _) if case.edition >= Edition::Rules8 => true,
                 (Err(_), listed) => !listed.is_ok_and(|it| it.needs_isolation),
-                (was, listed) => was == listed,
+                // A lockout of a group has fixed its parts.
+                (was, listed) => {
+                    was.map(Turbine::without_groups) == listed.map(Turbine::without_groups)
+                }
             };
             Flaw::InUse.unless(holds, turbine)?;
             for grant in lockout.as_holds() {
@@ -693,7 +736,7 @@ impl Work {
                 Err(Refusal::Held { hold: grant })
             }
             Some((_, hold)) => self.lockouts.end_hold(hold),
-            None => self.lockouts.end(grant),
+            None => self.unless_a_part_is_in_use(self.lockouts.end(grant)?),
         }
     }
 
@@ -709,7 +752,7 @@ impl Work {
         };
         let cited = cited.or_else(|| self.stand_in(request));
         let turbine = match decision {
-            _ if let Some(turbine) = request.locks_out(edition) => {
+            _ if let Some(turbine) = request.locks_out(edition).first() => {
                 let listed = self.register().and_then(|it| it.turbine(turbine));
                 Some(listed.map_or(turbine, |it| &it.name))
             }
@@ -769,7 +812,7 @@ impl Work {
         let &Case { time, edition, .. } = case;
         let lockout = self.lockouts.on(turbine).filter(|it| it.changed_at == position)?;
         let isolated = match edition {
-            Edition::Rules8 => lockout.boarding(time).filter(|_| self.gives_permits())?,
+            Edition::Rules8 => self.basis_to_board(lockout, time)?,
             older => lockout.boarding_before_rules_8(older, time)?,
         };
         Some(Boarding { crew: lockout.aboard().crew?, people: self.permitted(lockout), isolated })
@@ -778,5 +821,12 @@ impl Work {
     pub fn permitted(&self, lockout: &Lockout) -> Vec<String> {
         let locked_on = lockout.locks.iter().map(|it| &it.person);
         locked_on.filter(|person| self.is_dispatched(lockout, person)).cloned().collect()
+    }
+}
+
+fn tag(reason: &str) -> String {
+    match reason.floor_char_boundary(TAG_BYTES_MAX) {
+        end if end < reason.len() => format!("{}…", &reason[..end]),
+        _ => reason.into(),
     }
 }

@@ -37,10 +37,10 @@ impl Work {
         let is_own_plants = !case.request.is_by_a_person()
             && turbines.iter().all(|turbine| self.is_or_was_authors(turbine, case));
         let person = self.name_of_speaker(case).filter(|_| !is_own_plants);
-        self.lockouts.retract(turbines, word, person)
+        self.lockouts.retract(self.with_other_parts(turbines), word, person)
     }
 
-    /// The turbines that a retraction bars: all that it could mean, and at least one.
+    /// All the turbines that a retraction could mean, and at least one. It bars the rest of their groups too.
     pub fn readings(&self, retracted: &Retracted, case: &Case) -> Result<Vec<String>, Refusal> {
         if case.edition < Edition::Rules8 {
             return self.readings_by_rules_7(retracted, case);

@@ -9,31 +9,38 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp};
 
+use super::groups::Groups;
+use super::stops::{Stop, area};
 use super::{Case, Work};
-use crate::{Refusal, Register, has_same_readings};
+use crate::{Decision, Refusal, Register, has_same_readings};
 
 /// More than an honest node's operators say without a key, before supervisors have answered any.
 const UNSIGNED_BARS_QUIET_MAX: usize = 16;
 /// An offshore shift.
 const UNHEEDED_FOR: Duration = Duration::from_secs(12 * 3600);
-/// Of each member's people, and of its plants. So a liar's crowd out nobody else's.
+/// Of each member's people, of its plants, and of its stops. So a liar's crowd out nobody else's.
 const UNHEEDED_MAX: usize = 16;
 
-/// No verdict depends on it. It is in the ledger so that every node raises the same alarms, even a node
-/// that has jumped to a checkpoint.
+/// No verdict depends on `unsigned_bars` or `unheeded`. They are in the ledger so that every node raises the
+/// same alarms, even a node that has jumped to a checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Supplement {
     /// For each barred turbine, the other members than its platform that barred it with no enrolled key.
     unsigned_bars: BTreeMap<String, MemberSet>,
     /// By member, oldest first.
     unheeded: BTreeMap<MemberId, Vec<Unheeded>>,
+    /// Oldest first.
+    pub stops: Vec<Stop>,
+    /// The position of the last resume.
+    pub resumed_at: u64,
+    pub groups: Groups,
 }
 
-/// A NOT isolated that was saved, and that the order then refused: its node was out of the fleet, or it
-/// named no turbine. It stands for a shift, or until it is said again and counts.
+/// A NOT isolated or a stop that was saved, and that the order then refused: its node was out of the fleet,
+/// say, or it named no turbine. It stands for a shift, or until it is said again and counts.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unheeded {
-    /// It may be a name that no register has.
+    /// It may be a name that no register has. For a stop it is "the fleet", or "group" and a name.
     pub turbine: String,
     pub speaker: String,
     pub refusal: Refusal,
@@ -41,8 +48,21 @@ pub struct Unheeded {
     pub since: Timestamp,
     /// It also stands for others that had no room, so only its time ends it.
     pub stands_for_more: bool,
-    is_a_persons: bool,
+    kind: Kind,
     until: Timestamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Plants,
+    Persons,
+    Stop,
+}
+
+impl Unheeded {
+    pub(crate) fn is_a_stop(&self) -> bool {
+        self.kind == Kind::Stop
+    }
 }
 
 impl Supplement {
@@ -90,10 +110,14 @@ impl Supplement {
         (refusal, position): (&Refusal, u64),
         case: &Case,
     ) {
-        let is_a_persons = case.request.is_by_a_person();
+        let kind = match case.request.decision {
+            Decision::StopWork { .. } => Kind::Stop,
+            _ if case.request.is_by_a_person() => Kind::Persons,
+            _ => Kind::Plants,
+        };
         let own = self.unheeded.entry(case.author).or_default();
         own.retain(|it| case.time < it.until);
-        let is_of_its_kind = |it: &Unheeded| it.is_a_persons == is_a_persons;
+        let is_of_its_kind = |it: &Unheeded| it.kind == kind;
         let earlier = own
             .iter()
             .position(|it| is_of_its_kind(it) && it.turbine == turbine && it.speaker == speaker);
@@ -113,7 +137,7 @@ impl Supplement {
             position,
             since: case.time,
             stands_for_more,
-            is_a_persons,
+            kind,
             until: case.time.after(UNHEEDED_FOR),
         });
     }
@@ -122,9 +146,17 @@ impl Supplement {
     pub(super) fn heed(&mut self, turbines: &[String], is_a_persons: bool) {
         self.retain_unheeded(|it| {
             it.stands_for_more
-                || it.is_a_persons && !is_a_persons
+                || it.is_a_stop()
+                || it.kind == Kind::Persons && !is_a_persons
                 || !turbines.iter().any(|turbine| has_same_readings(turbine, &it.turbine))
         });
+    }
+
+    /// For a stop that was granted. A stop of the fleet makes good every other.
+    pub(super) fn heed_stop(&mut self, group: Option<&String>) {
+        let is_of_another =
+            |it: &Unheeded| it.stands_for_more || !has_same_readings(&it.turbine, &area(group));
+        self.retain_unheeded(|it| !it.is_a_stop() || group.is_some() && is_of_another(it));
     }
 
     /// For a setting of the time, forward or back. Each that stands gets a whole shift afresh.

@@ -28,7 +28,7 @@ pub fn person(name: &str, role: Role) -> Person {
 
 pub fn turbine(name: &str, needs_isolation: bool) -> Turbine {
     let (position, platform) = ((54_000_000, 6_000_000), Some("p001".into()));
-    Turbine { name: name.into(), position, platform, needs_isolation }
+    Turbine { name: name.into(), position, platform, needs_isolation, groups: Vec::new() }
 }
 
 /// Ada and Bo climb, Sam and Sue supervise, and Cat and Cy are on duty.

@@ -1,10 +1,10 @@
 //! [`Presence`]'s place in the node, and what is read off it and the ledger together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
-use tidewatch_ledger::{Basis, Lockout, ProvedDead};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Timestamp};
+use tidewatch_ledger::{Basis, Ledger, Lockout, ProvedDead, Stop};
 use tidewatch_mesh::Class;
 use tidewatch_observed::sessions::{Heard, List};
 
@@ -108,16 +108,48 @@ impl Node {
         }
     }
 
-    /// Tells whether a lockout is safe to board: by the order, by its source, and by what is pending here.
-    /// A node that can save nothing does not say so of one that has changed since.
+    /// Tells whether a lockout is safe to board: by the order, by the source of each part of its group, and by
+    /// what is pending here.
     pub fn boardable(&self, now: Now) -> impl Fn(&Lockout) -> bool {
+        let (ledger, is_sound, stopped) = (self.ledger(), self.is_sound(now), self.stopped());
+        move |lockout| {
+            ledger.basis_to_board(lockout, self.alarm_time(now)).is_some()
+                && is_sound(lockout)
+                && stopped(lockout).is_none()
+                && first_unsafe_part(ledger, lockout, &is_sound).is_none()
+        }
+    }
+
+    /// Gives the turbine of another part of its group that keeps a lockout from being safe.
+    pub fn unsafe_part(&self, now: Now) -> impl Fn(&Lockout) -> Option<String> {
+        let is_sound = self.is_sound(now);
+        move |lockout| first_unsafe_part(self.ledger(), lockout, &is_sound).cloned()
+    }
+
+    /// Tells whether a lockout's own turbine is known to be dead, and nothing holds it. A node that can save
+    /// nothing does not say so of one that has changed since.
+    fn is_sound(&self, now: Now) -> impl Fn(&Lockout) -> bool {
         let held = self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id);
         let (held, isolation) = (BTreeSet::from_iter(held), self.isolation(now));
         move |lockout| {
-            lockout.boarding(self.alarm_time(now)).is_some()
+            lockout.holds.is_empty()
                 && !held.contains(&lockout.id)
                 && self.log.failed_at.is_none_or(|saved| lockout.changed_at <= saved)
                 && isolation(lockout).allows_boarding()
+        }
+    }
+
+    /// The stops that this node has checked and that are not final yet. They act on its answers at once.
+    pub fn pending_stops(&self) -> Vec<Stop> {
+        let stops = self.rivals().filter_map(|it| self.ledger().would_stop(it));
+        Vec::from_iter(BTreeMap::from_iter(stops.map(|it| (it.id, it))).into_values())
+    }
+
+    /// Gives a stop, final or pending, that covers a lockout or another part of its group.
+    pub fn stopped(&self) -> impl Fn(&Lockout) -> Option<Hash> {
+        let (ledger, pending) = (self.ledger(), self.pending_stops());
+        move |lockout| {
+            ledger.stops().chain(&pending).find(|it| ledger.is_under(lockout, it)).map(|it| it.id)
         }
     }
 
@@ -235,6 +267,15 @@ impl Node {
             is_remote: self.rounds.is_remote(&self.mesh),
         }
     }
+}
+
+fn first_unsafe_part<'a>(
+    ledger: &'a Ledger,
+    lockout: &Lockout,
+    is_sound: impl Fn(&Lockout) -> bool,
+) -> Option<&'a String> {
+    let mut others = ledger.group_of(lockout)?.parts.iter().filter(|it| it.lockout != lockout.id);
+    others.find(|it| !ledger.lockout_of(it).is_some_and(&is_sound)).map(|it| &it.turbine)
 }
 
 fn on_the_wall(now: Now, uptime: Duration) -> Timestamp {

@@ -232,6 +232,11 @@ impl Node {
         own.or_else(|| self.pending().find(|proposal| proposal.id() == *id))
     }
 
+    /// Whether this proposal is here, saved or not, and this node's ledger has yet to judge it.
+    pub fn is_awaiting(&self, id: Hash) -> bool {
+        self.rivals().any(|it| it.id() == id && !self.ledger().is_spent(it))
+    }
+
     /// For a caller that runs the archive itself.
     pub fn decision(&self, id: &Hash, archive: &Archive) -> Option<Known> {
         let ordered = archive.entry(id).map(Known::Ordered);
@@ -299,8 +304,7 @@ impl Node {
         }
         let withheld = self.pool.withheld();
         unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
-        unsent
-            .sort_by_key(|(since, it)| (!matches!(it.decision(), Decision::Retraction(_)), *since));
+        unsent.sort_by_key(|(since, it)| (!it.decision().acts_while_pending(), *since));
         let (mut pushed, mut bytes) = (Vec::new(), 0);
         for (_, proposal) in unsent {
             let Stage { rounds, scene, .. } = self.stage(now);

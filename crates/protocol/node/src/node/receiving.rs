@@ -189,7 +189,7 @@ impl Node {
 
     /// One that is overdue comes as backlog, whatever its age.
     fn place_retraction(&mut self, now: Now, unverified: &UnverifiedProposal) {
-        if unverified.may_be_a_retraction()
+        if unverified.may_act_while_pending()
             && self.pool.has_place_for(unverified.claimed_origin())
             && let Some(retraction) = self.verify_if_unspent(unverified)
         {

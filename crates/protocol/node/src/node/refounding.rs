@@ -347,8 +347,8 @@ impl Node {
         let restores: Vec<_> = left_out
             .map(|(turbine, grant)| restore_of(turbine, proposal(grant.id), grant, &founded))
             .collect();
-        let enclosed = restores.iter().filter_map(|it| it.forward.as_ref()?.proposal.id());
-        let enclosed: BTreeSet<_> = enclosed.collect();
+        let enclosed = restores.iter().filter_map(|it| it.forward.as_ref()?.proposal.open());
+        let enclosed: BTreeSet<_> = enclosed.flat_map(|it| it.grants()).collect();
 
         let signed_here: BTreeSet<_> = self.own_proposals(archive).map(|it| it.id()).collect();
         let (mut again, mut held, mut dropped) = (Vec::new(), Vec::new(), BTreeSet::new());
@@ -356,8 +356,8 @@ impl Node {
             let (id, decision) = (proposal.id(), proposal.decision());
             let is_pending = is_granted.is_none() && !last.is_spent(proposal);
             // Its verdict may lie in a gap.
-            let is_due =
-                is_pending || *is_granted != Some(false) && still_protects(decision, &unkeyed);
+            let is_due = is_pending
+                || *is_granted != Some(false) && still_protects(proposal, &unkeyed, &last);
             // A thief of its key could have signed what it has only heard of.
             let is_own =
                 proposal.author() == self.me && (is_granted.is_some() || signed_here.contains(&id));
@@ -562,17 +562,20 @@ fn outlives_its_fleet(decision: &Decision) -> bool {
 /// what does not only protect is never repeated. Nor is a lockout that would take another's place.
 fn may_have_lost(proposal: &Proposal, base: &Ledger, last: &Ledger) -> bool {
     match proposal.decision() {
-        Decision::Lockout { turbine } => {
-            base.lockout_on(turbine).is_none() && last.lockout_on(turbine).is_some()
+        lockout @ (Decision::Lockout { .. } | Decision::LockoutGroup { .. }) => {
+            let is_taken =
+                |it: &String| base.lockout_on(it).is_none() && last.lockout_on(it).is_some();
+            lockout.turbines().iter().any(is_taken)
         }
         decision => decision.is_crew_work() && !decision.protects(),
     }
 }
 
 /// Of a decision that was granted, and is not restored. A lockout or a lock has then ended.
-fn still_protects(decision: &Decision, unkeyed: &[String]) -> bool {
-    match decision {
-        Decision::Lockout { .. } | Decision::LockOn { .. } => false,
+fn still_protects(proposal: &Proposal, unkeyed: &[String], last: &Ledger) -> bool {
+    match proposal.decision() {
+        Decision::Lockout { .. } | Decision::LockoutGroup { .. } | Decision::LockOn { .. } => false,
+        Decision::StopWork { .. } => last.stops().any(|it| it.id == proposal.id()),
         Decision::Revoke { person } => unkeyed.iter().any(|it| is_same_name(it, person)),
         decision => decision.protects(),
     }

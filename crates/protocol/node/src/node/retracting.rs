@@ -271,10 +271,10 @@ impl Node {
         }
     }
 
-    /// Whether this is a pending retraction of its own that other nodes may well not have. They then
+    /// Whether this is a pending retraction or stop of its own that other nodes may well not have. They then
     /// go on calling its turbine safe, and its speaker must find another way to stop the work.
     pub fn may_be_only_here(&self, now: Now, proposal: &Proposal) -> bool {
-        is_retraction(proposal)
+        proposal.decision().acts_while_pending()
             && proposal.author() == self.me
             && !self.ledger().is_spent(proposal)
             && (self.state(now) != State::Live

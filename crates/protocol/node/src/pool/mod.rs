@@ -256,7 +256,7 @@ impl Pool {
 
     fn note_arrival(&mut self, proposal: &Arc<Proposal>) {
         self.arrivals.push(proposal.clone());
-        if let Decision::Retraction(_) = proposal.decision() {
+        if proposal.decision().acts_while_pending() {
             self.retractions.insert(proposal.origin());
         }
     }

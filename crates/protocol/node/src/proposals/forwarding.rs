@@ -148,8 +148,10 @@ impl Forwarding {
             !ours.contains(id) && now >= if others.contains(id) { turn + PATIENCE } else { turn }
         };
         // A lock would be refused if it came before its lockout.
-        let mut waiting: BTreeSet<_> = self.being_restored(ledger).map(Proposal::id).collect();
-        waiting.extend(self.stranded.keys().chain(&others));
+        let mut waiting: BTreeSet<_> =
+            self.being_restored(ledger).flat_map(Proposal::grants).collect();
+        waiting.extend(self.proposals().flat_map(|it| it.grants()));
+        waiting.extend(&others);
         // And whatever is restored would be if it came after the revocation of its signer.
         let is_restoring = !self.restores.is_empty();
         let stranded = self.stranded.iter_mut().filter(|(_, it)| {

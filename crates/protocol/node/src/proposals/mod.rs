@@ -194,12 +194,13 @@ impl Proposals {
         start.is_some_and(|start| start == Memory::of(start).start(self.drawn))
     }
 
-    /// Retractions have room of their own. A plant's token can say "isolated", so that has a share.
+    /// Retractions and stops have room of their own. A plant's token can say "isolated", so that has a share.
     pub fn has_room_for(&self, decision: &Decision, ledger: &Ledger) -> bool {
         let count =
             |is_it: fn(&Decision) -> bool| self.open().filter(|it| is_it(it.decision())).count();
         let is_word = |it: &Decision| matches!(it, Decision::Isolation { .. });
-        count(|it| !matches!(it, Decision::Retraction(_))) < NOTES_PER_AUTHOR_MAX
+        (decision.acts_while_pending()
+            || count(|it| !it.acts_while_pending()) < NOTES_PER_AUTHOR_MAX)
             && (!is_word(decision) || count(is_word) < WORDS_PENDING_MAX)
             && !self.is_ahead_by(SEQUENCE_WINDOW / 2, ledger)
     }

@@ -1,4 +1,4 @@
-//! The way that a retraction takes when the quick ones have failed it.
+//! The way that a retraction takes when the quick ones have failed it. A stop of work counts as one here.
 //!
 //! Pushes and offers go by roles: they skip guests, wait for room, and are not fetched by a lean node
 //! that is behind. Any of those may be the only way out. So every holder hands each overdue retraction,

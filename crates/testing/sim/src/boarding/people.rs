@@ -53,7 +53,13 @@ pub fn crew(turbine: usize) -> String {
 
 pub fn row(name: String, platform: usize, site: Site) -> Turbine {
     let platform = Some(trial::member(platform, 0).name);
-    Turbine { name, position: (54_000_000, 6_000_000), platform, needs_isolation: site.needs_word }
+    Turbine {
+        name,
+        position: (54_000_000, 6_000_000),
+        platform,
+        needs_isolation: site.needs_word,
+        groups: Vec::new(),
+    }
 }
 
 pub fn register(sites: &[Site]) -> Amendment {

@@ -285,6 +285,10 @@ impl Gossip {
         (pool, grid): (&Pool, &Grid),
         news: &mut Admitted,
     ) {
+        // An older program could not decode this event, so no node may build on it.
+        if !parcel.event.load().proposals.iter().all(|it| it.is_known_to(view.roster())) {
+            return;
+        }
         let (height, place, header) =
             (parcel.event.height(), parcel.event.place(), parcel.header());
         let (hash, is_own) = (header.claim.content, peer == place.author());

@@ -255,14 +255,14 @@ fn in_turns<'a>(proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposa
 
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
 /// the fleet for some seconds, and those that waited through a cut should do so together. Its
-/// retractions come next, since until they are ordered other nodes call their turbines safe.
+/// retractions and stops come next, since until they are ordered other nodes call their turbines safe.
 fn places<'a>(
     mut proposals: Vec<Pending<'a>>,
     pool: &Pool,
 ) -> impl Iterator<Item = ((usize, Duration), &'a Arc<Proposal>)> {
     proposals.sort_by_key(|(it, _)| match it.decision() {
         Decision::Motion(_) => (0, it.made()),
-        Decision::Retraction(_) => (1, it.made()),
+        urgent if urgent.acts_while_pending() => (1, it.made()),
         _ => (2, it.made()),
     });
     let mut turns: BTreeMap<(MemberId, bool), usize> = BTreeMap::new();

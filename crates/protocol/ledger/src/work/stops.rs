@@ -1,0 +1,120 @@
+//! Stop-work: a supervisor stops all work on a group of turbines, or on the whole fleet.
+//!
+//! A stop says nothing of isolation, so it ends no word. While it stands, no crew is sent to its turbines and
+//! no entry holds a permit for them. Locks, clears, releases and NOT isolated are judged as ever.
+//!
+//! **Only a controller's resume lifts a stop.** A stop never expires and can't be withdrawn. It covers each
+//! turbine that has been in its group at any time since, so no change of the register lifts it either. Stops
+//! stack, and a resume names one: a controller can't lift a stop that they have not read.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, Timestamp};
+
+use super::{Case, Change, Work, tag};
+use crate::{Decision, Lockout, Refusal, Register, is_same_name};
+
+/// Each takes a supervisor's signature. A further one is refused, which raises an alarm.
+const STOPS_MAX: usize = 256;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    pub id: Hash,
+    /// None for the whole fleet.
+    pub group: Option<String>,
+    /// All that have been in its group since it was granted.
+    pub turbines: BTreeSet<String>,
+    pub by: String,
+    /// The start of it. The order has it whole.
+    pub reason: Option<String>,
+    pub since: Timestamp,
+}
+
+impl Stop {
+    pub fn covers(&self, turbine: &str) -> bool {
+        self.group.is_none() || self.turbines.iter().any(|it| is_same_name(it, turbine))
+    }
+
+    pub(super) fn take_in_newcomers(&mut self, register: &Register) {
+        let rows = self.group.iter().flat_map(|it| register.group(it)).flat_map(|(_, rows)| rows);
+        self.turbines.extend(rows.map(|it| it.name.clone()));
+    }
+}
+
+/// What a stop is of, for people to read.
+pub(crate) fn area(group: Option<&String>) -> String {
+    group.map_or("the fleet".into(), |name| format!("group {name}"))
+}
+
+impl Work {
+    pub fn stops(&self) -> impl Iterator<Item = &Stop> {
+        self.supplement.iter().flat_map(|it| &it.stops)
+    }
+
+    /// The stop that a request asks for, whoever has signed it.
+    pub fn stop_of(&self, group: Option<&String>, case: &Case) -> Result<Stop, Refusal> {
+        let register = self.register()?;
+        let mut stop = Stop {
+            id: case.id,
+            group: group.map(|it| register.group(it)).transpose()?.map(|(name, _)| name.clone()),
+            turbines: BTreeSet::new(),
+            by: self.asker(case).person().cloned().unwrap_or_default(),
+            reason: case.request.reason.as_deref().map(tag),
+            since: case.time,
+        };
+        stop.take_in_newcomers(register);
+        Ok(stop)
+    }
+
+    pub(super) fn stop(&self, group: Option<&String>, case: &Case) -> Result<Change, Refusal> {
+        let stop = self.stop_of(group, case)?;
+        (self.stops().count() < STOPS_MAX)
+            .then_some(Change::Stop(stop))
+            .ok_or(Refusal::TooManyStops)
+    }
+
+    pub(super) fn resume(&self, stop: Hash, group: &Option<String>) -> Result<Change, Refusal> {
+        let standing = self.stops().find(|it| it.id == stop).ok_or(Refusal::NoSuchStop)?;
+        (standing.group == *group).then_some(Change::Resume(stop)).ok_or(Refusal::NotAsSigned)
+    }
+
+    /// Work on any part of a group is work on every part.
+    pub fn is_under(&self, lockout: &Lockout, stop: &Stop) -> bool {
+        let mut parts = self.group_of(lockout).into_iter().flat_map(|it| &it.parts);
+        stop.covers(&lockout.turbine) || parts.any(|it| stop.covers(&it.turbine))
+    }
+
+    /// Whether a request sends a crew to where this stop stands.
+    pub fn sends_a_crew_under(&self, stop: &Stop, case: &Case) -> bool {
+        let decision = &case.request.decision;
+        decision.crew().is_some()
+            && match case.request.with_lockout(case.edition) {
+                Some(turbine) => stop.covers(turbine),
+                None => (decision.cites().and_then(|grant| self.lockouts.around(grant)))
+                    .is_some_and(|it| self.is_under(it, stop)),
+            }
+    }
+
+    /// A crew that is restored after a refounding is there already.
+    pub(super) fn ensure_not_stopped(&self, case: &Case) -> Result<(), Refusal> {
+        let stop = self.stops().find(|it| !case.is_restored && self.sends_a_crew_under(it, case));
+        stop.map_or(Ok(()), |it| Err(Refusal::WorkStopped { stop: it.id }))
+    }
+
+    /// Keeps what the alarms need of a stop's verdict.
+    pub fn note_stop(&mut self, refusal: Option<&Refusal>, position: u64, case: &Case) {
+        let Decision::StopWork { group } = &case.request.decision else { return };
+        let Some(supplement) = &mut self.supplement else { return };
+        let signer = case.request.signatures().first().map(|(name, _)| name);
+        let speaker = signer.unwrap_or(&case.request.operator).clone();
+        match refusal {
+            None => supplement.heed_stop(group.as_ref()),
+            // Its first try has had a verdict, and an alarm if it needed one.
+            Some(Refusal::SignatureUsed | Refusal::Repeated { .. }) => {}
+            Some(it) => {
+                supplement.note_unheeded(area(group.as_ref()), speaker, (it, position), case)
+            }
+        }
+    }
+}
