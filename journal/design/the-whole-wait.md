@@ -97,7 +97,7 @@ in 4.9 s, and locks and NOT isolated must each be judged alone.
 
 ## What a second reader found
 
-Six trials on five real nodes gave no wrong answer, and two small faults, which are open.
+Six trials on five real nodes gave no wrong answer, and two small faults, since mended.
 
-- A boarding that names one person twice hangs the lock, and then fails as `already_pending`. [a-person-named-twice.patch](a-person-named-twice.patch) refuses it before any lock is hung. Its tests pass, but it came after the last full run of the checks.
-- In a cut, `lock-on T042` does not find that node's own pending `lockout --crew` by the turbine's name.
+- A boarding that names one person twice hung the lock, and then failed as `already_pending`. The node now refuses it before any lock is hung.
+- In a cut, `lock-on T042` did not find that node's own pending `lockout --crew` by the turbine's name, and asked for an id. It now finds the lockout, and is refused as `lockout_not_final`, as the id would be. Taking the lock was not tried: the order could judge it before its lockout.

@@ -55,6 +55,21 @@ def lock_goes_on_by_its_turbines_name_in_a_cut_control(site):
 
 
 @case
+def lock_on_a_lockout_that_is_pending_in_a_cut_is_refused_as_not_final(site):
+    found(site)
+    heal = cut_off_the_vessel(site)
+    asked, _ = ask(site, "lockout", "T043", "--crew", "C3", *keys("sam"))
+    code, printed = ask(site, "lock-on", "t-43", *keys("ada"))
+    heal()
+    until("the lockout", lambda: site.command("lockouts", "T043", node="v001")[0] == 0)
+    return expect(
+        ("the exit codes", [asked, code], [4, 3]),
+        ("the refusal says why", "is still pending" in printed, True),
+        ("the lock, once the lockout is final", site.command("lock-on", "t-43", *keys("ada"), node="v001")[0], 0),
+    )
+
+
+@case
 def lock_off_clear_and_dispatch_take_names_in_a_cut(site):
     found(site)
     site.crew_sent("T043", "C3")

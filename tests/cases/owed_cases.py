@@ -148,7 +148,7 @@ cases(
 def mixed_story(site, old):
     """A bridge is upgraded before its node. Its plant says NOT isolated once."""
     new = edges.BIN
-    nodes = edges.BIN = Path(os.environ["EARLIER"], "released") if old else new
+    nodes = edges.BIN = Path(os.environ["EARLIER"], "0.3.0") if old else new
     site.found(4, register=True)
     site.start_broker()
     site.bridge_env()

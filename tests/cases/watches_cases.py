@@ -110,11 +110,11 @@ def restart_of_a_deaf_bridge_ends_bridge_silent(site, trigger):
 
 
 @pair
-def new_bridge_at_a_node_of_0_2_0(site, trigger):
+def new_bridge_at_a_node_of_0_3_0(site, trigger):
     """watches-10. A bridge is upgraded before its node, while T042 is isolated and T043 runs. The control's nodes
-    are new too. EARLIER names a folder with `released/tidewatch`."""
+    are new too. EARLIER names a folder with `0.3.0/tidewatch`."""
     new = edges.BIN
-    edges.BIN = Path(os.environ["EARLIER"], "released") if trigger else new
+    edges.BIN = Path(os.environ["EARLIER"], "0.3.0") if trigger else new
     site.found(4, register=True)
     site.bridge_env()
     edges.BIN = new

@@ -8,4 +8,4 @@ Found by an independent tester of the fixes. It came with [what a bridge owes](.
 
 **Fix.** The bridge leaves the field out until that node restarts. It goes by the lockouts for the bar, and by a plain read every 30 s for the proof.
 
-**Test.** `new_bridge_at_a_node_of_0_2_0`.
+**Test.** `new_bridge_at_a_node_of_0_3_0`, since a bridge no longer serves a node of 0.2.0.

@@ -202,7 +202,8 @@ impl Caller {
                 let fates = ids.into_iter().filter_map(|id| Some((id, self.fate(id)?)));
                 (Answer::Followed(fates.collect()), None)
             }
-            Ask::Prove => (Answer::Proved, self.to.watch.prove(&self.to.node).err()),
+            // A plain read makes the node prove its order, which the watch's next look shows.
+            Ask::Prove => (Answer::Proved, self.to.node.get::<Value>("/v1/lockouts").err()),
         }
     }
 

@@ -13,7 +13,7 @@ use anyhow::Result;
 use tidewatch_api_types::text;
 use tidewatch_api_types::{LISTENING_EVERY, Listened, Listening, Status};
 use tidewatch_bridging::Hearing;
-use tidewatch_client::{Client, ClientError};
+use tidewatch_client::Client;
 use tidewatch_fleet::Hash;
 
 use super::uptime;
@@ -78,7 +78,7 @@ impl Reporter {
     }
 
     fn report(&self, node: &Client, last: &mut Listening) -> Result<Infallible> {
-        let (mut is_memory_known, mut is_old_node) = (false, false);
+        let mut is_memory_known = false;
         loop {
             self.known().is_urged = false;
             // No session is reported to a start of the node that may have lost some of its values.
@@ -89,24 +89,14 @@ impl Reporter {
             }
             let sessions = if is_memory_known { self.known().sessions() } else { BTreeSet::new() };
             // An empty report gets the first ticket.
-            let mut turbines = last.ticket.as_ref().map_or(Vec::new(), |_| self.known().turbines());
-            if is_old_node {
-                turbines.iter_mut().for_each(|it| it.not_isolated_s = None);
-            }
+            let turbines = last.ticket.as_ref().map_or(Vec::new(), |_| self.known().turbines());
             let (bridge, ticket) = (self.bridge.clone(), last.ticket.clone());
             let report = Listening { bridge, ticket, turbines, sessions, start: None };
             let answer = node.post::<Listening>("/v1/listening", &report);
-            // A node of 0.2.0 refuses the whole report for that field.
-            if let Err(ClientError::Problem(problem)) = &answer
-                && problem.detail.contains("not_isolated_s")
-                && !std::mem::replace(&mut is_old_node, true)
-            {
-                continue;
-            }
             let start = std::mem::replace(last, answer?).start;
             // A report counts only with a ticket of the node's present start.
             if last.start != start {
-                (is_memory_known, is_old_node) = (false, false);
+                is_memory_known = false;
                 continue;
             }
             let mut known = self.known();

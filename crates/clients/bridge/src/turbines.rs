@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewatch_api_types::{
     Isolated, IsolationState, Lockout, Lockouts, Register, Time, Turbine, WhyUnknown,
@@ -101,13 +101,6 @@ pub struct FleetIsolation {
     pub safe_to_board: Vec<String>,
 }
 
-/// A plain read that was answered. A node of 0.2.0 tells of no other proof.
-#[derive(Clone, Copy)]
-struct Proof {
-    asked: Duration,
-    position: u64,
-}
-
 /// The node's latest answer.
 pub struct View {
     asked: Duration,
@@ -118,16 +111,14 @@ pub struct View {
 }
 
 impl View {
-    fn new(asked: Duration, answer: Lockouts, proof: Option<Proof>) -> View {
-        let proven = match &answer.for_bridges {
-            Some(it) => it.proof_age_ms.and_then(|ms| asked.checked_sub(Duration::from_millis(ms))),
-            None => proof.filter(|it| it.position <= answer.position).map(|it| it.asked),
-        };
+    fn new(asked: Duration, mut answer: Lockouts) -> Result<View> {
+        let told = answer.for_bridges.take().context("the node is older than 0.3.0. Upgrade it")?;
+        let proven = told.proof_age_ms.and_then(|ms| asked.checked_sub(Duration::from_millis(ms)));
         let mut retracted = BTreeMap::<_, Vec<_>>::new();
-        for name in answer.for_bridges.iter().flat_map(|it| &it.retracted) {
-            retracted.entry(skeleton(name).collect()).or_default().push(name.clone());
+        for name in told.retracted {
+            retracted.entry(skeleton(&name).collect()).or_default().push(name);
         }
-        View { asked, answer, proven, retracted }
+        Ok(View { asked, answer, proven, retracted })
     }
 
     fn is_current(&self) -> bool {
@@ -163,9 +154,7 @@ impl View {
 
     pub fn sight(&self, turbine: &str) -> Sight {
         let alike = self.retracted.get(&Vec::from_iter(skeleton(turbine)));
-        // A node of 0.2.0 does not say, and then only a lockout can show that the bar is gone.
-        let is_retracted = self.answer.for_bridges.is_none()
-            || alike.into_iter().flatten().any(|it| is_same_name(it, turbine));
+        let is_retracted = alike.into_iter().flatten().any(|it| is_same_name(it, turbine));
         Sight {
             position: self.answer.position,
             is_current: self.is_current(),
@@ -229,7 +218,6 @@ pub struct Watch {
 #[derive(Default)]
 struct Known {
     view: Option<Arc<View>>,
-    proof: Option<Proof>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
     retracted: BTreeMap<String, Option<Duration>>,
 }
@@ -244,21 +232,14 @@ impl Watch {
 
     fn follow(&self, node: &Client) -> Result<Infallible> {
         loop {
-            let (asked, proof) = (uptime(), self.known().proof);
-            let answer = node.get("/v1/lockouts?stale=true&registered=true")?;
+            let asked = uptime();
+            let view = View::new(asked, node.get("/v1/lockouts?stale=true&registered=true")?)?;
             let mut known = self.known();
-            known.view = Some(Arc::new(View::new(asked, answer, proof)));
+            known.view = Some(Arc::new(view));
             known.retracted.retain(|_, saved| saved.is_none_or(|at| at >= asked));
             drop(known);
             thread::sleep(LOOK_EVERY);
         }
-    }
-
-    pub(super) fn prove(&self, node: &Client) -> Result<(), ClientError> {
-        let asked = uptime();
-        let Lockouts { position, .. } = node.get("/v1/lockouts")?;
-        self.known().proof = Some(Proof { asked, position });
-        Ok(())
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {

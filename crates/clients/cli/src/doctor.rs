@@ -305,8 +305,7 @@ fn history(folder: &Folder, config: &Config) -> Result<Finding> {
 fn flushes(metrics: &Metrics) -> Result<Finding> {
     ensure!(metrics.get("disk_failed") == 0., "the node can save nothing. Its log says why");
     let mean = metrics.get("flush_seconds_total") / metrics.get("flushes_total").max(1.);
-    // Release 0.2.0 has only the mean since its start.
-    let recent = metrics.0.get("recent_flush_seconds").copied().unwrap_or(mean);
+    let recent = metrics.get("recent_flush_seconds");
     let text = format!("{:.1} ms on average, and {:.1} ms lately", mean * 1e3, recent * 1e3);
     Ok(if recent > FLUSH_MAX_S { Note(format!("{text}: the disk is slow")) } else { Sound(text) })
 }
@@ -500,7 +499,7 @@ impl Metrics {
         Ok(metrics)
     }
 
-    /// Release 0.2.0 does not say which folder it runs on.
+    /// A folder whose mark can't be read may be any node's.
     fn may_be_of(&self, folder: &Folder) -> bool {
         self.0.get("folder").zip(folder.mark()).is_none_or(|(&said, mark)| said == f64::from(mark))
     }

@@ -91,7 +91,7 @@ pub fn open_key(file: &Path) -> Result<Key> {
 }
 
 /// By public key. One that is enrolled is its holder's, whoever it was offered for.
-pub fn owners(client: &Client) -> Result<HashMap<String, String>> {
+fn owners(client: &Client) -> Result<HashMap<String, String>> {
     let Register { people, offers, .. } = client.get("/v1/register?stale=true")?;
     let enrolled = people.into_iter().filter_map(|it| Some((it.key?, it.name)));
     Ok(enrolled.chain(offers.into_iter().map(|it| (it.key, it.person))).rev().collect())

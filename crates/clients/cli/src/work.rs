@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
-use tidewatch_api_types::{Lockout, Lockouts, Record, Register};
-use tidewatch_client::ClientError;
+use tidewatch_api_types::{Lockout, Lockouts, PendingPage, Record, Register};
+use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
@@ -389,9 +389,26 @@ impl Cited<'_> {
                 Some(id) => Ok(id),
                 // Even a current view may be too old to say that there is none.
                 None if is_current => self.among(lookup.client.get("/v1/lockouts")?, given),
-                None => Err(absent),
+                None => self.pending(lookup.client, given).ok_or(absent),
             }
         })
+    }
+
+    /// A lockout of this turbine that waits at the node. The node then says why nothing can cite it yet.
+    fn pending(self, client: &Client, given: &str) -> Option<Hash> {
+        let mut query = String::new();
+        while matches!(self, Cited::Lockout) {
+            let page: PendingPage = client.get(&format!("/v1/pending?stale=true{query}")).ok()?;
+            let found = page.pending.iter().find(|it| {
+                matches!(&*it.kind, "lockout" | "lockout_and_dispatch")
+                    && it.subject.turbine.as_ref().is_some_and(|name| is_same_name(name, given))
+            });
+            match found {
+                Some(lockout) => return Some(lockout.id),
+                None => query = format!("&after={}", page.next?),
+            }
+        }
+        None
     }
 
     fn cited_by(self, Record { subject, signed_by, .. }: &Record, given: &str) -> Option<Hash> {

@@ -66,6 +66,7 @@ fn a_boarding_request_takes_only_locks_on_its_own_turbine() {
     board("T043", json!([lock])).problem(400, "invalid_request");
     board("T042", json!([clear])).problem(400, "invalid_request");
     board("T042", json!(vec![&lock; 25])).problem(400, "invalid_request");
+    day.says("v001", "board T042 @ada @ada", 1, "ada is named twice");
     board("T044", json!([lock])).problem(404, "no_such_lockout");
     day.run("p001", "isolated T042");
     board("T042", json!([lock])).problem(409, "bad_signature");

@@ -157,7 +157,8 @@ fn send_signed(
         let Some(signing) = or_unsigned(sign(&draft, &body, signer)) else {
             return send_unsigned(client, &unsigned, key);
         };
-        draft = send(|| hand_in(client, &draft, &signing))?;
+        let path = format!("/v1/drafts/{}/signatures", draft.id);
+        draft = send(|| client.post(&path, &signing))?;
         signer.person = draft.signed_by.pop().unwrap_or(signing.person);
     }
     let cause = "it took the signature, and proposed nothing".into();
@@ -173,23 +174,6 @@ fn sign(draft: &Draft, body: &Value, signer: &Signer) -> Result<Signing> {
     signing::show(&draft.request);
     let signing = signer.sign(draft).context("nothing was signed")?;
     Ok(Signing { key: Some(signer.key.public().to_string()), ..signing })
-}
-
-fn hand_in(client: &Client, draft: &Draft, signing: &Signing) -> Result<Draft, ClientError> {
-    let path = format!("/v1/drafts/{}/signatures", draft.id);
-    match client.post(&path, signing) {
-        // A node of 0.2.0 has to be told whose it is.
-        Err(ClientError::Problem(it)) if it.status == 400 => {
-            let owner =
-                signing::owners(client).ok().and_then(|mut all| all.remove(signing.key.as_ref()?));
-            let person = owner.unwrap_or(signing.person.clone());
-            client.post(
-                &path,
-                &Signing { person, key: None, signature: signing.signature, passkey: None },
-            )
-        }
-        answer => answer,
-    }
 }
 
 fn or_unsigned<T>(outcome: Result<T>) -> Option<T> {

@@ -62,9 +62,12 @@ pub async fn board(
     let prepare = async {
         let (lockout, mut people) = (find.await??, Vec::new());
         for (index, lock) in locks.iter().enumerate() {
-            people.push(
-                owner(&api, lockout, lock).await.map_err(|it| of(&format!("lock {index}"), it))?,
-            );
+            let person =
+                owner(&api, lockout, lock).await.map_err(|it| of(&format!("lock {index}"), it))?;
+            if people.contains(&person) {
+                return Err(Problem::invalid(format!("{person} is named twice")));
+            }
+            people.push(person);
         }
         await_word(&api, lockout, deadline).await.map(|()| (lockout, people))
     };
