@@ -46,10 +46,10 @@ class QuietFiles(http.server.SimpleHTTPRequestHandler):
 
 
 class Site(Fleet):
-    def open(self, register=True):
-        """Gives a phone at p001, which is the platform of T1 to T3. T4 is p002's."""
-        self.faults = []
-        self.passkeys = {name: ec.generate_private_key(ec.SECP256R1()) for name in WITH_PASSKEYS}
+    def open(self, register=True, passkeys=WITH_PASSKEYS, string=()):
+        """Gives a phone at p001, which is the platform of T1 to T3. T4 is p002's. The `string` is group S1."""
+        self.faults, self.string = [], string
+        self.passkeys = {name: ec.generate_private_key(ec.SECP256R1()) for name in passkeys}
         self.tidewatch("fleet", "init", self.folder, "--nodes=4", "--vessels=0", *(self.sheets() if register else []))
         self.nodes = {it["name"]: it for it in json.loads((self.folder / "fleet.json").read_text())["nodes"]}
         for name in self.nodes:
@@ -71,10 +71,10 @@ class Site(Fleet):
         self.tidewatch("signing-page", self.home / "page")
         point = serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
         keys = {name: "passkey:" + it.public_key().public_bytes(*point).hex() for name, it in self.passkeys.items()}
-        turbines = [f"T{n},54,6,{'p002' if n == 4 else 'p001'},true" for n in range(1, 5)]
+        turbines = [f"T{n},54,6,{'p002' if n == 4 else 'p001'},{'S1' * (f'T{n}' in self.string)}" for n in range(1, 5)]
         people = [f"{name},{row},{keys.get(name, '')}" for name, row in PEOPLE.items()]
         (folder := self.home / "register").mkdir()
-        (folder / "turbines.csv").write_text("\n".join(["name,latitude,longitude,platform,needs_isolation", *turbines]))
+        (folder / "turbines.csv").write_text("\n".join(["name,latitude,longitude,platform,groups", *turbines]))
         (folder / "crews.csv").write_text("name,vessel\nC3,\nC4,\n")
         (folder / "people.csv").write_text("\n".join(["name,full_name,role,crew,key", *people]))
         return "--register", folder, "--domain", "localhost", "--signing-origin", self.serve_signing_page()

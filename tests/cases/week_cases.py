@@ -43,11 +43,11 @@ def pair(story):
         CASES[name].__doc__ = story.__doc__
 
 
-def found(site):
+def found(site, register=REGISTER):
     """Three platforms and two vessels. T042 needs the word of p001, and T043 and T044 need none."""
     addresses = [{"peer": f"{site.block}.{n}:7400", "api": f"{site.block}.{n}:7401"} for n in range(1, 6)]
     (site.dir / "addresses.json").write_text(json.dumps(addresses))
-    sheets(site, "register", REGISTER)
+    sheets(site, "register", register)
     layout = "--nodes", 5, "--vessels", 2, "--addresses", "addresses.json"
     site.must("fleet", "init", "fleet", *layout, "--register", "register", "--domain", "localhost")
     site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}

@@ -47,22 +47,31 @@ pub enum AlarmKind {
     /// One member has barred over 16 turbines of other platforms with no enrolled person's signature. It
     /// may be captured.
     MassBar,
+    /// Work is stopped, and a crew or a lock is still recorded on a turbine that the stop covers.
+    WorkStopped,
+    /// A supervisor stopped work, and the order refused that. It stands until a stop of the same area is final, or for
+    /// twelve hours.
+    StopRefused,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
     pub kind: AlarmKind,
     /// For `unheeded` it may be just what was given: an id, or a name that no register has. For `mass_bar` it is
-    /// the first of the turbines.
+    /// the first of the turbines. For `work_stopped` and `stop_refused` it is `the fleet`, or `group` and a name.
     pub turbine: String,
-    /// Only `unheeded` and `mass_bar` may have none.
+    /// Only `unheeded`, `mass_bar`, `work_stopped` and `stop_refused` may have none.
     #[schema(value_type = Option<String>)]
     pub lockout: Option<Hash>,
     pub crew: Option<String>,
     /// Those with a lock on.
     pub people: Vec<String>,
     pub vessel: Option<String>,
-    /// For `unheeded` and `mass_bar`: the member at which NOT isolated was said.
+    /// For `work_stopped`: the stop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub stop: Option<Hash>,
+    /// For `unheeded`, `mass_bar` and `stop_refused`: the member at which it was said.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub member: Option<String>,
     pub since: Option<Time>,
@@ -90,7 +99,7 @@ pub struct RaisedAlarm {
     /// Null until this node has proved that the alarm is over. A cut or a restart never sets it.
     pub ended_at: Option<Time>,
     pub acknowledged: Option<Acknowledged>,
-    /// Nobody has acknowledged it, and it stands or is about a NOT isolated.
+    /// Nobody has acknowledged it, and it stands or is about a NOT isolated or a refused stop.
     pub needs_acknowledgement: bool,
 }
 

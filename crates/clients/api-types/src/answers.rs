@@ -221,6 +221,9 @@ pub struct Record {
     #[serde(flatten)]
     pub subject: Subject,
     pub reason: Option<String>,
+    /// The work order that it was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
     /// The member that signed it.
     pub author: String,
     /// The name of the token that asked for it.
@@ -254,7 +257,7 @@ pub struct Record {
     /// that it was asked before its start, so an earlier try under that key may have another id. Both count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_a_repeat: bool,
-    /// For a pending `isolated: false`: no other node is known to have it, so they may still call the
+    /// For a pending `isolated: false` or `stop_work`: no other node is known to have it, so they may still call the
     /// turbine safe. Warn the crew, and say it again at another node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_here: bool,
@@ -278,6 +281,19 @@ fn is_in_time(late: &Option<bool>) -> bool {
 pub struct Subject {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub turbine: Option<String>,
+    /// The group that is locked out, or in which work stops or resumes. A stop of the whole fleet has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
+    /// The parts of the group that is locked out. `turbine` is the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub turbines: Vec<String>,
+    /// The stop of work that a `resume` ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub stop: Option<Hash>,
+    /// For an `extend`: how long after its `agreed_time` the work is due.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub due_in_s: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub lockout: Option<Hash>,
@@ -326,7 +342,7 @@ pub struct Subject {
     /// When a turbine's having been proved dead lapses.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub until: Option<Time>,
-    /// The kind of what is handed over or withdrawn. The other fields of a withdrawal are of that.
+    /// The kind of what is handed over, extended or withdrawn. The other fields of a withdrawal are of that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub of: Option<String>,
     /// The one that is withdrawn, or forwarded.
@@ -345,7 +361,7 @@ pub struct Subject {
     /// that a retraction stood for besides `turbine`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retracted: Vec<String>,
-    /// The lockout or dispatch that is handed over, or that the stewards override.
+    /// The lockout or dispatch that is handed over or extended, or that the stewards override.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub grant: Option<Hash>,

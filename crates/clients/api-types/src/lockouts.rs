@@ -7,7 +7,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::{self as ledger};
 use utoipa::ToSchema;
 
-use crate::{Contact, IsolationState, Time};
+use crate::{Contact, Group, IsolationState, Obstacle, Stop, Time};
 
 /// Never paged: a turbine missing from half a list would look free.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -17,12 +17,21 @@ pub struct Lockouts {
     pub as_of: Time,
     pub position: u64,
     pub lockouts: Vec<Lockout>,
-    /// The turbines that have a crew, and that are known to be isolated.
+    /// The turbines that have a crew and no obstacle, and that are known to be isolated.
     /// Empty unless `current`. One whose word is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
     /// By turbine, for each lockout.
     #[serde(default)]
     pub isolation_states: BTreeMap<String, IsolationState>,
+    /// The stops of work that stand at this node, final or pending. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stops: Vec<Stop>,
+    /// The groups that have a part locked out. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<Group>,
+    /// By turbine, for each lockout that a stop or its group keeps from being safe. Left out if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub obstacles: BTreeMap<String, Obstacle>,
     /// The turbines that have no lockout, and that a person has said are NOT isolated. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub barred: Vec<Barred>,
@@ -56,6 +65,12 @@ pub struct Lockout {
     pub holder_token: Option<String>,
     /// Its first hundred bytes. The record has it whole.
     pub reason: Option<String>,
+    /// The work order that it was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
+    /// The name of the group that it was locked out with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
     pub since: Time,
     pub due: Option<Time>,
     pub dispatch: Option<Dispatch>,
@@ -157,7 +172,11 @@ pub struct Situation {
     pub isolation_state: IsolationState,
     /// Never true unless `current`. Each person must still hang their own lock.
     pub safe_to_board: bool,
-    /// Its holder, its dispatcher, everyone with a lock on, and the owners of its holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Obstacle>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Group>,
+    /// Its holder, its dispatcher, the owners of its holds, and everyone with a lock on it or on another part of its group.
     pub people: Vec<Whereabouts>,
     /// The members of its crew who have no lock on.
     pub without_lock: Vec<String>,
@@ -171,6 +190,9 @@ pub struct Whereabouts {
     pub full_name: String,
     /// They have a lock on.
     pub aboard: bool,
+    /// The other parts of its group on which they have a lock.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_parts: Vec<String>,
     pub crew: Option<String>,
     pub vessel: Option<Contact>,
     /// When they last signed anything that was ordered,

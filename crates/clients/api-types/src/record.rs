@@ -3,7 +3,7 @@
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
     Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope,
-    dispatch_made_with, words,
+    dispatch_made_with, split_reference, words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -38,13 +38,15 @@ impl Record {
             Decision::Motion(it) => it.motion.act.grant().filter(|it| it.is_hold).map(|it| it.id),
             _ => scope.is_hold.then(|| proposal.id()),
         };
+        let (reference, reason) = split_reference(reason.as_deref());
         let subject = Subject { hold, ..subject(proposal, scope.clone(), roster) };
         Record {
             id: proposal.id(),
             kind: proposal.request().kind().into(),
             signed_by: scope.signed_by,
             subject,
-            reason: stewards_reason.or_else(|| reason.clone()),
+            reason: stewards_reason.or(reason.map(String::from)),
+            reference: reference.map(String::from),
             author: name(roster, proposal.author()),
             operator: operator.clone(),
             made: proposal.made().into(),
@@ -67,7 +69,11 @@ impl Record {
         let refusal = entry.refusal.as_ref();
         let sequel = match entry.proposal.request().locks_out_and_dispatches() {
             Some(_) => ". This request has locked NOTHING out, and has sent no crew",
-            None => "",
+            None => match entry.proposal.decision() {
+                Decision::LockoutGroup { .. } => ". This request has locked NOTHING out",
+                Decision::StopWork { .. } => ". Work is NOT stopped by this request",
+                _ => "",
+            },
         };
         Record {
             status: if refusal.is_some() { Outcome::Refused } else { Outcome::Final },
@@ -96,6 +102,8 @@ fn subject(
 ) -> Subject {
     let request @ Request { decision, consent, .. } = proposal.request();
     let none = Subject { turbine, crew, people, retracted, own_crews, ..Subject::default() };
+    let kind_of_grant =
+        || consent.as_ref().map(|it| if it.crew.is_some() { "dispatch" } else { "lockout" }.into());
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
         Decision::Dispatch { crew, .. }
@@ -108,6 +116,16 @@ fn subject(
         Decision::Dispatch { lockout, crew } => {
             Subject { lockout: Some(lockout), crew: Some(crew), aboard: none.crew, ..none }
         }
+        Decision::LockoutGroup { group, turbines } => {
+            Subject { turbine: turbines.first().cloned(), group: Some(group), turbines, ..none }
+        }
+        Decision::StopWork { group } => Subject { group, ..none },
+        Decision::Resume { stop, group } => Subject { stop: Some(stop), group, ..none },
+        Decision::Extend { grant } => {
+            let due_in_s = request.due_in.map(|it| it.as_secs());
+            Subject { grant: Some(grant), of: kind_of_grant(), due_in_s, ..none }
+        }
+        Decision::RenewPermit { lockout } => Subject { lockout: Some(lockout), ..none },
         Decision::Clear { dispatch } => Subject { dispatch: Some(dispatch), ..none },
         Decision::Release { lockout } => Subject { lockout: Some(lockout), ..none },
         Decision::LockOn { lockout, person } => {
@@ -120,9 +138,7 @@ fn subject(
             Subject { dispatch: Some(dispatch), crew: Some(crew), relieved: none.crew, ..none }
         }
         Decision::Handover { grant, to } => {
-            let of =
-                consent.as_ref().map(|it| if it.crew.is_some() { "dispatch" } else { "lockout" });
-            Subject { grant: Some(grant), to: Some(to), of: of.map(String::from), ..none }
+            Subject { grant: Some(grant), to: Some(to), of: kind_of_grant(), ..none }
         }
         Decision::Override(order) => {
             let (lockout, release) = (Some(order.lockout), Some(order.release));
@@ -157,10 +173,6 @@ fn subject(
             let names: Vec<_> = members.iter().map(|id| name(roster, id)).collect();
             Subject { member: Some(names.join(",")), ..none }
         }
-        Decision::StopWork { .. } | Decision::LockoutGroup { .. } => none,
-        Decision::Resume { stop, .. } => Subject { decision: Some(stop), ..none },
-        Decision::Extend { grant } => Subject { grant: Some(grant), ..none },
-        Decision::RenewPermit { lockout } => Subject { lockout: Some(lockout), ..none },
         Decision::Announce(_) | Decision::Recall(_) | Decision::EndHold { .. } => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },

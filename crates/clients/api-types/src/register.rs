@@ -24,6 +24,9 @@ pub struct Turbine {
     /// It has no effect from rules 8 on, since every turbine needs a word or a proving.
     #[serde(default)]
     pub needs_isolation: Option<bool>,
+    /// Its strings and areas, 8 at most. They need rules 8. In a change, null keeps them and `[]` clears them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<Vec<String>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -104,10 +107,12 @@ impl Register {
 
 impl From<&ledger::Turbine> for Turbine {
     fn from(turbine: &ledger::Turbine) -> Turbine {
-        let ledger::Turbine { name, position: (north, east), platform, needs_isolation, .. } =
+        let ledger::Turbine { name, position: (north, east), platform, needs_isolation, groups } =
             turbine.clone();
         let (latitude, longitude) = (f64::from(north) / MILLIONTHS, f64::from(east) / MILLIONTHS);
-        Turbine { name, latitude, longitude, platform, needs_isolation: Some(needs_isolation) }
+        let (needs_isolation, groups) =
+            (Some(needs_isolation), Some(groups).filter(|it| !it.is_empty()));
+        Turbine { name, latitude, longitude, platform, needs_isolation, groups }
     }
 }
 

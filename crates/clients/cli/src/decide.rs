@@ -26,7 +26,7 @@ use tidewatch_ledger::Decision;
 
 use self::parts::Part;
 use super::signing::{self, Keys, Named, Signer};
-use super::{Common, RETRY_PAUSE, lockouts, print};
+use super::{Common, RETRY_PAUSE, lockouts, print, stops};
 
 const REFUSED: u8 = 3;
 const PENDING: u8 = 4;
@@ -227,8 +227,12 @@ impl Terms {
         })
     }
 
+    pub fn client(&self) -> Result<Client> {
+        self.waiter.common.connection.client()
+    }
+
     fn open_keys(&self) -> Result<Vec<Signer>> {
-        self.keys.open(&self.waiter.common.connection.client()?).context(self.nothing(None))
+        self.keys.open(&self.client()?).context(self.nothing(None))
     }
 
     /// Of a pending decision, or of a draft that waits for a signature.
@@ -470,8 +474,13 @@ impl Waiter {
             .filter(|_| !self.common.json)
             .map(|it| format!("/v1/lockouts/{it}?stale=true"));
         let situation = path.map(|path| client.get(&path)).transpose()?;
+        let stops = match draft.request.decision {
+            Decision::Resume { stop, .. } => stops::before_resuming(client, stop)?,
+            _ => Vec::new(),
+        };
         let _in_one_piece = print::alone();
         situation.into_iter().for_each(lockouts::one);
+        stops.iter().for_each(|line| eprintln!("{}", print::plain(line)));
         signing::show(&draft.request);
         Ok(())
     }
@@ -660,6 +669,9 @@ fn report(record: &Record) {
     let Record { id, detail, code, position, .. } = record;
     let (status, decision) = (print::outcome(record.status), print::decision(record));
     print::line(print::plain(&match (position, detail.as_ref().zip(code.as_ref())) {
+        (None, None) if record.kind == "stop_work" => format!(
+            "{status}: {decision}. It holds at this node, and at each node that has heard it. It never expires."
+        ),
         (None, None) => {
             format!(
                 "{status}: {decision}. It grants nothing yet, but may become final, or be so where this node has not heard."

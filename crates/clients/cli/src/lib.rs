@@ -21,6 +21,7 @@ pub mod read;
 pub mod register;
 pub mod roll_back;
 pub mod signing;
+pub mod stops;
 pub mod token;
 mod what_if;
 pub mod work;

@@ -1,17 +1,20 @@
 //! Lockouts and their people, for a terminal.
 
 use tidewatch_api_types::{
-    Barred, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts, Situation, Time,
+    Barred, Contact, Group, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts, Situation,
+    Time,
 };
 use tidewatch_fleet::Hash;
 
-use super::print;
 use super::read::warn_unless_current;
+use super::{print, stops};
 
 pub fn list(answer: Lockouts, whole_ids: bool) {
     let Lockouts { current, as_of, lockouts, safe_to_board, isolation_states, barred, .. } = answer;
+    let Lockouts { stops, groups, obstacles, .. } = answer;
     let id = |id: Hash| if whole_ids { id.to_string() } else { print::short(id) };
     warn_unless_current(current, as_of, "A turbine that is not listed may be locked out.");
+    stops.iter().for_each(|it| print::line(print::plain(&stops::line(it))));
     let barred = barred.iter().map(|Barred { turbine, reported_by }| {
         format!("{turbine} has no lockout, and {reported_by} said that it is NOT isolated.")
     });
@@ -24,7 +27,14 @@ pub fn list(answer: Lockouts, whole_ids: bool) {
         .flat_map(|it| it.holds.iter().map(|hold| held(&it.turbine, hold, id(hold.id))));
     let unknown = isolation_states.iter().filter(|(_, it)| unknown_since(it).is_some());
     let unknown = unknown.map(|(turbine, it)| format!("{turbine}: {}", said(it)));
-    let notes = Vec::from_iter(holds.chain(unknown).chain(barred));
+    // A stop has its line above, and only a crew waits for the other parts.
+    let crewed = lockouts.iter().filter(|it| it.dispatch.is_some());
+    let waiting = crewed.filter_map(|it| {
+        let obstacle = obstacles.get(&it.turbine).filter(|it| it.stop.is_none())?;
+        Some(format!("{}: {}", it.turbine, obstacle.detail))
+    });
+    let notes = groups.iter().map(parts).chain(waiting);
+    let notes = Vec::from_iter(notes.chain(holds).chain(unknown).chain(barred));
     let rows = lockouts.into_iter().map(|lockout| {
         let locks: Vec<_> = lockout.locks.iter().map(|lock| lock.person.as_str()).collect();
         let locks = if locks.is_empty() { "-".into() } else { locks.join(",") };
@@ -34,7 +44,7 @@ pub fn list(answer: Lockouts, whole_ids: bool) {
             None => ["-"; 3].map(String::from),
         };
         let (id, token) = (id(lockout.id), lockout.holder_token.unwrap_or("-".into()));
-        let (since, why) = (print::time(lockout.since), lockout.reason.unwrap_or_default());
+        let (since, why) = (print::time(lockout.since), why(lockout.reference, lockout.reason));
         [
             lockout.turbine,
             id,
@@ -64,6 +74,18 @@ pub fn list(answer: Lockouts, whole_ids: bool) {
     ];
     print::table(header, rows);
     notes.iter().for_each(|line| print::line(print::plain(line)));
+}
+
+fn why(reference: Option<String>, reason: Option<String>) -> String {
+    Vec::from_iter(reference.map(|it| format!("[{it}]")).into_iter().chain(reason)).join(" ")
+}
+
+fn parts(Group { name, parts, .. }: &Group) -> String {
+    let parts = parts.iter().map(|it| match it.released {
+        true => format!("{} (RELEASED)", it.turbine),
+        false => it.turbine.clone(),
+    });
+    format!("Group {name} was locked out together: {}.", Vec::from_iter(parts).join(", "))
 }
 
 fn unknown_since(isolation: &IsolationState) -> Option<Time> {
@@ -99,19 +121,23 @@ pub fn one(situation: Situation) {
         lockout,
         isolation_state,
         safe_to_board,
+        obstacle,
+        group,
         people,
         without_lock,
         ..
     } = situation;
     warn_unless_current(current, as_of, "People may have boarded since.");
     let Lockout { turbine, id, holder, holder_token, since, reason, dispatch, .. } = lockout;
+    let why = why(lockout.reference, reason);
     let mut lines = vec![format!(
         "{turbine} is locked out by {} since {}, as {}: {}",
         owner(holder, holder_token),
         print::time(since),
         print::short(id),
-        reason.as_deref().unwrap_or("no reason given")
+        if why.is_empty() { "no reason given" } else { &why }
     )];
+    lines.extend(group.as_ref().map(parts));
     lines.extend(
         dispatch
             .map(|it| format!("Crew {} is there, due off at {}.", it.crew, print::time(it.due))),
@@ -120,6 +146,7 @@ pub fn one(situation: Situation) {
     lines.extend(locks.map(|it| format!("{} has the lock {}.", it.person, print::short(it.id))));
     lines.extend(lockout.holds.iter().map(|it| held(&turbine, it, print::short(it.id))));
     lines.push(said(&isolation_state));
+    lines.extend(obstacle.map(|it| it.detail));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
     lines.extend(
         (!without_lock.is_empty())
@@ -133,8 +160,16 @@ pub fn one(situation: Situation) {
         let signed = it.last_signed.zip(it.last_signed_at);
         let signed = signed
             .map_or("-".into(), |(time, at)| format!("{} at {}", print::time(time), contact(at)));
-        let aboard = if it.aboard { "ABOARD" } else { "-" };
-        [it.person, it.full_name, aboard.into(), signed, it.vessel.map_or("-".into(), contact)]
+        let aboard = it.aboard.then(|| "ABOARD".to_owned());
+        let locks = aboard.into_iter().chain(it.other_parts.iter().map(|it| format!("ON {it}")));
+        let locks = Some(Vec::from_iter(locks).join(", ")).filter(|it| !it.is_empty());
+        [
+            it.person,
+            it.full_name,
+            locks.unwrap_or("-".into()),
+            signed,
+            it.vessel.map_or("-".into(), contact),
+        ]
     });
     print::table(["PERSON", "FULL NAME", "LOCK", "LAST SIGNED", "VESSEL"], rows);
 }

@@ -97,9 +97,10 @@ fn show(Register { current, turbines, crews, people, offers, signing_origin, .. 
     }
     let or_dash = |name: Option<String>| name.unwrap_or("-".into());
     let turbines = turbines.into_iter().map(|it| {
-        [it.name, format!("{:.5}, {:.5}", it.latitude, it.longitude), or_dash(it.platform)]
+        let groups = or_dash(it.groups.map(|it| it.join("; ")));
+        [it.name, format!("{:.5}, {:.5}", it.latitude, it.longitude), or_dash(it.platform), groups]
     });
-    print::table(["TURBINE", "POSITION", "PLATFORM"], turbines);
+    print::table(["TURBINE", "POSITION", "PLATFORM", "GROUPS"], turbines);
     print::line("");
     print::table(["CREW", "VESSEL"], crews.into_iter().map(|it| [it.name, or_dash(it.vessel)]));
     print::line("");

@@ -198,6 +198,9 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
             serde_json::from_value::<Changes>(asked["changes"].clone())
                 .is_ok_and(|changes| changes.could_mean(amendment))
         }
+        // The signer reads the parts, or the stop's area, in the words. The fleet checks them.
+        Decision::LockoutGroup { group, .. } => agrees(&asked["group"], &group.as_str().into()),
+        Decision::Resume { stop, .. } => agrees(&asked["stop"], &stop.to_string().into()),
         Decision::Isolation { .. } if asked["isolated"] != true => false,
         Decision::Retraction(it) => {
             let names_it = match it {
@@ -220,9 +223,14 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
             fields.all(|(field, value)| field == "seen" || agrees(&asked[field], value))
         }
     };
+    let plain = Request { reason: asked["reason"].as_str().map(String::from), ..request.clone() };
+    let reason = match asked["reference"].as_str() {
+        Some(reference) => plain.with_reference(reference).map(|it| it.reason),
+        None => Ok(plain.reason),
+    };
     has_fields
         && asked["kind"] == request.kind()
-        && asked["reason"].as_str() == request.reason.as_deref()
+        && reason.is_ok_and(|it| it == request.reason)
         && (span("expires_in_s"), span("due_in_s")) == (request.expires_in, request.due_in)
         && named.is_none_or(|named| request.consent.as_deref().is_some_and(|it| named.is_in(it)))
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewatch_api_types::{Lockout, Lockouts, PendingPage, Record, Register};
 use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::is_same_name;
+use tidewatch_ledger::{is_same_name, part_id};
 
 use super::board::{self, Board};
 use super::decide::{Ask, EXIT_CODES, Lookup, Terms};
@@ -21,8 +21,12 @@ pub enum Command {
     #[command(after_help = EXIT_CODES)]
     Lockout {
         /// Their names, such as T042. Each is judged alone.
-        #[arg(required = true)]
+        #[arg(required_unless_present = "group")]
         turbines: Vec<String>,
+        /// Lock out every turbine of this group of the register, or none. No part is then safe unless all are
+        /// isolated, and none is released while anyone is on another.
+        #[arg(long, value_name = "NAME", conflicts_with_all = ["turbines", "crew"])]
+        group: Option<String>,
         /// One for each turbine, in the same order. The turbine is locked out and its crew is sent,
         /// or neither. That expires as a dispatch does, and --due-in is then the crew's.
         #[arg(long, value_delimiter = ',')]
@@ -67,6 +71,19 @@ pub enum Command {
         #[command(flatten)]
         work: Work,
     },
+    /// Give crews that run late more time. Their dispatcher or a controller signs.
+    #[command(after_help = EXIT_CODES, mut_arg("due_in", |it| it.required(true).help("How long from now")))]
+    Extend {
+        /// The crews or, with --lockout, the turbines; or the ids.
+        #[arg(required = true)]
+        grants: Vec<String>,
+        // Off, since a name is taken for a crew's. Give it to extend a lockout that has a time of its own. It picks
+        // what is meant, and has no gain to measure. See journal/design/stops-and-groups-for-users.md.
+        #[arg(long, help = "Extend the turbines' lockouts, and not crews' dispatches")]
+        lockout: bool,
+        #[command(flatten)]
+        work: Work,
+    },
     /// Record that crews have left their turbines.
     #[command(after_help = EXIT_CODES)]
     Clear {
@@ -95,7 +112,7 @@ pub enum Command {
         terms: Terms,
     },
     /// Act for people who can't be reached. It takes two controllers and a reason.
-    #[command(after_help = EXIT_CODES)]
+    #[command(after_help = EXIT_CODES, mut_arg("group", |it| it.hide(true)))]
     Override {
         #[command(flatten)]
         on: OnLockouts,
@@ -172,8 +189,11 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct OnLockouts {
     /// The turbines, or their lockouts' ids. Each is judged alone.
-    #[arg(required = true, value_name = "TURBINES")]
+    #[arg(required_unless_present = "group", value_name = "TURBINES")]
     lockouts: Vec<String>,
+    /// Each part of this group's lockout, in place of TURBINES.
+    #[arg(long, value_name = "NAME", conflicts_with = "lockouts")]
+    group: Option<String>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -199,6 +219,9 @@ pub struct Work {
     /// Raise an alarm if it is still live after this long. A crew's default is 720.
     #[arg(long, value_name = "MINUTES")]
     due_in: Option<u32>,
+    /// The work order, such as WO-17. `tidewatch log --reference` finds it.
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -206,6 +229,10 @@ pub struct Work {
 impl Work {
     fn due(&self, mut body: Value) -> Value {
         body["due_in_s"] = json!(self.due_in.map(|minutes| u64::from(minutes) * 60));
+        // A node of 0.3.0 refuses the field, even if it is null.
+        if let Some(reference) = &self.reference {
+            body["reference"] = json!(reference);
+        }
         body
     }
 
@@ -226,7 +253,10 @@ impl Work {
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Lockout { turbines, crew, work } => {
+        Command::Lockout { group: Some(group), work, .. } => {
+            work.terms.propose(|_, _| Ok(work.due(json!({"kind": "lockout_group", "group": group})).into()))
+        }
+        Command::Lockout { turbines, crew, work, .. } => {
             ensure!(
                 crew.is_empty() || crew.len() == turbines.len(),
                 "nothing was proposed: --crew needs one crew for each turbine, in the same order"
@@ -241,6 +271,10 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         }
         Command::Dispatch { pairs, work } => work.send_crews(Cited::Lockout, "dispatch", pairs),
         Command::Relieve { pairs, work } => work.send_crews(Cited::Dispatch, "relieve", pairs),
+        Command::Extend { grants, lockout, work } => {
+            let cited = if *lockout { Cited::Lockout } else { Cited::Dispatch };
+            cited.propose(&work.terms, grants, |id, _, _| Ok(work.due(json!({"kind": "extend", "grant": id}))))
+        }
         Command::LockOn { lockout, terms } => terms.propose_for_each(|lookup, person| {
             Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
         }),
@@ -256,6 +290,9 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let cited = if *dispatch { Cited::Dispatch } else { Cited::Lockout };
             cited.propose(terms, grants, |id, _, _| Ok(json!({"kind": "handover", "grant": id, "to": to})))
         }
+        Command::Override { on: OnLockouts { group: Some(_), .. }, .. } => Err(anyhow!(
+            "nothing was proposed: override one part by its turbine. With --release, --remove takes locks off every part"
+        )),
         Command::Override { on, remove, to, release } => on.propose(|id, _| {
             Ok(json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release}))
         }),
@@ -279,7 +316,10 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 Ok(json!({"kind": "prove_dead", "lockout": id, "person": person, "lasts_s": lasts_s, "after": after}))
             })
         }
-        Command::Isolated { on, no_longer: true, person, .. } => on.terms.retract(&on.lockouts, person.as_deref()),
+        Command::Isolated { on, no_longer: true, person, .. } => {
+            let turbines = on.turbines().context("it was NOT sent. Name a turbine: NOT isolated on one part bars all")?;
+            on.terms.retract(&turbines, person.as_deref())
+        }
         Command::Isolated { on, after, .. } => {
             ensure_of_one(*after, &on.lockouts)?;
             on.propose(|id, person| {
@@ -289,9 +329,26 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     }
 }
 
+/// One that waits at the node, which then says why nothing can cite it yet.
+fn pending_lockout(client: &Client, turbine: &str) -> Option<Hash> {
+    let is_it = |name: &String| is_same_name(name, turbine);
+    let id_in = |Record { id, kind, subject, .. }: &Record| match &**kind {
+        "lockout" | "lockout_and_dispatch" => subject.turbine.iter().any(is_it).then_some(*id),
+        _ => subject.turbines.iter().position(is_it).map(|index| part_id(*id, index)),
+    };
+    let mut query = String::new();
+    loop {
+        let page: PendingPage = client.get(&format!("/v1/pending?stale=true{query}")).ok()?;
+        match page.pending.iter().find_map(id_in) {
+            None => query = format!("&after={}", page.next?),
+            found => return found,
+        }
+    }
+}
+
 fn ensure_of_one(after: Option<u64>, turbines: &[String]) -> Result<()> {
     ensure!(
-        after.is_none() || turbines.len() == 1,
+        after.is_none() || turbines.len() <= 1,
         "nothing was proposed: --after answers the NOT isolated of one turbine, so name only that turbine"
     );
     Ok(())
@@ -302,7 +359,31 @@ impl OnLockouts {
         &self,
         body: impl Fn(Hash, Option<&str>) -> Result<Value> + Sync,
     ) -> Result<ExitCode> {
-        Cited::Lockout.propose(&self.terms, &self.lockouts, |id, _, person| body(id, person))
+        let turbines = self.turbines().context("nothing was proposed")?;
+        Cited::Lockout.propose(&self.terms, &turbines, |id, _, person| body(id, person))
+    }
+
+    /// A group's parts are those of its live lockout, whatever the register says now.
+    fn turbines(&self) -> Result<Vec<String>> {
+        let Some(name) = &self.group else { return Ok(self.lockouts.clone()) };
+        let client = self.terms.client()?;
+        let parts = |Lockouts { groups, .. }| {
+            let parts = groups
+                .into_iter()
+                .filter(|it| is_same_name(&it.name, name))
+                .flat_map(|it| it.parts);
+            Vec::from_iter(parts.filter(|it| !it.released).map(|it| it.turbine))
+        };
+        let quick: Lockouts = client.get("/v1/lockouts?stale=true")?;
+        let (is_current, mut turbines) = (quick.current, parts(quick));
+        if turbines.is_empty() && is_current {
+            turbines = parts(client.get("/v1/lockouts")?);
+        }
+        ensure!(
+            !turbines.is_empty(),
+            "this node knows of no final, live lockout of a group {name}"
+        );
+        Ok(turbines)
     }
 }
 
@@ -389,34 +470,21 @@ impl Cited<'_> {
                 Some(id) => Ok(id),
                 // Even a current view may be too old to say that there is none.
                 None if is_current => self.among(lookup.client.get("/v1/lockouts")?, given),
-                None => self.pending(lookup.client, given).ok_or(absent),
+                None if matches!(self, Cited::Lockout) => {
+                    pending_lockout(lookup.client, given).ok_or(absent)
+                }
+                None => Err(absent),
             }
         })
     }
 
-    /// A lockout of this turbine that waits at the node. The node then says why nothing can cite it yet.
-    fn pending(self, client: &Client, given: &str) -> Option<Hash> {
-        let mut query = String::new();
-        while matches!(self, Cited::Lockout) {
-            let page: PendingPage = client.get(&format!("/v1/pending?stale=true{query}")).ok()?;
-            let found = page.pending.iter().find(|it| {
-                matches!(&*it.kind, "lockout" | "lockout_and_dispatch")
-                    && it.subject.turbine.as_ref().is_some_and(|name| is_same_name(name, given))
-            });
-            match found {
-                Some(lockout) => return Some(lockout.id),
-                None => query = format!("&after={}", page.next?),
-            }
-        }
-        None
-    }
-
     fn cited_by(self, Record { subject, signed_by, .. }: &Record, given: &str) -> Option<Hash> {
         let (id, name) = match self {
-            Cited::Lockout => (subject.lockout?, subject.turbine.as_ref()),
-            Cited::Dispatch => {
-                (subject.dispatch?, subject.relieved.as_ref().or(subject.crew.as_ref()))
-            }
+            Cited::Lockout => (subject.lockout.or(subject.grant)?, subject.turbine.as_ref()),
+            Cited::Dispatch => (
+                subject.dispatch.or(subject.grant)?,
+                subject.relieved.as_ref().or(subject.crew.as_ref()),
+            ),
             Cited::LockOf(person) => {
                 let lock = subject.lock.filter(|_| signed_by.iter().any(|it| it == person));
                 (lock?, subject.turbine.as_ref())

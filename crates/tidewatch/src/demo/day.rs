@@ -34,8 +34,10 @@ enum Step {
     Await(&'static str, &'static str, &'static str),
     /// At a node, the first alarm that needs it, with this `@name`'s key.
     Acknowledge(&'static str, &'static str),
+    /// The same, to end the first stop of work.
+    Resume(&'static str, &'static str),
 }
-use Step::{Acknowledge, Await, Tell, Type};
+use Step::{Acknowledge, Await, Resume, Tell, Type};
 
 const BOARDING: &[Step] = &[
     Tell("Only a known turbine can be locked out, and only by a person who may."),
@@ -102,14 +104,46 @@ const ALL_CLEAR: &[Step] = &[
     Type("p001", "roll-call end @cat"),
 ];
 
-/// For each file of `REGISTER`: a turbine and two crews for each race, and a crew that no scene uses,
+const STRING: &[Step] = &[
+    Tell("A cable runs through three turbines, so they are locked out as one."),
+    Type("p002", "lockout --group S3 --reference WO-17 --reason cable @sue"),
+    Type("p002", "dispatch T202 C4 @sue"),
+    Type("p002", "isolated T202"),
+    Tell("One part's word is not enough."),
+    Type("p002", "lockouts T202"),
+    Type("p002", "isolated T201 T203"),
+    Type("p002", "lock-on T202 @dag"),
+    Tell("No part is released while Dag is on another. His crew runs late, and gets more time."),
+    Type("p002", "release T203 @sue"),
+    Type("p002", "extend C4 --due-in 120 @sue"),
+];
+
+const STOP_WORK: &[Step] = &[
+    Tell("The wind rises. One supervisor's signature ends all boarding."),
+    Type("v001", "stop-work --all --reason gale @sam"),
+    Await("p002", "lockouts", "tidewatch resume"),
+    Type("p002", "permit print T202"),
+    Await("p002", "alarms", "WORK IS STOPPED"),
+    Type("p002", "alarms"),
+    Tell("Locks still come off. Only a controller resumes work."),
+    Type("p002", "lock-off T202 @dag"),
+    Type("p002", "clear C4 @sue"),
+    Resume("p002", "@sue"),
+    Resume("p002", "@cat"),
+    Type("p002", "release --group S3 @sue"),
+];
+
+/// For each file of `REGISTER`: a turbine and two crews for each race, a string, and a crew that no scene uses,
 /// which is the reader's own in the README.
 fn added_rows() -> [String; 3] {
     let races = || 1..=RACES_MAX;
     let turbine =
-        |race| format!("T{},54.316,{:.3},p002,true\n", 100 + race, 6.2 + 0.014 * f64::from(race));
+        |race| format!("T{},54.316,{:.3},p002,true,\n", 100 + race, 6.2 + 0.014 * f64::from(race));
+    let part = |part| {
+        format!("T{},54.324,{:.3},p002,true,S3\n", 200 + part, 6.2 + 0.014 * f64::from(part))
+    };
     [
-        races().map(turbine).collect(),
+        races().map(turbine).chain((1..=3).map(part)).collect(),
         races().map(|race| format!("A{race},\nB{race},\n")).chain(["C5,v001\n".into()]).collect(),
         "eve,Eve Marchetti,technician,C5,\n".into(),
     ]
@@ -145,6 +179,14 @@ pub fn end_the_roll_call(fleet: &Fleet) -> Result<Narration> {
     play(fleet, ALL_CLEAR)
 }
 
+pub fn isolate_a_string(fleet: &Fleet) -> Result<Narration> {
+    play(fleet, STRING)
+}
+
+pub fn stop_work(fleet: &Fleet) -> Result<Narration> {
+    play(fleet, STOP_WORK)
+}
+
 pub fn lose_vessel(fleet: &Fleet) -> Result<Narration> {
     let telling = play(fleet, DARK)?;
     let vessel = fleet.index_of("v001")?;
@@ -172,6 +214,12 @@ impl Terminal {
                 let row = listed.lines().find(|it| it.contains(" NO "));
                 let id = row.and_then(|it| it.split_whitespace().next()).unwrap_or_default();
                 self.show(node, &format!("acknowledge {id} {key}"));
+            }
+            Resume(node, key) => {
+                let listed = self.run(node, "lockouts");
+                let rest = listed.split_once("tidewatch resume ").unzip().1;
+                let id = rest.and_then(|it| it.split_whitespace().next()).unwrap_or_default();
+                self.show(node, &format!("resume {id} {key}"));
             }
             Await(node, line, text) => {
                 while !self.run(node, line).contains(text) {

@@ -24,13 +24,15 @@ use self::fleet::Fleet;
 use self::scenes::Narration;
 
 /// The scenes that Enter plays, in turn, and how each scene is announced.
-const STORY: [(&str, &str); 11] = [
+const STORY: [(&str, &str); 13] = [
     ("board", "lock out a turbine and board it"),
     ("relieve", "relieve the crew"),
     ("dark", "lose their vessel"),
     ("roll-call", "count heads on both sides of the cut"),
     ("heal", "bring the vessel back"),
     ("all-clear", "account for everyone"),
+    ("string", "isolate a string of turbines"),
+    ("stop-work", "stop work for a gale"),
     ("race", "race two crews for one turbine"),
     ("cut", "cut a quarter of the fleet off"),
     ("race", "race two crews across the cut"),
@@ -39,9 +41,9 @@ const STORY: [(&str, &str); 11] = [
 ];
 
 /// The first scenes of the story need a register, since a fleet with none gives no permit.
-const SCENES_WITH_PERMITS: usize = 6;
+const SCENES_WITH_PERMITS: usize = 8;
 
-const HELP: &str = "  play          the whole story, in a minute or two
+const HELP: &str = "  play          the whole story, in a few minutes
   race          two crews ask for one turbine at once
   cut [NAME..]  cut nodes off from the rest
   dish          a platform's dish dies, and a vessel comes alongside
@@ -187,9 +189,10 @@ impl Demo {
 
     fn obey(&mut self, command: &str) -> Narration {
         let started = match command.split_whitespace().collect::<Vec<_>>()[..] {
-            ["board" | "relieve" | "dark" | "roll-call" | "all-clear" | "dish"]
-                if !self.has_register =>
-            {
+            [
+                "board" | "relieve" | "dark" | "roll-call" | "all-clear" | "string" | "stop-work"
+                | "dish",
+            ] if !self.has_register => {
                 Err(anyhow!("that scene needs a demo that was started with --register"))
             }
             ["board"] => day::board(&self.fleet),
@@ -197,6 +200,8 @@ impl Demo {
             ["dark"] => day::lose_vessel(&self.fleet),
             ["roll-call"] => day::call_the_roll(&self.fleet),
             ["all-clear"] => day::end_the_roll_call(&self.fleet),
+            ["string"] => day::isolate_a_string(&self.fleet),
+            ["stop-work"] => day::stop_work(&self.fleet),
             ["race"] => {
                 self.jobs += 1;
                 scenes::race(&self.fleet, self.jobs)

@@ -3,7 +3,7 @@
 //! The ledger replaces a row whole, and a cell is lost easily: to a merged range, a misspelt column
 //! or a narrower export. So **a blank never takes anything away**:
 //!
-//! - A blank platform, vessel or crew stays as the register has it. Only `none` clears one.
+//! - A blank platform, vessel, crew or list of groups stays as the register has it. Only `none` clears one.
 //! - A new turbine has no platform only by a row that says `none`, or `false` for `needs_isolation`.
 //!   That column has no other effect, since every turbine needs a word.
 //! - A row that could mean two things is refused.
@@ -45,7 +45,7 @@ impl Changes {
             None if held.is_some() => Ok(was.cloned()),
             None => Err(Unclear::NotKnown { name: name.clone(), column }),
         };
-        let turbine = |Turbine { name, latitude, longitude, platform, needs_isolation }| {
+        let turbine = |Turbine { name, latitude, longitude, platform, needs_isolation, groups }| {
             let was = turbines.get(&name);
             let is_given = platform.is_some();
             let platform =
@@ -56,7 +56,9 @@ impl Changes {
             // The ledger's rows still have this field, for the rules before 8.
             let needs_isolation = platform.is_some() && needs_isolation != Some(false);
             let position = (millionths(latitude), millionths(longitude));
-            Ok(ledger::Turbine { name, position, platform, needs_isolation, groups: Vec::new() })
+            let mut groups = groups.or(was.map(|it| it.groups.clone())).unwrap_or_default();
+            groups.retain(|it| !it.eq_ignore_ascii_case(NONE));
+            Ok(ledger::Turbine { name, position, platform, needs_isolation, groups })
         };
         let crew = |Crew { name, vessel }| {
             let was = crews.get(&name).and_then(|it| it.vessel.as_ref());
@@ -96,11 +98,7 @@ impl Changes {
     /// Whether some register would have filled it in to that.
     pub fn could_mean(&self, whole: &Amendment) -> bool {
         let rows = Amendment { replaces: Vec::new(), ..whole.clone() };
-        let mut held = rows.clone();
-        let is_blank =
-            |name| self.turbines.iter().any(|it| it.name == name && it.platform.is_none());
-        held.turbines.retain(|it| is_blank(it.name.clone()));
-        self.clone().amendment(Some(&held)).is_ok_and(|it| it == rows)
+        self.clone().amendment(Some(&rows)).is_ok_and(|it| it == rows)
     }
 }
 
@@ -164,6 +162,21 @@ mod tests {
         for lesser in &held[1..] {
             assert!(!turbine((Some("p1"), None)).could_mean(lesser));
         }
+    }
+
+    #[test]
+    fn a_turbine_keeps_its_groups_unless_the_row_gives_others_or_none() {
+        let row = |groups: Value| {
+            changes(json!({"turbines": [
+                {"name": "T1", "latitude": 54, "longitude": 6, "platform": "p1", "groups": groups},
+            ]}))
+        };
+        let held = row(json!(["north", "S1"])).amendment(None).unwrap();
+        let after = |groups| row(groups).amendment(Some(&held)).unwrap().turbines.remove(0).groups;
+        assert_eq!(after(json!(null)), ["north", "S1"]);
+        assert_eq!(after(json!(["S2"])), ["S2"]);
+        assert!(after(json!([])).is_empty() && after(json!(["None"])).is_empty());
+        assert!(row(json!(null)).could_mean(&held) && !row(json!(["S1"])).could_mean(&held));
     }
 
     #[test]

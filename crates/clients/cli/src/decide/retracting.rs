@@ -221,7 +221,9 @@ fn meaning(client: &Client, given: &str) -> Meaning {
 /// Whether the speaker has now been told that it has not left its node.
 pub(super) fn warn_if_only_here(record: &Record) -> bool {
     if record.only_here {
-        eprintln!("ONLY THIS NODE is known to have it. {USE_THE_RADIO}");
+        let is_a_stop = record.kind == "stop_work";
+        let advice = if is_a_stop { crate::stops::USE_THE_RADIO } else { USE_THE_RADIO };
+        eprintln!("ONLY THIS NODE is known to have it. {advice}");
     }
     record.only_here
 }

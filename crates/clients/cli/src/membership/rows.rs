@@ -28,6 +28,11 @@ pub fn draft(
 ) -> Result<(Amendment, Option<Hash>)> {
     let held = node.map(rows_at).transpose()?.flatten();
     let rows = held.as_ref().map(|(rows, _)| rows);
+    if rows.is_none() && changes.turbines.iter().any(|it| it.groups.is_none()) {
+        eprintln!(
+            "NOTE: with no live node, a turbine whose row names no groups LEAVES any that it is in."
+        );
+    }
     let whole = with_keys(changes.amendment(rows)?, keys, rows)?;
     ensure_one_row_each(whole.turbines.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.crews.iter().map(|it| &it.name))?;

@@ -1,6 +1,6 @@
 //! What someone should look at: people on a turbine whose vessel is dark, work that is overdue,
 //! people on a turbine that is not known to be isolated, locks where nobody was sent, a NOT
-//! isolated that did not count, and a member that bars many turbines of other platforms.
+//! isolated that did not count, a member that bars many turbines of other platforms, and stops of work.
 //!
 //! An alarm is worked out from the order and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
@@ -18,7 +18,8 @@ use tidewatch_node::{Isolation, Node};
 
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
-use super::{Api, IsolationState, Problem};
+use super::isolation_state::isolation_state;
+use super::{Api, IsolationState, Problem, stops};
 
 /// Time for what a node heard as it caught up to lapse, and then for a silence to become an alarm.
 const SETTLES_AFTER: Duration = DARK_AFTER.saturating_mul(2);
@@ -66,23 +67,25 @@ pub(super) fn is_unsure(node: &Node, now: Now) -> bool {
         let contact = node.contact(now, vessel);
         contact.is_unsure || is_newly_live && !contact.is_dark && !heard.contains(vessel)
     };
-    ledger.lockouts().filter(|it| is_manned(it)).any(|it| is_word_unsure(isolation(it)))
+    let manned = ledger.lockouts().filter(|it| is_manned(it));
+    let mut parts = manned.flat_map(|it| ledger.other_parts(it).chain([it]));
+    parts.any(|it| is_word_unsure(isolation(it)))
         || ledger.lockouts().flat_map(|it| vessels_of(ledger, it)).any(is_vessel_unsure)
 }
 
 /// Those for whom it is held may be aboard too.
-fn is_manned(lockout: &Lockout) -> bool {
+pub(super) fn is_manned(lockout: &Lockout) -> bool {
     lockout.as_holds().any(|it| it.crew().is_some() || it.person().is_some())
 }
 
 pub(super) fn standing(node: &Node, now: Now) -> Vec<Alarm> {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let strays = ledger.strays(node.alarm_time(now)).into_iter().map(stray_lock);
-    let of_lockouts = ledger.lockouts().flat_map(|it| raised(node, now, it, isolation(it)));
+    let of_lockouts = ledger.lockouts().flat_map(|it| raised(node, now, it, &isolation));
     let refused = ledger.unheeded().map(|(member, it)| unheeded(ledger, member, it));
     let mass_bars =
         ledger.mass_bars().map(|(member, turbines)| mass_bar(ledger, member, &turbines));
-    of_lockouts.chain(strays).chain(refused).chain(mass_bars).collect()
+    of_lockouts.chain(strays).chain(refused).chain(mass_bars).chain(stops::alarms(node)).collect()
 }
 
 fn unheeded(ledger: &Ledger, member: MemberId, unheeded: &Unheeded) -> Alarm {
@@ -104,6 +107,7 @@ fn unheeded(ledger: &Ledger, member: MemberId, unheeded: &Unheeded) -> Alarm {
         crew: lockout.and_then(|it| it.aboard().crew),
         people: lockout.map_or(Vec::new(), |it| it.aboard().people),
         vessel: None,
+        stop: None,
         member: Some(member),
         since: Some((*since).into()),
         detail,
@@ -123,6 +127,7 @@ fn mass_bar(ledger: &Ledger, member: MemberId, turbines: &[&String]) -> Alarm {
         crew: None,
         people: Vec::new(),
         vessel: None,
+        stop: None,
         member: Some(member),
         since: None,
         detail,
@@ -144,6 +149,7 @@ fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
         crew: lockout.dispatch.as_ref().map(|it| it.crew.clone()),
         people: vec![person.clone()],
         vessel: None,
+        stop: None,
         member: None,
         since: Some(lock.since.into()),
         detail,
@@ -158,7 +164,12 @@ pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
 }
 
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
-fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec<Alarm> {
+fn raised(
+    node: &Node,
+    now: Now,
+    lockout: &Lockout,
+    isolation: &impl Fn(&Lockout) -> Isolation,
+) -> Vec<Alarm> {
     let (ledger, time, turbine) = (node.ledger(), node.alarm_time(now), &lockout.turbine);
     let grants = Vec::from_iter(lockout.as_holds());
     let crews = Vec::from_iter(grants.iter().filter(|it| it.crew().is_some()));
@@ -172,6 +183,7 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
             crew: None,
             people,
             vessel,
+            stop: None,
             member: None,
             since,
             detail,
@@ -183,25 +195,27 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         Vec::from_iter(crews.iter().copied().filter(|it| !has_cause || is_cause(it)))
     };
     let mut alarms = Vec::new();
-    let kind = match isolation {
-        Isolation::NotIsolated => Some(AlarmKind::NotIsolated),
-        // A crew may wait alongside for a first word. A removal or a refounding takes one back.
-        Isolation::NoWord if !people.is_empty() || lockout.retraction.is_some() => {
-            Some(AlarmKind::NotIsolated)
-        }
-        Isolation::NoRegister if lockout.retraction.is_some() && lockout.isolation.is_none() => {
-            Some(AlarmKind::NotIsolated)
-        }
-        Isolation::OldRules
-        | Isolation::Lapsed { .. }
-        | Isolation::Unknown { is_alarming: true, .. } => Some(AlarmKind::IsolationUnknown),
-        _ => None,
+    let unisolated = |part: &Lockout| {
+        let known = isolation(part);
+        let kind = kind_of(part, &known, !people.is_empty())?;
+        let IsolationState { since, detail, .. } = isolation_state(ledger, part, known);
+        let subject = match part.id == lockout.id {
+            true => "it".into(),
+            false => format!("{} of its group", part.turbine),
+        };
+        Some((kind, since, format!("{subject} is not known to be isolated. {detail}")))
     };
-    if let Some(kind) = kind.filter(|_| is_manned(lockout)) {
-        let IsolationState { since, detail, .. } =
-            super::isolation_state::isolation_state(ledger, lockout, isolation);
-        let detail =
-            format!("People may be on {turbine}, and it is not known to be isolated. {detail}");
+    // Any part of a group can make the others live. The gravest counts, and of those its own.
+    let parts = ledger.group_of(lockout).into_iter().flat_map(|it| &it.parts);
+    let of_others = parts.filter(|it| it.lockout != lockout.id).filter_map(|part| {
+        let released = || format!("{} of its group has been RELEASED.", part.turbine);
+        ledger
+            .lockout_of(part)
+            .map_or_else(|| Some((AlarmKind::NotIsolated, None, released())), unisolated)
+    });
+    let gravest = || unisolated(lockout).into_iter().chain(of_others).min_by_key(|it| it.0);
+    if let Some((kind, since, what)) = is_manned(lockout).then(gravest).flatten() {
+        let detail = format!("People may be on {turbine}, and {what}");
         alarms.extend(for_each_crew(alarm(kind, since, None, detail), &grants));
     }
     if !lockout.holds.is_empty() {
@@ -243,6 +257,24 @@ fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec
         alarms.extend(for_each_crew(alarm(AlarmKind::Overdue, None, None, detail), &grants));
     }
     alarms
+}
+
+/// The alarm that this isolation raises for people at work.
+fn kind_of(lockout: &Lockout, isolation: &Isolation, has_locks: bool) -> Option<AlarmKind> {
+    match isolation {
+        Isolation::NotIsolated => Some(AlarmKind::NotIsolated),
+        // A crew may wait alongside for a first word. A removal or a refounding takes one back.
+        Isolation::NoWord if has_locks || lockout.retraction.is_some() => {
+            Some(AlarmKind::NotIsolated)
+        }
+        Isolation::NoRegister if lockout.retraction.is_some() && lockout.isolation.is_none() => {
+            Some(AlarmKind::NotIsolated)
+        }
+        Isolation::OldRules
+        | Isolation::Lapsed { .. }
+        | Isolation::Unknown { is_alarming: true, .. } => Some(AlarmKind::IsolationUnknown),
+        _ => None,
+    }
 }
 
 /// The crews that this vessel must take off, each with those of it who have a lock on. After a relief

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewatch_api_types::text::some_of;
 use tidewatch_api_types::{Acknowledged, AlarmKind, RaisedAlarm};
 use tidewatch_fleet::Timestamp;
 
@@ -33,6 +34,8 @@ const LOOKS_APART_MAX: Duration = Duration::from_secs(10);
 const CLOSED_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A shift's worth in a storm. Past it the oldest go, and those that need an acknowledgement last.
 const ENDED_MAX: usize = 1000;
+/// Of each list in a pager's line. That is all who fit on one turbine, and a stop of work may concern the fleet.
+const NAMES_PAGED: usize = 24;
 
 /// An alarm that stands now.
 #[derive(Debug, Clone)]
@@ -45,7 +48,7 @@ pub struct Standing {
     pub detail: String,
     /// Someone must acknowledge it even after it has ended.
     pub latches: bool,
-    /// It is of a NOT isolated that is pending here, of which no other node may know.
+    /// It is of a NOT isolated or a stop of work that is pending here, of which no other node may know.
     pub is_pending: bool,
     /// A number from the order that is another whenever the alarm comes back. Silences and what is pending have none.
     pub mark: Option<u64>,
@@ -319,20 +322,24 @@ impl Occurrence {
     }
 }
 
-fn summary(RaisedAlarm { kind, turbine, crews, people, vessels, .. }: &RaisedAlarm) -> String {
+fn summary(
+    RaisedAlarm { kind, turbine, crews, people, vessels, detail, .. }: &RaisedAlarm,
+) -> String {
+    let of_turbine = |what| format!("{turbine} {what}.");
     let what = match kind {
-        AlarmKind::NotIsolated => "is NOT ISOLATED",
-        AlarmKind::IsolationUnknown => "is not known to be isolated",
-        AlarmKind::StrayLock => "has a stray lock",
-        AlarmKind::VesselDark => "has people whose vessel is not heard",
-        AlarmKind::Overdue => "is overdue",
-        AlarmKind::Held => "may have people from before a refounding",
-        AlarmKind::Unheeded => "was said to be NOT ISOLATED, and that did not count",
-        AlarmKind::MassBar => "and many other turbines were barred by one member",
+        AlarmKind::WorkStopped | AlarmKind::StopRefused => detail.clone(),
+        AlarmKind::NotIsolated => of_turbine("is NOT ISOLATED"),
+        AlarmKind::IsolationUnknown => of_turbine("is not known to be isolated"),
+        AlarmKind::StrayLock => of_turbine("has a stray lock"),
+        AlarmKind::VesselDark => of_turbine("has people whose vessel is not heard"),
+        AlarmKind::Overdue => of_turbine("is overdue"),
+        AlarmKind::Held => of_turbine("may have people from before a refounding"),
+        AlarmKind::Unheeded => of_turbine("was said to be NOT ISOLATED, and that did not count"),
+        AlarmKind::MassBar => of_turbine("and many other turbines were barred by one member"),
     };
     let lists = [("People", people), ("Crew", crews), ("Vessel", vessels)].into_iter();
     let lists = lists
         .filter(|it| !it.1.is_empty())
-        .map(|(label, it)| format!(" {label}: {}.", it.join(", ")));
-    format!("{turbine} {what}.{}", String::from_iter(lists))
+        .map(|(label, it)| format!(" {label}: {}.", some_of(it, NAMES_PAGED)));
+    what + &String::from_iter(lists)
 }

@@ -34,12 +34,15 @@ pub struct Asked {
     kind: Kind,
     /// Kept with the decision. An override must have one.
     reason: Option<String>,
+    /// A work order, in up to 40 printable ASCII characters other than `]`. It is signed with the reason, and the order
+    /// can be searched by it.
+    reference: Option<String>,
     /// It is refused unless it is ordered within this many seconds. The default is 120 for what
     /// frees a turbine or takes a lock off, 300 for an override, none for what locks, and 600 for
     /// most else.
     expires_in_s: Option<u64>,
-    /// For a lockout, a dispatch or a relief: raise an alarm if it is still live after this many
-    /// seconds. A crew's default is 12 hours.
+    /// For a lockout, a dispatch, a relief or an extension: raise an alarm if it is still live after this
+    /// many seconds. A crew's default is 12 hours.
     due_in_s: Option<u64>,
     /// A retraction is a person's, which no plant can answer, unless this is set.
     #[serde(skip)]
@@ -62,6 +65,25 @@ enum Kind {
     LockoutAndDispatch {
         turbine: String,
         crew: String,
+    },
+    /// Every turbine of one of the register's groups, or none: 32 at most. Each part gets a lockout of its own. No part is
+    /// safe to board unless all are isolated, or is released while any has a crew or a lock. It needs rules 8.
+    LockoutGroup {
+        group: String,
+    },
+    /// Gives a dispatch or a lockout until `due_in_s` from now. Its owner or a controller signs.
+    Extend {
+        grant: ShortId,
+    },
+    /// A supervisor signs. It ends `safe_to_board` and permits at each node that has heard it, even while it is pending.
+    /// Once it is final no crew is sent. It never expires, and can't be withdrawn. It needs rules 8.
+    StopWork {
+        /// One of the register's. With none, work stops in the whole fleet.
+        group: Option<String>,
+    },
+    /// A controller ends one final stop of work. Any other stop stands.
+    Resume {
+        stop: ShortId,
     },
     Clear {
         dispatch: ShortId,
@@ -215,6 +237,7 @@ impl Asked {
         is_one.then_some(Asked {
             kind,
             reason,
+            reference: None,
             expires_in_s: None,
             due_in_s: None,
             is_a_plants: false,
@@ -242,7 +265,14 @@ impl Asked {
             signed: false,
             source,
         };
-        Asked { kind, reason, expires_in_s: None, due_in_s: None, is_a_plants: false }
+        Asked {
+            kind,
+            reason,
+            reference: None,
+            expires_in_s: None,
+            due_in_s: None,
+            is_a_plants: false,
+        }
     }
 
     pub(super) fn retracts(&self) -> bool {
@@ -384,6 +414,10 @@ impl Asked {
             after: None,
             ..Request::by(operator, decision).dated_by(tidewatch_host::clock::wall())
         };
+        let request = match &self.reference {
+            Some(reference) => request.with_reference(reference).map_err(Problem::invalid)?,
+            None => request,
+        };
         Ok(match locks_out {
             Some(turbine) => request.locking_out(turbine, tidewatch_host::clock::wall()),
             None => request,
@@ -412,6 +446,13 @@ impl Kind {
             (Kind::Withdraw { decision, its_end }, Decision::Withdraw(enclosed)) => {
                 let named = if *its_end { enclosed.ends() } else { enclosed.id() };
                 named.is_some_and(|id| decision.range().contains(&id))
+            }
+            (Kind::Resume { stop: given }, Decision::Resume { stop, .. }) => {
+                given.range().contains(stop)
+            }
+            (Kind::LockoutGroup { group: given }, Decision::LockoutGroup { group, .. })
+            | (Kind::StopWork { group: Some(given) }, Decision::StopWork { group: Some(group) }) => {
+                is_same_name(given, group)
             }
             (
                 Kind::Isolation { isolated: false, turbine, lockout, .. },
@@ -468,6 +509,17 @@ impl Kind {
             Kind::LockoutAndDispatch { turbine, crew: name } => {
                 Decision::lockout_and_dispatch(&turbine, crew(name)?)
             }
+            Kind::LockoutGroup { group } => register
+                .ok_or(Refusal::NoRegister)
+                .and_then(|it| it.lockout_of_group(&group))
+                .map_err(|it| explain(it, register))?,
+            Kind::Extend { grant } => Decision::Extend { grant: whole(grant)? },
+            Kind::StopWork { group } => {
+                let group = group
+                    .map(|it| listed(it.clone(), &[], register.map(|all| Ok(all.group(&it)?.0))));
+                Decision::StopWork { group: group.transpose()? }
+            }
+            Kind::Resume { stop } => super::stops::resume(node, &stop)?,
             Kind::Clear { dispatch } => Decision::Clear { dispatch: whole(dispatch)? },
             Kind::Release { lockout } => Decision::Release { lockout: whole(lockout)? },
             Kind::LockOn { lockout, person: name } => {
@@ -486,7 +538,7 @@ impl Kind {
                     lockout,
                     seen: match &first {
                         Some(Decision::Override(first)) => first.seen.clone(),
-                        _ => aboard(node, lockout)?,
+                        _ => aboard(node, lockout, release)?,
                     },
                     remove: remove.into_iter().map(person).collect::<Result<_, _>>()?,
                     to: to.map(person).transpose()?,
@@ -613,7 +665,8 @@ fn locked_out(node: &Node, cited: Option<Known>, id: Option<Hash>) -> Option<Str
     })
 }
 
-fn aboard(node: &Node, id: Hash) -> Result<Aboard, Problem> {
+fn aboard(node: &Node, id: Hash, release: bool) -> Result<Aboard, Problem> {
     let lockout = node.ledger().lockouts().find(|lockout| lockout.id == id);
-    Ok(lockout.ok_or_else(|| explain(Refusal::NoSuchLockout, None))?.aboard())
+    let lockout = lockout.ok_or_else(|| explain(Refusal::NoSuchLockout, None))?;
+    Ok(node.ledger().seen_by_override(lockout, release))
 }

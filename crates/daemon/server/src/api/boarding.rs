@@ -20,7 +20,7 @@ use super::access::Proposer;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Patience, Staleness, Tense, persist};
 use super::short_id::ShortId;
-use super::{Api, Problem, decisions, drafts, isolation_state, lockouts, permits};
+use super::{Api, Problem, decisions, drafts, isolation_state, lockouts, permits, stops};
 use crate::runtime::Stopped;
 
 /// As many as a lockout has room for.
@@ -119,6 +119,10 @@ async fn await_word(api: &Api, lockout: Hash, deadline: Instant) -> Result<(), P
             match node.isolation(now)(lockout) {
                 _ if lockout.dispatch.is_none() || !lockout.holds.is_empty() => {
                     Err(permits::not_safe())
+                }
+                _ if let Some(it) = stops::obstacle(node, now)(lockout) => {
+                    let waits = is_patient && stops::may_pass(node, now, lockout, &it);
+                    waits.then_some(false).ok_or_else(|| permits::refusal(it.detail))
                 }
                 known if known.allows_boarding() || known.is_awaited() => Ok(true),
                 Isolation::NoWord | Isolation::Unknown { .. } if is_patient => Ok(false),

@@ -11,8 +11,8 @@ use tidewatch_api_types::record::name;
 use tidewatch_api_types::{
     Dispatch, Hold, HoldKind, Isolation, Lock, Lockout, Lockouts, Situation, Whereabouts,
 };
-use tidewatch_fleet::{Hash, Now, Roster};
-use tidewatch_ledger::{self as ledger, Held, Owner, is_same_name};
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{self as ledger, Held, Ledger, Owner, is_same_name, split_reference};
 use tidewatch_node::Node;
 use tidewatch_storage::folder::tokens::Bearer;
 use utoipa::IntoParams;
@@ -21,7 +21,7 @@ use super::extract::{Json, Path, Query};
 use super::freshness::{Pace, Patience, Staleness};
 use super::register::explain;
 use super::short_id::ShortId;
-use super::{Api, Problem};
+use super::{Api, Problem, stops};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -55,14 +55,19 @@ pub async fn lockouts(
         let state = |it: &ledger::Lockout| {
             (it.turbine.clone(), super::isolation_state::isolation_state(ledger, it, isolation(it)))
         };
+        let obstacle = stops::obstacle(node, now);
+        let obstacle = |it: &ledger::Lockout| Some((it.turbine.clone(), obstacle(it)?));
         let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
         Ok(Json(Lockouts {
             current,
             as_of: status.as_of.into(),
             position: status.position,
-            lockouts: ledger.lockouts().map(|it| shown_lockout(it, ledger.roster())).collect(),
+            lockouts: ledger.lockouts().map(|it| shown_lockout(it, ledger)).collect(),
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
             isolation_states: ledger.lockouts().map(state).collect(),
+            stops: stops::stops(node),
+            groups: ledger.groups().map(|it| stops::shown_group(ledger, it)).collect(),
+            obstacles: ledger.lockouts().filter_map(obstacle).collect(),
             barred: barred(ledger).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
             for_bridges: registered.then(|| super::for_bridges::for_bridges(node, now)),
@@ -74,7 +79,7 @@ pub async fn lockouts(
 }
 
 /// A plant's bar is left out: the plant lifts it by itself, and every lockout needs a word anyway.
-fn barred(ledger: &ledger::Ledger) -> impl Iterator<Item = Barred> {
+fn barred(ledger: &Ledger) -> impl Iterator<Item = Barred> {
     let unlocked = ledger.bars().filter(|(turbine, _)| ledger.lockout_on(turbine).is_none());
     unlocked.filter_map(|(turbine, person)| {
         Some(Barred { turbine: turbine.clone(), reported_by: person? })
@@ -144,6 +149,8 @@ pub async fn situation(
         })?;
             let grants: Vec<_> = lockout.as_holds().collect();
             let mut names: Vec<_> = grants.iter().filter_map(|it| it.owner.person()).collect();
+            let parts = Vec::from_iter(ledger.other_parts(lockout));
+            names.extend(parts.iter().flat_map(|it| &it.locks).map(|it| &it.person));
             names.sort_unstable();
             names.dedup();
             let sent = lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew);
@@ -151,17 +158,26 @@ pub async fn situation(
                 person.crew.as_ref().zip(sent).is_some_and(|(own, sent)| is_same_name(own, sent))
             });
             let aboard: Vec<_> = grants.iter().filter_map(|it| it.person().cloned()).collect();
-            let whereabouts = |name: &String| whereabouts(node, now, name, aboard.contains(name));
+            let whereabouts = |name: &String| {
+                let on = parts.iter().filter(|it| it.locks.iter().any(|it| it.person == *name));
+                let other_parts = on.map(|it| it.turbine.clone()).collect();
+                Some(Whereabouts {
+                    other_parts,
+                    ..whereabouts(node, now, name, aboard.contains(name))?
+                })
+            };
             Ok(Json(Situation {
                 current,
                 as_of: status.as_of.into(),
-                lockout: shown_lockout(lockout, ledger.roster()),
+                lockout: shown_lockout(lockout, ledger),
                 isolation_state: super::isolation_state::isolation_state(
                     ledger,
                     lockout,
                     node.isolation(now)(lockout),
                 ),
                 safe_to_board: current && node.boardable(now)(lockout),
+                obstacle: stops::obstacle(node, now)(lockout),
+                group: ledger.group_of(lockout).map(|it| stops::shown_group(ledger, it)),
                 people: names.into_iter().filter_map(whereabouts).collect(),
                 without_lock: crew
                     .map(|it| it.name.clone())
@@ -192,6 +208,7 @@ fn whereabouts(node: &Node, now: Now, name: &str, aboard: bool) -> Option<Wherea
         person: person.name.clone(),
         full_name: person.full_name.clone(),
         aboard,
+        other_parts: Vec::new(),
         crew: person.crew.clone(),
         vessel: vessel.map(|vessel| super::alarms::contact_with(node, now, vessel)),
         last_signed: last.map(|(time, _)| time.into()),
@@ -199,7 +216,9 @@ fn whereabouts(node: &Node, now: Now, name: &str, aboard: bool) -> Option<Wherea
     })
 }
 
-fn shown_lockout(lockout: &ledger::Lockout, roster: &Roster) -> Lockout {
+fn shown_lockout(lockout: &ledger::Lockout, ledger: &Ledger) -> Lockout {
+    let (roster, (reference, reason)) =
+        (ledger.roster(), split_reference(lockout.reason.as_deref()));
     let owner = |owner: &Owner| match owner.clone() {
         Owner::Token(member, token) => (name(roster, member), token),
         Owner::Person(person) => (person, None),
@@ -233,7 +252,9 @@ fn shown_lockout(lockout: &ledger::Lockout, roster: &Roster) -> Lockout {
         turbine: lockout.turbine.clone(),
         holder,
         holder_token,
-        reason: lockout.reason.clone(),
+        reason: reason.map(String::from),
+        reference: reference.map(String::from),
+        group: ledger.group_of(lockout).map(|it| it.name.clone()),
         since: lockout.since.into(),
         due: lockout.due.map(Into::into),
         dispatch,

@@ -49,6 +49,7 @@ mod short_id;
 mod signing_origin;
 pub mod sources;
 mod status;
+mod stops;
 mod traces;
 mod traffic;
 mod trend;

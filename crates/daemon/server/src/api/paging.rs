@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::annunciator::{Annunciator, Look, Sight, Standing};
-use super::{Api, Problem, alarms};
+use super::{Api, Problem, alarms, stops};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A node that has been up for this long, and is still cut off, is not just starting.
@@ -81,15 +81,19 @@ pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standi
             AlarmKind::NotIsolated => (json!([alarm.lockout, is_barred]), is_barred),
             AlarmKind::Unheeded => (json!([alarm.turbine, alarm.since]), true),
             AlarmKind::MassBar => (json!(alarm.member), true),
+            AlarmKind::WorkStopped => (json!(alarm.stop), false),
+            AlarmKind::StopRefused => (json!([alarm.turbine, alarm.since]), true),
             AlarmKind::StrayLock => (json!([alarm.lockout, alarm.people]), false),
             _ => (json!([alarm.lockout, alarm.vessel]), false),
         };
         let id = Hash::of("alarm", &json!([alarm.kind, cause]).to_string()).to_string();
-        let vessels = lockout.into_iter().flat_map(|it| vessels_of(ledger, it));
+        let stop = alarm.stop.and_then(|id| stops::find(node, id));
+        let out = stop.as_ref().map_or(Vec::new(), |(stop, _)| stops::still_out(ledger, stop));
+        let vessels = lockout.iter().chain(&out).flat_map(|it| vessels_of(ledger, it));
         let standing = all.entry(id[..12].into()).or_insert_with(|| Standing {
             kind: alarm.kind,
             turbine: alarm.turbine.clone(),
-            crews: Vec::new(),
+            crews: out.iter().filter_map(|it| it.aboard().crew).collect(),
             people: Vec::new(),
             vessels: match &alarm.vessel {
                 Some(dark) => vec![dark.clone()],
@@ -102,15 +106,20 @@ pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standi
                 AlarmKind::NotIsolated => {
                     lockout.filter(|it| it.is_barred()).and_then(|it| it.retraction)
                 }
-                AlarmKind::StrayLock | AlarmKind::Overdue | AlarmKind::Unheeded => {
-                    alarm.since.map(|it| Timestamp::from(it).0)
-                }
+                AlarmKind::StrayLock
+                | AlarmKind::Overdue
+                | AlarmKind::Unheeded
+                | AlarmKind::StopRefused => alarm.since.map(|it| Timestamp::from(it).0),
                 // No hold comes back.
                 AlarmKind::Held => Some(0),
-                AlarmKind::IsolationUnknown | AlarmKind::VesselDark | AlarmKind::MassBar => None,
+                AlarmKind::IsolationUnknown
+                | AlarmKind::VesselDark
+                | AlarmKind::MassBar
+                | AlarmKind::WorkStopped => None,
             },
             is_pending: alarm.kind == AlarmKind::NotIsolated
-                && lockout.is_some_and(|it| retracted.contains(&it.id)),
+                && lockout.is_some_and(|it| retracted.contains(&it.id))
+                || stop.is_some_and(|(_, is_pending)| is_pending),
         });
         // A stray's alarm has the crew that was sent, which may not be the stray's.
         standing.crews.extend(alarm.crew.clone().filter(|_| alarm.kind != AlarmKind::StrayLock));
@@ -126,7 +135,8 @@ fn look(node: &Node, now: Now, must_be_sure: bool) -> Look {
         State::Isolated if now.uptime >= STARTED_AFTER => Sight::CutOff,
         _ => Sight::CatchingUp,
     };
-    let standing = match sight == Sight::CatchingUp && node.being_retracted().is_empty() {
+    let has_news = || !node.being_retracted().is_empty() || !node.pending_stops().is_empty();
+    let standing = match sight == Sight::CatchingUp && !has_news() {
         true => BTreeMap::new(),
         false => by_id(node, now, &alarms::standing(node, now)),
     };

@@ -69,15 +69,13 @@ pub(super) async fn issue(
                             .plant_heard,
                     ))
                 }
-                _ if let Some(stop) = node.stopped()(lockout) => {
-                    Err(refusal(ledger::Refusal::WorkStopped { stop }))
+                known
+                    if let Some(it) = super::stops::obstacle(node, now)(lockout)
+                        && (it.stop.is_some() || known.allows_boarding()) =>
+                {
+                    Err(refusal(it.detail))
                 }
-                known if known.allows_boarding() => Err(match node.unsafe_part(now)(lockout) {
-                    Some(part) => refusal(format!(
-                        "{part} is part of the same group, and is not known to be locked out and dead"
-                    )),
-                    None => not_safe(),
-                }),
+                known if known.allows_boarding() => Err(not_safe()),
                 other if other.is_awaited() && Some(Instant::now()) < patience => {
                     Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
                 }

@@ -1,5 +1,7 @@
 //! The register as clients read and change it. A row here is also a line of its CSV files.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use tidewatch_api_types::record::name;
@@ -65,6 +67,10 @@ pub fn explain(refusal: Refusal, register: Option<&ledger::Register>) -> Problem
         }
         Refusal::UnknownPerson { name } => {
             nearest(name, all.flat_map(|it| it.people()).map(|it| &it.name))
+        }
+        Refusal::UnknownGroup { name } => {
+            let groups = all.flat_map(|it| it.turbines()).flat_map(|it| &it.groups);
+            nearest(name, BTreeSet::from_iter(groups).into_iter())
         }
         Refusal::UnsoundRegister { .. } => Vec::new(),
         _ => {

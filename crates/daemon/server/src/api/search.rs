@@ -1,4 +1,4 @@
-//! The order for an audit: by turbine, crew, person and time, and as CSV.
+//! The order for an audit: by turbine, crew, person, group, work order and time, and as CSV.
 //!
 //! There is no index. Unless the stewards have set the time, it never goes back, so `from` is found by
 //! halving. The rest is read a page at a time, between the node's own steps.
@@ -45,6 +45,12 @@ pub struct Filter {
     /// the register will do.
     #[arg(long)]
     pub person: Option<String>,
+    /// Only this group's lockouts, and its stops and resumptions of work.
+    #[arg(long)]
+    pub group: Option<String>,
+    /// Only what was given this work order, in any case.
+    #[arg(long)]
+    pub reference: Option<String>,
     /// Only what was agreed at or after this time (RFC 3339).
     #[arg(long, value_name = "TIME")]
     pub from: Option<Time>,
@@ -75,7 +81,13 @@ impl Filter {
             Some(crews) => has(&self.crew, crews.iter()),
             None => owner.chain(remove).any(|it| members.contains(it)),
         };
-        has(&self.turbine, turbine.iter().chain(&rows.turbines).chain(retracted))
+        let Subject { group, turbines, .. } = &record.subject;
+        let is_its_reference = |wanted: &String| {
+            record.reference.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(wanted))
+        };
+        has(&self.turbine, turbine.iter().chain(turbines).chain(&rows.turbines).chain(retracted))
+            && has(&self.group, group.iter())
+            && self.reference.as_ref().is_none_or(is_its_reference)
             && (has(
                 &self.crew,
                 crew.iter().chain(relieved).chain(aboard).chain(&rows.crews).chain(crews),
@@ -114,6 +126,10 @@ impl Filter {
         if let Some(name) = lacking(&self.crew, register.crews().map(|it| &it.name)) {
             let refusal = refusal("crew", &name, "Check its spelling");
             all.push((Filter { crew: Some(name), ..Filter::default() }, refusal));
+        }
+        if let Some(name) = lacking(&self.group, register.turbines().flat_map(|it| &it.groups)) {
+            let refusal = refusal("group", &name, "Check its spelling");
+            all.push((Filter { group: Some(name), ..Filter::default() }, refusal));
         }
         let person = lacking(&self.person, register.people().map(|it| &it.name));
         if let Some(name) = person.filter(|_| namesakes.is_empty()) {
@@ -260,11 +276,11 @@ async fn whole(
 }
 
 pub fn csv_header() -> String {
-    "position,agreed_time,status,code,kind,turbine,crew,people,signed_by,operator,author,reason,made,id,decision\n".into()
+    "position,agreed_time,status,code,kind,turbine,crew,people,signed_by,operator,author,reason,made,id,decision,group,reference\n".into()
 }
 
 pub fn csv_row(record: &Record) -> String {
-    let Subject { turbine, crew, people, .. } = &record.subject;
+    let Subject { turbine, turbines, group, crew, people, .. } = &record.subject;
     let text = |text: &Option<String>| text.clone().unwrap_or_default();
     let status = match record.status {
         Outcome::Pending => "pending",
@@ -277,7 +293,7 @@ pub fn csv_row(record: &Record) -> String {
         status.into(),
         text(&record.code),
         record.kind.clone(),
-        text(turbine),
+        if turbines.is_empty() { text(turbine) } else { turbines.join("; ") },
         text(crew),
         people.join("; "),
         record.signed_by.join("; "),
@@ -290,6 +306,8 @@ pub fn csv_row(record: &Record) -> String {
             [] => text::decision(record).replace(", ", "; "),
             changes => changes.join(" "),
         },
+        text(group),
+        text(&record.reference),
     ];
     csv::row(cells.map(|it| csv::inert(&it)))
 }

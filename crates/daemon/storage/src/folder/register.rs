@@ -6,8 +6,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewatch_api_types::{Changes, Person};
+use tidewatch_api_types::{Changes, Person, Turbine};
 use tidewatch_fleet::Genesis;
 use tidewatch_ledger::{Ledger, Register, is_same_name};
 
@@ -24,6 +25,7 @@ const TURBINES: Columns = &[
     ("platform", Cell::Word),
     // It has no effect. It is read so that an old sheet's row still equals the stored row.
     ("needs_isolation", Cell::Flag),
+    ("groups", Cell::Text),
 ];
 const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
 const PEOPLE: Columns = &[
@@ -33,6 +35,27 @@ const PEOPLE: Columns = &[
     ("crew", Cell::Text),
     ("key", Cell::Text),
 ];
+
+/// A [`Turbine`] whose groups are in one cell, such as `north; S1`.
+#[derive(Deserialize)]
+struct TurbineRow {
+    name: String,
+    latitude: f64,
+    longitude: f64,
+    platform: Option<String>,
+    needs_isolation: Option<bool>,
+    groups: Option<String>,
+}
+
+impl From<TurbineRow> for Turbine {
+    fn from(row: TurbineRow) -> Turbine {
+        let TurbineRow { name, latitude, longitude, platform, needs_isolation, groups } = row;
+        let names = groups.iter().flat_map(|cell| cell.split([';', ',', '|'])).map(str::trim);
+        let groups = Vec::from_iter(names.filter(|it| !it.is_empty()).map(String::from));
+        let groups = Some(groups).filter(|it| !it.is_empty());
+        Turbine { name, latitude, longitude, platform, needs_isolation, groups }
+    }
+}
 
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Source {
@@ -59,7 +82,8 @@ impl Source {
         let has_people =
             |crew: &str| people.iter().flat_map(|it| &it.crew).any(|it| is_same_name(it, crew));
         let crews = rows(crews, CREWS, &["vessel"], has_people)?;
-        let turbines = rows(turbines, TURBINES, &["platform"], |_| false)?;
+        let turbines: Vec<TurbineRow> = rows(turbines, TURBINES, &["platform"], |_| false)?;
+        let turbines = turbines.into_iter().map(Turbine::from).collect();
         let changes = Changes { turbines, crews, people, domain: self.domain.clone(), ..pinned };
         let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
         ensure!(rows > 0, "{} has no rows in turbines.csv, crews.csv or people.csv", dir.display());
@@ -109,6 +133,13 @@ fn rows<T: DeserializeOwned>(
     let sheet = Sheet::read(&path, known)?;
     let rows = sheet.rows(is_referred_to)?;
     sheet.rule_out_misspelling(optional)?;
+    // An asset system's own `group` may mean anything, so it is not taken for ours.
+    if known.iter().any(|it| it.0 == "groups") && sheet.has("group") && !sheet.has("groups") {
+        let path = path.display();
+        eprintln!(
+            "NOTE: the column \"group\" of {path} is ignored. To use it, name it \"groups\"."
+        );
+    }
     Ok(rows)
 }
 

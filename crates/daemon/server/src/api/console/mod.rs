@@ -57,6 +57,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("record.js", SCRIPT),
     asset!("register.js", SCRIPT),
     asset!("requests.js", SCRIPT),
+    asset!("stops.js", SCRIPT),
     asset!("tabs.js", SCRIPT),
     asset!("telemetry.js", SCRIPT),
     asset!("trend.js", SCRIPT),

@@ -4,9 +4,11 @@
 // they don't, they scroll with the page, and a line that names each kind stays in their place.
 
 import { badge, button, byId, element, setText, showList } from "./dom.js";
+import { propose } from "./propose.js";
 import { failedRequests } from "./requests.js";
+import { resume, stopBanners } from "./stops.js";
 import { view } from "./view.js";
-import { count, someOf, span } from "./words.js";
+import { area, count, someOf, span } from "./words.js";
 
 /** A margin under this share of all weight is thin. */
 const THIN_MARGIN = 0.05;
@@ -27,6 +29,8 @@ const RISKS = {
   isolation_unknown: { kind: "danger", mark: "Isolation unknown", several: "People may be on turbines whose isolation is unknown." },
   unheeded: { kind: "danger", mark: "Said to be NOT isolated", several: "Turbines were said to be NOT isolated, and that did not count." },
   mass_bar: { kind: "danger", mark: "Barred by one node", several: "Some nodes have each barred many turbines of other platforms." },
+  work_stopped: { kind: "danger", mark: "Work stopped" },
+  stop_refused: { kind: "danger", mark: "Stop of work refused", several: "WORK IS NOT STOPPED where that was asked for. Stop work again." },
   stray_lock: { kind: "danger", mark: "Stray lock", several: "People have locks on turbines that they were not sent to." },
   held: { kind: "danger", mark: "Held", several: "People may be on turbines since before a refounding." },
   vessel_dark: { kind: "warning", mark: "Vessel not heard", several: "People are recorded on turbines, and their vessels are not heard." },
@@ -55,6 +59,7 @@ export function showAlarms(trust) {
   // Who is in reach is part of an old view, and what a cut explains is not raised a second time.
   const alarms = [
     ...peopleAtRisk(),
+    ...stopBanners(),
     unheardWord(),
     !trust.current && oldView(trust),
     isUnsure && UNSURE,
@@ -63,12 +68,13 @@ export function showAlarms(trust) {
     wrongClock(),
     equivocation(),
   ].filter(Boolean);
-  showList(byId("alarms"), alarms, ({ kind, headline, detail, aged, endedBy }) =>
+  showList(byId("alarms"), alarms, ({ kind, headline, detail, aged, endedBy, stop }) =>
     element(`li.${kind}`,
       element("strong", headline),
       // Kept out of the item, so that a screen reader is not interrupted every second.
       aged && element("strong", { id: "view-age", ariaLive: "off" }),
       element("span", detail),
+      stop && !stop.pending && element("span.resume.operator", button("Resume…", `Resume work in ${area(stop.group)}`, () => propose(resume(stop)))),
       endedBy && button("Acknowledge", "Acknowledge", () => {
         for (const key of endedBy) localStorage.setItem(key, true);
       })));
@@ -78,7 +84,7 @@ export function showAlarms(trust) {
   const failed = failedRequests().filter(({ isRetraction }) => !isRetraction);
   const news = failed.length > 0 ? [{ brief: `See what became of your ${count(failed.length, "request")}` }] : [];
   const isCrowded = news.length > 0 || byId("alarms").offsetHeight > innerHeight * PINNED_SHARE_MAX;
-  const summary = (some) => some.map(({ brief, headline }) => brief ?? headline).join(" · ");
+  const summary = (some) => [...new Set(some.map(({ brief, headline }) => brief ?? headline))].join(" · ");
   const red = alarms.filter(({ kind }) => kind === "danger");
   document.body.classList.toggle("crowded", isCrowded);
   Object.assign(byId("alarm-summary"), { hidden: !isCrowded, className: red.length > 0 ? "danger" : "warning" });
@@ -101,14 +107,14 @@ function oldView(trust) {
 function peopleAtRisk() {
   return [...new Set([...Object.keys(RISKS), ...view.alarms.map(({ kind }) => kind)])].map((risk) => {
     const { kind, mark, several } = riskOf({ kind: risk });
-    const raised = view.alarms.filter((alarm) => alarm.kind === risk);
+    const raised = view.alarms.filter((alarm) => alarm.kind === risk && !alarm.stop);
     const turbines = [...new Set(raised.map(({ turbine }) => turbine))];
     const who = ({ turbine, crew, people }) => `${turbine} (${people.join(", ") || (crew ? `crew ${crew}` : "no crew")})`;
     return raised.length > 0 && {
       kind,
       brief: `${mark}: ${turbines.length > 2 ? count(turbines.length, "turbine") : turbines.join(", ")}`,
       headline: raised.length > 1 && several ? several : raised[0].detail,
-      detail: raised.filter(({ turbine }) => turbine).map(who).join(", "),
+      detail: risk === "stop_refused" ? turbines.join(", ") : raised.filter(({ turbine }) => turbine).map(who).join(", "),
     };
   });
 }

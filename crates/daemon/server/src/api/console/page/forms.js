@@ -5,6 +5,7 @@
 
 import { createPasskey } from "./passkeys.js";
 import { openPermit } from "./permit.js";
+import { partsWith } from "./stops.js";
 import { view } from "./view.js";
 
 const named = (rows) => rows?.map(({ name }) => [name, name]);
@@ -19,6 +20,7 @@ const due = (hours) => (hours ? { due_in_s: Math.round(hours * 3600) } : {});
 
 export const lockOut = (turbine) => ({
   fields: view.register ? [{ ...crewField(), label: "Send a crew too (optional)", optional: true }] : [],
+  hasReference: true,
   words: ({ crew }) => `Lock out ${turbine}${crew ? ` and dispatch crew ${crew}` : ""}`,
   decision: ({ crew }) => (crew ? { kind: "lockout_and_dispatch", turbine, crew } : { kind: "lockout", turbine }),
   caution: "The lockout is in force only once it is final, and stays until its holder releases it.",
@@ -26,6 +28,7 @@ export const lockOut = (turbine) => ({
 
 export const dispatch = ({ id, turbine }) => ({
   fields: [crewField(), DUE],
+  hasReference: true,
   words: ({ crew }) => `Dispatch crew ${crew || "…"} to ${turbine}`,
   decision: ({ crew, hours }) => ({ kind: "dispatch", lockout: id, crew, ...due(hours) }),
   caution: "The crew may board only once it is shown as safe to board, and the physical lock is on.",
@@ -38,16 +41,24 @@ export const relieve = ({ turbine, dispatch }) => ({
   caution: "Personal locks stay on. Those coming on hang theirs, and those going off take off their own.",
 });
 
+/** `grant` is the lockout itself, or its dispatch. */
+export const extend = ({ turbine }, grant) => ({
+  fields: [{ ...DUE, label: "Overdue after, in hours from now", optional: false }],
+  words: ({ hours }) => `Give ${grant.crew ? `crew ${grant.crew} on` : "the lockout of"} ${turbine} ${hours || "…"} h from now`,
+  decision: ({ hours }) => ({ kind: "extend", grant: grant.id, ...due(hours) }),
+  caution: `${grant.dispatcher ?? grant.holder} or a controller signs. First hear from those at work that all is well.`,
+});
+
 export const clear = ({ turbine, dispatch }) => ({
   words: () => `Clear crew ${dispatch.crew} from ${turbine}`,
   decision: () => ({ kind: "clear", dispatch: dispatch.id }),
   caution: "Confirm only when everyone in the crew has left the turbine.",
 });
 
-export const release = ({ id, turbine }) => ({
+export const release = ({ id, turbine, group }) => ({
   words: () => `Release ${turbine}`,
   decision: () => ({ kind: "release", lockout: id }),
-  caution: "Make sure that nobody is there. Once this is final, the turbine may be started.",
+  caution: `Make sure that nobody is there. Once this is final, the turbine may be started.${group ? ` No other part of group ${group} is then safe to board.` : ""}`,
 });
 
 export function lockOn({ id, turbine, dispatch }) {
@@ -86,9 +97,18 @@ export const handOver = ({ turbine }, grant) => ({
   caution: "Both sign, at this node.",
 });
 
-export const override = ({ id, turbine, locks }) => ({
+/** Its own locks, and then those on the other parts of its group. Only an override that releases takes those off. */
+function locksAround(lockout) {
+  const others = partsWith(lockout).filter(({ id }) => id !== lockout.id);
+  return [...lockout.locks, ...others.flatMap(({ turbine, locks }) => locks.map(({ person }) => ({ person, part: turbine })))];
+}
+
+export const override = (lockout) => overrideOf({ ...lockout, locks: locksAround(lockout) });
+
+const overrideOf = ({ id, turbine, locks }) => ({
   fields: [
-    ...locks.map(({ person }, at) => ({ name: `remove-${at}`, label: `Take off the lock of ${person}`, type: "checkbox" })),
+    ...locks.map(({ person, part }, at) =>
+      ({ name: `remove-${at}`, label: `Take off the lock of ${person}${part ? ` on ${part}, to end the lockout` : ""}`, type: "checkbox" })),
     { name: "to", label: "Give the lockout and its crew to (optional)", options: supervisors(), optional: true },
     { name: "release", label: "End the lockout, so that the turbine may be started", type: "checkbox" },
   ],
@@ -97,7 +117,7 @@ export const override = ({ id, turbine, locks }) => ({
   decision: (answers) => ({
     kind: "override",
     lockout: id,
-    remove: locks.filter((_, at) => answers[`remove-${at}`]).map(({ person }) => person),
+    remove: [...new Set(locks.filter((_, at) => answers[`remove-${at}`]).map(({ person }) => person))],
     to: answers.to || undefined,
     release: answers.release,
   }),
@@ -169,8 +189,13 @@ export const putTurbine = () => amendment("Register turbine", [
   { name: "latitude", label: "Latitude", type: "number" },
   { name: "longitude", label: "Longitude", type: "number" },
   { name: "platform", label: "Platform that must say it is isolated, or none" },
-], ({ name, latitude, longitude, platform }) =>
-  ({ turbines: [{ name, latitude: Number(latitude), longitude: Number(longitude), platform, needs_isolation: platform.toLowerCase() !== "none" }] }));
+  { name: "groups", label: "Groups, such as north; S1 (optional)", optional: true },
+], ({ name, latitude, longitude, platform, groups }) => ({
+  turbines: [{
+    name, latitude: Number(latitude), longitude: Number(longitude), platform, needs_isolation: platform.toLowerCase() !== "none",
+    groups: groups.match(/[^;,|\s]([^;,|]*[^;,|\s])?/g),
+  }],
+}));
 
 export const putCrew = () => amendment("Register crew", [
   NAME,

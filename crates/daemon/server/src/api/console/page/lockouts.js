@@ -7,6 +7,7 @@ import { showMap } from "./map.js";
 import { read } from "./node.js";
 import { openPermit } from "./permit.js";
 import { propose } from "./propose.js";
+import { registeredGroups } from "./stops.js";
 import { LEASE_MS, moment, msSince, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { clock, count, provenBy } from "./words.js";
@@ -28,7 +29,7 @@ let drawnFrom = [];
 
 export function showLockouts(trusted) {
   const { current } = trusted;
-  const { lockouts, safe_to_board, barred = [], isolation_states: states = {} } = view.ledger;
+  const { lockouts, safe_to_board, barred = [], isolation_states: states = {}, obstacles = {} } = view.ledger;
   const asked = byId("turbine").value.trim().toUpperCase();
   setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trusted)}`);
   const sources = [view.ledger, view.register, current, asked, actedOn, PHONE.matches];
@@ -43,16 +44,21 @@ export function showLockouts(trusted) {
       current,
       isSafe: safe.has(lockout.turbine),
       state: states[lockout.turbine],
+      obstacle: obstacles[lockout.turbine],
       risks: [...new Set(alarms.get(lockout.turbine)?.map(riskOf))],
       isPersonal: view.register !== null,
       isOnAPhone: PHONE.matches,
     })),
     ...barred.map((bar) => ({ ...bar, current, locks: [], risks: [], state: { state: "not_isolated" } })),
   ];
-  const matches = new Set(all.filter((it) => it.turbine.toUpperCase().includes(asked) || sought.names(it.turbine) || sought.isOn(it)));
+  const matches = new Set(all.filter((it) => it.turbine.toUpperCase().includes(asked) || sought.names(it.turbine) || sought.isOn(it) || sought.isPartOf(it)));
+  // The parts of a group stay together, where its most urgent part belongs.
+  const groups = new Map([...Map.groupBy(all, ({ group }) => group)].map(([name, parts]) => [name, Math.max(...parts.map(urgency))]));
+  const rank = (it) => (it.group ? groups.get(it.group) : urgency(it));
   const listed = (asked === actedOn ? all : [...matches])
-    .toSorted((one, other) => matches.has(other) - matches.has(one) || urgency(other) - urgency(one) || byName(one.turbine, other.turbine));
-  const shown = Math.max(LOCKOUTS_SHOWN, listed.findLastIndex(urgency) + 1);
+    .toSorted((one, other) => matches.has(other) - matches.has(one) || rank(other) - rank(one)
+      || byName(one.group ?? "", other.group ?? "") || byName(one.turbine, other.turbine));
+  const shown = Math.max(LOCKOUTS_SHOWN, listed.findLastIndex(rank) + 1);
   const [hidden, others] = [listed.length - shown, all.length - listed.length];
 
   showList(byId("verdict"), asked ? [verdict(asked, sought, current)] : [], (said) => badge(...said));
@@ -93,7 +99,9 @@ function search(asked) {
       .some((name) => names(name) || meant.has(name));
   const turbine = register?.turbines.find(({ name }) => names(name))?.name;
   const isCrew = register?.crews.some(({ name }) => names(name));
-  return (lastSearch = { asked, register, names, isOn, turbine, isCrew, isPerson: people.length > 0 });
+  const isPartOf = ({ group, reference }) => names(group) || (Boolean(asked) && reference?.toUpperCase() === asked);
+  const group = [...registeredGroups().keys()].find(names);
+  return (lastSearch = { asked, register, names, isOn, isPartOf, group, turbine, isCrew, isPerson: people.length > 0 });
 }
 
 /** With no register the fleet takes any name for a turbine's, so a slip would bar nothing and still be final. */
@@ -117,12 +125,15 @@ function verdict(asked, sought, current) {
   if (like) return ["warning", `Did you mean ${like.turbine}? It is locked out`];
   const bar = barred.find(({ turbine }) => sought.names(turbine));
   if (bar) return ["danger", `${bar.turbine} has no lockout, and was said to be NOT isolated`];
-  if (view.pending.some(({ kind, turbine }) => kind === "lockout" && sought.names(turbine))) {
+  if (view.pending.some(({ kind, turbine, turbines = [turbine] }) => kind.startsWith("lockout") && turbines.some(sought.names))) {
     return ["pending", "Lockout pending, not in force"];
   }
   const places = lockouts.filter(sought.isOn).map(({ turbine }) => turbine);
   if (places.length > 0) return ["warning", `${asked} ${sought.isPerson ? "has a lock or a crew" : "is"} on ${places.join(", ")}`];
   if (!view.register || sought.turbine) return ["normal", `No lockout under the name ${asked}`];
+  const parts = lockouts.filter(sought.isPartOf).length;
+  if (parts > 0) return ["final", `${count(parts, "turbine")} locked out under ${asked}`];
+  if (sought.group) return ["normal", `${sought.group} is a group, and is not locked out as one`];
   if (sought.isPerson || sought.isCrew) return ["normal", `${asked} is not recorded on any turbine`];
   return ["warning", "Not in the register"];
 }
@@ -145,11 +156,11 @@ function isLike(one, other) {
 
 /** One line, unless something is amiss. A cell that is too narrow grows downwards. Only the holder and the reason are cut short. */
 function row(lockout) {
-  const { turbine, holder, reason, since, dispatch, locks, holds = [], current, state, risks } = lockout;
+  const { turbine, holder, reason, reference, group, since, dispatch, locks, holds = [], current, state, risks } = lockout;
   const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
   const isBoarded = dispatch || state?.state === "not_isolated";
   return element("li.lockout",
-    element("strong.turbine", turbine),
+    element("strong.turbine", turbine, group && element("small.group", ` ${group}`)),
     element("span.marks",
       !current && badge("warning", "Last known"),
       isBoarded ? boarding(lockout) : current && badge("normal", "Locked out"),
@@ -157,19 +168,20 @@ function row(lockout) {
       ...risks.map(({ kind, mark }) => badge(kind, mark))),
     element("span.crew", dispatch ? element("span", `Crew ${dispatch.crew} dispatched`) : noCrew),
     element("span.locks", locks.length > 0 && `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
-    element("small.held", { title: legible(facts(lockout)) }, `held by ${holder}`, dispatch ? `, due ${minute(dispatch.due)}` : ` since ${minute(since)}`, reason && element("q", reason)),
+    element("small.held", { title: legible(facts(lockout)) }, `held by ${holder}`, dispatch ? `, due ${minute(dispatch.due)}` : ` since ${minute(since)}`, reference && ` · ${reference}`, reason && element("q", reason)),
     element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout)), lifting(lockout)),
     ...notes(lockout).map((note) => element("small.note", note)));
 }
 
 const minute = (time) => clock(time, now()).replace(/:\d\d UTC$/, " UTC");
 
-function notes({ holds = [], current, state, isSafe, dispatch, locks, proved_dead: provedDead, reported_by: reporter }) {
-  const isAwaited = dispatch || locks.length > 0 || state?.why !== "no_word";
+function notes({ holds = [], current, state, obstacle, group, isSafe, dispatch, locks, proved_dead: provedDead, reported_by: reporter }) {
+  const isAwaited = dispatch || group || locks.length > 0 || state?.why !== "no_word";
   return [
     holds.length > 0 && `Held since a refounding for ${holds.map(heldFor).join(", ")}`,
     current && state?.state === "unknown" && isAwaited && `${state.detail}${state.since ? ` Unknown since ${clock(state.since, now())}.` : ""}`,
     state?.state === "not_isolated" && !reporter && state.detail,
+    current && dispatch && obstacle?.part && !obstacle.stop && state?.state === "isolated" && obstacle.detail,
     provedDead && provenBy(provedDead),
     reporter && (provedDead && (isSafe || state?.state === "isolated")
       ? `Before that proving, ${reporter} said that it was not isolated.` : `${reporter} said that it is NOT isolated`),
@@ -186,10 +198,12 @@ function barredRow({ turbine, reported_by: reporter, current }) {
 
 const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
 
-export function boarding({ isSafe, current, holds, state }) {
+export function boarding({ isSafe, current, holds, state, obstacle }) {
   if (isSafe) return badge("final", "Safe to board");
   if (holds) return badge("danger", "Do NOT board: held");
+  if (obstacle?.stop && state?.state !== "not_isolated") return badge("danger", "Do NOT board: work stopped");
   if (!current && state?.state !== "not_isolated") return badge("danger", "Do NOT board on this view");
+  if (obstacle?.part && state?.state === "isolated") return badge("danger", `Do NOT board: see ${obstacle.part}`);
   return badge("danger", `Do NOT board: ${state?.state === "unknown" ? "isolation unknown" : "not isolated"}`);
 }
 
@@ -221,11 +235,10 @@ function tokenActions(lockout) {
 
 /** The page does not know who holds the phone. The fleet refuses whoever may not. */
 function personalActions(lockout) {
-  const { turbine, dispatch, locks, isOnAPhone } = lockout;
+  const { turbine, dispatch, locks, isOnAPhone, obstacle } = lockout;
   const offer = (label, form, detail) => action(lockout, label, () => form(lockout, detail));
   return [
-    !dispatch && offer("Dispatch", forms.dispatch),
-    dispatch && offer("Board", forms.board),
+    !obstacle?.stop && (dispatch ? offer("Board", forms.board) : offer("Dispatch", forms.dispatch)),
     isOnAPhone && offer("Lock on", forms.lockOn),
     ...(isOnAPhone ? locks : []).map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
     locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : offer("Release", forms.release)),
@@ -264,10 +277,10 @@ export function showMore({ current }) {
   showWhereabouts("people", { ...situation, current: current && situation.current && msSince(asked) <= LEASE_MS });
 }
 
-function facts({ holder, since, dispatch, reason }) {
+function facts({ holder, since, dispatch, reason, reference, group }) {
   const when = (time) => clock(time, now());
   const crew = dispatch ? ` Crew ${dispatch.crew} was dispatched by ${dispatch.dispatcher}, and is due ${when(dispatch.due)}.` : "";
-  return `Held by ${holder} since ${when(since)}.${crew}${reason ? ` Reason: ${reason}` : ""}`;
+  return `Held by ${holder} since ${when(since)}${group ? `, with group ${group}` : ""}.${crew}${reference ? ` Work order ${reference}.` : ""}${reason ? ` Reason: ${reason}` : ""}`;
 }
 
 function lessUsual(lockout) {
@@ -280,6 +293,8 @@ function lessUsual(lockout) {
     isPlatform && offer("Isolated", "isolation", true),
     offer("Not isolated", "isolation", false),
     offer("Proved dead", "proveDead"),
+    dispatch && offer("Extend crew", "extend", dispatch),
+    lockout.due && offer("Extend lockout", "extend", lockout),
     dispatch && offer("Relieve", "relieve"),
     offer("Hand over lockout", "handOver", lockout),
     dispatch && offer("Hand over crew", "handOver", dispatch),

@@ -17,6 +17,7 @@ import { propose, showCaution } from "./propose.js";
 import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
 import { refreshRequests, showRequests } from "./requests.js";
+import { lockOutGroup, stopWork } from "./stops.js";
 import { isShown, offerTab, onTabChange, showTabs } from "./tabs.js";
 import { refreshTelemetry, showTelemetry, watch } from "./telemetry.js";
 import { refreshTrend } from "./trend.js";
@@ -80,6 +81,8 @@ async function signIn() {
     showAllBeside(byId("turbine").value.trim());
     propose(lockOut(byId("turbine").value.trim()));
   };
+  byId("stop-work").onclick = () => propose(stopWork());
+  byId("lock-out-group").onclick = () => propose(lockOutGroup());
   byId("not-isolated").onclick = () => {
     const turbine = byId("turbine").value.trim();
     const form = isolation({ turbine }, false);

@@ -32,7 +32,8 @@ export function showMine({ current }) {
     const isPending = pending.some((/** @type {Answer} */ it) =>
       (lock ? it.kind === "lock_off" && it.lock === lock.id : it.kind === "lock_on" && it.lockout === lockout.id && it.person === person.name));
     const isSafe = current && ledger.safe_to_board.includes(lockout.turbine);
-    return [{ lockout, lock, isSent, isPending, isSafe, current, state: ledger.isolation_states?.[lockout.turbine], person: person.name }];
+    const [state, obstacle] = [ledger.isolation_states?.[lockout.turbine], ledger.obstacles?.[lockout.turbine]];
+    return [{ lockout, lock, isSent, isPending, isSafe, current, state, obstacle, person: person.name }];
   });
   const nowhere = current ? "You have no lock on, and your crew is not sent to any turbine." : "This view is old. It knows of no turbine of yours.";
   showList(byId("mine"), cards.length > 0 ? cards : [{ nowhere, person: person.name }], card);
@@ -43,8 +44,12 @@ export function showMine({ current }) {
  * @param {Answer} card
  * @returns {[step: string, first?: string]}
  */
-function nextStep({ lock, isSent, isPending, isSafe }) {
+function nextStep({ lock, isSent, isPending, isSafe, obstacle }) {
   if (isPending) return [lock ? "Your lock is coming off. Do NOT go back up." : "Your lock is not on yet. Wait, and do NOT board."];
+  if (obstacle?.stop) {
+    return lock ? ["Work is stopped. Call your supervisor, and leave when it is safe to. Take your lock off once you have left.", "off"]
+      : ["Work is stopped. Do NOT board. Say where you are.", "where"];
+  }
   if (!lock) return ["Put your lock on before you step across. If you have finished here, say where you are.", "board"];
   if (!isSent) return ["Your lock is on, but your crew is not the one sent here. Leave, and take your lock off.", "off"];
   if (!isSafe) return ["Your lock is on. Do NOT board. If you are aboard, call your supervisor."];
@@ -53,7 +58,7 @@ function nextStep({ lock, isSent, isPending, isSafe }) {
 
 /** @param {Answer} shown */
 function card(shown) {
-  const { nowhere, lockout, lock, isSent, isPending, isSafe, current, state, person } = shown;
+  const { nowhere, lockout, lock, isSent, isPending, isSafe, current, state, obstacle, person } = shown;
   const where = button("Say where I am…", "Say where I am", () => sight([person]));
   if (nowhere) return element("li", element("p.step", nowhere), element("span.buttons.operator", where));
   const [step, first] = nextStep(shown);
@@ -63,14 +68,14 @@ function card(shown) {
   return element("li",
     element("strong.turbine", lockout.turbine),
     element("span.marks",
-      isSafe && !mayBoard ? badge("warning", "Not for you to board yet") : boarding({ isSafe, current, state, holds: lockout.holds }),
+      isSafe && !mayBoard ? badge("warning", "Not for you to board yet") : boarding({ isSafe, current, state, obstacle, holds: lockout.holds }),
       state?.plant_heard === false && badge("warning", "NO PLANT IS HEARD")),
     element("p.step", step),
     element("span.buttons.operator",
       mayBoard && offer("permit", "My permit", () => openPermit(lockout)),
-      !lock && !isPending && offer("board", "Lock on and get my permit…", () => propose(forms.asOwn(forms.board(lockout), person))),
+      !lock && !isPending && !obstacle?.stop && offer("board", "Lock on and get my permit…", () => propose(forms.asOwn(forms.board(lockout), person))),
       !lock && !isPending && offer("on", "Put my lock on…", () => propose(forms.asOwn(forms.lockOn(lockout), person))),
       lock && offer("off", "Take my lock off…", () => propose(forms.lockOff(lockout, lock))),
-      where,
+      Object.assign(where, { className: first === "where" ? "primary" : "" }),
       offer("not", "It is NOT isolated…", () => propose(forms.isolation(lockout, false)))));
 }

@@ -3,7 +3,7 @@
 import { badge, button, element, setText, showRows } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { download, proofOfFinality } from "./node.js";
-import { actOn, named, retracts } from "./outcome.js";
+import { actOn, named, warns } from "./outcome.js";
 import { propose } from "./propose.js";
 import { isOurs, now, view } from "./view.js";
 import { clock, describe } from "./words.js";
@@ -12,8 +12,8 @@ const PENDING_SHOWN = 20;
 
 export function showPending({ current }) {
   const ours = (record) => record.author === view.status.name;
-  const pending = view.pending.toSorted((a, b) => retracts(b) - retracts(a) || ours(b) - ours(a));
-  const shown = Math.max(PENDING_SHOWN, pending.filter(retracts).length);
+  const pending = view.pending.toSorted((a, b) => warns(b) - warns(a) || ours(b) - ours(a));
+  const shown = Math.max(PENDING_SHOWN, pending.filter(warns).length);
   const hidden = pending.length - shown;
   const rows = pending.slice(0, shown).map((record) => ({
     ...worded(record),
@@ -25,9 +25,9 @@ export function showPending({ current }) {
     pending.length === 0 && (current ? "Nothing is pending." : "None known here."),
   ], (record) =>
     element("li.waiting",
-      what(record, `waiting since ${record.made}`, retracts(record) && `It may yet be refused. ${actOn(record)}`),
+      what(record, `waiting since ${record.made}`, warns(record) && `It may yet be refused. ${actOn(record)}`),
       badge("pending", "Pending"),
-      !retracts(record) && withdrawButton(record)));
+      !warns(record) && withdrawButton(record)));
 }
 
 /** Only one who signed it may withdraw it, or the token that asked for it. */
@@ -48,11 +48,11 @@ export function showOrder({ current }) {
 
 export const worded = (record) => ({ ...record, words: describe(record) });
 
-function what({ words, author, operator, signed_by, reason, detail }, when, advice) {
+function what({ words, author, operator, signed_by, reason, reference, detail }, when, advice) {
   return element("span.what",
     element("span", words),
     advice && element("strong.problem", advice),
-    element("small", `${signed_by?.join(", ") || operator} at ${author} · ${when}`, reason && element("q", reason)),
+    element("small", `${signed_by?.join(", ") || operator} at ${author} · ${when}${reference ? ` · work order ${reference}` : ""}`, reason && element("q", reason)),
     detail && element("small", named(detail)));
 }
 

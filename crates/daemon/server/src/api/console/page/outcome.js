@@ -6,7 +6,7 @@
 
 import { Problem } from "./node.js";
 import { now, view } from "./view.js";
-import { briefly, clock, describe } from "./words.js";
+import { area, briefly, clock, describe } from "./words.js";
 
 /** @typedef {[kind: string, word: string, sentence: string]} Outcome */
 /** @typedef {Record<string, any>} Answer As the API gives it. */
@@ -28,6 +28,9 @@ export const isUnsaved = (error) => error instanceof Problem && ["sent_unsaved",
 /** @param {Answer} it A request, a record or a draft. */
 export const retracts = (it) => it.isolated === false || Object.keys(it.request?.decision ?? {})[0]?.toLowerCase() === "retraction";
 
+/** @param {Answer} it A request or a record that is to be acted on at once, and that can't be withdrawn. */
+export const warns = (it) => retracts(it) || it.kind === "stop_work";
+
 /**
  * A sentence of the node's, with each id that this page knows followed by what it stands for.
  * @param {string} sentence
@@ -40,10 +43,11 @@ export function named(sentence) {
     if (dispatch) names.set(dispatch.id, `crew ${dispatch.crew} on ${turbine}`);
     for (const hold of holds) names.set(hold.id, `of ${hold.owner} on ${turbine}`);
   }
+  for (const { id, group } of ledger.stops ?? []) names.set(id, `in ${area(group)}`);
   return briefly(sentence.replace(/\b[0-9a-f]{64}\b/g, (id) => (names.has(id) ? `${id} (${names.get(id)})` : id)));
 }
 
-/** @param {Answer} record Of a NOT isolated that is pending. */
+/** @param {Answer} record Of a NOT isolated or a stop of work that is pending. */
 export const actOn = ({ only_here }) =>
   `Act on it now, and tell the crew by radio.${only_here ? ` Only this node is known to have this. ${WARN}` : ""}`;
 
@@ -53,7 +57,7 @@ export const actOn = ({ only_here }) =>
  */
 export function outcomeOf(record) {
   if (record.status === "pending") {
-    const advice = retracts(record) ? actOn(record) : "Do not act on it. Closing this does not withdraw it.";
+    const advice = warns(record) ? actOn(record) : "Do not act on it. Closing this does not withdraw it.";
     return ["pending", "Pending", `Saved, but not known here to be agreed. ${advice}`];
   }
   if (record.code === "repeated") return unknown("An earlier try was judged first, and may have been granted.");

@@ -90,6 +90,8 @@ const hasChanged = (permit) => asked.grounds !== grounds() || isOvertaken(permit
 
 function objection(permit, current) {
   if (!current) return "this view is old";
+  const obstacle = view.ledger.obstacles?.[permit.turbine];
+  if (obstacle) return obstacle.detail.replace(/\.$/, "");
   if (hasChanged(permit)) return `${permit.turbine} has changed since this permit was given`;
   return msSince(asked.at) > Date.parse(permit.board_by) - Date.parse(permit.checked) && "its time to board has passed";
 }

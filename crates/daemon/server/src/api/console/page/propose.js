@@ -3,7 +3,7 @@
 import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { complaint, post, read } from "./node.js";
-import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, tooLate, unknown, unsaved, withWarning } from "./outcome.js";
+import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, tooLate, unknown, unsaved, warns, withWarning } from "./outcome.js";
 import { Declined, signDraft, signDraftHere } from "./passkeys.js";
 import { forget, keyOfDraft, leaveToDialog, note } from "./requests.js";
 import { LEASE_MS, hasExpired, isOverdue, moment, msSince, trust, view } from "./view.js";
@@ -12,6 +12,7 @@ import { allOf, headline } from "./words.js";
 
 const CUT_OFF = "This view is old. If the node saves this, it stays pending until the node is back with the fleet.";
 const LOST = "This page has lost its node, so this may not be saved at all. Use another node.";
+const REFERENCE = { name: "reference", label: "Work order (optional)", optional: true, range: { maxLength: 40 } };
 /** Longer than a double tap takes. */
 const READING_MS = 800;
 
@@ -55,7 +56,7 @@ export function open(fields) {
     tell(...outcome) {
       if (!self.isShowing() || self.told === String(outcome)) return;
       self.told = String(outcome);
-      const [kind, word, sentence] = withWarning(self.wasEndedLate ? tooLate(outcome) : outcome, self.isRetraction);
+      const [kind, word, sentence] = withWarning(self.wasEndedLate ? tooLate(outcome) : outcome, self.isRetraction || self.kind === "stop_work");
       byId("outcome").replaceChildren(element(`p.${kind}`, badge(kind, word), sentence));
       byId("dismiss").scrollIntoView({ block: "nearest" });
     },
@@ -104,9 +105,9 @@ export const answersTo = (fields) =>
   Object.fromEntries(fields.map(({ name, type }) => [name, type === "checkbox" ? byId(name).checked : byId(name).value.trim()]));
 
 /** Takes one of `forms.js`. */
-export function propose({ fields = [], words, decision, caution, handIn = undefined, needsReason = false, isAskedAgain = false }) {
+export function propose({ fields = [], words, decision, caution, handIn = undefined, needsReason = false, hasReference = false, isAskedAgain = false }) {
   const reasonField = { name: "reason", label: needsReason ? "Reason" : "Reason (optional)", optional: !needsReason };
-  const asked = [...fields, reasonField];
+  const asked = [...fields, ...(hasReference ? [REFERENCE] : []), reasonField];
   const self = open(asked);
   const answers = () => answersTo(asked);
   const ask = () => {
@@ -117,13 +118,13 @@ export function propose({ fields = [], words, decision, caution, handIn = undefi
     const given = answers();
     byId("answers").disabled = true;
     try {
-      const request = { ...(await decision(given)), reason: given.reason || undefined };
+      const request = { ...(await decision(given)), reason: given.reason || undefined, reference: given.reference || undefined };
       self.words = words(given);
       if (self.isShowing()) {
         setText("question", self.words);
         setText("dismiss", "Close");
       }
-      Object.assign(self, { key: freshKey(), isRetraction: retracts(request) });
+      Object.assign(self, { key: freshKey(), isRetraction: retracts(request), kind: request.kind });
       note(self.key, { words: self.words, isRetraction: self.isRetraction });
       send(self, request);
     } catch (error) {
@@ -312,7 +313,7 @@ async function follow(self, id) {
   note(self.key, { id, whyUnsaved: undefined });
   self.wasEndedLate = self.isToEnd;
   self.offer();
-  let record = { status: "pending", isolated: !self.isRetraction, only_here: !trust().current };
+  let record = { status: "pending", kind: self.kind, isolated: !self.isRetraction, only_here: !trust().current };
   self.tell(...outcomeOf(record));
   for (let wait = 0; self.isShowing(); wait = 5) {
     const paused = pause();
@@ -320,7 +321,7 @@ async function follow(self, id) {
     record = answer ?? record;
     if (record.status !== "pending") return conclude(self, outcomeOf({ ...record, late: record.late || isOverdue(record) }));
     self.tell(...(answer ? outcomeOf(record) : unknown("It was saved, and may be final by now. The node does not say.")));
-    const mayWithdraw = wait > 0 && record.kind !== "withdraw" && !self.isRetraction;
+    const mayWithdraw = wait > 0 && record.kind !== "withdraw" && !warns(record) && !self.isRetraction;
     if (mayWithdraw) self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
     await paused;
   }

@@ -27,7 +27,9 @@ export function showRegister({ state }) {
   const drafts = isOwnView ? open.filter(isForMe) : open;
   byId("register-panel").hidden = !register;
   byId("drafts-panel").hidden = drafts.length === 0;
+  byId("stop-work").hidden = !register;
   if (!register) return;
+  byId("lock-out-group").hidden = !register.turbines.some(({ groups }) => groups);
   const { turbines, crews, people, offers } = register;
   const keyed = people.filter(({ key }) => key).length;
   setText("register-note", `${count(turbines.length, "turbine")} · ${count(crews.length, "crew")} · ${keyed} of ${people.length} have a key`);

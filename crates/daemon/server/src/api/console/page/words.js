@@ -47,6 +47,8 @@ export function headline({ kind, words, turbine, request: { consent } }) {
   return `${words[0]} That is ${consent?.crew ? `the dispatch of crew ${consent.crew}` : `the lockout of ${turbine}`}.`;
 }
 
+export const area = (group) => (group ? `group ${group}` : "the fleet");
+
 export function describe(record) {
   const { kind, crew, person, people = [], to, remove = [] } = record;
   const turbine = record.turbine ?? "a lockout that is not live";
@@ -55,6 +57,11 @@ export function describe(record) {
     case "end_hold": return `End a hold on ${turbine}`;
     case "dispatch": return `Dispatch crew ${crew} to ${turbine}`;
     case "lockout_and_dispatch": return `Lock out ${turbine} and dispatch crew ${crew}`;
+    case "lockout_group": return `Lock out group ${record.group}: ${record.turbines.join(", ")}`;
+    case "stop_work": return `Stop work in ${area(record.group)}`;
+    case "resume": return `Resume work in ${area(record.group)}`;
+    case "extend": return `Give ${record.of === "dispatch" ? `crew ${crew ?? "…"} on` : "the lockout of"} ${turbine} another ${span(record.due_in_s * 1000)}`;
+    case "renew_permit": return `Renew the permit for ${turbine}`;
     case "relieve": return `Crew ${crew} relieves ${record.relieved ?? "the crew"} on ${turbine}`;
     case "clear": return `Clear ${crew ? `crew ${crew}` : "the crew"} from ${turbine}`;
     case "release": return `Release ${turbine}`;

@@ -1,0 +1,145 @@
+//! Stops of work and groups, as clients are told of them. The node decides what is safe, and this only says why not.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use tidewatch_api_types::record::name;
+use tidewatch_api_types::text::{short, some_of};
+use tidewatch_api_types::{Alarm, AlarmKind, Group, Obstacle, Part, Stop, area};
+use tidewatch_fleet::{Hash, MemberId, Now};
+use tidewatch_ledger::{self as ledger, Decision, Hold, Ledger, Lockout, Refusal, Unheeded};
+use tidewatch_node::{Isolation, Node};
+
+use super::Problem;
+use super::register::explain;
+use super::short_id::ShortId;
+
+/// A pager's line has room for these. The table of lockouts has the rest.
+const TURBINES_NAMED: usize = 12;
+
+/// Each with whether it is pending.
+fn held(node: &Node) -> impl Iterator<Item = (ledger::Stop, bool)> {
+    let granted = node.ledger().stops().map(|it| (it.clone(), false));
+    granted.chain(node.pending_stops().into_iter().map(|it| (it, true)))
+}
+
+fn shown((stop, pending): (ledger::Stop, bool)) -> Stop {
+    let ledger::Stop { id, group, turbines, by, reason, since } = stop;
+    let reason = ledger::split_reference(reason.as_deref()).1.map(String::from);
+    let (turbines, since) = (Vec::from_iter(turbines), since.into());
+    Stop { id, group, turbines, by, reason, since, pending }
+}
+
+pub(super) fn stops(node: &Node) -> Vec<Stop> {
+    held(node).map(shown).collect()
+}
+
+pub(super) fn shown_group(ledger: &Ledger, group: &ledger::Group) -> Group {
+    let part = |it: &ledger::Part| Part {
+        turbine: it.turbine.clone(),
+        lockout: it.lockout,
+        released: ledger.lockout_of(it).is_none(),
+    };
+    Group { id: group.id, name: group.name.clone(), parts: group.parts.iter().map(part).collect() }
+}
+
+pub(super) fn obstacle(node: &Node, now: Now) -> impl Fn(&Lockout) -> Option<Obstacle> {
+    let (ledger, stopped, unsafe_part) = (node.ledger(), node.stopped(), node.unsafe_part(now));
+    let stops = stops(node);
+    move |lockout| {
+        let (stop, part) = (stopped(lockout), unsafe_part(lockout));
+        let of_stop = stops.iter().find(|it| Some(it.id) == stop).map(Stop::in_words);
+        let of_part = part.as_ref().zip(ledger.group_of(lockout)).map(|(part, group)| {
+            let name = &group.name;
+            match group.parts.iter().any(|it| it.turbine == *part && ledger.lockout_of(it).is_none()) {
+                true => format!(
+                    "{part} of its group {name} has been RELEASED. Release the other parts, and lock the group out again."
+                ),
+                false => format!("{part} of its group {name} is not known to be isolated, or is held."),
+            }
+        });
+        let detail = Vec::from_iter(of_stop.into_iter().chain(of_part)).join(" ");
+        (stop.is_some() || part.is_some()).then_some(Obstacle { stop, part, detail })
+    }
+}
+
+/// Whether it is only a word or a sign that another part has yet to get.
+pub(super) fn may_pass(node: &Node, now: Now, lockout: &Lockout, obstacle: &Obstacle) -> bool {
+    let mut parts = node.ledger().other_parts(lockout);
+    let awaited =
+        parts.find(|it| obstacle.part.as_ref() == Some(&it.turbine) && it.holds.is_empty());
+    let isolation = awaited.filter(|_| obstacle.stop.is_none()).map(node.isolation(now));
+    matches!(isolation, Some(Isolation::NoWord | Isolation::Unknown { .. }))
+}
+
+/// The `resume` that ends a final stop.
+pub(super) fn resume(node: &Node, given: &ShortId) -> Result<Decision, Problem> {
+    match &Vec::from_iter(held(node).filter(|(it, _)| given.range().contains(&it.id)))[..] {
+        [(stop, false)] => Ok(Decision::Resume { stop: stop.id, group: stop.group.clone() }),
+        [(stop, true)] => Err(Problem::new(
+            StatusCode::CONFLICT,
+            Refusal::NoSuchStop.code(),
+            format!("stop {} is still pending. It can be resumed once it is final", short(stop.id)),
+        )),
+        [] => Err(explain(Refusal::NoSuchStop, None)),
+        _ => Err(Problem::unprocessable("ambiguous_id", "several ids start so: give more digits")),
+    }
+}
+
+/// The lockouts under this stop that have a crew or a lock.
+pub(super) fn still_out<'a>(ledger: &'a Ledger, stop: &ledger::Stop) -> Vec<&'a Lockout> {
+    ledger
+        .lockouts()
+        .filter(|it| super::alarms::is_manned(it) && ledger.is_under(it, stop))
+        .collect()
+}
+
+/// With whether it is pending.
+pub(super) fn find(node: &Node, id: Hash) -> Option<(ledger::Stop, bool)> {
+    held(node).find(|(it, _)| it.id == id)
+}
+
+/// One alarm for each stop, however many turbines it covers: a fleet's stop must not page 400 times.
+pub(super) fn alarms(node: &Node) -> impl Iterator<Item = Alarm> {
+    let ledger = node.ledger();
+    let evacuations = held(node).filter_map(|held| {
+        let out = still_out(ledger, &held.0);
+        let turbines = Vec::from_iter(out.iter().map(|it| &it.turbine));
+        let grants = Vec::from_iter(out.iter().flat_map(|it| it.as_holds()));
+        let people = BTreeSet::from_iter(grants.iter().filter_map(Hold::person).cloned());
+        let (stop, named) = (shown(held), some_of(&turbines, TURBINES_NAMED));
+        (!out.is_empty()).then(|| Alarm {
+            kind: AlarmKind::WorkStopped,
+            turbine: area(stop.group.as_deref()),
+            lockout: None,
+            crew: None,
+            people: Vec::from_iter(people),
+            vessel: None,
+            stop: Some(stop.id),
+            member: None,
+            since: Some(stop.since),
+            detail: format!("{} People are still recorded on {named}.", stop.in_words()),
+        })
+    });
+    evacuations.chain(ledger.refused_stops().map(|(member, it)| refused(ledger, member, it)))
+}
+
+fn refused(ledger: &Ledger, member: MemberId, refused: &Unheeded) -> Alarm {
+    let Unheeded { turbine: area, speaker, refusal, position, since, .. } = refused;
+    let (member, code) = (name(ledger.roster(), member), refusal.code());
+    Alarm {
+        kind: AlarmKind::StopRefused,
+        turbine: area.clone(),
+        lockout: None,
+        crew: None,
+        people: Vec::new(),
+        vessel: None,
+        stop: None,
+        detail: format!(
+            "WORK IS NOT STOPPED in {area}. {speaker} at {member} asked for that, but it was refused as {code}, at \
+             position {position}. Call them, and stop work again."
+        ),
+        member: Some(member),
+        since: Some((*since).into()),
+    }
+}
