@@ -29,7 +29,7 @@ pub fn show(FleetHealth { time, mut members }: FleetHealth) {
     print::table(header, members.into_iter().map(row));
     if unreported > 0 {
         print::line(format!(
-            "No report has come from {unreported}. Nodes report once someone has asked, so run this again in half a minute. A release before 0.4.0 never reports."
+            "No report has come from {unreported}. Nodes report once someone has asked, so run this again in a minute. A release before 0.4.0 never reports."
         ));
     }
 }

@@ -182,7 +182,7 @@ async fn gather(api: &Api, staleness: Staleness) -> Result<FleetHealth, Problem>
 
 /// What each member last said of its release, disk, clock, link and bridges.
 ///
-/// A read asks the fleet to report for the next week, so the first may have no reports. Read again in half a minute.
+/// A read asks the fleet to report for the next week, so the first may have no reports. Read again in a minute.
 #[utoipa::path(
     get, path = "/v1/members/health", tag = "fleet", params(Staleness),
     responses((status = OK, body = FleetHealth)),

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidewatch_fleet::{Now, Timestamp};
+
 use crate::port::Routes;
 
 /// Each node checks this many signatures a second when every author is writing.
@@ -60,6 +62,11 @@ impl Cadence {
     /// A deadline that falls due in the turn nearest to a time, and not in the first one after it.
     pub fn turn_nearest(&self, time: Duration) -> Duration {
         time.saturating_sub(self.turn / 2)
+    }
+
+    /// Whether an author is quiet, given the uptime of its last push and the date of the last batch in that.
+    pub fn is_old(&self, now: Now, (pushed_at, date): (Duration, Timestamp)) -> bool {
+        now.uptime > pushed_at + self.quiet || now.wall.since(date) > self.quiet * 2
     }
 
     /// By then a feed has had its time, and each claimant has been asked.

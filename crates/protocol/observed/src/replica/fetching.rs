@@ -306,7 +306,8 @@ impl Replica {
         let receipt = self.fetching.snapshot_answered(peer, author);
         let (was_quiet, is_empty) = (self.is_quiet(now, author), deltas.is_empty());
         let deltas = deltas.into_iter().filter(|delta| delta.author() == author);
-        let arrivals = deltas.map(|delta| Arrival { peer, delta, pushed_at: None });
+        let arrivals =
+            deltas.map(|delta| Arrival { peer, delta, pushed_at: None, came_at: now.uptime });
         let urgent_reach = self.store.urgent_reach(author);
         let is_good = self.take_deltas(now.uptime, arrivals) > 0;
         let was_withheld = match self.tiers.periodic.contains(author) {

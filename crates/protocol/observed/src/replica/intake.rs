@@ -39,11 +39,13 @@ pub struct Arrival {
     pub delta: Delta,
     /// Unless it was fetched.
     pub pushed_at: Option<Duration>,
+    /// When the first of the runs came that are joined in it.
+    pub came_at: Duration,
 }
 
 impl Arrival {
     pub fn pushed(peer: MemberId, delta: Delta, now: Duration) -> Arrival {
-        Arrival { peer, delta, pushed_at: Some(now) }
+        Arrival { peer, delta, pushed_at: Some(now), came_at: now }
     }
 }
 
@@ -246,6 +248,7 @@ impl Replica {
         for batch in in_waves(&left, |it| it.delta.author()) {
             admitted += batch.chunks(BATCH_MAX).map(|it| self.take_batch(now, it)).sum::<usize>();
         }
+        left.iter().for_each(|it| self.note_if_wasted(now, it));
         admitted
     }
 

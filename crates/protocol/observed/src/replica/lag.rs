@@ -14,6 +14,7 @@ use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_mesh::Class;
 
 use super::Replica;
+use super::intake::Arrival;
 use super::message::Message;
 use super::outbox::Outbox;
 use super::store::Store;
@@ -68,6 +69,23 @@ impl Lag {
 }
 
 impl Replica {
+    /// A delta that has waited unopened, and has then not been taken, counts as a claim from when it came. So a feed
+    /// can't pass an old value off as current by forging the runs that follow it.
+    pub(super) fn note_if_wasted(&mut self, now: Duration, arrival: &Arrival) {
+        let Arrival { peer, ref delta, came_at: since, .. } = *arrival;
+        let author = delta.author();
+        if now <= since + LAG_MAX + self.cadence.release
+            || self.store.holding(author).covers(delta.end())
+        {
+            return;
+        }
+        let marks = vec![Mark::unknown(delta.end())];
+        self.note_claim((author, marks.clone()), peer, None);
+        self.lag.debts.insert(author, Debt { since, peer, marks, follows_a_late_one: false });
+        self.lag.behind.insert(author);
+        self.store.set_behind(now, self.lag.behind.clone());
+    }
+
     pub(super) fn review_lag(&mut self, now: Duration) {
         let Lag { debts, refuted, behind } = &mut self.lag;
         let is_late = |since: Duration| now > since + LAG_MAX + self.cadence.release;

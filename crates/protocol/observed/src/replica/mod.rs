@@ -98,10 +98,8 @@ use crate::changes::{Cursor, Lagged};
 use crate::idempotency::{Entry, IdempotencyKey, Ticket};
 use crate::port::{Briefing, Report};
 use crate::shares::Shares;
-use crate::state::dictionary::SHARED;
-use crate::state::facts::Buckets;
 use crate::state::vector::{self, Place};
-use crate::update::{Action, TOMBSTONE_AGE_MIN, Update, WriteError};
+use crate::update::{TOMBSTONE_AGE_MIN, Update, WriteError};
 use crate::view::View;
 
 #[derive(Debug, Clone)]
@@ -437,13 +435,7 @@ impl Replica {
                 return Err(WriteError::OutcomeUnknown);
             }
         }
-        // It takes away what has come of others' writes.
-        let shared = updates
-            .iter()
-            .filter(|it| it.key.starts_with(SHARED) && !matches!(it.action, Action::Add(_)));
-        if let Some(keys) = shared.map(|it| Buckets::of(&it.key)).reduce(Buckets::with) {
-            self.take_backlog_of_keys(now.uptime, keys);
-        }
+        self.take_backlog_for(now, updates);
         let place = self.with_room(now, |it| {
             it.writer.write(&it.roster, now, (updates, client), &mut it.store)
         })?;

@@ -154,13 +154,11 @@ impl Replica {
         if self.tiers.periodic.contains(author) {
             return self.is_overdue(now, author);
         }
-        if let Some(at) = self.backlog.pushed_at(author) {
-            return now.uptime > at + self.cadence.quiet;
-        }
-        let branches = self.store.holding(author).branches();
-        let newest = branches.iter().map(|it| it.contribution.time).max();
-        self.feeds.pushed_at(author).is_none_or(|at| now.uptime > at + self.cadence.quiet)
-            || newest.is_none_or(|time| now.wall.since(time) > self.cadence.quiet * 2)
+        let held = || {
+            let branches = self.store.holding(author).branches();
+            self.feeds.pushed_at(author).zip(branches.iter().map(|it| it.contribution.time).max())
+        };
+        self.backlog.last_push(author).or_else(held).is_none_or(|it| self.cadence.is_old(now, it))
     }
 
     /// Whether all that is claimed is only further along streams that are still being pushed to us.

@@ -25,7 +25,7 @@ use super::limits::RIVALS_MAX;
 use super::pack::{Pack, Unpack};
 use super::source::Measured;
 use super::tag::Dot;
-use super::value::{VALUE_TAGS, Value};
+use super::value::{self, Number, VALUE_TAGS, Value};
 use super::vector::{Place, VersionVector};
 use crate::format8;
 
@@ -178,22 +178,28 @@ pub(super) fn is_deleted(packed: &[u8], vector: &VersionVector) -> bool {
 }
 
 /// Whether a packed cell holds a value and nothing else, as nearly all do.
+#[inline]
 pub(crate) fn is_plain(packed: &[u8]) -> bool {
     form(packed).is_some_and(|mut form| {
         let tag = form.byte().ok().filter(|&it| it < VALUE_TAGS);
-        tag.is_some_and(|tag| Value::unpack(tag, &mut form).is_ok()) && form.is_empty()
+        let is_a_value = |tag| match value::is_one_number(tag) {
+            true => form.uint().is_ok(),
+            false => Value::unpack(tag, &mut form).is_ok(),
+        };
+        tag.is_some_and(is_a_value) && form.is_empty()
     })
 }
 
-/// What a plain value makes of a plain cell.
+/// What a plain number makes of a plain cell.
+#[inline]
 pub(super) fn pack_plain(
-    value: &Value,
+    number: Number,
     at: (Place, Timestamp),
     vector: &VersionVector,
     to: &mut Vec<u8>,
 ) {
     pack_head(at, vector, to);
-    value.pack(to, Vec::push);
+    number.pack(to);
 }
 
 /// One member's entries for a key, over its `branches`. An entry stays unless some branch had it and has

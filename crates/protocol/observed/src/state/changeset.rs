@@ -18,7 +18,7 @@ use super::entry;
 use super::facts::{Adds, Fact};
 use super::pack::Unpack;
 use super::tag::Dot;
-use super::value::{self, Value};
+use super::value::{self, Number, Value};
 use super::vector::Place;
 
 /// A plain reading takes about so many bytes of a batch.
@@ -92,6 +92,43 @@ pub(super) fn skim(
         }
     }
     Ok(new_keys)
+}
+
+/// What can be told of some batches with no dictionary.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Outline {
+    /// The date of the last, and the latest of all their dates.
+    pub last: Timestamp,
+    pub latest: Timestamp,
+    /// Of the longest text that they set a register to.
+    pub text_bytes: usize,
+}
+
+impl Outline {
+    /// Of no batches, after one of this date.
+    pub fn after(last: Timestamp) -> Outline {
+        Outline { last, ..Outline::default() }
+    }
+
+    pub fn with(mut self, batches: &[u8]) -> Result<Outline, Flaw> {
+        let mut from = Unpack(batches);
+        while !from.is_empty() {
+            let (batch, mut steps) = Batch::<Op>::open(&mut from)?;
+            self.last = batch.time(self.last);
+            self.latest = self.latest.max(self.last);
+            for _ in 0..steps.count {
+                steps.next(&mut from, |code, from| {
+                    if value::is_one_number(code) {
+                        from.uint()?;
+                    } else if let Op::Set(Value::Text(text), ..) = unpack_op(code, from)? {
+                        self.text_bytes = self.text_bytes.max(text.len());
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(self)
+    }
 }
 
 impl<'a> Changeset<'a> {
@@ -187,7 +224,7 @@ impl<'a> Changeset<'a> {
 
     /// The last of the writes to one slot, if each is a plain number that is tied to no session.
     #[inline]
-    pub fn last_number(&self, writes: &[Ticket]) -> Option<(Value, (Place, Timestamp))> {
+    pub fn last_number(&self, writes: &[Ticket]) -> Option<(Number, (Place, Timestamp))> {
         let number = |ticket: &Ticket| match self.writes[ticket.position()] {
             Noted { form: Form::Number(tag, payload), session: None, batch, .. } => {
                 Some((tag, payload, batch))
@@ -196,7 +233,7 @@ impl<'a> Changeset<'a> {
         };
         let (tag, mut payload, batch) =
             writes.iter().try_fold(None, |_, it| number(it).map(Some))??;
-        Some((Value::unpack(tag, &mut payload).ok()?, self.batches[batch as usize]))
+        Some((Number { tag, payload: payload.uint().ok()? }, self.batches[batch as usize]))
     }
 
     /// A write in full. Each can be taken once.

@@ -144,11 +144,11 @@ impl Contribution {
         next.define(owner, &changes.new_keys)?;
         let (tickets, mut writes) = (mem::take(&mut changes.tickets), Vec::new());
         next.apply((&tickets, Ticket::slot), effort, |next, old, tickets, effort, to| {
-            if let Some((value, at)) = changes.last_number(tickets)
+            if let Some((number, at)) = changes.last_number(tickets)
                 && !next.keys.is_shared(tickets[0].slot())
                 && (old.is_empty() || cell::is_plain(old))
             {
-                cell::pack_plain(&value, at, &next.vector, to);
+                cell::pack_plain(number, at, &next.vector, to);
                 return Ok(());
             }
             writes.clear();

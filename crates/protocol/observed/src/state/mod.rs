@@ -11,7 +11,7 @@
 
 pub mod batch;
 pub mod cell;
-mod changeset;
+pub(crate) mod changeset;
 mod column;
 pub mod contribution;
 pub mod delta;

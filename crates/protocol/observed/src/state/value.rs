@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Flaw;
-use super::pack::{Pack, Unpack};
+use super::pack::{Pack, Unpack, unzigzag};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Value {
@@ -38,6 +38,30 @@ const MANTISSA_MAX: f64 = (1u64 << 48) as f64;
 #[inline]
 pub(crate) fn is_one_number(tag: u8) -> bool {
     matches!(tag, INT | LARGE | DECIMAL..VALUE_TAGS)
+}
+
+/// A value whose tag [is of one number](is_one_number), still packed.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Number {
+    pub tag: u8,
+    pub payload: u64,
+}
+
+impl Number {
+    /// Writes the tag and the payload that its value would be packed as. Most decimals need no arithmetic for that.
+    #[inline]
+    pub fn pack(self, to: &mut Vec<u8>) {
+        let mantissa = unzigzag(self.payload);
+        // So few digits survive a float, and no smaller scale can hold a last digit.
+        let is_shortest = self.payload < 1 << 40 && (self.tag == DECIMAL || mantissa % 10 != 0);
+        match self.tag.checked_sub(DECIMAL).filter(|_| !is_shortest) {
+            Some(at) => Value::Float(mantissa as f64 / SCALES[usize::from(at)]).pack(to, Vec::push),
+            None => {
+                to.push(self.tag);
+                to.uint(self.payload);
+            }
+        }
+    }
 }
 
 impl Value {
@@ -121,6 +145,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_number_is_packed_as_its_value_would_be(tag in 0..VALUE_TAGS, bits: u64, shift in 0..64u32) {
+            let payloads = [1, 20, 200].map(|times| u64::wrapping_mul(bits >> shift, times));
+            for payload in payloads.into_iter().filter(|_| is_one_number(tag)) {
+                let [mut sent, mut slow, mut quick] = Default::default();
+                Vec::uint(&mut sent, payload);
+                Value::unpack(tag, &mut Unpack(&sent)).unwrap().pack(&mut slow, Vec::push);
+                Number { tag, payload }.pack(&mut quick);
+                prop_assert_eq!(quick, slow);
+            }
+        }
+
         #[test]
         fn every_finite_float_comes_back_to_the_bit(bits: u64, digits: i32, places in 0..8) {
             for value in [f64::from_bits(bits), f64::from(digits) / 10f64.powi(places)] {

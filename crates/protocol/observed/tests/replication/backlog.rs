@@ -1,14 +1,15 @@
 //! Nodes that leave runs unopened while nobody reads them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
 use tidewatch_observed::state::delta::Delta;
-use tidewatch_observed::{Briefing, Content, Message, Notice};
+use tidewatch_observed::{Action, Briefing, Content, Message, Notice, Update, Value};
 
 use crate::network::{Disk, Network, ring};
-use crate::{add, all, counter, elements, insert, remove, seeds, set};
+use crate::{add, all, counter, delete, elements, insert, register, remove, seeds, set, sure};
 
 const FAR: usize = 2;
 const COUNT: &str = "p001/n";
@@ -50,13 +51,32 @@ fn a_node_that_nobody_reads_checks_few_signatures_and_answers_as_freshly_as_any(
     assert!(lazy.runs * 2 < eager.runs && lazy.detours + lazy.patches == 0, "{lazy:?}, {eager:?}");
 }
 
-/// Such a write has reached the far node, which has not opened it.
-fn with_an_unopened_alarm() -> Network {
+/// A seal beside a probe has its author's runs opened. In a real fleet it is seldom this author's.
+fn drop_seals(message: &mut Message) {
+    if let Message::Skipped(seals) = message {
+        seals.clear();
+    }
+}
+
+/// The far node has just opened its runs, and will leave the next for ten seconds.
+fn at_a_cycles_start() -> Network {
     let mut network = square(true);
+    (network.nodes[1].tampers, network.nodes[3].tampers) = (drop_seals, drop_seals);
+    count_for(&mut network, 10);
+    count_until_opened(&mut network);
+    network
+}
+
+fn count_until_opened(network: &mut Network) {
     let held = network.read(FAR, COUNT);
     while network.read(FAR, COUNT) == held {
-        count_for(&mut network, 1);
+        count_for(network, 1);
     }
+}
+
+/// Such a write has reached the far node, which has not opened it.
+fn with_an_unopened_alarm() -> Network {
+    let mut network = at_a_cycles_start();
     network.write(0, &[insert("fleet/alarms", "A1")]);
     network.run(2.2);
     assert_eq!(network.read(FAR, "fleet/alarms"), None);
@@ -72,14 +92,63 @@ fn a_removal_takes_what_had_come_and_was_unopened() {
 }
 
 #[test]
-fn a_write_to_one_shared_key_leaves_unopened_the_runs_that_change_only_others() {
+fn a_deletion_of_one_shared_key_leaves_unopened_the_runs_that_change_only_others() {
     let mut network = with_an_unopened_alarm();
-    network.write(FAR, &[set("fleet/swell", 1)]);
+    network.write(FAR, &[delete("fleet/swell")]);
     assert_eq!(network.read(FAR, "fleet/alarms"), None);
     network.write(0, &[set("fleet/swell", 2)]);
     network.run(2.0);
-    network.write(FAR, &[set("fleet/swell", 3)]);
+    network.write(FAR, &[delete("fleet/swell")]);
     assert_eq!(network.read(FAR, "fleet/alarms"), elements(&["A1"]));
+}
+
+#[test]
+fn a_value_replaces_one_that_had_come_and_opens_that_only_if_it_is_dated_ahead() {
+    for ahead_s in [0, 60] {
+        let mut network = at_a_cycles_start();
+        network.nodes[0].clock_ahead = Duration::from_secs(ahead_s);
+        network.write(0, &[set("fleet/swell", 2)]);
+        network.run(2.0);
+        let runs = network.nodes[FAR].replica.progress().runs;
+        network.write(FAR, &[set("fleet/swell", 3)]);
+        assert_eq!(network.nodes[FAR].replica.progress().runs - runs, u64::from(ahead_s > 0));
+        network.settle(all, 10);
+        assert_eq!(network.shown(1, "fleet/swell"), sure(register(3)));
+    }
+}
+
+#[test]
+fn a_value_is_delayed_if_the_runs_that_waited_behind_it_turn_out_to_be_forged() {
+    let mut network = at_a_cycles_start();
+    network.nodes[1].tampers = |message| {
+        drop_seals(message);
+        forge_signatures(message);
+    };
+    count_for(&mut network, 8);
+    assert_eq!(network.nodes[FAR].replica.progress().refused_runs, 0);
+    let view = network.nodes[FAR].replica.read(network.uptime, COUNT);
+    assert!(view.get(COUNT).unwrap().delay.is_some());
+    count_for(&mut network, 30);
+    network.settle(all, 30);
+    network.run(30.0);
+    assert_eq!(network.nodes[FAR].replica.view().get(COUNT).unwrap().delay, None);
+}
+
+#[test]
+fn a_text_as_long_as_a_signed_declaration_is_in_the_plain_view_as_soon_as_it_comes() {
+    let mut network = at_a_cycles_start();
+    let (key, action) = ("p001/$alarms/call".to_owned(), Action::Set(Value::Text("x".repeat(129))));
+    network.write(0, &[Update { key: key.clone(), action }]);
+    network.run(2.2);
+    assert!(network.read(FAR, &key).is_some());
+}
+
+fn forge_signatures(message: &mut Message) {
+    let Message::Push { deltas, .. } = message else { return };
+    for delta in deltas {
+        let Delta::Run(run) = delta else { continue };
+        Arc::make_mut(run).signature.0[40] ^= 1;
+    }
 }
 
 #[test]
@@ -148,13 +217,7 @@ fn groundwork_admits_no_run_whose_signature_is_forged() {
     network.run(5.0);
     network.cut_off(|node| node < 2);
     network.nodes[0].answers_only_probes = true;
-    network.nodes[0].tampers = |message| {
-        let Message::Push { deltas, .. } = message else { return };
-        for delta in deltas {
-            let Delta::Run(run) = delta else { continue };
-            Arc::make_mut(run).signature.0[40] ^= 1;
-        }
-    };
+    network.nodes[0].tampers = forge_signatures;
     count_for(&mut network, 3);
     assert_eq!(read(&mut network, 1, COUNT), counter(5));
     assert!(network.nodes[1].replica.progress().refused_runs > 0);
