@@ -23,7 +23,10 @@ Release 0.3.0 folds both like any other fact. Such a proof still serves a bridge
 **The fix's own mistake.** A node also asked the recovering authors that were writing, though such an author's first snapshot after it has caught up is the proof. After a founding of 480 real nodes, heads took some 6 ms of each node's second.
 Each question also counted all the open questions, so that cost grew with the square of the fleet. Now a node asks no author whose recovering snapshots keep coming, and keeps the counts.
 A first patch for that failed its own test: it measured from when a snapshot was signed, and a small fleet's `quiet` is shorter than a snapshot's way. The wait now runs from the snapshot's arrival, and is 8 s at least.
-An idle author is still asked, by every node that started with it.
+
+**Idle authors were still asked** by every node that started with them. Among 2,000 real idle nodes that was 200 questions and 200 answers a second at each node, or 190 kbit/s and 15 ms, for over 40 s after the founding.
+A node that lacks over 64 proofs now asks four a second, and asks at full pace for the authors that a client reads. That read waits up to 3 s. With no reader, 2,000 idle authors take eight minutes.
+The other way was for every author to sign a batch as it catches up. We did not build it, since an idle fleet would then hold, log and compare 2,000 snapshots that say nothing.
 
 **Test.** `an_author_on_a_new_disk_is_incomplete_until_it_has_caught_up_itself`: quiet, writing, and started twice.
 

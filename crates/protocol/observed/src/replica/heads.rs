@@ -21,12 +21,16 @@
 //! | A client reads an author that has just come into reach. | The read waits briefly, to learn of a fast clock. |
 //! | A neighbour hints that this node is behind. | See [`lag`](super::lag). |
 //!
+//! When a whole fleet starts, every node needs every idle author's head. So a node that lacks many asks for a few at a time,
+//! and for the rest only once a client reads them.
+//!
 //! The question travels as a [question about history](super::enquiry), which every release passes on. An author of
 //! release 0.3.0 signs an empty page in answer. That proves that it can't give a head, and it is believed without one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp, codec};
 
@@ -60,6 +64,10 @@ const RETRY_MAX: Duration = Duration::from_secs(8);
 /// What a head takes on the link, with its packet. Heads take at most one part in so many of telemetry's share.
 const HEAD_BYTES: usize = 256;
 const HEADS_ONE_IN: usize = 4;
+/// With more authors unproven than this, those that no client has read are asked at leisure: so many of them, so often.
+const UNPROVEN_FEW: usize = 64;
+const AT_LEISURE: usize = 8;
+const LEISURE_EVERY: Duration = Duration::from_secs(2);
 /// A head names at most this many streams in each of its lists.
 const STREAMS_MAX: usize = 16;
 /// An answer begins with this, unless it is an older release's empty page.
@@ -119,6 +127,10 @@ pub struct Heads {
     /// The authors that have not been proved since this start, if it caught up on weak evidence.
     pub unproven: MemberSet,
     caught_up_at: Option<Duration>,
+    /// Those of many that clients have read, and when the last was added.
+    hurried: (MemberSet, Duration),
+    /// When to look through the others again.
+    leisure_at: Duration,
     /// The authors that were taken on a period, each with the time from which it needs a proof.
     pub resumed: BTreeMap<MemberId, Duration>,
     /// The authors that their feeds say they are behind on.
@@ -177,6 +189,18 @@ impl Heads {
         self.authors.get(&author)?.owed_since
     }
 
+    /// A client reads one author, or all. Says whether heads that were left for later are now on their way.
+    fn hurry(&mut self, now: Duration, of: Option<MemberId>) -> bool {
+        let read = of.map_or(self.unproven.clone(), |it| MemberSet::from_iter([it]));
+        let read = read.intersection(&self.unproven);
+        let (hurried, since) = &mut self.hurried;
+        if self.unproven.len() > UNPROVEN_FEW && !read.is_subset(hurried) {
+            hurried.insert_all(&read);
+            *since = now;
+        }
+        read.overlap(hurried) > 0 && now < *since + PROOF_WAIT
+    }
+
     fn of(&mut self, author: MemberId) -> &mut Author {
         self.authors.entry(author).or_default()
     }
@@ -191,7 +215,7 @@ impl Replica {
         let writers = snapshots.filter(|it| owner.is_some() || it.has_keys_under(keys));
         let mut authors = MemberSet::from_iter(writers.map(|it| it.author));
         authors.remove(self.me);
-        let mut should_wait = false;
+        let mut should_wait = self.heads.hurry(now, owner);
         for author in authors.iter() {
             let has_sessions =
                 heard.members.contains(author) && heard.lists_written.contains_key(&author);
@@ -295,7 +319,7 @@ impl Replica {
 
     pub(super) fn review_heads(&mut self, now: Duration, routes: &Routes) {
         self.settle_owed_heads(now);
-        self.review_unproven(now, routes);
+        let unproven = self.review_unproven(now, routes);
         let (mut resumed, has_spread) =
             (std::mem::take(&mut self.heads.resumed), self.has_spread(now));
         resumed.retain(|&author, &mut since| {
@@ -304,7 +328,7 @@ impl Replica {
                 || self.roster.active(author).is_some() && !self.is_whole_since(now, author, since)
         });
         self.heads.resumed = resumed;
-        self.ask_for_heads(now, routes);
+        self.ask_for_heads(now, routes, unproven);
     }
 
     /// For an author that can't give a head, the best evidence is that no neighbour claims more.
@@ -344,19 +368,51 @@ impl Replica {
         }
     }
 
-    /// A live node hears a quorum, so that many must answer. The rest need not while they are dark.
-    fn review_unproven(&mut self, now: Duration, routes: &Routes) {
-        let Some((_, started_at)) = self.heads.clock else { return };
-        let members = || MemberSet::from_iter(self.roster.all_active().map(|it| it.0));
+    /// Gives the unproven authors that may be asked in this turn.
+    fn review_unproven(&mut self, now: Duration, routes: &Routes) -> MemberSet {
         if self.heads.caught_up_at.is_none() && self.readiness.has_caught_up() {
             self.heads.caught_up_at = Some(now);
             if self.readiness.rests_on_hearsay {
-                self.heads.unproven = members();
+                self.heads.unproven = self.roster.all_active().map(|it| it.0).collect();
             }
         }
-        if self.heads.unproven.is_empty() {
-            return;
+        let Heads { unproven, hurried, leisure_at, .. } = &mut self.heads;
+        // Their alarms are delayed until they have answered.
+        hurried.0.insert_all(&self.store.set_back);
+        let is_time = now >= *leisure_at;
+        if unproven.len() > UNPROVEN_FEW && !is_time && unproven.overlap(&hurried.0) == 0 {
+            return MemberSet::new();
         }
+        self.drop_proved(now, routes);
+        let Heads { authors, unproven, hurried, leisure_at, .. } = &mut self.heads;
+        let is_writing = |author: &_| {
+            let wrote_at = authors.get(author).and_then(|it| it.wrote_recovering_at);
+            wrote_at.is_some_and(|it| now < it + self.cadence.quiet.max(RETRY_MAX))
+        };
+        let idle = MemberSet::from_iter(unproven.iter().filter(|it| !is_writing(it)));
+        if unproven.len() <= UNPROVEN_FEW {
+            return idle;
+        }
+        let mut chosen = idle.intersection(&hurried.0);
+        if is_time {
+            *leisure_at = now + LEISURE_EVERY;
+            let rest = idle.difference(&chosen);
+            chosen.extend(
+                rest.iter()
+                    .filter(|&it| routes.reaches(it))
+                    .choose_multiple(&mut self.rng, AT_LEISURE),
+            );
+        }
+        chosen
+    }
+
+    /// A live node hears a quorum, so that many must answer. The rest need not while they are dark.
+    fn drop_proved(&mut self, now: Duration, routes: &Routes) {
+        let Some((_, started_at)) = self.heads.clock.filter(|_| !self.heads.unproven.is_empty())
+        else {
+            return;
+        };
+        let members = MemberSet::from_iter(self.roster.all_active().map(|it| it.0));
         let is_proved = |author| {
             let Some(it) = self.heads.authors.get(&author) else { return author == self.me };
             let (whole_at, urgent_at) = it.sound;
@@ -365,28 +421,23 @@ impl Replica {
                 || it.is_headless && self.is_whole_since(now, author, started_at)
                 || self.tiers.periodic.contains(author) && urgent_at >= Some(started_at)
         };
-        let mut unproven = self.heads.unproven.intersection(&members());
+        let mut unproven = self.heads.unproven.intersection(&members);
         unproven = unproven.iter().filter(|&it| !is_proved(it)).collect();
-        if self.roster.weight_of(&members().difference(&unproven)) >= self.roster.quorum() {
+        if self.roster.weight_of(&members.difference(&unproven)) >= self.roster.quorum() {
             unproven = unproven.iter().filter(|&it| routes.reaches(it)).collect();
         }
         self.heads.unproven = unproven;
     }
 
     /// Those that were asked longest ago go first, so silent authors can't use up the allowance.
-    fn ask_for_heads(&mut self, now: Duration, routes: &Routes) {
-        let Heads { authors, read, hinted, unproven, resumed, owed, .. } = &mut self.heads;
+    fn ask_for_heads(&mut self, now: Duration, routes: &Routes, unproven: MemberSet) {
+        let Heads { authors, read, hinted, resumed, owed, .. } = &mut self.heads;
         *read = read.iter().filter(|it| now < authors[it].read_until).collect();
         let is_news = |author: &_| {
             let whole_at = authors.get(author).and_then(|it| it.whole_at);
             whole_at.is_none_or(|it| now >= it + RENEW_AFTER)
         };
-        let is_writing = |author: &_| {
-            let wrote_at = authors.get(author).and_then(|it| it.wrote_recovering_at);
-            wrote_at.is_some_and(|it| now < it + self.cadence.quiet.max(RETRY_MAX))
-        };
-        let mut wanted = owed.clone();
-        wanted.extend(unproven.iter().filter(|it| !is_writing(it)));
+        let mut wanted = unproven.union(owed);
         wanted.extend(std::mem::take(hinted).iter().filter(is_news));
         let is_unproved = |&(author, &since): &(&MemberId, &Duration)| {
             authors.get(author).is_none_or(|it| it.whole_at < Some(since))

@@ -155,7 +155,7 @@ impl Replica {
         if self.tiers.restraint.is_some() {
             let live = self.tiers.named.0.union(&self.subscribers.authors);
             let were_plain = self.tiers.periodic.difference(&self.store.realigned);
-            periodic.extend(self.roster.iter().map(|(id, _)| id).filter(|&author| {
+            periodic.extend(self.store.writers.iter().filter(|&author| {
                 author != self.me
                     && !live.contains(author)
                     && !self.tiers.attended_until.contains_key(&author)

@@ -155,8 +155,8 @@ impl Replica {
             return self.is_overdue(now, author);
         }
         let held = || {
-            let branches = self.store.holding(author).branches();
-            self.feeds.pushed_at(author).zip(branches.iter().map(|it| it.contribution.time).max())
+            let dates = || self.store.snapshots(Some(author)).map(|it| it.contribution.time);
+            Some((self.feeds.pushed_at(author)?, dates().max()?))
         };
         self.backlog.last_push(author).or_else(held).is_none_or(|it| self.cadence.is_old(now, it))
     }

@@ -111,6 +111,8 @@ pub struct Store {
     /// The authors that have ever had a branch set aside or dropped, or an excerpt ahead. Each turn looks for those
     /// things, and looks at no other author.
     irregular: MemberSet,
+    /// The authors of which it has ever held a snapshot.
+    pub writers: MemberSet,
     /// No snapshot that is held is dated later.
     pub latest_date: Timestamp,
     /// By author, since when it has had a stranded excerpt.
@@ -231,6 +233,7 @@ impl Store {
             realigned: MemberSet::new(),
             touched: MemberSet::new(),
             irregular: MemberSet::new(),
+            writers: MemberSet::new(),
             latest_date: Timestamp(0),
             stranded_at: BTreeMap::new(),
             set_back: delayed.0.clone(),
@@ -269,6 +272,7 @@ impl Store {
         if ahead.is_some() || !holding.aside().is_empty() || !holding.dropped().is_empty() {
             self.irregular.insert(author);
         }
+        self.writers.extend(holding.branches().first().map(|_| author));
         let dates = holding.branches().iter().map(|it| it.contribution.time);
         self.latest_date = dates.fold(self.latest_date, Ord::max);
     }

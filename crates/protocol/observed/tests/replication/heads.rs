@@ -408,3 +408,36 @@ fn a_recovering_author_that_stops_writing_is_asked_for_its_head() {
     network.run(20.0);
     assert!(network.nodes[6].replica.incomplete().is_empty());
 }
+
+/// Every node of an idle fleet has just caught up on the word of its neighbours.
+fn idle_fleet_after_its_founding(members: usize) -> Network {
+    let mut network = Network::ring(members, &[1, 5, 25]);
+    while !network.nodes.iter().all(|it| it.replica.progress().has_caught_up) {
+        network.tick();
+    }
+    network
+}
+
+#[test]
+fn after_a_founding_an_idle_fleet_asks_for_heads_at_a_pace_that_does_not_grow_with_it() {
+    let [small, large] = [110, 220].map(|members| {
+        let mut network = idle_fleet_after_its_founding(members);
+        network.run(6.0);
+        assert!(network.nodes[0].replica.incomplete().len() > members / 2);
+        network.nodes.iter().map(|it| it.enquiry_bytes).sum::<usize>() / members
+    });
+    // The ways are longer in the larger ring.
+    assert!(large < small * 3 / 2 && small < 30_000, "{small} and {large} bytes");
+}
+
+#[test]
+fn idle_authors_are_asked_at_once_when_a_client_reads_them_and_the_rest_in_the_end() {
+    let mut network = idle_fleet_after_its_founding(110);
+    let heard = Heard::default();
+    assert!(network.nodes[0].replica.prove_authors(network.uptime, "", &heard));
+    network.run(8.0);
+    let left = |it: &Network, node: usize| it.nodes[node].replica.incomplete().len();
+    assert!(left(&network, 0) == 0 && left(&network, 1) > 50);
+    network.run(30.0);
+    assert!((0..110).all(|node| left(&network, node) == 0));
+}
