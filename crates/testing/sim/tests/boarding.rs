@@ -2,7 +2,10 @@
 
 use rayon::prelude::*;
 use tidewatch_sim::boarding::Act::*;
-use tidewatch_sim::boarding::{Act, Change, Fate, Giver, Outcome, Shape, Site, Source, Story};
+use tidewatch_sim::boarding::{
+    Act, Area, Change, Denier, Fate, Giver, Naming, Outcome, Resumer, Shape, Site, Source, Story,
+    WITH_STOPS_AND_STRINGS_FROM,
+};
 
 const STORIES: u64 = 200;
 /// Each is the first to find one of the planted bugs, or was once misjudged.
@@ -10,7 +13,16 @@ const FURTHER: &[u64] = &[282, 354, 654, 713, 993, 1622, 101_952, 102_217];
 
 #[test]
 fn drawn_stories_hold() {
-    let seeds = Vec::from_iter((0..STORIES).chain(FURTHER.iter().copied()));
+    all_hold(Vec::from_iter((0..STORIES).chain(FURTHER.iter().copied())), 300 * STORIES);
+}
+
+#[test]
+fn drawn_stories_of_stops_and_strings_hold() {
+    all_hold(Vec::from_iter((WITH_STOPS_AND_STRINGS_FROM..).take(80)), 150 * 80);
+}
+
+/// There must be so many answers of each kind.
+fn all_hold(seeds: Vec<u64>, answers_min: u64) {
     let outcomes: Vec<_> = seeds.par_iter().map(|&it| Story::drawn(it).play()).collect();
     for (seed, outcome) in seeds.into_iter().zip(&outcomes) {
         if let Some(breach) = &outcome.breach {
@@ -20,7 +32,7 @@ fn drawn_stories_hold() {
     }
     let (safe, not_safe) =
         outcomes.iter().fold((0, 0), |sum, it| (sum.0 + it.safe, sum.1 + it.not_safe));
-    assert!(safe.min(not_safe) > 300 * STORIES, "{safe} safe answers, and {not_safe} others");
+    assert!(safe.min(not_safe) > answers_min, "{safe} safe answers, and {not_safe} others");
 }
 
 #[test]
@@ -51,7 +63,7 @@ fn holds(story: Story) -> Outcome {
 /// The rows say that they need no word, which must change nothing.
 fn story(seed: u64, shape: Shape, sources: &[Source], acts: &[(u64, Act)]) -> Story {
     let sites = sources.iter().map(|&source| Site { source, needs_word: false }).collect();
-    Story { seed, shape, has_register: true, sites, acts: acts.into() }
+    Story { seed, shape, has_register: true, sites, is_a_string: false, acts: acts.into() }
 }
 
 /// The second turbine's word rested on that bridge too. Nothing tells its node whether it was moved or died.
@@ -170,4 +182,27 @@ fn no_word_or_proving_counts_while_the_plant_says_false_at_the_turbines_former_p
 fn no_word_counts_while_the_plant_says_false_to_a_bridge_at_the_wrong_platform() {
     let word = (70, Give(0, 0, Giver::Supervisor, 0, Fate::Left));
     with_each_bridge(&[(20, BridgeMoves(0)), (20, PlantRuns(0, 0)), word]);
+}
+
+#[test]
+fn a_stop_that_is_said_in_a_cut_outlives_restarts_and_ends_with_a_controllers_resume() {
+    let restarts = [(10, Crash(0)), (0, Crash(1)), (1, Start(0)), (0, Start(1)), (30, Heal)];
+    let resumes = [(20, Resume(2, Resumer::Supervisor)), (20, Resume(2, Resumer::Controller))];
+    let stop = [(30, CutPlatforms), (0, StopWork(1, Area::Around(0)))];
+    with_each_bridge(&[&stop[..], &restarts, &resumes].concat());
+}
+
+#[test]
+fn no_part_of_a_string_is_safe_while_another_is_silent_barred_stopped_or_released() {
+    let denial = Deny(1, 2, Denier::Signer, Naming::Spelt(0));
+    let answer = Give(1, 0, Giver::Supervisor, 0, Fate::Left);
+    for acts in [
+        &[(30, PlantDies(1))][..],
+        &[(30, denial), (10, answer)],
+        &[(30, StopWork(0, Area::Around(1)))],
+        &[(30, NextJob(1, Change::Moved, 10))],
+    ] {
+        let story = story(1, Shape::Three, &[Source::Mqtt; 2], acts);
+        assert!(holds(Story { is_a_string: true, ..story }).safe > 0);
+    }
 }

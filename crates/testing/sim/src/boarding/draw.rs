@@ -6,10 +6,13 @@ use rand_chacha::ChaCha8Rng;
 
 use super::plant::IS_RETAINED;
 use super::story::SPELLINGS;
-use super::{Act, Change, Denier, Fate, Giver, Naming, Shape, Site, Source, Story};
+use super::{Act, Area, Change, Denier, Fate, Giver, Naming, Resumer, Shape, Site, Source, Story};
 
 /// At once, within a finality, within a plant's beat, and past each of the product's limits.
 const WAITS_S: [u64; 12] = [0, 0, 1, 2, 3, 5, 8, 12, 18, 25, 35, 65];
+
+/// Lower seeds draw neither, since many of them are pinned.
+pub const WITH_STOPS_AND_STRINGS_FROM: u64 = 1_000_000_000;
 
 #[derive(Clone, Copy)]
 enum Theme {
@@ -26,6 +29,7 @@ enum Theme {
     FullDisk,
     Cut,
     Keys,
+    Stop,
 }
 
 struct Pen {
@@ -37,15 +41,24 @@ impl Story {
     pub fn drawn(seed: u64) -> Story {
         use Shape::*;
         use Theme::*;
-        let story =
-            Story { seed, shape: Pair, has_register: true, sites: Vec::new(), acts: Vec::new() };
+        let story = Story {
+            seed,
+            shape: Pair,
+            has_register: true,
+            sites: Vec::new(),
+            is_a_string: false,
+            acts: Vec::new(),
+        };
         let mut pen = Pen { rng: ChaCha8Rng::seed_from_u64(seed), story };
         pen.story.shape = pen.pick(&[Pair, Pair, Pair, Pair, Three, Three, Weightless, Four]);
         if seed % 8 == 7 {
             pen.story.shape = pen.pick(&[Chain, Alongside, BehindAGuest]);
         }
         pen.story.has_register = pen.rng.random_ratio(15, 16);
-        pen.story.sites = (0..pen.pick(&[1, 1, 2])).map(|_| pen.site()).collect();
+        let is_new = seed >= WITH_STOPS_AND_STRINGS_FROM && pen.story.has_register;
+        pen.story.is_a_string = is_new && pen.rng.random_ratio(2, 5);
+        let counts = if pen.story.is_a_string { [2; 3] } else { [1, 1, 2] };
+        pen.story.sites = (0..pen.pick(&counts)).map(|_| pen.site()).collect();
         let all = [
             Running, Running, Silence, Broker, Bridge, Bridge, Denial, Denial, Word, Word, Proving,
             Proving, Job, Job, Crash, LostDisk, FullDisk, Cut, Cut, Keys,
@@ -60,6 +73,9 @@ impl Story {
             let work = [Running, Denial, Word, Proving, Job, Keys];
             themes = work.choose_multiple(&mut pen.rng, 3).copied().chain([Denial]).collect();
             at = 21;
+        }
+        if is_new && pen.rng.random() {
+            themes.extend([Stop, Stop]);
         }
         for _ in 0..pen.rng.random_range(4..12) {
             let (theme, mut then) = (pen.pick(&themes), at);
@@ -156,6 +172,18 @@ impl Pen {
                 (self.pick(&[FillDisk(host), FillDisk(host), SlowDisk(host)]), FreeDisk(host))
             }
             Theme::Cut => (self.pick(&[Cut(host), Cut(host), Cut(host), CutPlatforms]), Heal),
+            Theme::Stop => {
+                let by =
+                    self.pick(&[Resumer::Controller, Resumer::Controller, Resumer::Supervisor]);
+                let area = self.pick(&[Area::Fleet, Area::Around(it)]);
+                let stop = StopWork(self.pick(&[host, anywhere]), area);
+                // A stop that is said in a cut stays pending, and its nodes may start again meanwhile.
+                if self.rng.random_ratio(1, 4) {
+                    let cut = self.pick(&[Cut(host), CutPlatforms]);
+                    return vec![cut, stop, Crash(anywhere), Start(anywhere), Heal];
+                }
+                (stop, Resume(anywhere, by))
+            }
             Theme::Keys => return vec![self.pick(&[RevokeKey, NewNodeKey(0)])],
         };
         let end = if let Crash(host) = first { Start(host) } else { end };

@@ -5,11 +5,11 @@ use std::time::Duration;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Amendment, Decision, Entry, Request};
 
-use super::Change;
 use super::nodes::Nodes;
 use super::people::{CONTROLLERS, SUPERVISOR, ask, crew, row, signed};
-use super::story::spelling;
+use super::story::{STRING, spelling};
 use super::truth::Record;
+use super::{Change, Story};
 
 const RETRY_AFTER: Duration = Duration::from_secs(15);
 
@@ -29,7 +29,7 @@ impl Foreman {
         Foreman { turbine, ..Foreman::default() }
     }
 
-    pub fn round(&mut self, nodes: &mut Nodes, record: &Record) -> Option<()> {
+    pub fn round(&mut self, story: &Story, nodes: &mut Nodes, record: &Record) -> Option<()> {
         let (now, host) = (nodes.now(), nodes.count() - 1);
         if now < self.ask_at || record.has_crew && self.next_job.is_none() {
             return None;
@@ -44,6 +44,9 @@ impl Foreman {
             (Some((lockout, None)), Some(_)) => Decision::Release { lockout },
             (Some((lockout, None)), None) => {
                 Decision::Dispatch { lockout, crew: crew(self.turbine) }
+            }
+            (None, None) if story.is_a_string => {
+                register.filter(|_| self.turbine == 0)?.lockout_of_group(STRING).ok()?
             }
             (None, None) => Decision::Lockout { turbine: spelling(self.turbine, self.way) },
             (None, Some((Change::Unchanged, rest))) => {
@@ -60,7 +63,7 @@ impl Foreman {
                 let to = *platform.insert(record.platform() ^ usize::from(change == Change::Moved));
                 Decision::Register(Box::new(Amendment {
                     remove_turbines: Vec::from_iter((old != name).then_some(old)),
-                    turbines: vec![row(name, to, record.site)],
+                    turbines: vec![row(story, self.turbine, name, to)],
                     ..Amendment::default()
                 }))
             }
@@ -81,9 +84,10 @@ impl Foreman {
         Some(())
     }
 
-    pub fn learn(&mut self, entry: &Entry, record: &mut Record) {
+    /// Says whether the entry is of his own request.
+    pub fn learn(&mut self, entry: &Entry, record: &mut Record) -> bool {
         let id = entry.proposal.id();
-        let Some(&(_, platform)) = self.asked.iter().find(|it| it.0 == id) else { return };
+        let Some(&(_, platform)) = self.asked.iter().find(|it| it.0 == id) else { return false };
         match entry.proposal.decision() {
             _ if entry.refusal.is_some() => {}
             Decision::Dispatch { .. } => record.has_crew = true,
@@ -93,6 +97,7 @@ impl Foreman {
             }
             _ => {}
         }
+        true
     }
 
     /// He goes on as soon as his own node has the verdict.

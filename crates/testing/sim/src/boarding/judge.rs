@@ -28,6 +28,10 @@ pub enum Rule {
     Gap,
     /// No word counts, not even by hand, that is older than the last report of a bridge with no connection.
     Deaf,
+    /// A stop forbids "safe" wherever it has come, and a crew once it is final, until a controller lifts it.
+    Stopped,
+    /// Every part of a string is locked out and bears the answer out. None is released while another has a crew.
+    String,
     /// What is safe has a permit, which claims no more than was said.
     Permit,
     /// A healed fleet says safe after one word.
@@ -50,6 +54,7 @@ impl fmt::Display for Breach {
 }
 
 /// What a client is given.
+#[derive(Clone, Copy)]
 pub struct Safe {
     pub reader: usize,
     pub turbine: usize,
@@ -60,10 +65,12 @@ pub struct Safe {
     pub permit: Option<Permit>,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Permit {
     Isolated,
     ProvedUntil(Duration),
+    /// The node asks the order for an entry that holds it.
+    BeingRenewed,
 }
 
 struct Case<'a> {
@@ -79,19 +86,26 @@ struct Case<'a> {
 type Verdict = Result<(), (Rule, String)>;
 
 pub fn judge(truth: &Truth, now: Duration, answer: &Safe) -> Result<(), Breach> {
-    let record = &truth.turbines[answer.turbine];
-    let granted = record.words.iter().filter_map(|it| Some((it, *truth.granted.get(&it.id)?)));
-    let words = granted
-        .filter(|(it, grant)| grant.position <= answer.position && it.by != Some(Giver::Technician))
-        .collect();
-    let verdict = match truth.granted.get(&answer.lockout) {
-        _ if !truth.has_register => Err((Rule::NoWord, "the fleet has no register".into())),
-        Some(&lockout) => Case { truth, record, answer, now, lockout, words }.verdict(),
-        None => Err((Rule::Permit, "its lockout was never granted".into())),
+    let verdict = match truth.strings.iter().find(|it| it.contains(&answer.lockout)) {
+        Some(parts) => judge_string(truth, now, answer, parts),
+        None => Case::of(truth, now, answer).and_then(|it| it.verdict()),
     };
     verdict.map_err(|(rule, why)| {
         let Safe { reader, turbine, .. } = answer;
         Breach { rule, at: now, detail: format!("host {reader} calls {turbine} safe, but {why}") }
+    })
+}
+
+/// The answer is held to each part in turn, as if it had been given of that part.
+fn judge_string(truth: &Truth, now: Duration, answer: &Safe, parts: &[Hash]) -> Verdict {
+    parts.iter().enumerate().try_for_each(|(turbine, &lockout)| {
+        if truth.released.get(&lockout).is_some_and(|at| *at <= answer.position) {
+            return Err((Rule::String, format!("part {turbine} is released")));
+        }
+        let answer = Safe { turbine, lockout, ..*answer };
+        let case = Case::of(truth, now, &answer)?;
+        let verdict = case.check_denials_of_other_parts().and_then(|()| case.verdict());
+        verdict.map_err(|(rule, why)| (rule, format!("of part {turbine}, {why}")))
     })
 }
 
@@ -112,7 +126,35 @@ impl Denial {
     }
 }
 
-impl Case<'_> {
+impl<'a> Case<'a> {
+    fn of(truth: &'a Truth, now: Duration, answer: &'a Safe) -> Result<Case<'a>, (Rule, String)> {
+        let record = &truth.turbines[answer.turbine];
+        let granted = record.words.iter().filter_map(|it| Some((it, *truth.granted.get(&it.id)?)));
+        let words = granted
+            .filter(|(it, grant)| {
+                grant.position <= answer.position && it.by != Some(Giver::Technician)
+            })
+            .collect();
+        match truth.granted.get(&answer.lockout) {
+            _ if !truth.has_register => Err((Rule::NoWord, "the fleet has no register".into())),
+            Some(&lockout) => Ok(Case { truth, record, answer, now, lockout, words }),
+            None => Err((Rule::Permit, "its lockout was never granted".into())),
+        }
+    }
+
+    /// A NOT isolated of any part bars this part too, until a word or proving of its own has named that.
+    fn check_denials_of_other_parts(&self) -> Verdict {
+        let denials = self.truth.turbines.iter().flat_map(|it| &it.denials);
+        let positions = denials.filter_map(|it| Some(self.truth.granted.get(&it.id?)?.position));
+        let last = positions
+            .filter(|it| (self.lockout.position..=self.answer.position).contains(it))
+            .max();
+        let is_answered = last.is_none() || self.words.iter().any(|(it, _)| it.after >= last);
+        let why =
+            || (Rule::String, format!("it has had no word since a part was barred at {last:?}"));
+        is_answered.then_some(()).ok_or_else(why)
+    }
+
     fn verdict(&self) -> Verdict {
         let is_proved = self.words.iter().any(|(it, _)| self.is_live_proving(it));
         let source = (!is_proved).then(|| self.platform());
@@ -249,13 +291,16 @@ impl Case<'_> {
         let until = provings().filter_map(|(it, _)| it.proves_until()).max();
         let is_borne_out = match self.answer.permit {
             None => false,
-            Some(Permit::ProvedUntil(end)) => Some(end) <= until,
+            Some(Permit::BeingRenewed) => true,
+            Some(Permit::ProvedUntil(end)) if Some(end) <= until => true,
+            // In a string it may name another part's proving.
+            Some(Permit::ProvedUntil(_)) if !self.truth.is_a_string => false,
             // It does not say when a proving ends, so it must hold with none.
             Some(_) if is_proved => {
                 let words = self.platforms_words().copied().collect();
                 return Case { words, ..*self }.verdict();
             }
-            Some(Permit::Isolated) => self.last_word().is_some(),
+            Some(_) => self.last_word().is_some(),
         };
         let why = || (Rule::Permit, format!("its permit is {:?}", self.answer.permit));
         is_borne_out.then_some(()).ok_or_else(why)

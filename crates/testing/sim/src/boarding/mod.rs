@@ -13,9 +13,13 @@ mod nodes;
 mod people;
 mod plant;
 mod play;
+mod stops;
 mod story;
 mod truth;
 
+pub use draw::WITH_STOPS_AND_STRINGS_FROM;
 pub use judge::{Breach, Rule};
 pub use play::Outcome;
-pub use story::{Act, Change, Denier, Fate, Giver, Naming, Shape, Site, Source, Story};
+pub use story::{
+    Act, Area, Change, Denier, Fate, Giver, Naming, Resumer, Shape, Site, Source, Story,
+};

@@ -30,10 +30,10 @@ struct Folder {
 }
 
 /// A request that was signed, and whose client waits for the flush.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub struct Call {
     pub id: Hash,
-    host: usize,
+    pub host: usize,
     process: u32,
 }
 

@@ -12,7 +12,7 @@ use tidewatch_node::ProposeError;
 use super::nodes::{Call, Nodes, Reply};
 use super::story::spelling;
 use super::truth::{Denial, Truth, Word};
-use super::{Denier, Fate, Giver, Naming, Site};
+use super::{Denier, Fate, Giver, Naming, Story};
 
 /// Indexes into [`STAFF`].
 const TECHNICIAN: usize = 0;
@@ -51,18 +51,14 @@ pub fn crew(turbine: usize) -> String {
     format!("C{}", turbine + 1)
 }
 
-pub fn row(name: String, platform: usize, site: Site) -> Turbine {
+pub fn row(story: &Story, turbine: usize, name: String, platform: usize) -> Turbine {
     let platform = Some(trial::member(platform, 0).name);
-    Turbine {
-        name,
-        position: (54_000_000, 6_000_000),
-        platform,
-        needs_isolation: site.needs_word,
-        groups: Vec::new(),
-    }
+    let (needs_isolation, groups) = (story.sites[turbine].needs_word, story.groups_of(turbine));
+    Turbine { name, position: (54_000_000, 6_000_000), platform, needs_isolation, groups }
 }
 
-pub fn register(sites: &[Site]) -> Amendment {
+pub fn register(story: &Story) -> Amendment {
+    let turbines = 0..story.sites.len();
     let person = |(&(name, role), key): (&(&str, Role), &SecretKey)| Person {
         name: name.into(),
         full_name: name.into(),
@@ -71,8 +67,8 @@ pub fn register(sites: &[Site]) -> Amendment {
         key: Some(PersonalKey::File(key.public())),
     };
     Amendment {
-        turbines: sites.iter().enumerate().map(|(at, &it)| row(spelling(at, 0), 0, it)).collect(),
-        crews: (0..sites.len()).map(|at| Crew { name: crew(at), vessel: None }).collect(),
+        turbines: turbines.clone().map(|at| row(story, at, spelling(at, 0), 0)).collect(),
+        crews: turbines.map(|at| Crew { name: crew(at), vessel: None }).collect(),
         people: STAFF.iter().zip(&*KEYS).map(person).collect(),
         ..Amendment::default()
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use tidewatch_fleet::SecretKey;
-use tidewatch_ledger::Basis;
+use tidewatch_fleet::{Hash, SecretKey};
+use tidewatch_ledger::{Basis, Decision, Entry, Request};
 
 use super::bridge::Bridge;
 use super::foreman::Foreman;
@@ -13,8 +13,9 @@ use super::judge::{MINUTE, Permit, Safe, judge};
 use super::nodes::Nodes;
 use super::people::{self, People};
 use super::plant::Mode;
+use super::stops::Stops;
 use super::truth::{Grant, Truth};
-use super::{Act, Breach, Fate, Giver, Rule, Story};
+use super::{Act, Breach, Change, Fate, Giver, Resumer, Rule, Story};
 use crate::{Backup, PROMISED, Stewards};
 
 /// How often a real bridge looks.
@@ -43,6 +44,7 @@ struct Play<'a> {
     nodes: Nodes,
     truth: Truth,
     people: People,
+    stops: Stops,
     bridges: Vec<Bridge>,
     foremen: Vec<Foreman>,
     /// Each host's.
@@ -50,8 +52,10 @@ struct Play<'a> {
     full_since: Vec<Option<Duration>>,
     /// The host whose key is being changed.
     rotation: Option<(usize, Stewards)>,
-    /// Something has happened that no plant can answer.
-    needs_a_person: bool,
+    /// By turbine: something has happened to it that no plant can answer.
+    needs_a_person: Vec<bool>,
+    /// By host: it may have lost a person's NOT isolated, which no plant can answer either.
+    has_forgotten: Vec<bool>,
     bridge_moved_at: Duration,
     /// How far the order has been read.
     position: u64,
@@ -77,18 +81,17 @@ impl Play<'_> {
         let (turbines, hosts) = (story.sites.len(), story.shape.weights().len());
         Play {
             story,
-            nodes: Nodes::started(
-                story,
-                story.has_register.then(|| people::register(&story.sites)),
-            ),
+            nodes: Nodes::started(story, story.has_register.then(|| people::register(story))),
             truth: Truth::new(story),
             people: People::default(),
+            stops: Stops::default(),
             bridges: (0..turbines).map(|it| Bridge::new(it, story.sites[it].source)).collect(),
             foremen: (0..turbines).map(Foreman::of).collect(),
             backups: vec![Backup::default(); hosts],
             full_since: vec![None; hosts],
             rotation: None,
-            needs_a_person: false,
+            needs_a_person: vec![false; turbines],
+            has_forgotten: vec![false; hosts],
             bridge_moved_at: Duration::ZERO,
             position: 0,
             is_safe: vec![vec![false; hosts]; turbines],
@@ -137,6 +140,7 @@ impl Play<'_> {
             self.act(Act::FreeDisk(host));
             self.act(Act::Start(host));
         }
+        self.lift_stops()?;
         self.demand("the fleet to settle", PROMISED, |it| {
             let has_crew =
                 |at: usize| it.truth.turbines[at].has_crew && it.foremen[at].next_job.is_none();
@@ -158,20 +162,53 @@ impl Play<'_> {
         self.demand("every `false` to be ordered", PROMISED, |it| {
             it.bridges.iter().all(|bridge| bridge.is_idle(it.nodes.now())) && it.is_settled()
         })?;
-        for turbine in self.turbines().filter(|_| self.story.has_register) {
-            let is_safe = |it: &Play| it.is_safe[turbine].iter().all(|it| *it);
-            // A variable that stays true answers no retraction.
-            let needs_a_person =
-                self.needs_a_person || self.truth.turbines[turbine].has_a_strangers_bar;
-            if self.bridges[turbine].is_mqtt() && !needs_a_person {
-                self.demand("the plant's word to make it safe", MINUTE, is_safe)?;
-            } else if !is_safe(self) {
-                let platform = self.truth.turbines[turbine].platform();
-                self.act(Act::Give(turbine, platform, Giver::Supervisor, 0, Fate::Left));
-                self.demand("a supervisor's word to make it safe", SAFE_WITHIN, is_safe)?;
-            }
+        let turbines = Vec::from_iter(self.turbines().filter(|_| self.story.has_register));
+        // No part of a string is safe until each has its word.
+        let at_once = if self.story.is_a_string { self.story.sites.len() } else { 1 };
+        turbines.chunks(at_once).try_for_each(|it| self.make_safe(it))
+    }
+
+    fn lift_stops(&mut self) -> Result<(), Breach> {
+        if !self.story.acts.iter().any(|it| matches!(it.1, Act::StopWork(..))) {
+            return Ok(());
+        }
+        let host = self.nodes.count() - 1;
+        let standing =
+            |it: &Play| it.nodes.running(host).map_or(0, |it| it.0.ledger().stops().count());
+        self.demand("every stop to be ordered", PROMISED, |it| it.is_settled())?;
+        while let before @ 1.. = standing(self) {
+            self.act(Act::Resume(host, Resumer::Controller));
+            self.demand("a controller's resume to lift a stop", SAFE_WITHIN, |it| {
+                standing(it) < before
+            })?;
         }
         Ok(())
+    }
+
+    fn make_safe(&mut self, turbines: &[usize]) -> Result<(), Breach> {
+        let is_safe = |it: &Play| turbines.iter().all(|&at| it.is_safe[at].iter().all(|it| *it));
+        let is_in_doubt = turbines.iter().any(|&it| self.is_beyond_a_plant(it));
+        // A variable that stays true answers no retraction.
+        let is_by_hand = |it: &usize| is_in_doubt || !self.bridges[*it].is_mqtt();
+        let by_hand = Vec::from_iter(turbines.iter().copied().filter(is_by_hand));
+        for &turbine in &by_hand {
+            if !is_safe(self) {
+                let platform = self.truth.turbines[turbine].platform();
+                self.act(Act::Give(turbine, platform, Giver::Supervisor, 0, Fate::Left));
+            }
+        }
+        match by_hand == turbines {
+            true => self.demand("a supervisor's word to make it safe", SAFE_WITHIN, is_safe),
+            false => self.demand("the plant's word to make it safe", MINUTE, is_safe),
+        }
+    }
+
+    fn is_beyond_a_plant(&self, turbine: usize) -> bool {
+        let record = &self.truth.turbines[turbine];
+        let platforms = if record.moves.is_empty() { 0..1 } else { 0..2 };
+        self.needs_a_person[turbine]
+            || record.has_a_strangers_bar
+            || self.has_forgotten[platforms].contains(&true)
     }
 
     fn is_settled(&self) -> bool {
@@ -206,18 +243,31 @@ impl Play<'_> {
 
     fn round(&mut self) -> Result<(), Breach> {
         self.people.round(&mut self.nodes, &mut self.truth);
+        self.end_a_strings_jobs_together();
         for (it, record) in self.truth.turbines.iter_mut().enumerate() {
             self.foremen[it].follow(&self.nodes);
-            self.foremen[it].round(&mut self.nodes, record);
+            self.foremen[it].round(self.story, &mut self.nodes, record);
             self.bridges[it].round(&mut self.nodes, record);
         }
         self.change_key();
         self.nodes.fleet.run(ROUND).map_err(|it| self.breach(Rule::Audit, it))?;
         (0..self.nodes.count()).for_each(|host| self.nodes.tend_folder(host));
         self.truth.survey(self.nodes.now(), |one, other| self.nodes.are_connected(one, other));
-        self.learn_verdicts();
+        self.stops.round(&self.nodes);
+        self.learn_verdicts()?;
         self.turbines()
             .try_for_each(|it| (0..self.nodes.count()).try_for_each(|host| self.read(it, host)))
+    }
+
+    /// Once one part's job ends or that part is released, the other's foreman ends his job too.
+    fn end_a_strings_jobs_together(&mut self) {
+        let live = |it: &usize| self.nodes.lockout(self.nodes.count() - 1, *it).is_some();
+        let goes_on = |it| live(&it) && self.foremen[it].next_job.is_none();
+        if self.story.is_a_string && !self.turbines().all(goes_on) {
+            for turbine in self.turbines().filter(live) {
+                self.foremen[turbine].next_job.get_or_insert((Change::Unchanged, Duration::ZERO));
+            }
+        }
     }
 
     fn change_key(&mut self) {
@@ -231,21 +281,23 @@ impl Play<'_> {
         if fleet.hosts[host].starts.len() != starts {
             self.nodes.note_restart(host);
             self.truth.node_stops(self.nodes.now(), host);
+            self.stops.node_stops(host, self.nodes.now());
         } else if fleet.audit().roster().by_key(&key).is_none() {
             // The program carries on under the new key, and a simulated host can't.
             self.truth.node_stops(fleet.now(), host);
         }
     }
 
-    fn learn_verdicts(&mut self) {
+    fn learn_verdicts(&mut self) -> Result<(), Breach> {
         while let Some(entry) = self.nodes.fleet.audit().entry_at(self.position + 1).cloned() {
             self.position = entry.position;
             if entry.refusal.is_none() {
                 let grant = Grant { position: entry.position, at: self.nodes.now() };
-                self.truth.granted.insert(entry.proposal.id(), grant);
+                self.truth.granted.extend(entry.proposal.grants().map(|id| (id, grant)));
             }
+            let mut asked_for = None;
             for (foreman, record) in self.foremen.iter_mut().zip(&mut self.truth.turbines) {
-                foreman.learn(&entry, record);
+                asked_for = foreman.learn(&entry, record).then_some(foreman.turbine).or(asked_for);
                 if entry.refusal.is_none() {
                     let (id, host) = (entry.proposal.id(), entry.proposal.author().index());
                     record.learn_grant(self.nodes.now(), id, host);
@@ -257,7 +309,37 @@ impl Play<'_> {
                 let (position, what) = (entry.position, format!("{:?}", request.decision));
                 format!("  {position} is {verdict}: {} at {host}, {what:.130}", request.operator)
             });
+            if self.stops.is_refused_by(&entry) {
+                return Err(self.breach(Rule::Stopped, "a supervisor's stop was refused"));
+            }
+            if let Some(turbine) = asked_for.filter(|_| entry.refusal.is_none()) {
+                self.learn_work(turbine, &entry)?;
+            }
         }
+        Ok(())
+    }
+
+    /// For a foreman's request that was granted.
+    fn learn_work(&mut self, turbine: usize, entry: &Entry) -> Result<(), Breach> {
+        let has_a_crew = self.truth.turbines.iter().any(|it| it.has_crew);
+        match entry.proposal.decision() {
+            Decision::Dispatch { .. }
+                if self.stops.stood_at(&self.truth, turbine, entry.position) =>
+            {
+                return Err(self.breach(Rule::Stopped, format!("a crew was sent to {turbine}")));
+            }
+            Decision::Release { .. } if self.story.is_a_string && has_a_crew => {
+                return Err(self.breach(Rule::String, "a part was released beside a crew"));
+            }
+            Decision::Release { lockout } => {
+                _ = self.truth.released.insert(*lockout, entry.position)
+            }
+            Decision::LockoutGroup { .. } => {
+                self.truth.strings.push(entry.proposal.grants().collect())
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn read(&mut self, turbine: usize, reader: usize) -> Result<(), Breach> {
@@ -272,10 +354,16 @@ impl Play<'_> {
             }
         }
         let answer = self.answer(turbine, reader);
-        self.is_safe[turbine][reader] = answer.is_some();
+        let renewing = answer.filter(|it| it.permit == Some(Permit::BeingRenewed));
+        self.is_safe[turbine][reader] = answer.is_some() && renewing.is_none();
+        renewing.map(|it| self.nodes.ask(reader, renewal(it.lockout)));
         self.outcome.safe += u64::from(answer.is_some());
         self.outcome.not_safe += u64::from(answer.is_none());
-        answer.map_or(Ok(()), |it| judge(&self.truth, self.nodes.now(), &it))
+        let Some(answer) = answer else { return Ok(()) };
+        if let Some(why) = self.stops.objection(&self.truth, self.nodes.now(), &answer) {
+            return Err(self.breach(Rule::Stopped, why));
+        }
+        judge(&self.truth, self.nodes.now(), &answer)
     }
 
     /// What the API would answer, if that is "safe".
@@ -292,6 +380,10 @@ impl Play<'_> {
                 Some(Permit::ProvedUntil(it.until.since(fleet.genesis.founded)))
             }
         });
+        let (ledger, time) = (node.ledger(), node.alarm_time(now));
+        let is_renewed = leaf.map(|it| &it.isolated) != ledger.basis_to_board(live, time).as_ref()
+            && ledger.screen(node.me(), &renewal(live.id), time, [].into_iter()).is_ok();
+        let permit = if is_renewed { Some(Permit::BeingRenewed) } else { permit };
         let asked_at = node.proven().map(|at| fleet.now() - now.uptime.saturating_sub(at));
         let (lockout, position) = (live.id, node.ledger().position());
         Some(Safe { reader, turbine, lockout, position, asked_at, permit })
@@ -299,8 +391,9 @@ impl Play<'_> {
 
     fn act(&mut self, act: Act) {
         self.note(|| format!("{act:?}"));
-        self.needs_a_person |=
-            matches!(act, Act::Deny(..) | Act::LoseDisk(_) | Act::Restore(_) | Act::FillDisk(_));
+        if let Act::LoseDisk(host) | Act::Restore(host) | Act::FillDisk(host) = act {
+            self.has_forgotten[host] = true;
+        }
         self.act_at_a_turbine(act);
         self.act_on_the_fleet(act);
     }
@@ -327,7 +420,10 @@ impl Play<'_> {
                 bridge.host ^= 1;
                 self.bridge_moved_at = now;
                 // The other turbine rested on this bridge too, and only a word by hand retires a bridge.
-                self.needs_a_person |= bridge.is_mqtt() && self.story.sites.len() > 1;
+                self.needs_a_person
+                    .get_mut(it ^ 1)
+                    .into_iter()
+                    .for_each(|other| *other |= bridge.is_mqtt());
                 bridge.start(now, record);
                 // What it still owed goes to a node that may have no right to say it.
                 record.denials.iter_mut().for_each(|it| it.is_void |= it.by.is_none());
@@ -337,6 +433,7 @@ impl Play<'_> {
                 bridges.get_mut(it).filter(|it| it.is_mqtt())?.do_notes_fail = true
             }
             Act::Deny(it, host, by, naming) if it < bridges.len() => {
+                self.needs_a_person[it] = true;
                 people.deny((nodes, truth), (it, host), by, naming)?;
             }
             Act::Give(it, host, by, pause, fate) => {
@@ -352,11 +449,12 @@ impl Play<'_> {
     }
 
     fn act_on_the_fleet(&mut self, act: Act) {
-        let Play { nodes, truth, full_since, .. } = self;
+        let Play { nodes, truth, stops, full_since, .. } = self;
         let now = nodes.now();
         match act {
             Act::Crash(host) => {
                 nodes.crash(host);
+                stops.node_stops(host, full_since[host].unwrap_or(now));
                 truth.node_stops(now, host);
                 if let Some(since) = full_since[host] {
                     truth.node_forgets(now, host, since.saturating_sub(SLOW_FLUSH + ROUND));
@@ -369,21 +467,23 @@ impl Play<'_> {
                 let old = (act == Act::Restore(host)).then(|| self.backups[host].clone());
                 nodes.replace_disk(host, old.unwrap_or_default());
                 truth.disk_is_lost(now, host);
+                stops.disk_is_lost(host);
             }
             Act::FillDisk(host) => {
                 nodes.fleet.hosts[host].disk_is_full = true;
                 full_since[host].get_or_insert(now);
             }
             Act::FreeDisk(host) => {
-                full_since[host] = None;
+                let since = full_since[host].take();
                 if nodes.free_disk(host) {
+                    stops.node_stops(host, since.unwrap_or(now));
                     truth.node_stops(now, host);
                 }
             }
             Act::SlowDisk(host) => nodes.fleet.hosts[host].disk_lag = SLOW_FLUSH,
             Act::NewNodeKey(host) if self.rotation.is_none() => {
                 // A disk that was never used is then taken for a new machine's.
-                self.needs_a_person |= nodes.fleet.hosts[host].back_up().records.len() <= 1;
+                self.has_forgotten[host] |= nodes.fleet.hosts[host].back_up().records.len() <= 1;
                 let (_, stewards) = self.rotation.insert((host, Stewards::default()));
                 let (act, via) =
                     (stewards.rotation(host, SecretKey::from_seed([7; 32])), nodes.count() - 1);
@@ -392,8 +492,14 @@ impl Play<'_> {
             Act::Cut(host) => nodes.fleet.cut(&[host].into()),
             Act::CutPlatforms => nodes.fleet.cut(&[0, 1].into()),
             Act::Heal => nodes.heal(),
+            Act::StopWork(host, area) => _ = stops.stop(nodes, host, area),
+            Act::Resume(host, by) => _ = stops.resume(nodes, host, by),
             Act::RevokeKey => self.people.revoke_key(nodes),
             _ => {}
         }
     }
+}
+
+fn renewal(lockout: Hash) -> Request {
+    Request::by("tidewatch", Decision::RenewPermit { lockout })
 }

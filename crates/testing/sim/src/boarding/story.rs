@@ -10,6 +10,8 @@ pub struct Story {
     pub shape: Shape,
     pub has_register: bool,
     pub sites: Vec<Site>,
+    /// Its turbines are locked out together, as a group.
+    pub is_a_string: bool,
     /// Each comes so many seconds after the last.
     pub acts: Vec<(u64, Act)>,
 }
@@ -100,6 +102,23 @@ pub enum Act {
     Heal,
     /// The technician's.
     RevokeKey,
+    StopWork(usize, Area),
+    /// Of the oldest stop that this host calls final.
+    Resume(usize, Resumer),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Area {
+    Fleet,
+    /// A group that has only this turbine.
+    Around(usize),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Resumer {
+    Controller,
+    /// Who is not entitled to.
+    Supervisor,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -147,6 +166,8 @@ pub enum Change {
 }
 
 pub(super) const SPELLINGS: usize = 4;
+/// The group of all the turbines of a story that is a string.
+pub(super) const STRING: &str = "string";
 
 pub(super) fn spelling(turbine: usize, way: usize) -> String {
     let (letter, small) = [("A", "a"), ("B", "b")][turbine];
@@ -190,6 +211,15 @@ impl Shape {
 }
 
 impl Story {
+    /// Rows have none that the story does not use, so that older seeds go on giving the same fleets.
+    pub(super) fn groups_of(&self, turbine: usize) -> Vec<String> {
+        let around = Area::Around(turbine);
+        let is_stopped =
+            self.acts.iter().any(|it| matches!(it.1, Act::StopWork(_, area) if area == around));
+        let around = around.group().filter(|_| is_stopped);
+        around.into_iter().chain(self.is_a_string.then(|| STRING.into())).collect()
+    }
+
     /// The shortest that can be found which breaks the same rule.
     pub fn shrunk(mut self, rule: Rule) -> Story {
         let breaks = |it: &Story| it.play().breach.is_some_and(|it| it.rule == rule);
@@ -215,6 +245,7 @@ impl Story {
             all.extend((story != *self).then_some(story));
         };
         offer(&|it| it.sites.truncate(1));
+        offer(&|it| it.is_a_string = false);
         for at in (0..self.acts.len()).rev() {
             offer(&|it| {
                 let (wait, _) = it.acts.remove(at);

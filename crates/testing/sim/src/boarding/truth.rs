@@ -23,6 +23,11 @@ const REPORTS_STOPPED: Duration = Duration::from_secs(3);
 
 pub struct Truth {
     pub has_register: bool,
+    pub is_a_string: bool,
+    /// For each lockout of the string, the ids of its parts, by turbine.
+    pub strings: Vec<Vec<Hash>>,
+    /// The position at which each lockout was released.
+    pub released: BTreeMap<Hash, u64>,
     pub turbines: Vec<Record>,
     pub granted: BTreeMap<Hash, Grant>,
     /// By reader and host: the last moment of the host that anything could have told the reader of.
@@ -177,6 +182,9 @@ impl Truth {
         };
         Truth {
             has_register: story.has_register,
+            is_a_string: story.is_a_string,
+            strings: Vec::new(),
+            released: BTreeMap::new(),
             turbines: story.sites.iter().map(record).collect(),
             granted: BTreeMap::new(),
             news: vec![vec![Duration::ZERO; hosts]; hosts],
