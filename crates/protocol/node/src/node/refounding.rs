@@ -15,8 +15,8 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Doubt, Enclosed, Entry, Forward, Held, Hold, Ledger, Lockout,
-    Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Retracted, Succession, Void,
-    is_same_name,
+    Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Retracted, Stop, Succession,
+    Void, is_same_name,
 };
 
 use super::Node;
@@ -53,6 +53,8 @@ pub struct LeftOut {
     pub gaps: Vec<RangeInclusive<u64>>,
     /// Live here, and otherwise or not at all in the new fleet.
     pub lockouts: Vec<Lockout>,
+    /// Standing here, and not in the new fleet until their proposals have been brought to it.
+    pub stops: Vec<Stop>,
     /// The people whose key in the new fleet has been revoked, replaced or removed here.
     pub unkeyed: Vec<String>,
     /// Those keys, and the rows that allow more in the new fleet than here.
@@ -186,9 +188,18 @@ impl Node {
             (grants, it.retraction, it.reported_by.clone(), it.changed_at)
         };
         let is_alike = |ours, theirs| ours == theirs || was_set && undated(ours) == undated(theirs);
+        // A stop that stands here, and is older than that ledger, stood there too.
+        let is_kept = |it: &Stop| {
+            was_set
+                || it.since >= earlier.agreed_time()
+                || earlier.stops().any(|was| was.id == it.id)
+        };
         earlier.position() <= self.ledger().position()
-            && unchanged
-                .all(|it| earlier.lockout_on(&it.turbine).is_some_and(|was| is_alike(it, was)))
+            && self.ledger().stops().all(is_kept)
+            && unchanged.all(|it| {
+                earlier.lockout_on(&it.turbine).is_some_and(|was| is_alike(it, was))
+                    && earlier.group_of(it) == self.ledger().group_of(it)
+            })
     }
 
     /// Whether its chain passes through this node's newest roster, or ends with the very checkpoint
@@ -244,6 +255,8 @@ impl Node {
             && theirs.register() == ours.register()
             && theirs.lockouts().eq(ours.lockouts())
             && theirs.bars().eq(ours.bars())
+            && theirs.stops().eq(ours.stops())
+            && theirs.groups().eq(ours.groups())
     }
 
     /// As [`Node::owe_again`], for a node that will not run. [`Node::migrate`] saves them.
@@ -284,7 +297,9 @@ impl Node {
             let protects = it.decision().is_guard() || it.decision().is_brought();
             protects && !last.is_spent(it) && seen.insert(it.id())
         });
-        (LeftOut { entries, gaps, lockouts, unkeyed, doubts, pending, guards }, last)
+        let stops =
+            last.stops().filter(|it| base.stops().all(|kept| kept.id != it.id)).cloned().collect();
+        (LeftOut { entries, gaps, lockouts, stops, unkeyed, doubts, pending, guards }, last)
     }
 
     /// Some may come twice, and some may have been ordered.

@@ -309,7 +309,7 @@ impl Play<'_> {
                 let (position, what) = (entry.position, format!("{:?}", request.decision));
                 format!("  {position} is {verdict}: {} at {host}, {what:.130}", request.operator)
             });
-            if self.stops.is_refused_by(&entry) {
+            if self.stops.is_wrongly_refused(&self.truth, &entry) {
                 return Err(self.breach(Rule::Stopped, "a supervisor's stop was refused"));
             }
             if let Some(turbine) = asked_for.filter(|_| entry.refusal.is_none()) {

@@ -23,6 +23,7 @@ pub struct Stops(Vec<Stop>);
 struct Stop {
     call: Call,
     area: Area,
+    said_at: Duration,
     /// When its node said that it was saved, unless that node has lost its disk since.
     saved_at: Option<Duration>,
     is_answered: bool,
@@ -72,7 +73,15 @@ impl Stops {
         let request = Request::by("operator", Decision::StopWork { group: area.group() });
         let call = nodes.ask(host, signed(nodes, host, &[SUPERVISOR], request)?)?.ok()?;
         let (listed_at, resumes) = (vec![None; nodes.count()], Vec::new());
-        self.0.push(Stop { call, area, saved_at: None, is_answered: false, listed_at, resumes });
+        self.0.push(Stop {
+            call,
+            area,
+            said_at: nodes.now(),
+            saved_at: None,
+            is_answered: false,
+            listed_at,
+            resumes,
+        });
         Some(())
     }
 
@@ -130,8 +139,16 @@ impl Stops {
         })
     }
 
-    /// No story revokes the supervisor's key, removes a member or ends a group, so no stop may be refused.
-    pub fn is_refused_by(&self, entry: &Entry) -> bool {
-        entry.refusal.is_some() && self.0.iter().any(|it| it.call.id == entry.proposal.id())
+    /// No story revokes the supervisor's key, removes a member or ends a group, so no stop may be refused. But two
+    /// that were drafted in one instant have one signature, and the first stands for both.
+    pub fn is_wrongly_refused(&mut self, truth: &Truth, entry: &Entry) -> bool {
+        let is_it = |it: &Stop| entry.refusal.is_some() && it.call.id == entry.proposal.id();
+        let Some(index) = self.0.iter().position(is_it) else { return false };
+        let refused = self.0.remove(index);
+        !self.0.iter().any(|it| {
+            (it.call.host, it.area, it.said_at)
+                == (refused.call.host, refused.area, refused.said_at)
+                && truth.granted.contains_key(&it.call.id)
+        })
     }
 }
