@@ -16,7 +16,7 @@ use tidewatch_fleet::{
 use tidewatch_ledger::{
     Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Origin,
     Owner, Person, PersonalKey, PersonalSignature, Proposal, Refounding, Register, Request, Role,
-    Turbine,
+    Turbine, part_id,
 };
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Config, Node, Record, Recovered, first_record};
@@ -124,6 +124,19 @@ impl Fleet {
         let proposal = Proposal::sign(&crypto, &key, origin, self.time, request);
         self.signed += 1;
         self.order(&proposal).then(|| proposal.id())
+    }
+
+    /// Orders what a survivor's first log in this fleet holds.
+    fn bring(&mut self, member: u16, record: Record) {
+        match record {
+            Record::Proposed { proposal, .. } => _ = self.order(&proposal),
+            Record::Held(it) => {
+                let key = trial::member_key(it.author().index()).public();
+                let forward = Decision::Forward(Forward::of(&it, key).unwrap().into());
+                self.propose(MemberId(member), Request::by("tidewatch", forward));
+            }
+            _ => {}
+        }
     }
 
     /// Each signs with the key that the register has for them, or with the one that is being enrolled.
@@ -346,13 +359,8 @@ fn play(seed: u64) -> usize {
     let mut holds = BTreeSet::new();
     while !owed.is_empty() {
         match brought.pop_if(|_| rng.random()) {
-            Some((_, Record::Proposed { proposal, .. })) => _ = new.order(&proposal),
-            Some((member, Record::Held(it))) => {
-                let key = trial::member_key(it.author().index()).public();
-                let forward = Decision::Forward(Forward::of(&it, key).unwrap().into());
-                new.propose(MemberId(member), Request::by("tidewatch", forward));
-            }
-            _ => _ = new.work(),
+            Some((member, record)) => new.bring(member, record),
+            None => _ = new.work(),
         }
         let has_brought_all = |member: &u16, _: &mut _| brought.iter().all(|it| it.0 != *member);
         for place in owed.extract_if(.., has_brought_all).flat_map(|(_, places)| places) {
@@ -438,4 +446,35 @@ fn whoever_was_on_a_turbine_at_any_survivor_is_protected_whoever_comes_first() {
     let holds: usize = (0..SEEDS).map(told).sum();
     LATE_DOUBTS.into_iter().for_each(|seed| _ = told(seed));
     assert!(holds as u64 > SEEDS / 2, "only {holds} holds were drawn");
+}
+
+#[test]
+fn a_dark_survivor_brings_a_stop_that_stands_and_a_groups_ties_to_the_new_fleet() {
+    let mut old = Fleet::found(founded(), ChaCha8Rng::seed_from_u64(0));
+    let turbines = ["T1", "T2"].map(|it| Turbine { groups: vec!["S1".into()], ..turbine(it) });
+    let rows = Amendment { turbines: turbines.into(), ..Amendment::default() };
+    old.ask(&CONTROLLERS, Decision::Register(rows.into())).unwrap();
+    let kept = old.ledger.clone();
+    let group =
+        old.ask(&["sam"], kept.register().unwrap().lockout_of_group("S1").unwrap()).unwrap();
+    old.ask(&["sue"], Decision::LockOn { lockout: part_id(group, 1), person: "sue".into() })
+        .unwrap();
+    let [lifted, standing] =
+        [(); 2].map(|()| old.ask(&["sid"], Decision::StopWork { group: None }).unwrap());
+    old.ask(&["cat"], Decision::Resume { stop: lifted, group: None }).unwrap();
+
+    let lost = old.genesis.members[SURVIVORS.into()..].iter().map(|it| it.name.clone()).collect();
+    let drafter = survivor(&old, 0, &kept, &old.entries[..1]).0;
+    let draft = Refounding { lost, ..drafter.draft_refounding().unwrap().unwrap() };
+    let mut new = Fleet::found(draft.draft(&old.genesis).unwrap(), old.rng.clone());
+    let (node, mut archive) = survivor(&old, 1, &kept, &old.entries);
+    assert!(node.left_out(&archive, &kept).stops.iter().map(|it| it.id).eq([standing]));
+    for record in &node.migrate(&mut archive, &draft, &new.genesis, Box::new(BTreeMap::new()))[1..]
+    {
+        new.bring(1, codec::decode(record).unwrap());
+    }
+    assert!(new.ledger.stops().map(|it| it.id).eq([standing]));
+    assert_eq!(shown(&new.ledger), shown(&old.ledger));
+    assert!(new.ledger.groups().eq(old.ledger.groups()));
+    assert_eq!(new.ask(&["sam"], Decision::Release { lockout: group }), None);
 }

@@ -351,7 +351,10 @@ fn name_accused(node: &Node, new: &Roster, advice: &str) {
     }
 }
 
-fn list(LeftOut { entries, gaps, lockouts, unkeyed, doubts, .. }: &LeftOut, roster: &Roster) {
+fn list(
+    LeftOut { entries, gaps, lockouts, stops, unkeyed, doubts, .. }: &LeftOut,
+    roster: &Roster,
+) {
     print::line("These are final here, and are not in the new order:");
     print::log_header();
     entries.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, roster)));
@@ -374,6 +377,13 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, doubts, .. }: &LeftOut, rost
         print::line(format!(
             "  lockout {turbine}{}",
             crew.chain(locks).chain(holds).chain(word).collect::<String>()
+        ));
+    }
+    for stop in stops {
+        let area = stop.group.as_ref().map_or("the fleet".into(), |name| format!("group {name}"));
+        print::line(format!(
+            "{} has STOPPED work on {area}. If the new fleet shows no such stop once this node is live, stop work again.",
+            stop.by
         ));
     }
     if !unkeyed.is_empty() {

@@ -203,7 +203,7 @@ impl Ledger {
     }
 
     pub fn stop_on(&self, turbine: &str) -> Option<&Stop> {
-        self.stops().find(|it| it.covers(turbine))
+        self.stops().find(|it| self.work.covers(it, turbine))
     }
 
     /// Whether a stop covers its turbine, or another part of its group.

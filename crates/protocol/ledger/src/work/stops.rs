@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Change, Work, tag};
-use crate::{Decision, Lockout, Refusal, Register, is_same_name};
+use crate::{Decision, Lockout, Refusal, Register};
 
 /// Each takes a supervisor's signature. A further one is refused, which raises an alarm.
 const STOPS_MAX: usize = 256;
@@ -32,13 +32,16 @@ pub struct Stop {
 }
 
 impl Stop {
-    pub fn covers(&self, turbine: &str) -> bool {
-        self.group.is_none() || self.turbines.iter().any(|it| is_same_name(it, turbine))
-    }
-
+    /// A row that has been spelt anew is the same turbine.
     pub(super) fn take_in_newcomers(&mut self, register: &Register) {
-        let rows = self.group.iter().flat_map(|it| register.group(it)).flat_map(|(_, rows)| rows);
-        self.turbines.extend(rows.map(|it| it.name.clone()));
+        let members =
+            self.group.iter().flat_map(|it| register.group(it)).flat_map(|(_, rows)| rows);
+        let respelt = self
+            .turbines
+            .iter()
+            .flat_map(|it| register.turbine(it).into_iter().chain(register.turbines_in_doubt(it)));
+        let names = Vec::from_iter(members.chain(respelt).map(|it| it.name.clone()));
+        self.turbines.extend(names);
     }
 }
 
@@ -79,10 +82,16 @@ impl Work {
         (standing.group == *group).then_some(Change::Resume(stop)).ok_or(Refusal::NotAsSigned)
     }
 
+    /// Every read asks this of every lockout, so it looks the name up and compares no spellings.
+    pub fn covers(&self, stop: &Stop, turbine: &str) -> bool {
+        let row = || self.register().and_then(|it| it.turbine(turbine));
+        stop.group.is_none() || stop.turbines.contains(row().map_or(turbine, |it| &it.name))
+    }
+
     /// Work on any part of a group is work on every part.
     pub fn is_under(&self, lockout: &Lockout, stop: &Stop) -> bool {
         let mut parts = self.group_of(lockout).into_iter().flat_map(|it| &it.parts);
-        stop.covers(&lockout.turbine) || parts.any(|it| stop.covers(&it.turbine))
+        self.covers(stop, &lockout.turbine) || parts.any(|it| self.covers(stop, &it.turbine))
     }
 
     /// Whether a request sends a crew to where this stop stands.
@@ -90,7 +99,7 @@ impl Work {
         let decision = &case.request.decision;
         decision.crew().is_some()
             && match case.request.with_lockout(case.edition) {
-                Some(turbine) => stop.covers(turbine),
+                Some(turbine) => self.covers(stop, turbine),
                 None => (decision.cites().and_then(|grant| self.lockouts.around(grant)))
                     .is_some_and(|it| self.is_under(it, stop)),
             }

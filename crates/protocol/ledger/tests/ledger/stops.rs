@@ -142,6 +142,8 @@ fn a_stop_of_a_group_covers_every_turbine_that_has_been_in_it_since_and_outlives
     let turbines = vec![in_groups("T001", &[]), in_groups("T003", &["S1"])];
     fleet.change(Amendment { turbines, ..Amendment::default() }).unwrap();
     assert_eq!(stopped(&fleet), [true; 3]);
+    let (turbines, remove_turbines) = (vec![in_groups("T-1", &[])], vec!["T001".into()]);
+    fleet.change(Amendment { turbines, remove_turbines, ..Amendment::default() }).unwrap();
     let refounding = draft(&fleet, &["p003", "p004"]);
     assert_eq!(stopped(&fleet.followed_by(refounding)), [true; 3]);
 }

@@ -84,6 +84,14 @@ impl Foreman {
         Some(())
     }
 
+    /// He ends his job too, but late enough for the other foreman to try to release his own part first.
+    pub fn wind_up(&mut self, now: Duration) {
+        if self.next_job.is_none() {
+            (self.next_job, self.ask_at) =
+                (Some((Change::Unchanged, Duration::ZERO)), now + RETRY_AFTER / 2);
+        }
+    }
+
     /// Says whether the entry is of his own request.
     pub fn learn(&mut self, entry: &Entry, record: &mut Record) -> bool {
         let id = entry.proposal.id();

@@ -15,7 +15,7 @@ use super::people::{self, People};
 use super::plant::Mode;
 use super::stops::Stops;
 use super::truth::{Grant, Truth};
-use super::{Act, Breach, Change, Fate, Giver, Resumer, Rule, Story};
+use super::{Act, Breach, Fate, Giver, Resumer, Rule, Story};
 use crate::{Backup, PROMISED, Stewards};
 
 /// How often a real bridge looks.
@@ -265,7 +265,7 @@ impl Play<'_> {
         let goes_on = |it| live(&it) && self.foremen[it].next_job.is_none();
         if self.story.is_a_string && !self.turbines().all(goes_on) {
             for turbine in self.turbines().filter(live) {
-                self.foremen[turbine].next_job.get_or_insert((Change::Unchanged, Duration::ZERO));
+                self.foremen[turbine].wind_up(self.nodes.now());
             }
         }
     }
