@@ -33,6 +33,8 @@ fn board_holds_the_locks_until_the_word_and_then_prints_a_permit_that_names_ever
         day.run("p001", "isolated T042");
         boarding.join().unwrap()
     });
+    let raised = read(&day, "/v1/alarms")["raised"].to_string();
+    assert!(!raised.contains("not_isolated"), "{raised}");
     std::fs::write(day.0.dir.path().join("permit"), printed).unwrap();
     let checked = day.says("p002", "permit verify permit --genesis genesis.json", 0, "crew C3");
     assert!(checked.contains("ada, bo") || checked.contains("bo, ada"), "{checked}");

@@ -197,7 +197,7 @@ fn raised(
     let mut alarms = Vec::new();
     let unisolated = |part: &Lockout| {
         let known = isolation(part);
-        let kind = kind_of(part, &known, !people.is_empty())?;
+        let kind = kind_of(part, &known, people.len() > node.locks_awaiting_word(now, lockout))?;
         let IsolationState { since, detail, .. } = isolation_state(ledger, part, known);
         let subject = match part.id == lockout.id {
             true => "it".into(),

@@ -1,8 +1,8 @@
 //! One request that hangs a crew's locks and answers with their permit.
 //!
 //! A lock says that its owner may be aboard, and one that is on before the turbine's word raises an
-//! alarm. So the node holds the signatures until the word is final. It then proves its order current
-//! while the locks are being agreed, and a crew waits for the two together.
+//! alarm. So the node holds the signatures until it hears the word, and then hangs them as *early locks*,
+//! which raise none. The word, the locks and the node's proof that it is current are then agreed together.
 
 use std::time::Duration;
 
@@ -10,9 +10,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use futures_util::future::join_all;
 use tidewatch_api_types::{Boarding, Outcome, Permit, SignedLock};
-use tidewatch_fleet::Hash;
-use tidewatch_ledger::Decision;
-use tidewatch_node::Isolation;
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Decision, Lockout};
+use tidewatch_node::{Isolation, Node};
 use tidewatch_storage::folder::tokens::Bearer;
 use tokio::time::{Instant, sleep};
 
@@ -31,7 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Hang a crew's locks, and get the permit that names them.
 ///
 /// Each lock is a `lock_on` draft with its owner's signature. The node waits until the turbine has a crew and
-/// its word, hangs the locks, and answers with the permit. Each lock is judged alone. `proof_wait`, 60 unless
+/// its platform has given the word, hangs the locks, and answers with the permit. Each lock is judged alone. `proof_wait`, 60 unless
 /// given, is for all of that. Any answer but 200 means: do NOT board. Its `detail` says which locks are on.
 /// The same request may be sent again.
 #[utoipa::path(
@@ -69,7 +69,12 @@ pub async fn board(
             }
             people.push(person);
         }
-        await_word(&api, lockout, deadline).await.map(|()| (lockout, people))
+        if await_word(&api, lockout, Word::Pending, deadline).await? == Word::Pending {
+            for lock in &locks {
+                api.drafts.mark_as_early(&draft_of(lock)?).await?;
+            }
+        }
+        Ok::<_, Problem>((lockout, people))
     };
     let (lockout, people) =
         prepare.await.map_err(|it| with(it, "This request has hung no lock"))?;
@@ -84,6 +89,7 @@ pub async fn board(
     let permit = async {
         people.iter().zip(verdicts).try_for_each(|(person, it)| it.map_err(|it| of(person, it)))?;
         proof?;
+        await_word(&api, lockout, Word::Final, deadline).await?;
         let lockout = lockout.to_string();
         let permit =
             persist(Some(deadline), || permits::issue(&api, &lockout, Some(deadline))).await?;
@@ -110,8 +116,16 @@ fn draft_of(lock: &SignedLock) -> Result<ShortId, Problem> {
     ShortId::try_from(lock.draft.clone()).map_err(Problem::invalid)
 }
 
-/// Returns once the turbine is safe by what this node has, or lacks only a sign that is on its way.
-async fn await_word(api: &Api, lockout: Hash, deadline: Instant) -> Result<(), Problem> {
+/// How far a turbine's word has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    Pending,
+    /// The turbine is safe by what this node has, or lacks only a sign that is on its way.
+    Final,
+}
+
+/// Returns once the word has come as far as is `needed`, or further.
+async fn await_word(api: &Api, lockout: Hash, needed: Word, deadline: Instant) -> Result<Word, Problem> {
     loop {
         let is_patient = Instant::now() < deadline;
         let look = api.read(Tense::Present, Staleness { stale: false }, move |node, _, now| {
@@ -120,23 +134,40 @@ async fn await_word(api: &Api, lockout: Hash, deadline: Instant) -> Result<(), P
                 _ if lockout.dispatch.is_none() || !lockout.holds.is_empty() => {
                     Err(permits::not_safe())
                 }
+                _ if needed == Word::Pending && lacks_only_pending_words(node, now, lockout) => {
+                    Ok(Some(Word::Pending))
+                }
                 _ if let Some(it) = stops::obstacle(node, now)(lockout) => {
                     let waits = is_patient && stops::may_pass(node, now, lockout, &it);
-                    waits.then_some(false).ok_or_else(|| permits::refusal(it.detail))
+                    waits.then_some(None).ok_or_else(|| permits::refusal(it.detail))
                 }
-                known if known.allows_boarding() || known.is_awaited() => Ok(true),
-                Isolation::NoWord | Isolation::Unknown { .. } if is_patient => Ok(false),
+                known if known.allows_boarding() || known.is_awaited() => Ok(Some(Word::Final)),
+                Isolation::NoWord | Isolation::Unknown { .. } if is_patient => Ok(None),
                 other => Err(permits::refusal(
                     isolation_state::isolation_state(node.ledger(), lockout, other).detail,
                 )),
             }
         });
         match look.await {
-            Ok(true) => return Ok(()),
+            Ok(Some(word)) => return Ok(word),
             Err(it) if !is_patient || it.code != "not_current" => return Err(it),
             _ => sleep(LOOK_EVERY).await,
         }
     }
+}
+
+/// Whether the words that are pending here would make the turbine safe, with every part of its group.
+fn lacks_only_pending_words(node: &Node, now: Now, lockout: &Lockout) -> bool {
+    let (ledger, isolation) = (node.ledger(), node.isolation(now));
+    let parts = Vec::from_iter(ledger.other_parts(lockout).chain([lockout]));
+    let will_be_safe = |part: &&Lockout| match isolation(part) {
+        Isolation::NoWord => node.is_word_on_its_way(now, part),
+        known => known.allows_boarding() || known.is_awaited(),
+    };
+    ledger.group_of(lockout).is_none_or(|group| group.parts.len() == parts.len())
+        && parts.iter().any(|it| isolation(it) == Isolation::NoWord)
+        && parts.iter().all(|it| it.holds.is_empty() && will_be_safe(it))
+        && node.stopped()(lockout).is_none()
 }
 
 async fn hang(

@@ -190,6 +190,12 @@ impl Drafts {
         Ok(self.get(id).await?.draft.lock().await.request.decision.clone())
     }
 
+    /// For a lock that is hung while its turbine's word is pending. Nobody's signature covers the mark.
+    pub(super) async fn mark_as_early(&self, id: &ShortId) -> Result<(), Problem> {
+        self.get(id).await?.draft.lock().await.request.after = Some(tidewatch_node::early_lock_mark());
+        Ok(())
+    }
+
     pub(super) async fn retracts(&self, id: &str) -> bool {
         let Ok(id) = ShortId::try_from(id.to_string()) else { return false };
         self.get(&id).await.is_ok_and(|held| held.retracts)

@@ -1,7 +1,7 @@
 //! Interim checkpoints, which give a permit its certificate before the next block of rounds begins.
 //!
-//! A head is an interim checkpoint if an entry since the last checkpoint left a turbine fit to board, and
-//! that checkpoint is some rounds old. The order alone decides this, so all members attest at the same heads.
+//! A head is an interim checkpoint if an entry since the last checkpoint left a turbine fit to board. If nobody
+//! has a lock there yet, that checkpoint must also be some rounds old. The order alone decides this, so all members attest at the same heads.
 //! An interim certificate only proves entries. It moves no floor, and no node catches up to it.
 
 use std::collections::BTreeMap;
@@ -11,9 +11,10 @@ use tidewatch_ledger::{Certificate, Entry, Ledger};
 
 use super::tally::{Findings, Tally};
 
-/// The least distance from the checkpoint before. However many crews board, or liars give words, a block
-/// then has at most three interim checkpoints. See journal/design/the-whole-wait.md.
-const GAP_ROUNDS: Round = 3;
+/// The least distance from the checkpoint before, for a permit that names people, who are standing by for it,
+const GAP_ROUNDS: Round = 1;
+/// and for one that names nobody yet. See journal/design/the-whole-wait.md.
+const GAP_ROUNDS_FOR_NOBODY: Round = 3;
 /// A liar's second attestation that comes later is compared with the archive.
 const TALLIES_MAX: usize = 6;
 
@@ -22,8 +23,8 @@ pub(crate) struct Interim {
     pub(super) tallies: BTreeMap<Height, Tally>,
     /// The last checkpoint of either kind,
     opened: Height,
-    /// and whether an entry since then could be the subject of a permit.
-    is_owed: bool,
+    /// and how far behind it the next is due, if an entry since then could be the subject of a permit.
+    owed_after: Option<Round>,
     /// The last certificate of either kind.
     certified: Height,
     latest: Option<Certificate>,
@@ -32,17 +33,19 @@ pub(crate) struct Interim {
 impl Interim {
     /// Takes the entries of each winner, and the ledger that they have led to.
     pub fn note(&mut self, entries: &[Entry], ledger: &Ledger) {
-        self.is_owed |=
-            ledger.gives_permits() && entries.iter().any(|entry| entry.scope.boarding.is_some());
+        let boardings = entries.iter().filter_map(|entry| entry.scope.boarding.as_ref());
+        let gaps = (boardings.filter(|_| ledger.gives_permits()))
+            .map(|it| if it.people.is_empty() { GAP_ROUNDS_FOR_NOBODY } else { GAP_ROUNDS });
+        self.owed_after = gaps.chain(self.owed_after).min();
     }
 
     pub fn is_due(&self, head: Height) -> bool {
-        self.is_owed && head >= Height { round: self.opened.round + GAP_ROUNDS, ..self.opened }
+        self.owed_after.is_some_and(|gap| head >= Height { round: self.opened.round + gap, ..self.opened })
     }
 
     /// For a checkpoint of either kind that this node has reached, or has jumped to.
     pub fn start_from(&mut self, checkpoint: Height) {
-        (self.opened, self.is_owed) = (checkpoint, false);
+        (self.opened, self.owed_after) = (checkpoint, None);
     }
 
     /// The last interim certificate, unless a later checkpoint of a block is certified.

@@ -145,6 +145,7 @@ impl Node {
                 out.push(Effect::Archive(Task::Append(entry.clone())));
                 self.pool.remove_if_spent(entry.proposal.origin(), &self.agreement.ledger);
                 self.resolve(entry.proposal.id(), entry.refusal.is_none());
+                self.early_locks.note(&entry);
                 out.push(Effect::Ordered(entry));
             }
         }

@@ -2,6 +2,7 @@
 
 mod alarm_clock;
 mod deciding;
+mod early_locks;
 mod lag;
 mod observing;
 mod old_refusals;
@@ -25,6 +26,7 @@ mod witnessing;
 use std::sync::Arc;
 
 pub use alarm_clock::Boot;
+pub use early_locks::early_lock_mark;
 pub use presence::{Contact, Isolation};
 pub use proposing::Known;
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +43,7 @@ use tidewatch_order::{Clearance, View};
 pub use timekeeping::ClockStep;
 
 use self::alarm_clock::AlarmClock;
+use self::early_locks::EarlyLocks;
 use self::lag::Lag;
 use self::old_refusals::OldRefusals;
 use self::proving::Looked;
@@ -100,6 +103,7 @@ pub struct Node {
     is_time_confirmed: bool,
     roll_call: RollCall,
     presence: Presence,
+    early_locks: EarlyLocks,
     old_refusals: OldRefusals,
     witness: Witness,
 

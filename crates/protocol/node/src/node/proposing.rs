@@ -9,7 +9,7 @@ use tidewatch_ledger::{
     Signer,
 };
 
-use super::{Node, Stage};
+use super::{Node, Stage, early_locks};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
 use crate::rounds::has_burst;
@@ -39,7 +39,8 @@ impl Node {
     ) -> Result<Hash, ProposeError> {
         self.name_its_turbine(&mut request);
         self.hear_not_isolated(now, &request, out);
-        request.after = self.ledger().receipt(self.me, &request.decision);
+        let receipt = self.ledger().receipt(self.me, &request.decision);
+        request.after = receipt.or(early_locks::mark_of(&request));
         request.validate()?;
         self.mend_log(out);
         let earlier = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it, out));

@@ -65,6 +65,7 @@ impl Node {
             disk,
             witness: Witness::load(&archive),
             vouching: Default::default(),
+            early_locks: Default::default(),
             presence: Presence::start(watches, now.wall, seed),
             old_refusals: OldRefusals::of_a_fleet_founded_on(genesis.rules),
             sync: Syncer::new(trust),

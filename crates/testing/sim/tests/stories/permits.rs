@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use tidewatch_fleet::Height;
-use tidewatch_ledger::{Certificate, Proof};
-use tidewatch_node::Capacity;
+use tidewatch_fleet::{Height, Now};
+use tidewatch_ledger::trial::person;
+use tidewatch_ledger::{Certificate, Lockout, Proof};
+use tidewatch_node::{Capacity, Node, early_lock_mark};
 use tidewatch_sim::{PROMISED, Worksite};
 
 use super::*;
 
 const MEMBERS: usize = 24;
 const GUEST: usize = MEMBERS - 1;
+/// That of `person(3)`.
+const CREW: &str = "C3";
 const MOMENT: Duration = Duration::from_millis(50);
 
 /// With a crew on its way to a turbine that has no word yet. Gives the lockout too.
@@ -24,7 +27,7 @@ fn crew_sent() -> Result<(Fleet, Hash), Violation> {
     fleet.run(seconds(20))?;
     let lockout = supervise(&mut fleet, 1, Decision::Lockout { turbine: Worksite::name(0) });
     fleet.run(seconds(10))?;
-    supervise(&mut fleet, 1, Decision::Dispatch { lockout, crew: Worksite::name(0) });
+    supervise(&mut fleet, 1, Decision::Dispatch { lockout, crew: CREW.into() });
     fleet.run(seconds(10))?;
     Ok((fleet, lockout))
 }
@@ -91,4 +94,75 @@ fn a_stream_of_words_opens_no_checkpoint_within_three_rounds_of_another_even_aft
         assert!(!is_interim || height.round >= before.round + 3, "{seen:?}");
     }
     fleet.settle(PROMISED).map(drop)
+}
+
+fn lock_on(
+    fleet: &mut Fleet,
+    (host, number): (usize, usize),
+    lockout: Hash,
+    after: Option<Hash>,
+) -> Hash {
+    let person = person(number);
+    let lock = Request::by("crew", Decision::LockOn { lockout, person: person.clone() });
+    let lock = fleet.signed(host, &[person], Request { after, ..lock }).unwrap();
+    fleet.propose(host, lock).unwrap().unwrap()
+}
+
+#[test]
+fn a_stream_of_locks_is_certified_round_by_round() -> Outcome {
+    let ((mut fleet, lockout), mut seen) = (crew_sent()?, BTreeSet::new());
+    let word = give_word(&mut fleet, lockout).unwrap();
+    for step in 0..300 {
+        if step % 10 == 0 && step < 200 {
+            lock_on(&mut fleet, (step / 10, 3 + step / 10), lockout, None);
+        }
+        fleet.run(MOMENT)?;
+        let latest = certificate(&mut fleet, 1, word).map(|it| it.checkpoint);
+        seen.extend(latest.map(|it| (it.height.round, it.is_interim())));
+    }
+    let seen = Vec::from_iter(seen);
+    let interim = seen.array_windows().filter(|[_, (_, is_interim)]| *is_interim);
+    assert_eq!(interim.map(|[before, next]| next.0 - before.0).min(), Some(1), "{seen:?}");
+    Ok(())
+}
+
+/// What a host's node makes of the one lockout.
+fn ask<T>(fleet: &Fleet, host: usize, question: fn(&Node, Now, &Lockout) -> T) -> T {
+    let (node, now) = (fleet.hosts[host].node().unwrap(), fleet.hosts[host].clock(fleet.now()));
+    question(node, now, node.ledger().lockouts().next().unwrap())
+}
+
+#[test]
+fn a_lock_that_is_hung_behind_a_pending_word_is_final_within_two_seconds_of_that_word() -> Outcome {
+    let ((mut fleet, lockout), vessel) = (crew_sent()?, GUEST - 1);
+    assert!(!ask(&fleet, vessel, Node::is_word_on_its_way));
+    let word = give_word(&mut fleet, lockout).unwrap();
+    while !ask(&fleet, vessel, Node::is_word_on_its_way) {
+        assert_eq!(verdict(&fleet, vessel, word), None, "the word was never heard pending");
+        fleet.run(MOMENT)?;
+    }
+    let lock = lock_on(&mut fleet, (vessel, 3), lockout, Some(early_lock_mark()));
+    while verdict(&fleet, vessel, word).is_none() {
+        fleet.run(MOMENT)?;
+    }
+    fleet.run(seconds(2))?;
+    assert_eq!(verdict(&fleet, vessel, lock), Some(Ok(())));
+    Ok(())
+}
+
+#[test]
+fn only_a_marked_lock_awaits_its_word_at_every_node_and_only_for_twenty_seconds() -> Outcome {
+    let (mut fleet, lockout) = crew_sent()?;
+    let marks = [Some(early_lock_mark()), None, Some(Hash::ZERO)].into_iter().zip(1..);
+    let locks =
+        Vec::from_iter(marks.map(|(mark, it)| lock_on(&mut fleet, (it, it), lockout, mark)));
+    for (wait, expected) in [(12, 1), (15, 0)] {
+        fleet.run(seconds(wait))?;
+        for host in 0..MEMBERS {
+            assert!(locks.iter().all(|&it| verdict(&fleet, host, it) == Some(Ok(()))));
+            assert_eq!(ask(&fleet, host, Node::locks_awaiting_word), expected, "host {host}");
+            assert!(!ask(&fleet, host, |node, now, it| node.boardable(now)(it)));
+        }
+    }
+    Ok(())
 }
