@@ -29,6 +29,31 @@ Two sides of a cut then start two roll calls. If only the newer counted, healing
 
 An end names a roll call's id, and not its seal. A passkey's signature can be altered and still hold, which would give an ended roll call a new seal.
 
+## A node that does not know the time
+
+The first build dated a declaration by the wall clock whenever its node had started in a cut. The known fault was a fast clock, whose sighting lay in wait and later outranked newer ones.
+Reading for the whole kind found more:
+
+- A slow clock's sighting lost to an older one, or had lapsed on arrival.
+- A drill that a fast clock dated ahead stayed the newest roll call, so its old answers counted in a real one. A slow clock's real roll call lost to an old drill in the same way.
+- With a fast clock, the command refused to sign a sighting or an acknowledgement at all.
+- After the stewards set the fleet's time back, every sighting and lock from the wrong time lay in wait too.
+
+| Option | |
+|---|---|
+| Sign only a time that has surely passed | Nothing is ever ahead. But after three hours without power, a fresh sighting is three hours old for good, and loses to older ones. |
+| Trust the wall clock if it proves right once the node is live | The link that makes the node live also lets NTP put the clock right first. |
+| Each reader notes when it first saw the sighting | Readers check only when asked, forget at a restart, and would disagree. |
+| **Sign the time that has surely passed, with a mark. The node publishes the true time later.** | Chosen. The machine's boot clock gives that time exactly, even across a restart of the process. After a second reboot it gives a span, and the muster shows the doubt. |
+
+Nobody signs that *dating*. Our first draft let it decide which roll call is the newest. A captured node could then have held back a drill, and dated it into a real emergency.
+So an answer must now name each open roll call, or bear a *signed* date within half an hour of the latest that the roll call can have begun. A dating only ranks places.
+The cost is that a vessel which was down for over half an hour signs again for the shore's roll call.
+
+A freeze of a virtual machine, after the signing and in the same cut, is not seen by the boot clock. The sighting is then dated late by that freeze, though never later than the end of the cut.
+
+`tests/cases/muster_clocks.py` has five stories on real processes. All five failed before the change.
+
 ## Lock-offs
 
 The ledger forgets a lock that is off, and adding a memory of it would change the rules. So a node reads the last 20,000 entries from its archive at the first muster, and then only new ones. A lock-off that is asked again after a cut is *later* than the sighting on the vessel. So a lock-off never overrides a sighting that came after the lock went on.

@@ -107,8 +107,10 @@ def doctor_blames_one_clock_or_the_source_that_all_share(site):
 
 def pretend_a_reboot(site):
     """Processes that start from now on, in this case's mount namespace, read another boot id."""
+    is_mounted = (site.dir / "boot_id").exists()
     (site.dir / "boot_id").write_text(f"{uuid.uuid4()}\n")
-    subprocess.run(["mount", "--bind", site.dir / "boot_id", "/proc/sys/kernel/random/boot_id"], check=True)
+    if not is_mounted:
+        subprocess.run(["mount", "--bind", site.dir / "boot_id", "/proc/sys/kernel/random/boot_id"], check=True)
 
 
 def release_across_a_stop_of_the_fleet(site, is_a_reboot):

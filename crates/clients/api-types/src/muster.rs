@@ -101,7 +101,7 @@ pub struct Mustered {
     pub place: Place,
     /// The latest that is known of them.
     pub source: Option<Evidence>,
-    /// What puts them somewhere else: a lock that is still on, or a sighting at another node at about the same time.
+    /// What puts them somewhere else: a lock that is still on, or a sighting at another node that may be as late.
     pub disagrees: Vec<Evidence>,
     /// Null unless a roll call is under way.
     pub accounted: Option<bool>,
@@ -113,6 +113,8 @@ pub struct Evidence {
     pub kind: EvidenceKind,
     pub place: Place,
     pub time: Time,
+    /// It may be of any time since `time`, because its node had rebooted in a cut.
+    pub may_be_later: bool,
     /// Who signed a sighting,
     pub by: Option<String>,
     /// and at which member.

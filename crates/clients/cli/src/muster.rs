@@ -241,6 +241,7 @@ fn source(evidence: &Evidence) -> String {
 fn row(person: &Mustered, now: Time) -> [String; 7] {
     let missing = (person.accounted == Some(false)).then(|| "UNACCOUNTED".into());
     let disagreements = person.disagrees.iter().map(|it| match it.kind {
+        _ if it.may_be_later => format!("{} says {}, perhaps later", source(it), it.place),
         EvidenceKind::Sighting => format!("{} says {}", source(it), it.place),
         _ => format!("lock still on {}", it.place),
     });
@@ -258,7 +259,9 @@ fn row(person: &Mustered, now: Time) -> [String; 7] {
         person.crew.clone().unwrap_or("-".into()),
         person.place.to_string(),
         person.source.as_ref().map_or("-".into(), source),
-        person.source.as_ref().map_or("-".into(), |it| age(it.time, now)),
+        person.source.as_ref().map_or("-".into(), |it| {
+            format!("{}{}", age(it.time, now), if it.may_be_later { " or less" } else { "" })
+        }),
         Vec::from_iter(missing.into_iter().chain(disagreements).chain(tries)).join("; "),
     ]
 }

@@ -28,7 +28,10 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 #[serde(deny_unknown_fields)]
 pub struct Declaration {
     pub says: Says,
+    /// A time that the fleet's had reached. No wall clock has a part in it.
     pub at: Timestamp,
+    /// Its node did not know the time, so it may have been signed long after `at`.
+    pub is_undated: bool,
     /// The member at which it was signed. It counts only among that member's keys.
     pub node: String,
 }
@@ -79,6 +82,8 @@ pub enum Topic {
 }
 
 impl Topic {
+    pub const ALL: [Topic; 3] = [Topic::Acknowledgements, Topic::Sightings, Topic::RollCalls];
+
     pub fn name(self) -> &'static str {
         match self {
             Topic::Acknowledgements => "acknowledgements",
@@ -153,7 +158,8 @@ impl Declaration {
                 lines.push(format!("END the roll call, with {unaccounted} UNACCOUNTED FOR."));
             }
         }
-        lines.push(format!("Signed at {}, {}.", self.node, words::time(self.at)));
+        let when = if self.is_undated { "some time after " } else { "" };
+        lines.push(format!("Signed at {}, {when}{}.", self.node, words::time(self.at)));
         lines
     }
 
@@ -185,11 +191,46 @@ pub struct SignedDeclaration {
 pub struct Declared {
     pub says: Says,
     pub at: Timestamp,
+    pub is_undated: bool,
+    /// When it was made. Its node may narrow this later, with no signature.
+    pub made: Span,
     pub node: String,
     pub person: String,
     pub id: Hash,
     /// A hash that takes in the signature. Nobody could name it before the person had signed.
     pub seal: Hash,
+}
+
+impl Declared {
+    pub(crate) fn of(declaration: Declaration, person: String, id: Hash, seal: Hash) -> Declared {
+        let Declaration { says, at, is_undated, node } = declaration;
+        let made = Span { earliest: at, latest: if is_undated { Span::NO_END } else { at } };
+        Declared { says, at, is_undated, made, node, person, id, seal }
+    }
+
+    /// A time that had passed when it was signed, and that its node can't make later.
+    pub fn not_before(&self) -> Timestamp {
+        self.at.min(self.made.earliest)
+    }
+}
+
+/// The times between which something happened.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl Span {
+    pub const NO_END: Timestamp = Timestamp::UNKNOWN;
+
+    pub fn at(time: Timestamp) -> Span {
+        Span { earliest: time, latest: time }
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.earliest == self.latest
+    }
 }
 
 /// Who may declare, as of one position of the order.
@@ -228,8 +269,7 @@ impl Declarers {
         if matches!(declaration.says, Says::EndOfRollCall { .. }) && !is_a_supervisor {
             return Err(Refusal::NotSupervisor);
         }
-        let Declaration { says, node, .. } = declaration;
-        Ok(Declared { says, at, node, person, id, seal })
+        Ok(Declared::of(declaration, person, id, seal))
     }
 
     /// A passkey counts only on the signing page, since a captured node's console could show other words.

@@ -49,7 +49,7 @@ pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer}
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use declaration::{
     Declaration, Declared, Declarers, Place, ROLL_CALLS_NAMED_MAX, SIGHTED_MAX, Says,
-    SignedDeclaration, Topic,
+    SignedDeclaration, Span, Topic,
 };
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};

@@ -66,8 +66,7 @@ impl Phone {
 /// As if this person's signature had been checked.
 pub fn declared(declaration: Declaration, person: &str) -> Declared {
     let (id, seal) = (declaration.id(Hash::ZERO), Hash::of("trial seal", &declaration));
-    let Declaration { says, at, node } = declaration;
-    Declared { says, at, node, person: person.into(), id, seal }
+    Declared::of(declaration, person.into(), id, seal)
 }
 
 pub fn person(index: usize) -> String {

@@ -210,6 +210,17 @@ impl Annunciator {
         Some(())
     }
 
+    /// For a signature that was given at this node. The name is then this node's own, so no date has to bear it out.
+    pub fn acknowledge_own(&mut self, name: &str, acknowledged: &Acknowledged) {
+        let named = name.split_once('@').and_then(|(id, _)| self.occurrences.get_mut(id));
+        if let Some(Occurrence { shown, .. }) =
+            named.filter(|it| occurrence_name(&it.shown) == name)
+        {
+            shown.acknowledged.get_or_insert_with(|| acknowledged.clone());
+            shown.needs_acknowledgement = false;
+        }
+    }
+
     fn forget_the_old(&mut self, time: Timestamp) {
         let is_old = |at: &_| time.since(Timestamp::from(*at)) > CLOSED_KEPT_FOR;
         self.occurrences.retain(|_, Occurrence { shown, .. }| {

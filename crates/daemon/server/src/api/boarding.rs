@@ -125,7 +125,12 @@ enum Word {
 }
 
 /// Returns once the word has come as far as is `needed`, or further.
-async fn await_word(api: &Api, lockout: Hash, needed: Word, deadline: Instant) -> Result<Word, Problem> {
+async fn await_word(
+    api: &Api,
+    lockout: Hash,
+    needed: Word,
+    deadline: Instant,
+) -> Result<Word, Problem> {
     loop {
         let is_patient = Instant::now() < deadline;
         let look = api.read(Tense::Present, Staleness { stale: false }, move |node, _, now| {

@@ -10,12 +10,14 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
 use tidewatch_api_types::{DeclarationDraft, DeclarationSigning, SavedDeclaration};
 use tidewatch_fleet::{Now, Timestamp};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Declaration, Declared, Declarers, Refusal, Says, SignedDeclaration, Topic,
+    CLOCK_ERROR_MAX, Declaration, Declared, Declarers, Refusal, Says, SignedDeclaration, Span,
+    Topic,
 };
-use tidewatch_node::Node;
+use tidewatch_node::{Boot, Node};
 use tidewatch_observed::{Action, Content, Update, Value, View};
 use tokio::sync::Mutex;
 
@@ -24,16 +26,16 @@ use super::drafts::{carries_signatures, signature_of, signer_of};
 use super::extract::Json;
 use super::observed::aside;
 use super::register::explain;
-use super::{Api, Problem};
+use super::{Api, Problem, datings};
 use crate::runtime::Sender;
 
 /// After the node's name. No client writes there.
-const FOLDER: &str = "$alarms/";
+pub(super) const FOLDER: &str = "$alarms/";
 /// It has a share of the node's room of its own, so declarations crowd out nothing else.
 const WRITER: &str = "$declarations";
 const DRAFT_LIFE: Duration = Duration::from_secs(600);
 /// Of one member's on one topic, the newest. It is twice the people that a register can hold.
-const READ_MAX: usize = 32_768;
+pub(super) const READ_MAX: usize = 32_768;
 /// Of one member's in one read. The rest of its declarations wait for the next, so a forger holds up no reader.
 const FAILURES_MAX: usize = 256;
 /// With one new declaration. Any more are deleted with the next.
@@ -63,30 +65,33 @@ pub(super) struct Found {
 
 /// This node's time, for declarations.
 #[derive(Clone, Copy)]
-struct Date {
-    now: Timestamp,
-    /// Later than `now` if the machine has been frozen in a cut.
-    guess: Timestamp,
-    /// Otherwise it is the wall clock's, which may be anything.
-    is_the_fleets: bool,
+pub(super) struct Date {
+    /// The fleet's time has surely reached this.
+    pub now: Timestamp,
+    /// Otherwise `now` may be behind by any length of time.
+    pub is_sure: bool,
+    pub boot: Boot,
 }
 
 impl Date {
-    fn of(node: &Node, now: Now) -> Date {
-        let (is_the_fleets, guess) = (node.has_been_live(), node.fleet_time(now));
+    pub fn of(node: &Node, now: Now) -> Date {
         Date {
-            now: if is_the_fleets { node.time_reached(now) } else { guess },
-            guess,
-            is_the_fleets,
+            now: node.time_reached(now),
+            is_sure: node.knows_the_time(now),
+            boot: node.boot(now),
         }
     }
 
-    fn is_before(self, at: Timestamp) -> bool {
-        self.is_the_fleets && at > self.now.max(self.guess).after(CLOCK_ERROR_MAX)
+    pub fn at_most(self) -> Timestamp {
+        if self.is_sure { self.now.after(CLOCK_ERROR_MAX) } else { Span::NO_END }
+    }
+
+    pub fn is_before(self, at: Timestamp) -> bool {
+        at > self.at_most()
     }
 
     fn is_past(self, at: Timestamp, life: Duration) -> bool {
-        self.is_the_fleets && self.now > at.after(life)
+        self.now > at.after(life)
     }
 }
 
@@ -97,7 +102,7 @@ pub(super) fn is_reserved(key: &str) -> bool {
     })
 }
 
-fn folder(node: &str, topic: Topic) -> String {
+pub(super) fn folder(node: &str, topic: Topic) -> String {
     format!("{node}/{FOLDER}{}/", topic.name())
 }
 
@@ -107,7 +112,7 @@ fn key_of(topic: Topic, Declared { node, at, id, .. }: &Declared) -> String {
 }
 
 /// The date that [`key_of`] put into a key.
-fn date_in(key: &str) -> Option<Timestamp> {
+pub(super) fn date_in(key: &str) -> Option<Timestamp> {
     let (digits, _) = key.rsplit_once('/')?.1.split_once('-')?;
     Some(Timestamp(!u64::from_str_radix(digits, 16).ok()?))
 }
@@ -127,6 +132,7 @@ impl Checked {
             let (mut failures, mut has_news) = (0, false);
             let folder = folder(&member.name, topic);
             found.unread.extend(view.delay(&folder).map(|_| member.name.clone()));
+            let has_datings = datings::are_any(view, &folder);
             for key in view.keys(&folder, "", READ_MAX) {
                 let (key, declared) = match before.remove_entry(key) {
                     Some(known) => known,
@@ -137,8 +143,9 @@ impl Checked {
                     None => {
                         // A key that has been deleted may still be listed.
                         let Some(reading) = view.get(key) else { continue };
-                        let signed =
-                            parse(reading.content).filter(|it| it.declaration.topic() == topic);
+                        let signed = parse(reading.content).filter(|it: &SignedDeclaration| {
+                            it.declaration.topic() == topic && it.declaration.is_within_limits()
+                        });
                         let checked = signed.map(|it| declarers.check(it).ok());
                         failures += usize::from(matches!(checked, Some(None)));
                         let declared = checked.flatten().filter(|it| key_of(topic, it) == key);
@@ -146,27 +153,34 @@ impl Checked {
                         (key.into(), declared.map(Arc::new))
                     }
                 };
-                if date_in(&key).is_some_and(|at| date.is_past(at, topic.life())) {
+                let dated = declared.clone().map(|mut it| {
+                    if has_datings || it.is_undated {
+                        Arc::make_mut(&mut it).made = datings::made(view, &key, &it, date);
+                    }
+                    it
+                });
+                let latest = dated.as_ref().map(|it| it.made.latest).or(date_in(&key));
+                if date.is_sure && latest.is_some_and(|at| date.is_past(at, topic.life())) {
                     found.lapsed.extend((member.name == own).then(|| key.clone()));
                 } else {
                     // One that is dated ahead would outrank all that follow.
-                    let counts = |it: &&Arc<Declared>| it.says.protects() || !date.is_before(it.at);
-                    found.all.extend(declared.as_ref().filter(counts).cloned());
+                    let counts = |it: &Arc<Declared>| {
+                        it.says.protects() || !date.is_before(it.made.earliest)
+                    };
+                    found.all.extend(dated.filter(counts));
                 }
                 self.by_key.insert(key, declared);
             }
             with_news.extend(has_news.then(|| member.name.clone()));
         }
-        found.all.sort_by_key(|it| (it.at, it.id));
+        found.all.sort_by_key(|it| (it.made.earliest, it.at, it.id));
         (found, with_news)
     }
 }
 
-fn parse(content: Content) -> Option<SignedDeclaration> {
+pub(super) fn parse<T: DeserializeOwned>(content: Content) -> Option<T> {
     let Content::Register(Value::Text(text)) = content else { return None };
-    serde_json::from_str::<SignedDeclaration>(&text)
-        .ok()
-        .filter(|it| it.declaration.is_within_limits())
+    serde_json::from_str(&text).ok()
 }
 
 impl Api {
@@ -215,24 +229,34 @@ impl Api {
         let noted = self.signing_origin.clone();
         let draft = self.node.with(move |node, now, _| {
             node.ledger().register().ok_or_else(|| explain(Refusal::NoRegister, None))?;
-            let earliest = follows.map(|it| it.after(Duration::from_millis(1)));
-            let at = Date::of(node, now).now.max(earliest.unwrap_or_default());
-            let (declaration, fleet) =
-                (Declaration { says, at, node: own_name(node) }, node.ledger().first_fleet());
+            let Date { now: reached, is_sure, .. } = Date::of(node, now);
+            // An alarm may have been raised by a wrong wall clock.
+            let is_of_an_alarm = matches!(says, Says::Acknowledgement { .. });
+            let follows =
+                follows.filter(|it| !is_of_an_alarm || *it < reached.after(CLOCK_ERROR_MAX));
+            let at = follows.map_or(reached, |it| it.after(Duration::from_millis(1)).max(reached));
+            let declaration = Declaration { says, at, is_undated: !is_sure, node: own_name(node) };
+            let fleet = node.ledger().first_fleet();
             Ok(Json(DeclarationDraft {
                 id: declaration.id(fleet),
                 words: declaration.words(),
                 declaration,
                 fleet,
-                expires_at: at.after(DRAFT_LIFE).into(),
+                expires_at: at.max(node.fleet_time(now)).after(DRAFT_LIFE).into(),
                 signing_origin: noted.latest(node),
             }))
         });
         draft.await?
     }
+
+    pub(super) async fn save_own(&self, updates: Vec<Update>) -> Result<(), Problem> {
+        let sender = Sender { token: WRITER.into(), key: None, ticket: None };
+        self.node.telemetry().write(sender, || Ok::<_, Problem>((updates, None))).await?;
+        Ok(())
+    }
 }
 
-fn own_name(node: &Node) -> String {
+pub(super) fn own_name(node: &Node) -> String {
     node.latest_roster().get(node.me()).map(|it| it.name.clone()).unwrap_or_default()
 }
 
@@ -295,12 +319,16 @@ pub async fn declare(
     let needless = found.lapsed.into_iter().chain(outdated);
     // What has been checked is remembered after its deletion.
     let view = api.node.telemetry().glance().view;
-    let needless = needless
-        .filter(|it| *it != key && view.as_ref().is_some_and(|view| view.get(it).is_some()));
-    let mut updates = Vec::from_iter(needless.take(DELETED_MAX).map(deletion));
+    let is_kept = |key: &String| view.as_ref().is_some_and(|view| view.get(key).is_some());
+    let needless = needless.filter(|it| *it != key && is_kept(it)).take(DELETED_MAX);
+    let needless = needless.flat_map(|it| datings::keys_beside(&it).into_iter().chain([it]));
+    let mut updates = Vec::from_iter(needless.filter(is_kept).map(deletion));
+    if declared.is_undated && !is_kept(&key) {
+        let age = date.boot.age.saturating_sub(date.now.since(declared.at));
+        updates.push(datings::note(&key, Boot { age, ..date.boot }));
+    }
     updates.push(Update { key, action: Action::Set(Value::Text(text)) });
-    let sender = Sender { token: WRITER.into(), key: None, ticket: None };
-    api.node.telemetry().write(sender, || Ok::<_, Problem>((updates, None))).await?;
+    api.save_own(updates).await?;
     Ok(Json(SavedDeclaration { id: declared.id, signed_by: declared.person, only_here }))
 }
 
@@ -329,7 +357,7 @@ mod tests {
             place: Place::Ashore,
             answers: vec![],
         };
-        let declaration = Declaration { says, at, node: node.into() };
+        let declaration = Declaration { says, at, is_undated: false, node: node.into() };
         let (id, lines) = (declaration.id(ledger().first_fleet()), declaration.words());
         let signature =
             Phone::pack(words::challenge(id, &lines), Phone::of(signer).answer(id, &lines));
@@ -353,7 +381,7 @@ mod tests {
         }
         let mut checked =
             Checked { declarers: ledger.declarers().map(Arc::new), ..Checked::default() };
-        let date = Date { now: NOW, guess: NOW, is_the_fleets: true };
+        let date = Date { now: NOW, is_sure: true, boot: Boot::default() };
         [(); 2].map(|()| checked.read(&liar.view(), Topic::Sightings, ("p002", date)).0)
     }
 

@@ -192,7 +192,8 @@ impl Drafts {
 
     /// For a lock that is hung while its turbine's word is pending. Nobody's signature covers the mark.
     pub(super) async fn mark_as_early(&self, id: &ShortId) -> Result<(), Problem> {
-        self.get(id).await?.draft.lock().await.request.after = Some(tidewatch_node::early_lock_mark());
+        self.get(id).await?.draft.lock().await.request.after =
+            Some(tidewatch_node::early_lock_mark());
         Ok(())
     }
 

@@ -14,6 +14,7 @@ mod carriers;
 mod client_socket;
 mod connections;
 mod console;
+mod datings;
 mod decisions;
 mod declarations;
 mod drafts;
@@ -150,6 +151,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(paging::follow(api.clone()));
+    tokio::spawn(datings::publish(api.clone()));
     tokio::spawn(signing_origin::keep(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::annunciator::{Annunciator, Look, Sight, Standing};
+use super::declarations::own_name;
 use super::{Api, Problem, alarms, stops};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -171,19 +172,30 @@ pub async fn follow(api: Api) -> Result<(), Problem> {
 
 /// Observed state may be slow to read, and no look waits for it.
 async fn follow_acknowledgements(api: Api) {
+    let Ok(own) = api.node.with(|node, _, _| own_name(node)).await else { return };
     let mut changes = api.pages.annunciator.subscribe();
     while changes.wait_for(|it| it.raised().any(|it| it.needs_acknowledgement)).await.is_ok() {
         if let Ok(found) = api.declared_at_a_glance(Topic::Acknowledgements).await {
-            api.pages.change(|it| found.all.iter().for_each(|signed| acknowledge(it, signed)));
+            api.pages
+                .change(|it| found.all.iter().for_each(|signed| acknowledge(it, &own, signed)));
         }
         sleep(LOOK_EVERY).await;
     }
 }
 
-fn acknowledge(annunciator: &mut Annunciator, Declared { says, at, node, person, .. }: &Declared) {
-    if let Says::Acknowledgement { alarm, .. } = says {
-        let (by, at, node) = (person.clone(), (*at).into(), node.clone());
-        annunciator.acknowledge(alarm, Acknowledged { by, at, node });
+/// A node that did not know the time raised its alarm by its wall clock. No other node can tell which occurrence that was.
+fn acknowledge(annunciator: &mut Annunciator, own: &str, signed: &Declared) {
+    let Declared { says: Says::Acknowledgement { alarm, .. }, node, .. } = signed else { return };
+    let it = Acknowledged {
+        by: signed.person.clone(),
+        at: signed.made.earliest.into(),
+        node: node.clone(),
+    };
+    if node == own {
+        annunciator.acknowledge_own(alarm, &it);
+    }
+    if !signed.is_undated && signed.made.earliest == signed.at {
+        annunciator.acknowledge(alarm, it);
     }
 }
 

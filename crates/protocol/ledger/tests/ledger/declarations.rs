@@ -20,7 +20,7 @@ fn sighting(person: &str, answers: Vec<Hash>) -> Says {
 }
 
 fn signed(fleet: &Fleet, person: &str, says: Says, at: Timestamp) -> SignedDeclaration {
-    let declaration = Declaration { says, at, node: "p001".into() };
+    let declaration = Declaration { says, at, is_undated: false, node: "p001".into() };
     let (id, lines) = (declaration.id(fleet.ledger.first_fleet()), declaration.words());
     let signature = Phone::pack(words::challenge(id, &lines), Phone::of(person).answer(id, &lines));
     SignedDeclaration { declaration, person: person.into(), signature }

@@ -40,7 +40,8 @@ impl Interim {
     }
 
     pub fn is_due(&self, head: Height) -> bool {
-        self.owed_after.is_some_and(|gap| head >= Height { round: self.opened.round + gap, ..self.opened })
+        self.owed_after
+            .is_some_and(|gap| head >= Height { round: self.opened.round + gap, ..self.opened })
     }
 
     /// For a checkpoint of either kind that this node has reached, or has jumped to.

@@ -89,6 +89,18 @@ impl Node {
         self.alarm_clock.kept.is_none_or(|it| it.has_rebooted) && !self.has_seen_the_fleet_go_on()
     }
 
+    /// Whether [`Node::time_reached`] is near the true time. A process that has restarted may still know that.
+    pub fn knows_the_time(&self, now: Now) -> bool {
+        let has_counted_on = !self.is_alarm_time_unknown()
+            && now.wall <= self.time_reached(now).after(tidewatch_ledger::CLOCK_ERROR_MAX);
+        has_counted_on || self.is_date_sure(now)
+    }
+
+    pub fn boot(&self, now: Now) -> Boot {
+        let (boot, started_at) = self.alarm_clock.started;
+        Boot { age: boot.age + now.uptime.saturating_sub(started_at), ..boot }
+    }
+
     /// Whether the machine has rebooted since this node was last live.
     pub(super) fn has_rebooted(&self) -> bool {
         self.alarm_clock.kept.is_some_and(|it| it.has_rebooted) && !self.has_been_live()
@@ -125,9 +137,8 @@ impl Node {
             self.alarm_clock.keep_at = now.uptime + KEEP_EVERY;
             let (agreed, (last, count)) = (self.ledger().agreed_time(), self.alarm_clock.seen);
             self.alarm_clock.seen = (agreed, count.saturating_add((agreed > last).into()));
-            let (boot, started_at) = self.alarm_clock.started;
             let kept = Kept {
-                boot: Boot { age: boot.age + now.uptime.saturating_sub(started_at), ..boot },
+                boot: self.boot(now),
                 wall: now.wall,
                 alarm_time: self.time_counted(now),
                 reached: (self.time_reached(now), self.ledger().times_set()),

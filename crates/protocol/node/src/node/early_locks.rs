@@ -54,15 +54,22 @@ impl Node {
                 && !it.has_expired(time)
         };
         // One word is checked, so a captured platform's flood costs nothing.
-        (self.pending().find(is_its_word))
-            .is_some_and(|it| ledger.screen(it.author(), it.request(), time, [].into_iter()).is_ok())
+        (self.pending().find(is_its_word)).is_some_and(|it| {
+            ledger.screen(it.author(), it.request(), time, [].into_iter()).is_ok()
+        })
     }
 
     /// How many of the lockout's locks are early locks whose word is not yet overdue.
     pub fn locks_awaiting_word(&self, now: Now, lockout: &Lockout) -> usize {
         let time = self.alarm_time(now);
         // A date from before a setting of the time excuses nothing.
-        let is_awaited = |due: &&Timestamp| (time..=time.after(2 * WORD_FOLLOWS_WITHIN)).contains(due);
-        lockout.locks.iter().filter_map(|it| self.early_locks.0.get(&it.id)).filter(is_awaited).count()
+        let is_awaited =
+            |due: &&Timestamp| (time..=time.after(2 * WORD_FOLLOWS_WITHIN)).contains(due);
+        lockout
+            .locks
+            .iter()
+            .filter_map(|it| self.early_locks.0.get(&it.id))
+            .filter(is_awaited)
+            .count()
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! The latest of a sighting, a lock going on and a crew's dispatch gives the place. A lock coming off says only that the
 //! person has left that turbine, so it never overrides a sighting somewhere else. Only a sighting answers a roll call.
+//!
+//! A sighting whose time is in doubt ranks by the earliest that it can be, and is shown beside whatever it may have followed.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -64,7 +66,7 @@ fn by_person(sightings: &[Arc<Declared>]) -> HashMap<&str, Vec<(&Declared, &ledg
 /// When any of these people was last sighted.
 pub fn last_sighted(sightings: &[Arc<Declared>], people: &[String]) -> Option<Timestamp> {
     let names_one = |it: &&Arc<Declared>| matches!(&it.says, Says::Sighting { people: seen, .. } if seen.iter().any(|it| people.contains(it)));
-    sightings.iter().rfind(names_one).map(|it| it.at)
+    sightings.iter().rfind(names_one).map(|it| it.made.earliest)
 }
 
 /// The sightings that no muster needs any more.
@@ -75,11 +77,13 @@ pub fn outdated<'a>(
 ) -> impl Iterator<Item = &'a Declared> + use<'a> {
     let mut needed = HashSet::new();
     for own in by_person(sightings).values() {
-        let settled = own.iter().rposition(|(it, _)| it.at.after(OUTDATED_AFTER) < now);
-        needed.extend(own[settled.unwrap_or(0)..].iter().map(|(it, _)| it.id));
+        let all = || own.iter().map(|it| it.0);
+        let settled = all().rfind(|it| it.made.latest.after(OUTDATED_AFTER) < now);
         // A roll call's answers, and whatever takes one back.
-        let answered = own.iter().position(|(it, _)| roll_calls.is_answered_by(it));
-        needed.extend(own[answered.unwrap_or(own.len())..].iter().map(|(it, _)| it.id));
+        let answers = all().filter(|it| roll_calls.is_named_by(it)).map(Declared::not_before);
+        let since =
+            answers.fold(settled.map_or(Timestamp(0), |it| it.made.earliest), Timestamp::min);
+        needed.extend(all().filter(|it| it.made.latest >= since).map(|it| it.id));
     }
     sightings.iter().map(Arc::as_ref).filter(move |it| !needed.contains(&it.id))
 }
@@ -109,7 +113,8 @@ impl Known<'_> {
         let sighted = |&(it, place): &(&Declared, &ledger::Place)| Evidence {
             kind: EvidenceKind::Sighting,
             place: place_of(place, |name| vessels.contains(name)),
-            time: it.at.into(),
+            time: it.made.earliest.into(),
+            may_be_later: !it.made.is_exact(),
             by: Some(it.person.clone()),
             node: Some(it.node.clone()),
         };
@@ -134,14 +139,18 @@ impl Known<'_> {
         let source = left.map(|it| ordered(EvidenceKind::LockOff, &it.turbine, it.time)).or(latest);
         let place = source.as_ref().map_or(UNKNOWN, |it| it.place.clone());
 
-        let last = sightings.last().map(|it| it.0);
         let is_a_rival = |(it, _): &&(&Declared, _)| {
-            last.is_some_and(|last| it.node != last.node && it.at.after(SAME_TIME) >= last.at)
+            source.as_ref().is_some_and(|source| match &source.node {
+                Some(node) => {
+                    it.node != *node && it.made.latest.after(SAME_TIME) >= source.time.into()
+                }
+                None => !it.made.is_exact() && it.made.latest >= source.time.into(),
+            })
         };
-        let is_sighted = source.as_ref().is_some_and(|it| it.kind == EvidenceKind::Sighting);
-        let rival = sightings.iter().rfind(is_a_rival).filter(|_| is_sighted).map(sighted);
-        let standing =
-            sightings.iter().rev().take_while(|(_, place)| **place != ledger::Place::Unknown);
+        let mut nodes = HashSet::new();
+        let rivals =
+            sightings.iter().rev().filter(is_a_rival).filter(|it| nodes.insert(&it.0.node));
+        let rivals = Vec::from_iter(rivals.map(sighted));
         let lock = |it: &LockOn| {
             let expired = trail.and_then(|trail| trail.expired.get(&it.id));
             let expired =
@@ -153,13 +162,30 @@ impl Known<'_> {
             person: person.name.clone(),
             full_name: person.full_name.clone(),
             crew: person.crew.clone(),
-            disagrees: locked.chain(rival).filter(|it| it.place != place).collect(),
-            accounted: (self.roll_calls.newest())
-                .map(|_| standing.into_iter().any(|(it, _)| self.roll_calls.is_answered_by(it))),
+            disagrees: locked.chain(rivals).filter(|it| it.place != place).collect(),
+            accounted: self.roll_calls.newest().map(|_| self.is_accounted_for(sightings)),
             locks: locks.into_iter().flatten().map(lock).collect(),
             place,
             source,
         }
+    }
+
+    /// By an answer that nobody can have taken back since.
+    fn is_accounted_for(&self, sightings: &[(&Declared, &ledger::Place)]) -> bool {
+        let all = |is_unknown| {
+            sightings
+                .iter()
+                .filter(move |it| (*it.1 == ledger::Place::Unknown) == is_unknown)
+                .map(|it| it.0)
+        };
+        let taken_back_at = |it: &Declared, answer: &Declared| match it.node == answer.node {
+            true => it.not_before(),
+            false if self.roll_calls.is_named_by(it) => it.made.latest,
+            false => it.made.earliest,
+        };
+        all(false)
+            .filter(|it| self.roll_calls.is_answered_by(it))
+            .any(|answer| all(true).all(|it| taken_back_at(it, answer) < answer.not_before()))
     }
 }
 
@@ -199,7 +225,7 @@ fn ordered(kind: EvidenceKind, name: &str, time: Timestamp) -> Evidence {
         EvidenceKind::LockOff => Place { kind: PlaceKind::LeftTurbine, name: Some(name.into()) },
         _ => turbine(name),
     };
-    Evidence { kind, place, time: time.into(), by: None, node: None }
+    Evidence { kind, place, time: time.into(), may_be_later: false, by: None, node: None }
 }
 
 pub fn headcounts(everyone: &[Mustered]) -> Vec<Headcount> {

@@ -305,7 +305,7 @@ pub async fn start_roll_call(
         );
         return Err(Problem::new(StatusCode::CONFLICT, "roll_call_under_way", detail));
     }
-    let follows = under_way.newest().map(|it| it.at);
+    let follows = under_way.last_date();
     api.draft_declaration(Says::RollCall { reason, replaces: under_way.ids() }, follows).await
 }
 

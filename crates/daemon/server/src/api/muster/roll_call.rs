@@ -4,8 +4,8 @@
 //! older sighting, no copy of one and no wrong clock accounts for anyone.
 //!
 //! Both sides of a cut may start a roll call for one emergency. When they meet, neither side should lose its count.
-//! But a drill that a dark vessel never ended must not count days later. So an answer to any but the newest roll call
-//! counts only if it was given at most [`JOINS_WITHIN`] before the newest began.
+//! But a drill that a dark vessel never ended must not count days later. So an answer counts for a roll call that it
+//! does not name only if it was surely given at most [`JOINS_WITHIN`] before that roll call began.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ impl UnderWay {
         let mut ended_if_begun_by = BTreeMap::new();
         for it in declared {
             let (ids, limit) = match &it.says {
-                Says::RollCall { replaces, .. } => (replaces, it.at),
+                Says::RollCall { replaces, .. } => (replaces, it.not_before()),
                 Says::EndOfRollCall { ends, .. } => (ends, Timestamp(u64::MAX)),
                 _ => continue,
             };
@@ -40,10 +40,10 @@ impl UnderWay {
         }
         let is_open = |it: &&Arc<Declared>| {
             matches!(it.says, Says::RollCall { .. })
-                && ended_if_begun_by.get(&it.id).is_none_or(|&limit| it.at > limit)
+                && ended_if_begun_by.get(&it.id).is_none_or(|&limit| it.not_before() > limit)
         };
         let mut open = Vec::from_iter(declared.iter().filter(is_open).cloned());
-        open.sort_by_key(|it| Reverse((it.at, it.id)));
+        open.sort_by_key(|it| Reverse((it.made.latest, it.at, it.id)));
         open.truncate(ROLL_CALLS_NAMED_MAX);
         UnderWay(open)
     }
@@ -61,18 +61,23 @@ impl UnderWay {
     }
 
     pub fn is_answered_by(&self, sighting: &Declared) -> bool {
-        let (Says::Sighting { answers, .. }, Some(newest)) = (&sighting.says, self.newest()) else {
-            return false;
-        };
-        answers.contains(&newest.seal)
-            || sighting.at.after(JOINS_WITHIN) >= newest.at
-                && self.0.iter().any(|it| answers.contains(&it.seal))
+        let joins = |it: &Declared| sighting.not_before().after(JOINS_WITHIN) >= it.made.latest;
+        self.is_named_by(sighting) && self.0.iter().all(|it| names(sighting, it) || joins(it))
+    }
+
+    pub fn is_named_by(&self, sighting: &Declared) -> bool {
+        self.0.iter().any(|it| names(sighting, it))
+    }
+
+    /// What a roll call that replaces these is dated after.
+    pub fn last_date(&self) -> Option<Timestamp> {
+        self.0.iter().map(|it| it.not_before()).max()
     }
 
     pub fn listed(&self) -> Vec<RollCall> {
         let listed = |it: &Arc<Declared>| RollCall {
             id: it.id,
-            started: it.at.into(),
+            started: it.made.earliest.into(),
             by: it.person.clone(),
             node: it.node.clone(),
             reason: if let Says::RollCall { reason, .. } = &it.says {
@@ -83,4 +88,8 @@ impl UnderWay {
         };
         self.0.iter().map(listed).collect()
     }
+}
+
+fn names(sighting: &Declared, roll_call: &Declared) -> bool {
+    matches!(&sighting.says, Says::Sighting { answers, .. } if answers.contains(&roll_call.seal))
 }

@@ -20,17 +20,28 @@ struct Day {
     trail: Trail,
     sightings: Vec<Arc<Declared>>,
     roll_calls: Vec<Arc<Declared>>,
+    /// The next declaration is undated, and readers take it to be from this minute to that.
+    span: Option<(u64, u64)>,
 }
 
 impl Day {
     fn say(&mut self, at: u64, node: &str, says: Says) -> Arc<Declared> {
         let is_a_sighting = matches!(says, Says::Sighting { .. });
-        let said =
-            Arc::new(declared(Declaration { says, at: minute(at), node: node.into() }, "sam"));
+        let (at, is_undated) = (minute(at), self.span.is_some());
+        let mut said = declared(Declaration { says, at, is_undated, node: node.into() }, "sam");
+        if let Some((earliest, latest)) = self.span.take() {
+            said.made = ledger::Span { earliest: minute(earliest), latest: minute(latest) };
+        }
+        let said = Arc::new(said);
         let list = if is_a_sighting { &mut self.sightings } else { &mut self.roll_calls };
         list.push(said.clone());
-        list.sort_by_key(|it| it.at);
+        list.sort_by_key(|it| it.made.earliest);
         said
+    }
+
+    fn undated(&mut self, earliest: u64, latest: u64) -> &mut Day {
+        self.span = Some((earliest, latest));
+        self
     }
 
     fn start(&mut self, at: u64, node: &str, replaces: &[&Declared]) -> Arc<Declared> {
@@ -183,4 +194,65 @@ fn a_sighting_is_outdated_an_hour_after_the_next_unless_a_roll_call_needs_it() {
     assert_eq!(outdated(&day.roll_calls, 60), []);
     assert_eq!(outdated(&day.roll_calls, 600), [minute(1)]);
     assert_eq!(outdated(&[], 600), [minute(1), minute(3)]);
+}
+
+#[test]
+fn a_sighting_of_uncertain_time_is_shown_beside_whatever_it_may_have_followed() {
+    let day = &mut Day::default();
+    let doubts = |day: &Day| {
+        Vec::from_iter(day.row().disagrees.iter().map(|it| (it.place.to_string(), it.may_be_later)))
+    };
+    day.undated(1, 300).see(1, "p002", &[]);
+    day.see(100, "p003", &[]);
+    assert_eq!((day.place(), doubts(day)), ("p003".into(), vec![("p002".into(), true)]));
+    day.lock_on(200, "T1");
+    assert_eq!((day.place(), doubts(day)), ("T1".into(), vec![("p002".into(), true)]));
+    assert_eq!(count::outdated(&day.sightings, &UnderWay::default(), minute(290)).count(), 0);
+    day.lock_off(301);
+    assert_eq!(doubts(day), []);
+}
+
+#[test]
+fn no_dating_makes_the_answers_to_an_old_drill_count_in_a_later_roll_call() {
+    for (earliest, latest) in [(0, 0), (0, 900), (900, 900)] {
+        let day = &mut Day::default();
+        let drill = day.undated(earliest, latest).start(0, "p002", &[]);
+        day.undated(earliest, latest).see(1, "p002", &[&drill]);
+        assert_eq!(day.row().accounted, Some(true));
+        day.start(600, "p001", &[]);
+        assert_eq!(day.row().accounted, Some(false), "{earliest} to {latest}");
+    }
+}
+
+#[test]
+fn an_answer_counts_for_an_undated_roll_call_only_if_it_is_surely_late_enough() {
+    for (earliest, latest, counts) in [(0, 900, false), (900, 900, false), (620, 620, true)] {
+        let day = &mut Day::default();
+        let first = day.start(600, "p001", &[]);
+        day.see(601, "ashore", &[&first]);
+        day.undated(earliest, latest).start(0, "p002", &[]);
+        assert_eq!(day.row().accounted, Some(counts), "{earliest} to {latest}");
+    }
+}
+
+#[test]
+fn an_answer_that_may_have_been_taken_back_accounts_for_nobody_until_it_is_given_again() {
+    let day = &mut Day::default();
+    let fire = day.start(0, "p001", &[]);
+    day.undated(1, 100).see(1, "unknown", &[&fire]);
+    day.see(50, "p002", &[&fire]);
+    day.undated(200, 200).see(60, "p003", &[&fire]);
+    assert_eq!(day.row().accounted, Some(false));
+    day.see(101, "p002", &[&fire]);
+    assert_eq!(day.row().accounted, Some(true));
+}
+
+#[test]
+fn a_lock_from_before_the_time_was_set_back_is_no_later_than_the_next_entry() {
+    let (mut trails, turbine) = (Trails::default(), "T1".into());
+    let lock_on = Some(Step { position: 7, turbine, time: minute(900) });
+    trails.by_person.insert(ADA.into(), Trail { lock_on, ..Trail::default() });
+    trails.bounds = vec![(5, minute(1)), (9, minute(3))];
+    trails.keep_to_bounds();
+    assert_eq!(trails.by_person[ADA].lock_on.as_ref().unwrap().time, minute(3));
 }

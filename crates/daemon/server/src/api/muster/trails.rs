@@ -13,6 +13,8 @@ use crate::api::{Api, PAGE_RECORDS_MAX, Problem};
 
 /// About two days of a fleet with 3,000 people at work.
 const LOOK_BACK_ENTRIES: u64 = 20_000;
+/// One for each page that is looked back over, and as many to spare.
+const BOUNDS_MAX: usize = 2 * LOOK_BACK_ENTRIES as usize / PAGE_RECORDS_MAX;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Step {
@@ -36,6 +38,8 @@ pub struct Trails {
     read_to: u64,
     /// Each is of the positions after its start, up to its end. They are what the archive has yet to fetch.
     unread: Vec<Range<u64>>,
+    /// The position and time of each entry that may follow a fall of the agreed time, while earlier ones are unread.
+    pub(super) bounds: Vec<(u64, Timestamp)>,
 }
 
 impl Trails {
@@ -55,17 +59,37 @@ impl Trails {
             let Range { start, end } = self.unread[index].clone();
             let page = api.node.archive(move |it| it.page(start, (end - start) as usize)).await?;
             let entries = page.unwrap_or_default();
-            entries.iter().for_each(|it| self.note(it));
+            self.note_page(&entries);
             self.unread[index].start += entries.len() as u64;
             if self.unread[index].is_empty() {
                 self.unread.swap_remove(index);
             }
         }
+        self.keep_to_bounds();
         Ok(())
     }
 
-    /// Entries may come in any order.
-    pub fn note(&mut self, entry: &Entry) {
+    /// Pages may come in any order.
+    fn note_page(&mut self, entries: &[Entry]) {
+        entries.iter().for_each(|it| self.note(it));
+        let falls = entries.windows(2).filter(|it| it[1].agreed_time < it[0].agreed_time);
+        let bounds = entries.first().into_iter().chain(falls.map(|it| &it[1]));
+        self.bounds.extend(bounds.map(|it| (it.position, it.agreed_time)));
+    }
+
+    /// The stewards can set the agreed time back. No step is later than an entry that follows it.
+    pub(super) fn keep_to_bounds(&mut self) {
+        let trails = self.by_person.values_mut().filter(|_| !self.bounds.is_empty());
+        for step in trails.flat_map(|it| it.lock_on.iter_mut().chain(&mut it.lock_off)) {
+            let later = self.bounds.iter().filter(|it| it.0 > step.position);
+            step.time = later.map(|it| it.1).fold(step.time, Timestamp::min);
+        }
+        let first_unread = self.unread.iter().map(|it| it.start).min();
+        self.bounds.retain(|it| first_unread.is_some_and(|start| it.0 > start));
+        self.bounds.truncate(BOUNDS_MAX);
+    }
+
+    fn note(&mut self, entry: &Entry) {
         let Some(turbine) = &entry.scope.turbine else { return };
         let note_in = |last: &mut Option<Step>| {
             if last.as_ref().is_none_or(|it| it.position < entry.position) {

@@ -192,14 +192,14 @@ function personRow({ person, full_name, crew, place: where, source, disagrees, a
     draw();
   };
   const doubt = (/** @type {Answer} */ it) =>
-    badge("warning", it.kind === "sighting" ? `${sourceOf(it)} says ${nameOf(it.place)}` : `Lock still on ${it.place.name}`);
+    badge("warning", it.kind === "sighting" ? `${sourceOf(it)} says ${nameOf(it.place)}${it.may_be_later ? ", perhaps later" : ""}` : `Lock still on ${it.place.name}`);
   return element("li.person",
     element("label.name",
       element("input.operator", { type: "checkbox", checked: isTicked, onchange: tick, value: person }),
       element("strong", full_name), element("small", person)),
     element("span.crew", crew && `Crew ${crew}`),
     element("strong.where", nameOf(where)),
-    element("small.source", source ? `${sourceOf(source)}, ${howOld}` : "No record"),
+    element("small.source", source ? `${sourceOf(source)}, ${howOld}${source.may_be_later ? " or later" : ""}` : "No record"),
     element("span.marks",
       accounted === false && badge("danger", "Unaccounted"),
       accounted === true && badge("final", "Accounted for"),
