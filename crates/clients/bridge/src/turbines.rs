@@ -108,6 +108,8 @@ pub struct View {
     proven: Option<Duration>,
     /// The turbines that it says are retracted, by what all spellings of a name share.
     retracted: BTreeMap<Vec<u8>, Vec<String>>,
+    /// The places of the answer's lockouts, in the same way.
+    places: BTreeMap<Vec<u8>, Vec<usize>>,
 }
 
 impl View {
@@ -118,7 +120,11 @@ impl View {
         for name in told.retracted {
             retracted.entry(skeleton(&name).collect()).or_default().push(name);
         }
-        Ok(View { asked, answer, proven, retracted })
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, lockout) in answer.lockouts.iter().enumerate() {
+            places.entry(skeleton(&lockout.turbine).collect()).or_default().push(place);
+        }
+        Ok(View { asked, answer, proven, retracted, places })
     }
 
     fn is_current(&self) -> bool {
@@ -135,7 +141,9 @@ impl View {
 
     /// All that the name could mean.
     fn lockouts_on(&self, turbine: &str) -> Vec<&Lockout> {
-        self.answer.lockouts.iter().filter(|it| is_same_name(&it.turbine, turbine)).collect()
+        let places = self.places.get(&Vec::from_iter(skeleton(turbine))).into_iter().flatten();
+        let alike = places.map(|&place| &self.answer.lockouts[place]);
+        alike.filter(|it| is_same_name(&it.turbine, turbine)).collect()
     }
 
     pub fn is_registered(&self, name: &str) -> bool {

@@ -10,7 +10,7 @@ use anyhow::Result;
 use tidewatch_api_types::{Register, Turbine};
 use tidewatch_bridge::View;
 use tidewatch_client::{Client, ClientError};
-use tidewatch_ledger::{has_same_readings, is_same_name};
+use tidewatch_ledger::NameIndex;
 
 /// How many of a topic's levels one turbine's name may take.
 const LEVELS_MAX: usize = 8;
@@ -19,10 +19,47 @@ const LEVELS_MAX: usize = 8;
 pub struct Ours<'a> {
     platform: &'a str,
     named: &'a [String],
+    named_index: NameIndex<()>,
     /// They come from the node's register, which may be old.
-    names: Mutex<Vec<String>>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    names: BTreeSet<String>,
+    /// A register may give one platform thousands, so no name is compared with each.
+    spellings: NameIndex<String>,
     /// Every name that has been among them since the start.
-    ever: Mutex<BTreeSet<String>>,
+    ever: BTreeSet<String>,
+}
+
+fn index_of<'a>(names: impl IntoIterator<Item = &'a String>) -> NameIndex<()> {
+    let mut index = NameIndex::default();
+    names.into_iter().for_each(|it| _ = index.insert(it, ()));
+    index
+}
+
+impl Known {
+    fn has(&self, turbine: &str) -> bool {
+        self.names.contains(turbine) || self.spellings.exactly(turbine).is_some()
+    }
+
+    /// Says whether it is new, and no other spelling of one that was there.
+    fn add(&mut self, turbine: &str) -> bool {
+        if self.has(turbine) {
+            return false;
+        }
+        let is_new = self.spellings.get(turbine).is_none();
+        self.names.insert(turbine.into());
+        self.spellings.insert(turbine, turbine.into());
+        self.ever.insert(turbine.into()) && is_new
+    }
+
+    /// Forgets the names that mean another platform's turbine, and none of this platform's.
+    fn forget_moved(&mut self, ours: &NameIndex<()>, others: &NameIndex<()>) {
+        let has_moved = |name: &String| ours.get(name).is_none() && others.get(name).is_some();
+        self.names.extract_if(.., has_moved).for_each(|it| _ = self.spellings.remove(&it));
+    }
 }
 
 /// The turbines for which a `false` at some topic counts, besides those that the whole topic names.
@@ -30,25 +67,23 @@ pub enum Others {
     /// Some of its levels name these, as in `T044/state`. There may be none.
     Mentioned(BTreeSet<String>),
     /// It names no row of the register, so it could be a slip for any of the bridge's turbines.
-    All(Vec<String>),
+    All(BTreeSet<String>),
 }
 
 impl Others {
-    pub fn names(&self) -> Vec<&String> {
-        match self {
-            Others::Mentioned(names) => names.iter().collect(),
-            Others::All(names) => names.iter().collect(),
-        }
+    pub fn names(&self) -> &BTreeSet<String> {
+        let (Others::Mentioned(names) | Others::All(names)) = self;
+        names
     }
 }
 
 impl<'a> Ours<'a> {
     pub fn new(platform: &'a str, named: &'a [String]) -> Ours<'a> {
-        Ours { platform, named, names: Mutex::default(), ever: Mutex::default() }
+        Ours { platform, named, named_index: index_of(named), known: Mutex::default() }
     }
 
-    fn known(&self) -> MutexGuard<'_, Vec<String>> {
-        self.names.lock().expect("no holder panics")
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("no holder panics")
     }
 
     /// Reads the register, and forgets the turbines that it gives to other platforms. Gives the turbines that
@@ -61,44 +96,32 @@ impl<'a> Ours<'a> {
             register => {
                 let (ours, others): (Vec<_>, Vec<_>) =
                     register?.turbines.into_iter().partition(is_ours);
-                let fits = |name: &str, row: &Turbine| is_same_name(&row.name, name);
-                let has_moved = |name: &String| {
-                    !ours.iter().any(|row| fits(name, row))
-                        && others.iter().any(|row| row.platform.is_some() && fits(name, row))
-                };
-                let moved = Vec::from_iter(self.names().into_iter().filter(has_moved));
-                self.known().retain(|name| !moved.contains(name));
-                ours.into_iter().map(|it| it.name).collect()
+                let ours = Vec::from_iter(ours.into_iter().map(|it| it.name));
+                let others = others.iter().filter(|it| it.platform.is_some()).map(|it| &it.name);
+                let (own, others) = (index_of(&ours), index_of(others));
+                self.known().forget_moved(&own, &others);
+                ours
             }
         };
-        found.retain(|turbine| {
-            if self.has(turbine) {
-                return false;
-            }
-            let is_new = self.meant_by(turbine).is_empty();
-            self.known().push(turbine.clone());
-            self.ever.lock().expect("no holder panics").insert(turbine.clone()) && is_new
-        });
+        found.retain(|turbine| self.known().add(turbine));
         Ok(found)
     }
 
     pub fn is_named(&self, turbine: &str) -> bool {
-        self.named.iter().any(|it| is_same_name(it, turbine))
+        self.named_index.get(turbine).is_some()
     }
 
-    pub fn names(&self) -> Vec<String> {
-        self.known().clone()
+    pub fn names(&self) -> BTreeSet<String> {
+        self.known().names.clone()
     }
 
     pub fn has(&self, turbine: &str) -> bool {
-        let names = self.known();
-        names.iter().any(|it| it == turbine)
-            || names.iter().any(|it| has_same_readings(it, turbine))
+        self.known().has(turbine)
     }
 
     /// There may be several: `A01-02` is both `A12` and `A102`.
     pub fn meant_by(&self, name: &str) -> Vec<String> {
-        self.known().iter().filter(|it| is_same_name(it, name)).cloned().collect()
+        self.known().spellings.all(name).cloned().collect()
     }
 
     /// `name` is a topic without the prefix. Names ignore punctuation, so `T042/1` is `T421`, and mentions `T042`.
@@ -133,4 +156,22 @@ impl<'a> Ours<'a> {
 fn parts(topic: &str) -> BTreeSet<String> {
     let levels = &Vec::from_iter(topic.split('/'));
     (1..=LEVELS_MAX).flat_map(|count| levels.windows(count)).map(|it| it.join("/")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_spelling_is_no_new_turbine_and_a_turbine_that_has_moved_is_forgotten() {
+        let mut known = Known::default();
+        let added = ["T042", "t-42", "A12", "A102", "A01-02"].map(|it| known.add(it));
+        assert_eq!(added, [true, false, true, true, false]);
+        assert_eq!(known.spellings.all("A1-2").count(), 3);
+
+        let (ours, others) = (["A12".into()], ["T42".into(), "A102".into()]);
+        known.forget_moved(&index_of(&ours), &index_of(&others));
+        assert_eq!(Vec::from_iter(&known.names), ["A01-02", "A12"]);
+        assert!(!known.has("T42") && !known.add("T042") && known.has("T42"));
+    }
 }

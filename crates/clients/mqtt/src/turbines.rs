@@ -18,7 +18,7 @@ use tidewatch_bridging::{
 };
 use tidewatch_fleet::Now;
 use tidewatch_host::clock;
-use tidewatch_ledger::{has_same_readings, is_same_name};
+use tidewatch_ledger::NameIndex;
 
 use super::broker::{Broker, Message, OnDisconnect, Session};
 use super::ours::{Others, Ours};
@@ -71,6 +71,8 @@ impl Plant {
 /// it to this platform, and its retraction is proposed at once, for the node to judge.
 pub struct Isolations<'a> {
     plants: BTreeMap<String, Plant>,
+    /// The keys of `plants`.
+    spellings: NameIndex<String>,
     ours: &'a Ours<'a>,
     to: Outlets,
     /// The connection to the broker, and until when all that reached it has come.
@@ -88,8 +90,9 @@ impl<'a> Isolations<'a> {
     pub fn of(ours: &'a Ours, broker: &Broker, to: Outlets, heard: Notebook) -> Isolations<'a> {
         let (probes, owed) =
             (Probes::at(format!("{}/isolation", broker.own_topic())), to.owed.notes.all());
-        let (plants, broker, changed, gained) = Default::default();
-        let mut all = Isolations { plants, ours, to, broker, probes, heard, changed, gained };
+        let (plants, spellings, broker, changed, gained) = Default::default();
+        let mut all =
+            Isolations { plants, spellings, ours, to, broker, probes, heard, changed, gained };
         // The node knows them by these spellings, whatever the plant's are.
         ours.names().iter().for_each(|turbine| _ = all.plant_of(turbine));
         for (turbine, name) in owed {
@@ -105,7 +108,7 @@ impl<'a> Isolations<'a> {
     /// With the spelling that it is kept under.
     fn plant_of(&mut self, turbine: &str) -> (String, &mut Plant) {
         let spelt = self.plants.get_key_value(turbine).map(|it| it.0);
-        let known = spelt.or_else(|| self.plants.keys().find(|it| has_same_readings(it, turbine)));
+        let known = spelt.or_else(|| self.spellings.exactly(turbine));
         let name = known.cloned().unwrap_or_else(|| self.add_plant(turbine));
         let plant = self.plants.get_mut(&name).expect("it was put there");
         (name, plant)
@@ -120,14 +123,15 @@ impl<'a> Isolations<'a> {
         let topic = Topic::new(uptime(), self.ours.is_named(turbine), memory);
         let mut plant = Plant { topic, word, has_said_false: false };
         plant.listen(self.broker);
-        let mut alike = self.plants.iter_mut().filter(|(it, _)| is_same_name(it, turbine));
+        let is_false = |other: &mut Plant| other.word.speaker().hearing().false_at.is_some();
         if self.ours.has(turbine)
-            && alike.any(|(_, other)| other.word.speaker().hearing().false_at.is_some())
+            && self.spellings.all(turbine).any(|it| self.plants.get_mut(it).is_some_and(is_false))
         {
             let heard = plant.topic.hear_elsewhere(uptime(), turbine, true);
             plant.hear(turbine, heard);
         }
         self.plants.insert(turbine.into(), plant);
+        self.spellings.insert(turbine, turbine.into());
         turbine.into()
     }
 
@@ -144,7 +148,7 @@ impl<'a> Isolations<'a> {
         let stands = |it: &mut Plant| it.word.speaker().hearing().false_at.is_some();
         for (topic, stands) in Vec::from_iter(topics.map(|it| (it.0.clone(), stands(it.1)))) {
             let others = self.ours.others(&topic, view);
-            for turbine in others.names().into_iter().filter(|it| new.contains(it)) {
+            for turbine in others.names().intersection(&new) {
                 self.tell(turbine, turbine, |it| it.hear_elsewhere(uptime(), &topic, true));
                 if !stands {
                     self.tell(turbine, turbine, |it| it.hear_elsewhere(uptime(), &topic, false));
@@ -264,17 +268,21 @@ impl<'a> Isolations<'a> {
         let mut said = words::read(message.payload().ok());
         let is_false = said == Said::False;
         if self.plants.len() >= WORDS_MAX {
-            let Isolations { plants, ours, to, .. } = self;
+            let Isolations { plants, spellings, ours, to, .. } = self;
             plants.retain(|turbine, it| {
-                it.word.speaker().is_reported(now.uptime)
+                let is_kept = it.word.speaker().is_reported(now.uptime)
                     || ours.has(turbine)
                     || it.word.speaker().is_retracting()
-                    || to.owed.notes.has(turbine)
+                    || to.owed.notes.has(turbine);
+                if !is_kept {
+                    spellings.remove(turbine);
+                }
+                is_kept
             });
         }
         let has_room = self.plants.len() < WORDS_MAX;
         let (ours, others) = (self.ours, self.ours.others(name, view));
-        let barred = others.names().into_iter().filter(|it| is_false && (has_room || ours.has(it)));
+        let barred = others.names().iter().filter(|it| is_false && (has_room || ours.has(it)));
         let barred = BTreeSet::from_iter(barred.map(|it| self.plant_of(it).0));
         // The register may have changed since the topic's last `false`, which was then for other turbines.
         for (turbine, plant) in self.plants.iter_mut().filter(|it| !barred.contains(it.0)) {

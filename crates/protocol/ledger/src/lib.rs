@@ -59,7 +59,7 @@ pub use ledger::{CLOCK_ERROR_MAX, LEAD_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
-pub use names::{canonical, has_same_readings, is_same_name, skeleton};
+pub use names::{Index as NameIndex, canonical, has_same_readings, is_same_name, skeleton};
 pub use once::forwarded::Forward;
 pub use once::repeats::{KeyHash, Once};
 pub use once::watermarks::{Memory, SEQUENCE_WINDOW, start_under};

@@ -109,7 +109,7 @@ fn without_leading_zeros(name: impl Iterator<Item = u8>) -> impl Iterator<Item =
 
 /// Values by name, under any spelling.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Index<T>(BTreeMap<(Vec<u8>, Vec<Gap>), T>);
+pub struct Index<T>(BTreeMap<(Vec<u8>, Vec<Gap>), T>);
 
 impl<T> Default for Index<T> {
     fn default() -> Index<T> {
