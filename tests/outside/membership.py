@@ -27,7 +27,11 @@ def approve(trial, node, *act, stewards=(1, 2)):
 def move(trial, node, *act, stewards=(1, 2)):
     """Drafts, approves and proposes a motion. The exit code is 0 if final and 3 if refused."""
     motion = approve(trial, node, *act, stewards=stewards)
-    return trial.fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=node).returncode
+    since = trial.record.now()
+    code = trial.fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=node).returncode
+    if act[0] == "remove" and code == 0:
+        trial.record.note("removed", node=act[1], since=since)
+    return code
 
 
 def all_give_no_weight(nodes, member):

@@ -415,6 +415,16 @@ def not_current_for_a_thiefs_batch(story):
 
 
 @near_miss(currency.writes_are_taken)
+def not_a_member_before_its_removal_is_proposed(story):
+    story.turn_away_batch("not_a_member")
+    story.now += 60
+    since = story.now
+    story.lock_out()
+    story.change_roster("remove")
+    story.note("removed", since=since)
+
+
+@near_miss(currency.writes_are_taken)
 def not_a_member_at_the_owner_of_a_new_key(story):
     story.note("rekey")
     story.change_roster("rotate")

@@ -26,6 +26,7 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     rekeyed   node: it has
     handover  node, since: until now it was to stop, so that another release could take its place
     liar      node: from here on, not honest
+    removed   node, since: the motion that has removed it was proposed then
     outsider  node: it was never admitted
     thief     node: it has a member's retired key, and an empty disk
     stranded  node, since: it was cut off from then until it lost its disk, and its key is retired before that cut heals

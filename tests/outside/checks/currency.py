@@ -246,9 +246,11 @@ def writes_are_taken(history):
         return call.body.get("kind") == "withdraw" and history.is_full(call.node, call.at) and has_failed
 
     def is_shut_out(call):
-        """C5: a node that is out of the fleet could pass no observed write on."""
+        """C5: a node that is out of the fleet could pass no observed write on, nor one whose removal is pending."""
         known = history.position_known(call.node, call.sent)
-        return call.path == "/v1/observed" and (is_a_thiefs(call) or could_be_out(history, call, known))
+        removals = (note for note in history.of("removed") if note.node == call.node)
+        is_leaving = any(note.since <= call.at and call.sent <= note.at for note in removals)
+        return call.path == "/v1/observed" and (is_leaving or is_a_thiefs(call) or could_be_out(history, call, known))
 
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")
