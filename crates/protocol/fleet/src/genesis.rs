@@ -132,6 +132,20 @@ mod tests {
     }
 
     #[test]
+    fn every_spelling_of_a_point_of_small_order_is_a_weak_key() {
+        let points = curve25519_dalek::constants::EIGHT_TORSION.map(|it| it.compress().0);
+        // Only 0 and 1 have a second spelling, with the field's prime added.
+        let unreduced =
+            [0xed, 0xee].map(|low| std::array::from_fn(|at| if at == 0 { low } else { 0xff }));
+        for mut key in points.into_iter().chain(unreduced) {
+            for sign in [0, 0x80] {
+                key[31] = key[31] & 0x7f | sign;
+                assert!(PublicKey(key).is_weak(), "{key:?}");
+            }
+        }
+    }
+
+    #[test]
     fn one_key_can_not_vote_twice() {
         let mut roster = trial::genesis(&[1, 1]).roster();
         assert_eq!(roster.validate(), Ok(()));

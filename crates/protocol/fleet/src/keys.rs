@@ -39,8 +39,10 @@ impl PublicKey {
     pub fn is_weak(&self) -> bool {
         // The neutral point and a scalar of zero, which hold only for a key of small order.
         let blank = std::array::from_fn::<u8, 64, _>(|at| u8::from(at == 0));
-        let key = VerificationKey::try_from(self.0);
-        key.is_ok_and(|key| key.verify(&blank.into(), b"").is_ok())
+        // Each motion has the whole roster checked, so keys that begin like no such point are spared.
+        matches!(self.0[0], 0x00 | 0x01 | 0x26 | 0xc7 | 0xec..=0xee)
+            && VerificationKey::try_from(self.0)
+                .is_ok_and(|it| it.verify(&blank.into(), b"").is_ok())
     }
 }
 
