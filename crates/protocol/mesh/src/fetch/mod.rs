@@ -6,7 +6,7 @@
 //!   three round trips of that share on the way. So slower answers mean fewer requests.
 //! - **One retry rule.** An answer is late after a few round trips, plus the time that the link
 //!   needs for what was asked before it. The want then goes to another holder, and the late answer
-//!   is still taken if it comes first.
+//!   is still taken if it comes first, however late.
 //! - **Back-off.** A peer that is late is asked nothing more until it answers, or a wait has passed
 //!   that doubles with its misses. A want that every holder has failed rests, twice as long each
 //!   time. So asking never rises when capacity falls.
@@ -42,6 +42,12 @@ const PEER_REQUESTS_MAX: usize = 64;
 pub trait Want: Ord + Clone {
     /// About how much the answer weighs.
     fn answer_bytes(&self) -> usize;
+
+    /// Whether the answer may weigh a hundred times that. The wait then doubles with each peer that
+    /// owes it, or all would be sending it at once, each in a sliver of the link.
+    fn may_be_huge(&self) -> bool {
+        false
+    }
 }
 
 /// What the fetcher must know of the world, as of one tick.
@@ -98,6 +104,8 @@ struct Wanted {
     /// Within a class, the oldest want goes first.
     serial: u64,
     tried: MemberSet,
+    /// Those that were asked and have not answered, even if they have been given up on.
+    owing: MemberSet,
     /// How often every holder has been tried.
     passes: u32,
     rest_until: Option<Duration>,
@@ -129,6 +137,7 @@ impl<W: Want> Fetcher<W> {
             class,
             serial: self.serial,
             tried: MemberSet::new(),
+            owing: MemberSet::new(),
             passes: 0,
             rest_until: None,
             awaited_until: Duration::ZERO,
@@ -161,7 +170,7 @@ impl<W: Want> Fetcher<W> {
         self.unanswered.iter().filter(|it| !it.is_late).map(|it| &it.request)
     }
 
-    /// Those, and the late ones whose answers would still be taken.
+    /// Those, and the late ones that have not been given up on.
     pub fn unanswered(&self) -> impl Iterator<Item = &Request<W>> {
         self.unanswered.iter().map(|it| &it.request)
     }
@@ -176,6 +185,7 @@ impl<W: Want> Fetcher<W> {
                 wanted.awaited_until = Duration::ZERO;
             }
         }
+        self.wants.values_mut().for_each(|it| _ = it.owing.remove(peer));
         if is_miss {
             peers.missed(peer);
         }
@@ -184,13 +194,23 @@ impl<W: Want> Fetcher<W> {
     /// `None` if it was not asked for or is no longer wanted, and so is not worth checking.
     pub fn answered(&mut self, peer: MemberId, want: &W) -> Option<Receipt<W>> {
         let is_it = |it: &Unanswered<W>| it.request.peer == peer && it.request.want == *want;
-        let answered = self.unanswered.swap_remove(self.unanswered.iter().position(is_it)?);
+        let request =
+            self.unanswered.iter().position(is_it).map(|at| self.unanswered.swap_remove(at));
         let wanted = self.wants.get_mut(want)?;
+        if request.is_none() && !wanted.owing.contains(peer) {
+            return None;
+        }
+        wanted.owing.remove(peer);
         wanted.unsettled += 1;
-        if !answered.is_late {
+        let was_prompt = request.as_ref().is_some_and(|it| !it.is_late);
+        if was_prompt {
             wanted.awaited_until = Duration::ZERO;
         }
-        Some(Receipt { peer, want: answered.request.want, was_prompt: !answered.is_late })
+        Some(Receipt {
+            peer,
+            want: request.map_or_else(|| want.clone(), |it| it.request.want),
+            was_prompt,
+        })
     }
 
     /// Corrects the pace for what an answer really weighed. A short one earns back at most half of
@@ -291,8 +311,11 @@ impl<W: Want> Fetcher<W> {
             };
             (flight, *debt) = (flight + want.answer_bytes(), *debt + want.answer_bytes());
             let patience = wait + Duration::from_secs_f64(8.0 * flight as f64 / bits_s as f64);
+            let owing = if want.may_be_huge() { wanted.owing.len() } else { 0 };
+            let patience = doubled(patience, owing as u32);
             let late_at = now + patience;
             wanted.tried.insert(peer);
+            wanted.owing.insert(peer);
             (wanted.awaited_until, wanted.rest_until) = (late_at, None);
             let request = Request { peer, class, want: want.clone() };
             loads.add(&request, false);

@@ -157,6 +157,13 @@ fn only_the_peer_that_was_asked_is_heard_and_only_once_even_if_late() {
 }
 
 #[test]
+fn an_answer_that_takes_a_hundred_times_as_long_as_expected_is_still_taken() {
+    let mut bench = Bench::wanting(1, &[HONEST; 24]);
+    bench.link_bits_s = BELIEVED_BITS_S / 2000;
+    assert!(bench.seconds_to_finish() < 66.0);
+}
+
+#[test]
 fn a_peer_that_is_late_with_history_is_still_asked_for_what_is_urgent() {
     let mut bench = Bench::wanting(0, &[SILENT]);
     bench.fetcher.want(0, Class::History);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, codec};
-use tidewatch_ledger::{Decision, Proposal, UnverifiedProposal};
+use tidewatch_ledger::{Proposal, UnverifiedProposal};
 use tidewatch_mesh::Mesh;
 
 use super::signing::link_bytes_s;
@@ -39,9 +39,7 @@ impl Rounds {
         let mut packets: Vec<Vec<UnverifiedProposal>> = Vec::new();
         // A link that has never been filled may be a quarter as wide as it seems. A burst's notes would then
         // overflow its modem, and nothing but offers would spread those that were lost.
-        // Only crews' work is hurried in this way. See journal/bugs/in-0.3.0/a-burst-of-motions.md.
         let is_burst = proposals.len() > 1
-            && !proposals.iter().any(|it| matches!(it.decision(), Decision::Motion(_)))
             && scene.agreement.roster().members.len() > DIRECT_MEMBERS_MAX
             && codec::encoded_len(&proposals) > PACKET_BYTES_MAX;
         for proposal in proposals {

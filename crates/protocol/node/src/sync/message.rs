@@ -79,4 +79,9 @@ impl fetch::Want for Want {
             }
         }
     }
+
+    /// One head can replace hundreds of keys.
+    fn may_be_huge(&self) -> bool {
+        matches!(self, Want::Successions(_))
+    }
 }

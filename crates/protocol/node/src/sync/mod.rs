@@ -144,7 +144,11 @@ impl Syncer {
         // A late answer holds up all that its sender is asked next, so it needs the credit most.
         let pressing = self.fetcher.unanswered().filter(|it| it.class <= Class::DecisionCatchUp);
         let pressing = pressing.filter(|it| !matches!(it.want, Want::Note(_)));
-        pressing.map(|request| (request.peer, request.want.answer_bytes()))
+        let bytes = |want: Want| match want.may_be_huge() {
+            true => serve::SUCCESSIONS_BYTES_MAX,
+            false => want.answer_bytes(),
+        };
+        pressing.map(move |request| (request.peer, bytes(request.want)))
     }
 
     /// The entries that the archive lacks, and about how long they take to come.

@@ -22,7 +22,7 @@ const RECENT_MAX: usize = 3;
 /// Answers that the archive is reading. The uplink has room for them only as of when it was asked.
 const READS_MAX: usize = 2;
 /// In one answer, unless the first alone is longer. A thin link carries this in a second or two.
-const SUCCESSIONS_BYTES_MAX: usize = 32 * 1024;
+pub(super) const SUCCESSIONS_BYTES_MAX: usize = 32 * 1024;
 const _: () = assert!(Succession::CHANGES_BYTES_MAX + 32 * 1024 <= MESSAGE_BYTES_MAX);
 
 #[derive(Default)]
