@@ -125,10 +125,13 @@ impl Node {
 
     pub(super) fn review_pursuit(&mut self, now: Now) {
         let is_large = self.agreement.roster().members.len() > DIRECT_MEMBERS_MAX;
-        if is_large && self.is_returning(now) && self.is_behind() {
-            let fleet = self.neighbours.typical().frontier;
-            self.lag.settled_at =
-                Height { round: fleet.round.saturating_add(SETTLING_ROUNDS), ..fleet };
+        let fleet = self.neighbours.typical().frontier.max(self.agreement.frontier());
+        let settled_at = Height { round: fleet.round.saturating_add(SETTLING_ROUNDS), ..fleet };
+        // A liar may have been the only neighbour to say where the fleet was.
+        if is_large && self.is_returning(now) && self.is_behind()
+            || settled_at < self.lag.settled_at
+        {
+            self.lag.settled_at = settled_at;
         }
         self.lag.is_hosted = self.mesh.is_lean()
             && self.rounds.host().is_some()

@@ -33,6 +33,8 @@ const ROUNDS_RECALLED: Round = 8;
 const ORPHANS_RECALLED: usize = 96;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
+/// Any liar can say that it stayed, and be the first to link. So the last few copies are for others.
+const STAYERS_TOLD_MAX: usize = 7;
 /// In a large fleet the message takes 32 kB, and a third of the fleet may be sending it while those
 /// links fetch the rounds. So it has a small share of the uplink, within these waits between neighbours.
 const UPLINK_ONE_IN: u64 = 32;
@@ -224,8 +226,12 @@ impl LastRounds {
             self.stayers = mesh.in_step();
         }
         let untold = mesh.responsive().difference(&self.told);
-        let stayer = untold.intersection(&self.stayers).iter().choose(rng);
-        let Some(peer) = stayer.or_else(|| untold.iter().choose(rng)) else { return };
+        let likely = match self.told.len() < STAYERS_TOLD_MAX {
+            true => self.stayers.clone(),
+            false => mesh.in_step().difference(&self.stayers),
+        };
+        let best = untold.intersection(&likely).iter().choose(rng);
+        let Some(peer) = best.or_else(|| untold.iter().choose(rng)) else { return };
         let message = Message::LastRounds(self.exhibits.clone());
         let share_bits_s = (post.budget.capacity().up_bits_s / UPLINK_ONE_IN).max(1);
         let wait = Duration::from_secs(8 * codec::encoded_len(&message) as u64 / share_bits_s);

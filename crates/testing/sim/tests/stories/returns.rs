@@ -43,3 +43,44 @@ fn an_island_that_has_just_drawn_level_votes_as_soon_as_the_fleet_needs_it() -> 
     assert_eq!(verdict(&fleet, 1, id), Some(Ok(())));
     Ok(())
 }
+
+#[test]
+fn a_returning_node_whose_first_neighbour_claims_to_be_far_ahead_signs_soon_after_it_has_others()
+-> Outcome {
+    let ((mut fleet, mut crews), returning) = (settled(MEMBERS)?, 0);
+    let neighbours = fleet.hosts[returning].node().unwrap().mesh().partners().clone();
+    let liar = neighbours.iter().next().unwrap().index();
+    fleet.hosts[liar].meddler = Some(Box::new(|node, now, input, out| {
+        let before = out.len();
+        node.step(now, input, out);
+        for effect in &mut out[before..] {
+            if let Effect::Send { bytes, .. } = effect
+                && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
+            {
+                summary.frontier.round += 1000;
+                *bytes = codec::encode(&Message::Summary(summary));
+            }
+        }
+    }));
+    fleet.hosts[returning].crash();
+    crews.work(&mut fleet, seconds(40))?;
+    fleet.hosts[returning].deaf_to.extend((0..MEMBERS).filter(|&host| host != liar));
+    fleet.start(returning);
+    let due = fleet.now() + seconds(60);
+    while status(&fleet, returning).round + 2 < status(&fleet, liar).round {
+        assert!(fleet.now() < due, "it has not drawn level");
+        crews.work(&mut fleet, TENTH)?;
+    }
+    fleet.heal();
+    let has_signed = |fleet: &Fleet| {
+        let node = fleet.hosts[returning].node().unwrap();
+        node.view().authors(node.view().frontier() - 1).contains(node.me())
+    };
+    let healed_at = fleet.now();
+    while !has_signed(&fleet) {
+        assert!(fleet.now() < healed_at + seconds(20), "it does not sign");
+        crews.work(&mut fleet, TENTH)?;
+    }
+    println!("it signed {:?} after it had others", fleet.now() - healed_at);
+    Ok(())
+}
