@@ -66,6 +66,7 @@ pub struct Mesh {
     tuning: Tuning,
     relaying: bool,
     is_keeping_up: bool,
+    is_outpaced: bool,
     starved: bool,
     is_frugal: bool,
     /// As of the last tick.
@@ -135,6 +136,7 @@ impl Mesh {
             tuning,
             relaying: true,
             is_keeping_up: false,
+            is_outpaced: false,
             starved: false,
             is_frugal: false,
             was_metered: false,
@@ -233,7 +235,8 @@ impl Mesh {
         let stays = self.is_keeping_up && !self.is_lean;
         self.capacity =
             if stays { self.measured.widened_for(partners.len()) } else { self.measured };
-        if (self.is_frugal || self.was_metered) && !self.grid.is_relay(self.me) {
+        if self.is_outpaced || (self.is_frugal || self.was_metered) && !self.grid.is_relay(self.me)
+        {
             self.capacity.up_bits_s = self.measured.up_bits_s.min(FRUGAL.up_bits_s);
             self.capacity.down_bits_s = self.measured.down_bits_s.min(FRUGAL.down_bits_s);
         }
@@ -254,6 +257,13 @@ impl Mesh {
     /// telemetry gives way to a TCP flow, but decisions never do, and a guest's vote takes two hops more.
     pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
         if std::mem::replace(&mut self.is_keeping_up, is_keeping_up) != is_keeping_up {
+            self.choose_partners();
+        }
+    }
+
+    /// Say `true` while the node can't catch up with the links that it has. It is then lean, whatever the estimate.
+    pub fn set_outpaced(&mut self, is_outpaced: bool) {
+        if std::mem::replace(&mut self.is_outpaced, is_outpaced) != is_outpaced {
             self.choose_partners();
         }
     }

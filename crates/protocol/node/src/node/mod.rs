@@ -370,6 +370,7 @@ impl Node {
         let is_in_step = self.lag.adrift_at <= self.freshness.proven();
         self.mesh.set_relaying(is_in_step || is_founding);
         self.mesh.set_keeping_up(is_in_step && self.rounds.is_listed(&self.agreement));
+        self.mesh.set_outpaced(self.rounds.is_outpaced());
         // More dials would only fill a lean link that is being brought the order.
         let is_fed = self.mesh.is_lean() && (self.is_jumping(now) || self.has_just_jumped(now));
         self.mesh.set_starved(!is_fed && self.freshness.is_starved(now.uptime));

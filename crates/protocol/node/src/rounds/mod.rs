@@ -134,7 +134,12 @@ impl Rounds {
         self.gossip.is_guest()
     }
 
-    /// and which that is.
+    /// whether it needs its whole link for those,
+    pub fn is_outpaced(&self) -> bool {
+        self.gossip.is_outpaced()
+    }
+
+    /// and which neighbour that is.
     pub fn host(&self) -> Option<MemberId> {
         self.gossip.host()
     }

@@ -33,6 +33,8 @@ const STALL_PATIENCE: Duration = Duration::from_secs(10);
 const CARRIER_AGAIN_AFTER: Duration = Duration::from_secs(300);
 /// A node that has come back on a poor link stays a guest until it has been level for this long.
 const CONVALESCENCE: Duration = Duration::from_secs(30);
+/// It goes lean for that time too, if it has not gained on the fleet in this long.
+const GAINS_WITHIN: Duration = Duration::from_secs(10);
 /// No route is this long, so it is a queue's doing.
 const QUEUED_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// Three times what the rounds take in a busy fleet.
@@ -56,8 +58,7 @@ pub(super) struct Hosting {
     /// Its link has room for rounds that do not wait for its credit.
     is_roomy: bool,
     down_bits_s: u64,
-    /// While it is coming back, when it was last behind.
-    behind_at: Option<Duration>,
+    comeback: Option<Comeback>,
     stranded: Stranded,
     host: Option<Host>,
     /// Those that have failed it. Each is tried again only after all the others.
@@ -67,6 +68,16 @@ pub(super) struct Hosting {
     all_excused_until: Duration,
     /// What each other neighbour may push.
     pushes: BTreeMap<MemberId, Allowance>,
+}
+
+/// Of a node that is coming back on a poor link.
+struct Comeback {
+    /// When it was last behind.
+    behind_at: Duration,
+    /// When its gain was last judged, and by how many rounds it trailed then.
+    judged: (Duration, Round),
+    /// It has failed to gain. Merely keeping two dozen links takes most of such a link.
+    is_outpaced: bool,
 }
 
 struct Host {
@@ -119,6 +130,10 @@ impl Gossip {
         self.hosting.is_guest
     }
 
+    pub fn is_outpaced(&self) -> bool {
+        self.hosting.comeback.as_ref().is_some_and(|it| it.is_outpaced)
+    }
+
     pub fn host(&self) -> Option<MemberId> {
         self.hosting.host.as_ref().map(|host| host.peer)
     }
@@ -169,19 +184,26 @@ impl Gossip {
     }
 
     fn review_return(&mut self, now: Duration, is_direct: bool, around: &Surroundings) {
-        let Hosting { is_guest, behind_at, .. } = &mut self.hosting;
+        let Hosting { is_guest, comeback, .. } = &mut self.hosting;
         // A small fleet pushes everything to everyone, and has no feeds to do without.
         let is_far = !is_direct && is_far_behind(self.reached.0, self.fleet);
         let is_poor = around.mesh.is_faded() || around.timing.round_trip() > QUEUED_ROUND_TRIP;
         // A sound link fetches the gap in a few seconds. A guest gives up its feeds, and would have to
         // find them again just as it began to sign.
         let needs_host = is_poor || around.down_bits_s < RELAY_BITS_S;
-        if is_far && needs_host || around.is_behind && behind_at.is_some() {
-            *behind_at = Some(now);
+        if is_far && needs_host || around.is_behind && comeback.is_some() {
+            let gap = self.fleet.round.saturating_sub(self.reached.0.round);
+            let new = Comeback { behind_at: now, judged: (now, gap), is_outpaced: false };
+            let it = comeback.get_or_insert(new);
+            it.behind_at = now;
+            if now >= it.judged.0 + GAINS_WITHIN {
+                it.is_outpaced |= is_far && gap >= it.judged.1;
+                it.judged = (now, gap);
+            }
         }
         let stay = if is_poor { CONVALESCENCE } else { Duration::ZERO };
-        behind_at.take_if(|at| now > *at + stay);
-        *is_guest = around.is_lean || behind_at.is_some() && !around.possible_hosts().is_empty();
+        comeback.take_if(|it| now > it.behind_at + stay);
+        *is_guest = around.is_lean || comeback.is_some() && !around.possible_hosts().is_empty();
     }
 
     fn review_stranding(&mut self, now: Duration, around: &Surroundings) -> Option<MemberSet> {
