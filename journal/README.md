@@ -88,6 +88,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The time after a reboot](design/time-after-a-reboot.md)
 - [The whole wait, from the first request to a permit](design/the-whole-wait.md)
 - [Stops of work and groups, as people meet them](design/stops-and-groups-for-users.md)
+- [The register as a sheet](design/the-register-as-a-sheet.md)
 
 ## The mesh
 

@@ -49,7 +49,7 @@ groups:
         # 2. A live node has had it for 30 s. One that was just cut off takes all others for silent.
         # 3. It does not come from a silence, and a live node has it.
         # 4. It does not come from a silence, and a node with the longest order has had it for 30 s.
-        # 5. Only a cut-off node knows that someone has said NOT isolated there.
+        # 5. Only a cut-off node knows that someone has said NOT isolated, or stopped work, there.
         # 6. It is firing, and a live node has it.
         # 7. It is firing, and no live node is sure enough of its alarms to say that it has ended.
         # 8. A node of 0.2.0, which only counts its alarms, has had one for 30 s.
@@ -63,7 +63,7 @@ groups:
               and on (instance) tidewatch_state{state="live"} == 1)
             or (tidewatch_alarm{kind!~"vessel_dark|isolation_unknown"} > 0 and tidewatch_alarm offset 30s
               and on (instance) tidewatch_position == scalar(max(tidewatch_position)))
-            or (tidewatch_alarm{kind="not_isolated"} and on (instance) tidewatch_alarms_unordered > 0)
+            or (tidewatch_alarm{kind=~"not_isolated|work_stopped"} and on (instance) tidewatch_alarms_unordered > 0)
             or (ALERTS{alertname="TidewatchCrewAlarm", alertstate="firing"}
               and on (kind, id) (tidewatch_alarm and on (instance) tidewatch_state{state="live"} == 1))
             or (ALERTS{alertname="TidewatchCrewAlarm", alertstate="firing"}

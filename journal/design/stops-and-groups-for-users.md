@@ -29,4 +29,3 @@ The ledger's rules mend both. This entry is about what the API, the command, the
 
 - The console releases a group part by part, with a signature for each. The command signs them all at once.
 - A stewards' motion that is drafted with no live node can't keep a turbine's groups. Refusing it would have broken every sheet of 0.3.0, so the command warns.
-- Prometheus pages for a stop that is pending at a cut-off node only if that node has the longest order. `tidewatch notify` beside that node always does.

@@ -157,8 +157,10 @@ def stop_in_a_cut_holds_and_pages_at_its_node_across_a_restart_and_is_final_afte
     code, printed = attempt(site, "stop-work --all --reason fog @sam --wait 1", "v001")
     (stop,) = await_stops(site, [True], "v001")
     until("the page", lambda: any("WORK IS STOPPED" in it["text"] for it in receiver.posts("raised")), 120)
+    metrics = site.call("GET", "/metrics", node="v001")[1].decode()
     restart(site, "v001")
     checks = [
+        ("what Prometheus pages on", "tidewatch_alarms_unordered 1" in metrics, True),
         ("the exit code", code, PENDING),
         ("the advice", "It holds at this node" in printed and "by radio" in printed, True),
         ("the stop after the restart", await_stops(site, [True], "v001"), [stop]),

@@ -231,6 +231,10 @@ impl Terms {
         self.waiter.common.connection.client()
     }
 
+    pub fn reason(&self) -> Option<&str> {
+        self.reason.as_deref()
+    }
+
     fn open_keys(&self) -> Result<Vec<Signer>> {
         self.keys.open(&self.client()?).context(self.nothing(None))
     }

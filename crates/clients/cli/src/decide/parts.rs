@@ -76,6 +76,23 @@ impl Terms {
         let terms = |waiter| Terms { waiter, keys: keys.clone(), ..self.clone() };
         self.waiter.for_each(names, |waiter, index| run(&terms(waiter), index))
     }
+
+    /// For decisions that each rest on the one before. It stops at the first that is not final. Keys are unlocked once.
+    pub fn in_turn(
+        &self,
+        count: usize,
+        run: impl Fn(&Terms, usize) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        ensure!(
+            self.idempotency_key.is_none(),
+            "nothing was proposed: leave out --idempotency-key, which can name only one decision"
+        );
+        let terms = Terms { keys: self.open_keys()?.into(), ..self.clone() };
+        let mut outcomes = (0..count).map(|index| run(&terms, index));
+        outcomes
+            .find(|it| !it.as_ref().is_ok_and(|code| *code == ExitCode::SUCCESS))
+            .unwrap_or(Ok(ExitCode::SUCCESS))
+    }
 }
 
 /// Waits for them all. It is a success only if each is.

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use tidewatch_api_types::{Changes, Register};
+use tidewatch_api_types::Changes;
 use tidewatch_client::{ClientError, Connection};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
@@ -17,7 +17,7 @@ use tidewatch_ledger::{
 };
 
 use crate::print;
-use crate::register::public_key;
+use crate::register::{latest, public_key};
 
 /// Gives the rows and their premise. With no live `node` to compare them with there is none, and every row
 /// must be whole.
@@ -104,10 +104,7 @@ fn ensure_one_row_each<'a>(names: impl Iterator<Item = &'a String>) -> Result<()
 }
 
 fn rows_at(node: &Connection) -> Result<Option<(Amendment, Option<Revisions>)>> {
-    let client = node.client()?;
-    // That read returns once the node has all that was final anywhere.
-    let latest = client.get::<serde_json::Value>("/v1/lockouts");
-    match latest.and_then(|_| client.get::<Register>("/v1/register")) {
+    match latest(&node.client()?) {
         Ok(register) => Ok(Some((register.clone().rows()?, register.revisions))),
         Err(ClientError::Problem(it)) if it.code == "no_register" => Ok(Some(Default::default())),
         Err(trouble) => {

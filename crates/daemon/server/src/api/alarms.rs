@@ -156,11 +156,13 @@ fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
     }
 }
 
-/// How many are of a retraction that is pending here. In a cut, no live node has those.
+/// How many are of a retraction or a stop that is pending here. In a cut, no live node has those.
 pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
     let retracted = node.being_retracted();
     let not_isolated = standing.iter().filter(|it| matches!(it.kind, AlarmKind::NotIsolated));
+    let is_pending = |id| stops::find(node, id).is_some_and(|(_, is_pending)| is_pending);
     not_isolated.filter(|it| it.lockout.is_some_and(|id| retracted.contains(&id))).count()
+        + standing.iter().filter(|it| it.stop.is_some_and(is_pending)).count()
 }
 
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.

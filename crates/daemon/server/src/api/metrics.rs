@@ -87,7 +87,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
             "1 for each alarm that stands",
             by_id.iter().map(|(id, it)| (it.kind, id)),
         );
-        let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
+        let help = "Alarms of a NOT isolated or a stop of work that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);
     }
     let help = "1 for each alarm that began in the last 90 s, even if it has ended";

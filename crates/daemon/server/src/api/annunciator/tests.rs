@@ -216,3 +216,19 @@ fn a_further_not_isolated_pages_again_but_one_that_becomes_final_does_not() {
     rig.look((103, 103), Sight::Sure, with(Some(9))).signs(100, 101);
     assert!(rig.alarm().needs_acknowledgement);
 }
+
+#[test]
+fn the_page_of_a_fleets_stop_names_24_people_and_counts_the_rest() {
+    let people = (1000..4000).map(|it| format!("p{it}")).collect();
+    let stop =
+        Standing { people, detail: "WORK IS STOPPED.".into(), ..standing(AlarmKind::WorkStopped) };
+    let mut rig = Rig::default();
+    let raised = rig.look((1, 1), Sight::Sure, Some(stop)).0.raised().next().unwrap().clone();
+    assert!(raised.summary.starts_with("WORK IS STOPPED. People: p1000, "), "{}", raised.summary);
+    assert!(
+        raised.summary.ends_with("p1023 and 2976 more. Crew: C3. Vessel: v003."),
+        "{}",
+        raised.summary
+    );
+    assert_eq!(raised.people.len(), 3000);
+}

@@ -1,13 +1,17 @@
 //! `tidewatch register`: the turbines, crews and people, and people's keys.
 
-use std::path::Path;
+mod applying;
+mod sheets;
+
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tidewatch_api_types::{Changes, Register};
+use tidewatch_client::{Client, ClientError};
 use tidewatch_host::files;
-use tidewatch_ledger::PersonalKey;
+use tidewatch_ledger::{Amendment, PersonalKey};
 use tidewatch_storage::folder::register::Source;
 
 use super::decide::{EXIT_CODES, Terms};
@@ -18,6 +22,21 @@ use super::read::View;
 pub enum Command {
     /// List the turbines, crews and people, and the keys that wait to be enrolled.
     Show(View),
+    /// Write the register as three CSV files, to edit and apply. They hold no keys.
+    Export {
+        folder: PathBuf,
+        #[command(flatten)]
+        view: View,
+    },
+    /// List the rows that a folder of sheets adds, changes or lacks. It changes nothing.
+    Diff {
+        folder: PathBuf,
+        #[command(flatten)]
+        view: View,
+    },
+    /// Make the register as a folder of sheets has it. Two controllers sign the rows that differ.
+    #[command(after_help = EXIT_CODES)]
+    Apply(applying::Apply),
     /// Add, replace or remove a few rows. It takes two controllers.
     #[command(after_help = EXIT_CODES)]
     Change {
@@ -72,6 +91,22 @@ impl Enrolment {
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
         Command::Show(view) => view.show("/v1/register", show).map(|()| ExitCode::SUCCESS),
+        Command::Export { folder, view } => {
+            let held = rows_in(view)?;
+            sheets::export(&held, folder)?;
+            eprintln!("Wrote {} to {}.", size_of(&held), folder.display());
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Diff { folder, view } => {
+            let all = sheets::differences(read_sheets(folder)?, &rows_in(view)?)?;
+            match view.common.json {
+                true => all.iter().for_each(print::json),
+                false if all.is_empty() => print::line("No row differs."),
+                false => all.iter().for_each(|it| print::line(print::plain(&it.to_string()))),
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Apply(apply) => apply.run(),
         Command::Change { source, remove_turbine, remove_crew, remove_person, terms } => {
             let changes = Changes {
                 remove_turbines: remove_turbine.clone(),
@@ -87,6 +122,37 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             terms.propose(|_, _| Ok(json!({"kind": "revoke", "person": people[index]}).into()))
         }),
     }
+}
+
+/// With all that was final anywhere when it was asked for.
+pub(crate) fn latest(client: &Client) -> Result<Register, ClientError> {
+    client.get::<Value>("/v1/lockouts")?;
+    client.get("/v1/register")
+}
+
+fn rows_in(view: &View) -> Result<Amendment> {
+    let client = view.common.connection.client()?;
+    view.get::<Value>(&client, "/v1/lockouts")?;
+    let register: Register = view.get(&client, "/v1/register")?;
+    if !register.current {
+        eprintln!("NOT CURRENT: rows may have changed since this node was live.");
+    }
+    Ok(register.rows()?)
+}
+
+fn read_sheets(folder: &Path) -> Result<Changes> {
+    let source = Source { register: Some(folder.into()), ..Source::default() };
+    let sheet = source.read()?.unwrap_or_default();
+    if sheet.people.iter().any(|it| it.key.is_some()) {
+        eprintln!(
+            "NOTE: the keys in people.csv are ignored. A key comes only by an enrolment or a motion."
+        );
+    }
+    Ok(sheet)
+}
+
+fn size_of(Amendment { turbines, crews, people, .. }: &Amendment) -> String {
+    format!("{} turbines, {} crews and {} people", turbines.len(), crews.len(), people.len())
 }
 
 fn show(Register { current, turbines, crews, people, offers, signing_origin, .. }: Register) {
