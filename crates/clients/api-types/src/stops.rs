@@ -51,7 +51,7 @@ pub struct Obstacle {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub stop: Option<Hash>,
-    /// Another part of its group, which is not known to be isolated or is no longer locked out.
+    /// Only if it has a crew: another part of its group, which is not known to be isolated or is no longer locked out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<String>,
     /// For people.

@@ -27,12 +27,9 @@ pub fn list(answer: Lockouts, whole_ids: bool) {
         .flat_map(|it| it.holds.iter().map(|hold| held(&it.turbine, hold, id(hold.id))));
     let unknown = isolation_states.iter().filter(|(_, it)| unknown_since(it).is_some());
     let unknown = unknown.map(|(turbine, it)| format!("{turbine}: {}", said(it)));
-    // A stop has its line above, and only a crew waits for the other parts.
-    let crewed = lockouts.iter().filter(|it| it.dispatch.is_some());
-    let waiting = crewed.filter_map(|it| {
-        let obstacle = obstacles.get(&it.turbine).filter(|it| it.stop.is_none())?;
-        Some(format!("{}: {}", it.turbine, obstacle.detail))
-    });
+    // A stop has its line above.
+    let waiting = obstacles.iter().filter(|(_, it)| it.stop.is_none());
+    let waiting = waiting.map(|(turbine, it)| format!("{turbine}: {}", it.detail));
     let notes = groups.iter().map(parts).chain(waiting);
     let notes = Vec::from_iter(notes.chain(holds).chain(unknown).chain(barred));
     let rows = lockouts.into_iter().map(|lockout| {

@@ -47,7 +47,9 @@ pub(super) fn obstacle(node: &Node, now: Now) -> impl Fn(&Lockout) -> Option<Obs
     let (ledger, stopped, unsafe_part) = (node.ledger(), node.stopped(), node.unsafe_part(now));
     let stops = stops(node);
     move |lockout| {
-        let (stop, part) = (stopped(lockout), unsafe_part(lockout));
+        // Only a crew waits for the other parts, and each part would ask about all of them.
+        let part = lockout.dispatch.as_ref().and_then(|_| unsafe_part(lockout));
+        let stop = stopped(lockout);
         let of_stop = stops.iter().find(|it| Some(it.id) == stop).map(Stop::in_words);
         let of_part = part.as_ref().zip(ledger.group_of(lockout)).map(|(part, group)| {
             let name = &group.name;

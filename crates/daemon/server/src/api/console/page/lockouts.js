@@ -181,7 +181,7 @@ function notes({ holds = [], current, state, obstacle, group, isSafe, dispatch, 
     holds.length > 0 && `Held since a refounding for ${holds.map(heldFor).join(", ")}`,
     current && state?.state === "unknown" && isAwaited && `${state.detail}${state.since ? ` Unknown since ${clock(state.since, now())}.` : ""}`,
     state?.state === "not_isolated" && !reporter && state.detail,
-    current && dispatch && obstacle?.part && !obstacle.stop && state?.state === "isolated" && obstacle.detail,
+    current && obstacle?.part && !obstacle.stop && state?.state === "isolated" && obstacle.detail,
     provedDead && provenBy(provedDead),
     reporter && (provedDead && (isSafe || state?.state === "isolated")
       ? `Before that proving, ${reporter} said that it was not isolated.` : `${reporter} said that it is NOT isolated`),
