@@ -190,18 +190,18 @@ impl Neighbours {
     }
 
     /// `feeds` are those whose rows and columns this node takes, and `pushed` are the peers that
-    /// the rounds have sent to in this tick.
+    /// the rounds have sent to in this tick. A summary that would fall due within a `doze` goes now.
     pub fn summarise(
         &mut self,
         summary: Summary,
         feeds: &[MemberSet; 2],
-        pushed: &MemberSet,
+        (pushed, doze): (&MemberSet, Duration),
         post: &mut Post,
     ) {
         let (now, busy) = (post.now.uptime, std::mem::take(&mut self.departing).union(pushed));
         for (&peer, link) in &mut self.links {
             let lines = feeds.each_ref().map(|feeds| feeds.contains(peer));
-            let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };
+            let early = if busy.contains(peer) { SUMMARY_EARLY } else { doze };
             let told = (lines, summary.relays, summary.is_wary);
             if now + early >= link.summary_due || link.told != told {
                 (link.summary_due, link.told) = (now + SUMMARY_INTERVAL, told);

@@ -27,7 +27,7 @@ mod view;
 
 pub use changes::{Cursor, Lagged};
 pub use idempotency::{BadTicket, IdempotencyKey, Ticket};
-pub use port::{Briefing, Envelope, FleetTime, Notice, Port, Report, Routes, Vouched};
+pub use port::{Briefing, Envelope, FleetTime, Notice, Port, Report, Routes, Vouched, turn};
 pub use replica::absences::Coverage;
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};

@@ -27,7 +27,7 @@ const ENVELOPE_BYTES: usize = 64;
 
 /// The time between turns. Each wakes a thread with cold caches and checks its signatures as one
 /// batch, which pays only in a large fleet.
-pub(crate) fn turn(members: usize) -> Duration {
+pub fn turn(members: usize) -> Duration {
     Duration::from_millis(if members > 256 { 200 } else { members.clamp(40, 120) as u64 })
 }
 

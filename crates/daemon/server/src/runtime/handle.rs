@@ -219,7 +219,7 @@ impl Handle {
         call: impl FnOnce(&mut Runtime, Now, Option<Idempotency>) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
         let caller = Caller::current();
-        let goes_first = caller.goes_first();
+        let (goes_first, is_chore) = (caller.goes_first(), matches!(caller, Caller::Itself));
         // A client's turn lasts until the node has answered and the answer is taken up.
         let (own_turn, turn) = match idempotency_key {
             Some(_) => (Arc::new(None), self.keyed_turns.take().await),
@@ -229,6 +229,9 @@ impl Handle {
         let turns = (own_turn.clone(), turn);
         let post = move |idempotency| {
             let call: Call = Box::new(move |runtime, now| {
+                if !is_chore {
+                    runtime.node.wake();
+                }
                 let _ = tell.send(call(runtime, now, idempotency));
                 drop(turns);
             });

@@ -269,13 +269,15 @@ impl Runtime {
         for input in self.transport.receive(instant, |key| self.node.receives(key)) {
             self.feed(now, input);
         }
-        self.feed(now, self.transport.reading(self.node.mesh().way_out()));
         match self.telemetry.report() {
             Ok(None) => {}
             Ok(Some(report)) => self.feed(now, Input::Report(report.into())),
             Err(Stopped) => self.ending = Some(Err(anyhow!("the thread for telemetry has failed"))),
         }
-        self.feed(now, self.transport.departures(instant));
+        if !self.node.is_dozing(now) {
+            self.feed(now, self.transport.reading(self.node.mesh().way_out()));
+            self.feed(now, self.transport.departures(instant + self.node.doze_max(now)));
+        }
         self.feed(now, Input::Tick);
         self.log.look(instant);
         self.mark_unsaved_doubts();

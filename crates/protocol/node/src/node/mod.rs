@@ -2,6 +2,7 @@
 
 mod alarm_clock;
 mod deciding;
+mod dozing;
 mod early_locks;
 mod lag;
 mod observing;
@@ -24,6 +25,7 @@ mod watching;
 mod witnessing;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use alarm_clock::Boot;
 pub use early_locks::early_lock_mark;
@@ -113,6 +115,7 @@ pub struct Node {
     sync: Syncer,
     port: Port,
     vouching: Vouching,
+    dozes_until: Duration,
 }
 
 /// The rounds, and all that they may be lent.
@@ -131,8 +134,16 @@ impl Node {
         self.mend_log(out);
         self.save_watches(out);
         let Some(input) = self.stand_aside(now, input, out) else { return };
+        if dozing::is_news(&input) {
+            self.wake();
+        }
         match input {
-            Input::Tick => self.tick(now, out),
+            Input::Tick if self.is_dozing(now) => {}
+            Input::Tick => {
+                let earlier = out.len();
+                self.tick(now, out);
+                self.doze(now, &out[earlier..]);
+            }
             Input::Connected { peer, .. } if is_visitor(peer) => {
                 self.sync.visits.connected(now.uptime, peer)
             }
@@ -154,9 +165,13 @@ impl Node {
             }
             Input::Received { peer, bytes } => match codec::decode::<Message>(&bytes) {
                 Ok(message) if is_visitor(peer) => {
+                    self.wake();
                     self.sync.visits.hear(now.uptime, peer, message, &self.sync.trust)
                 }
                 Ok(message) => {
+                    if !matches!(message, Message::Summary(_) | Message::Observed(_)) {
+                        self.wake();
+                    }
                     if message.is_push()
                         && self.rounds.is_flooded_by(now.uptime, peer, (&message, bytes.len()))
                     {
@@ -323,9 +338,9 @@ impl Node {
             is_wary: self.rounds.is_wary(now.uptime),
             skew: self.skew(now),
         };
-        let feeds = self.rounds.feeds(&self.mesh);
+        let (feeds, doze) = (self.rounds.feeds(&self.mesh), self.doze_max(now));
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        self.neighbours.summarise(summary, &feeds, &served, post);
+        self.neighbours.summarise(summary, &feeds, (&served, doze), post);
         self.mesh.set_feeds(feeds[0].union(&feeds[1]));
     }
 

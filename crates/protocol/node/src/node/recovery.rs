@@ -64,6 +64,7 @@ impl Node {
             log: Log::found(bytes, disk.verdict != Verdict::Same),
             disk,
             witness: Witness::load(&archive),
+            dozes_until: Default::default(),
             vouching: Default::default(),
             early_locks: Default::default(),
             presence: Presence::start(watches, now.wall, seed),

@@ -109,6 +109,17 @@ impl Rounds {
         self.gossip.subscribe(peer, theirs, theirs.is_guest && mesh.local().contains(peer));
     }
 
+    /// Whether nobody is waiting for the fleet, and its next round has yet to begin.
+    pub fn is_between_idle_rounds(
+        &self,
+        now: Duration,
+        agreement: &Agreement,
+        pool: &Pool,
+    ) -> bool {
+        self.voter.cadence.is_resting(now)
+            && self.period(agreement, pool) >= crate::tuning::HEARTBEAT
+    }
+
     /// Whether this node wants only lines that their relays have checked.
     pub fn is_wary(&self, now: Duration) -> bool {
         self.gossip.is_wary(now)

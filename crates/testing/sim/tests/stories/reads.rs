@@ -113,3 +113,36 @@ fn a_patient_read_gets_its_proof_though_rounds_take_a_quarter_of_a_minute() -> O
     assert!(node.proven() > Some(asked_at) && node.ledger().position() >= position);
     Ok(())
 }
+
+#[test]
+fn nodes_of_an_idle_fleet_doze_but_stay_responsive_and_wake_for_a_read_and_a_lockout() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(80, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(60))?;
+    fleet.run(seconds(15))?;
+    let (mut looks, mut dozing, mut links, mut responsive) = (0, 0, 0, 0);
+    let until = fleet.now() + seconds(12);
+    while fleet.now() < until {
+        fleet.step()?;
+        for host in &fleet.hosts {
+            let node = host.node().unwrap();
+            looks += 1;
+            dozing += usize::from(node.is_dozing(host.clock(fleet.now())));
+            links += node.mesh().neighbours().len();
+            responsive += node.mesh().responsive().len();
+        }
+    }
+    println!("dozing at {dozing} of {looks} looks, with {responsive} of {links} links responsive");
+    assert!(dozing * 5 > looks && responsive * 100 > links * 99);
+
+    assert!(read(&mut fleet, 5)?.is_some_and(|took| took < seconds(8)));
+    fleet.run(seconds(10))?;
+    let proposed_at = fleet.now();
+    lock_out(&mut fleet, 7, "T042").unwrap();
+    while fleet.audit().position() == 0 {
+        fleet.step()?;
+        assert!(fleet.now() < proposed_at + seconds(8));
+    }
+    println!("final after {:?}", fleet.now() - proposed_at);
+    Ok(())
+}

@@ -111,6 +111,10 @@ impl Cadence {
         self.pace.period > self.pace.busy_period
     }
 
+    pub fn is_resting(&self, now: Duration) -> bool {
+        self.is_idle() && !self.has_begun() && now < self.rests_until(self.pace.period)
+    }
+
     pub fn frontier(&self) -> Height {
         self.frontier
     }
