@@ -21,6 +21,7 @@ use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_order::{Order, View};
 
 use crate::agreement::payload::{Marker, Payload};
+use crate::echoes::Echoes;
 use crate::neighbours::leads;
 use crate::rounds::DIRECT_MEMBERS_MAX;
 
@@ -28,6 +29,8 @@ use crate::rounds::DIRECT_MEMBERS_MAX;
 const CURRENT_FOR: Duration = Duration::from_secs(25);
 /// Between two markers of a busy fleet, evidence gets no older than this.
 const AT_EASE_FOR: Duration = Duration::from_secs(15);
+/// Echoes renew evidence up to this age. They show nothing of the fleet's time, nor that it makes rounds.
+const RENEWED_FOR: Duration = Duration::from_secs(120);
 /// Longer than a large fleet takes to start, and well within the two minutes allowed for a return.
 const STARVED_AFTER: Duration = Duration::from_secs(45);
 /// A longer gap between steps is a pause, after which all earlier evidence is void.
@@ -62,6 +65,9 @@ pub(crate) struct Freshness {
     markers: VecDeque<([Marker; 2], Duration)>,
     /// The order is proven no older than this.
     proven: Option<Duration>,
+    pub echoes: Echoes,
+    /// The same, by echoes.
+    pub echoed: Option<Duration>,
     woke_at: Duration,
     stepped_at: Duration,
     /// Evidence from before this may hide what was decided beyond a cut.
@@ -93,9 +99,9 @@ pub(crate) struct Footing {
     pub members: usize,
 }
 
-/// Rounds that had no quorum yet at some uptime, in ascending order.
+/// Rounds that had no quorum yet at some uptime.
 #[derive(Default)]
-pub(crate) struct Proofs(Vec<(Round, Duration)>);
+pub(crate) struct Proofs(pub Vec<(Round, Duration)>);
 
 impl Freshness {
     pub fn new(now: Duration) -> Freshness {
@@ -103,6 +109,8 @@ impl Freshness {
             beats: VecDeque::new(),
             markers: VecDeque::new(),
             proven: None,
+            echoes: Echoes::default(),
+            echoed: None,
             woke_at: now,
             stepped_at: now,
             cut_at: now,
@@ -123,12 +131,27 @@ impl Freshness {
     }
 
     pub fn is_current(&self, now: Duration) -> bool {
+        self.age(now).is_some_and(|age| age <= CURRENT_FOR)
+    }
+
+    /// Whether echoes show the order to be current, though the evidence in the rounds may have lapsed.
+    pub fn is_renewed(&self, now: Duration) -> bool {
+        self.age(now).is_some_and(|age| age <= RENEWED_FOR)
+            && self.echoed.is_some_and(|at| now <= at + CURRENT_FOR)
+    }
+
+    pub fn needs_echoes(&self, now: Duration) -> bool {
+        self.age(now).is_some_and(|age| (AT_EASE_FOR..RENEWED_FOR).contains(&age))
+    }
+
+    /// Of the newest evidence in the rounds, unless a pause or a cut has voided it.
+    pub fn age(&self, now: Duration) -> Option<Duration> {
         let (awake, since) = (now <= self.stepped_at + PAUSE, self.woke_at.max(self.cut_at));
-        awake && self.proven.is_some_and(|proven| proven >= since && now <= proven + CURRENT_FOR)
+        self.proven.filter(|&proven| awake && proven >= since).map(|it| now.saturating_sub(it))
     }
 
     pub fn cut_off(&mut self, now: Duration) {
-        if self.is_current(now) {
+        if self.is_current(now) || self.is_renewed(now) {
             self.cut_at = now;
         }
     }

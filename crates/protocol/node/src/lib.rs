@@ -13,6 +13,7 @@
 
 mod agreement;
 pub mod archive;
+mod echoes;
 mod fleet_clock;
 pub mod format8;
 mod freshness;

@@ -65,6 +65,10 @@ pub enum Unrouted {
     /// Overdue markers, signed by their authors.
     Pleas(Vec<Plea>),
     Signs(presence::Tip),
+    /// The sender's rounds are too slow to prove it current, so it asks for an echo.
+    Ping(u64),
+    /// Since it had that ping, the sender has found that it has signed no beat from this height up.
+    Echo(u64, Height),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

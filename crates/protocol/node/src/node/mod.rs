@@ -262,6 +262,7 @@ impl Node {
         self.review_disk(out);
         self.call_roll(now, out);
         self.send_marker(now);
+        self.ping(now, out);
         self.tick_presence(now, out);
         self.sign(now, out);
         self.send(now, out);

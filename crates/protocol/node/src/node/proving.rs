@@ -2,19 +2,22 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_fleet::{Height, MemberId, Now, Round};
 use tidewatch_order::{Cargo, Checked, Order};
 
 use super::{Node, Stage};
 use crate::agreement::Agreement;
 use crate::freshness::{Footing, Proofs};
+use crate::steady_clock::LAG_MAX;
 use crate::tuning::HEARTBEAT;
-use crate::{Effect, Payload};
+use crate::wire::{Message, Post, Unrouted};
+use crate::{Effect, Lane, Payload};
 
 /// What the view shows, which counts once the order has come far enough.
 #[derive(Default)]
 pub(super) struct Found {
     proofs: Proofs,
+    echoed: Proofs,
     /// For a node that is not cleared, a round that had no quorum when it drew a marker.
     after_marker: Option<Round>,
 }
@@ -42,7 +45,49 @@ impl Node {
 
     /// The ledger holds all that any node had called final before this uptime.
     pub fn proven(&self) -> Option<Duration> {
-        self.freshness.proven()
+        self.freshness.proven().map(|at| at.max(self.freshness.echoed.unwrap_or_default()))
+    }
+
+    /// A node that has only echoes to go by must know the time as nearly as any current node does.
+    /// If its clock were slow, it could take a proving that has lapsed for good.
+    pub(super) fn is_order_current(&self, now: Now) -> bool {
+        let latest = || self.clock.at_most(self.freshness.age(now.uptime)?);
+        self.freshness.is_current(now.uptime)
+            || self.freshness.is_renewed(now.uptime)
+                && latest().is_some_and(|it| it <= self.fleet_time(now).after(LAG_MAX * 2))
+    }
+
+    pub(super) fn ping(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let (view, epoch) = (&self.agreement.view, self.mesh.roster().epoch);
+        let peers = || self.mesh.responsive().intersection(view.voters());
+        if self.freshness.needs_echoes(now.uptime)
+            && view.is_quorum(&peers().iter().chain([self.me]).collect())
+            && let Some(nonce) = self.freshness.echoes.ping(now.uptime, epoch, &mut self.rng)
+        {
+            let (peers, ping) = (Vec::from_iter(peers().iter()), Unrouted::Ping(nonce));
+            Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out }
+                .send_to_all(&peers, Lane::Express, &Message::Unrouted(ping));
+            if let Some(fence) = self.beat_fence(now) {
+                self.freshness.echoes.hear((self.me, epoch), nonce, fence);
+            }
+        }
+    }
+
+    pub(super) fn echo(&mut self, now: Now, peer: MemberId, nonce: u64, out: &mut Vec<Effect>) {
+        if let Some(fence) = self.beat_fence(now)
+            && self.budget.class_for(now, peer).is_some()
+        {
+            Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out }.answer(
+                peer,
+                Lane::Express,
+                &Message::Unrouted(Unrouted::Echo(nonce, fence)),
+            );
+        }
+    }
+
+    /// Until a node is cleared, it can't tell what it signed before it started.
+    fn beat_fence(&self, now: Now) -> Option<Height> {
+        self.is_voting(now).then(|| self.clearance.saved().0.of(tidewatch_order::Lane::Beat))
     }
 
     /// A node back from a cut has its marker carried while it fetches what it missed.
@@ -76,6 +121,7 @@ impl Node {
         let after_marker = || self.freshness.after_marker(self.me, view, order);
         Found {
             proofs: self.freshness.look(self.me, view, order),
+            echoed: Proofs(self.freshness.echoes.proofs(view).collect()),
             after_marker: (!self.clearance.is_cleared()).then(after_marker).flatten(),
         }
     }
@@ -83,7 +129,8 @@ impl Node {
     /// A head was final nowhere at a time which the rounds below it are enough to prove.
     pub(super) fn see_beacon(&mut self, now: Now, found: &Found, head: &Checked<Cargo<Payload>>) {
         let below = Order::after(head.height.round - 1);
-        let made_after = self.freshness.proven().max(found.proofs.reached_by(&below));
+        let found = found.proofs.reached_by(&below).max(found.echoed.reached_by(&below));
+        let made_after = self.proven().max(found);
         self.presence.see_head(now.uptime, head.hash(), made_after);
     }
 
@@ -91,6 +138,7 @@ impl Node {
     pub(super) fn take_proofs(&mut self, now: Now, found: &Found, out: &mut Vec<Effect>) {
         self.review_disk(out);
         let Agreement { view, order, ledger, .. } = &self.agreement;
+        self.freshness.echoed = self.freshness.echoed.max(found.echoed.reached_by(order));
         if let Some(as_of) = found.proofs.reached_by(order)
             && let Some(clocks @ (median, _)) = self.agreement.last_clocks()
             // A node that is live must not date a release so early that it has expired already.

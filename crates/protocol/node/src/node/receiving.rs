@@ -58,6 +58,10 @@ impl Node {
             }
             Message::Observed(_) => {}
             _ if !self.neighbours.members().contains(peer) => {}
+            Message::Unrouted(Unrouted::Ping(nonce)) => self.echo(now, peer, nonce, out),
+            Message::Unrouted(Unrouted::Echo(nonce, fence)) => {
+                self.freshness.echoes.hear((peer, self.mesh.roster().epoch), nonce, fence)
+            }
             Message::Summary(summary) => {
                 self.rounds.subscribe(peer, &summary, &self.mesh);
                 self.neighbours.heard(peer, summary);

@@ -68,7 +68,7 @@ impl Node {
     pub fn status(&self, now: Now) -> Status {
         let (ledger, whole, roster) =
             (self.ledger(), self.agreement.whole_round(), self.ledger().roster());
-        let proven = self.freshness.proven();
+        let proven = self.proven();
         // The view has weighed its own roster already, and the ledger's differs only as an epoch ends.
         let view = Some(self.view()).filter(|view| view.roster().epoch == roster.epoch);
         let weigh =
@@ -197,7 +197,7 @@ impl Node {
         // Until then it knows of people on a turbine that its ledger may call free.
         let is_whole = self.proposals.forwarding.restores(self.ledger()).next().is_none()
             && self.missing_rules().is_none();
-        if self.freshness.is_current(now.uptime) && !alone && is_whole {
+        if self.is_order_current(now) && !alone && is_whole {
             State::Live
         } else if is_gaining() || self.freshness.proven().is_none() {
             State::CatchingUp

@@ -412,9 +412,8 @@ fn nodes_that_return_while_rounds_are_slow_are_live_and_vote_within_two_minutes(
     })
 }
 
-/// As in a large fleet that is short of processor. Evidence lapses in less than two such rounds.
+/// Evidence lapses in less than two such rounds, so it takes echoes.
 #[test]
-#[should_panic(expected = "it has not been live")] // Open: returns-21
 fn a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_two() {
     let (mut fleet, mut crews) = (settled(7, Profile::GEO, 1).unwrap(), Crews::new(60, 40, 1));
     fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(15));

@@ -49,9 +49,14 @@ fn nodes_stay_live_in_rounds_of_six_seconds() -> Outcome {
 
 /// Each election then takes a third row.
 #[test]
-#[should_panic(expected = "is not live")] // Open: K32
-fn so_do_nodes_whose_order_is_held_up_by_close_elections() {
-    in_rounds_of_six_seconds(3).unwrap();
+fn nodes_stay_live_while_close_elections_hold_up_rounds_of_six_seconds() -> Outcome {
+    in_rounds_of_six_seconds(3)
+}
+
+#[test]
+fn nodes_stay_live_in_rounds_of_15_s() -> Outcome {
+    let (mut fleet, mut crews) = slowed(7, 15)?;
+    stay_live(&mut fleet, &mut crews)
 }
 
 #[test]
