@@ -115,6 +115,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Behind in bad weather](design/behind-in-bad-weather.md)
 - [Trust only moves forward](design/trust-only-moves-forward.md)
 - [A third comes back](design/a-third-comes-back.md)
+- [Returns with no slack, and one token bucket](design/returns-with-no-slack.md)
 - [Back in ten seconds, nearly](design/back-in-ten-seconds.md)
 - [Three days dark](design/three-days-dark.md)
 - [Coming back without a stir](design/coming-back-without-a-stir.md). *Partly superseded.* For the return as it now is, see [back in ten seconds](design/back-in-ten-seconds.md).

@@ -66,7 +66,7 @@ E was added last, and has only the full run of the benchmark. No node judged its
 
 - **A return on a faded link behind a deep queue is not cured.** The story of [returns-9](../bugs/returns-9-chasing-checkpoints.md) failed on its first seed at 5b3c5b91, and holds again at ad60048c only because other repairs drew its traffic afresh.
   At 5b3c5b91 it fails alike with A or C off. With D off, or confined to sound links, it takes 81 s. We take that for a new draw of the traffic and no cure, and did not keep it: the node that failed never came near enough to settle.
-  It had 180 kbit/s, just over the bar for a lean link. So it kept 23 links, and fetched 0.3 rounds a second while the fleet made 1.4. The cure to try is that a node goes lean when its pursuit does not gain.
+  It had 180 kbit/s, just over the bar for a lean link. So it kept 23 links, and fetched 0.3 rounds a second while the fleet made 1.4. [A node now goes lean](returns-with-no-slack.md) when its pursuit does not gain.
 - A quarter of the returning nodes are live only at about 13 s, though they were level at 7. We suppose that their first marker is lost at relays that are themselves behind, and so send it to the wrong carriers. The next marker is drawn 7 s later.
 - The certificate comes 2.4 s after the heal and the ledger after 3.7 s, where the round trips allow 1.8 and 2.4.
 - Nodes that stayed still send 312 packets a second in the return, for 177 before it. A third of the extra messages are routes, and most of the rest are telemetry.
