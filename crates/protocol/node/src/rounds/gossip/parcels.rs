@@ -1,7 +1,7 @@
 //! How lists and cargo spread: by the grid's two hops on both paths, and then by *passing on*.
 //!
 //! A node that gets only one of its two copies shares a line with others who missed that copy too, and
-//! some of those have missed both. So it passes the event on to the next live partner in each line.
+//! some of those have missed both. So it passes the event on to its *heirs*, the next few partners in that line.
 //! It also passes it back to the relay that owed it the other copy, which makes the second hop then.
 //! So an event that got to just one of its author's relays is everywhere two hops later.
 
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
-use tidewatch_mesh::Grid;
+use tidewatch_mesh::{Grid, Line};
 use tidewatch_order::{BIDS_MAX, Citation, LIGHT_BYTES_MAX, LISTERS, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
@@ -26,6 +26,9 @@ const WHOLE_BYTES_MAX: usize = 600;
 pub(super) const PUSHED_BYTES_MAX: usize = 8 * DATAGRAM_BYTES_MAX;
 /// A list is taken unasked from so many of those who are heard: twice as many as are due.
 const LISTERS_WELCOME: usize = 2 * LISTERS;
+/// Just after a third of the fleet has gone dark, a partner is live and has a copy about half the time.
+/// With fewer heirs, more members miss the cargo than a quorum can spare, and its election is close.
+const HEIRS: usize = 4;
 
 /// The events that this node may yet pass on.
 #[derive(Default)]
@@ -166,7 +169,11 @@ impl Gossip {
             };
             let lines = Vec::from_iter(around.mesh.grid().lines_of(place.author()));
             let feeds = self.feeds.relays().filter(|(line, _)| lines.contains(line));
-            let mut heirs = around.heirs(self.me);
+            let live = around.listeners().intersection(around.mesh.responsive());
+            let is_wide =
+                view.roster().members.len() > DIRECT_MEMBERS_MAX && !around.mesh.is_faded();
+            let count = if is_wide { HEIRS } else { 1 };
+            let mut heirs = heirs_of((self.me, &from), count, &live, around.mesh.grid());
             heirs.extend(feeds.map(|(_, relay)| relay));
             let mut heirs = heirs.difference(&from);
             heirs.remove(place.author());
@@ -174,6 +181,24 @@ impl Gossip {
                 .extend(event.map(|it| (heirs, Message::Parcel(Box::new(abridge(it, pool))))));
         }
     }
+}
+
+/// Who is passed an event that came only `from` one neighbour: the next `count` of the `live` in the line
+/// that the neighbour is not in, and the next one in its own. They go by their seats in the line, and not by
+/// their ids, or hardly anyone would have a vessel for an heir.
+fn heirs_of(
+    (me, from): (MemberId, &MemberSet),
+    count: usize,
+    live: &MemberSet,
+    grid: &Grid,
+) -> MemberSet {
+    let next_in = |line: Line| {
+        let seat = |member| grid.lines_of(member).find(|&other| other != line);
+        let mut partners = Vec::from_iter(grid.members(line).intersection(live).iter());
+        partners.sort_by_key(|&it| (seat(it) < seat(me), seat(it)));
+        partners.into_iter().take(if grid.members(line).overlap(from) == 0 { count } else { 1 })
+    };
+    grid.lines_of(me).flat_map(next_in).collect()
 }
 
 /// Whether it has no more than an honest author sends. Any voter may bid, so every relay would else
@@ -196,4 +221,43 @@ pub(super) fn abridge(event: Solo, pool: &Pool) -> Parcel {
         let is_large = proposal.is_bulky() || proposal.is_outsize();
         pool.holds(proposal) && (is_large || pool.has_spread(proposal.claimed_origin()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::seq::IteratorRandom;
+    use rand_chacha::ChaCha8Rng;
+    use tidewatch_fleet::trial;
+
+    use super::*;
+
+    /// How many of the `live` lack an event after the grid's two hops and one passing on. All take the dark for live.
+    fn missed_by(author: MemberId, live: &MemberSet, grid: &Grid) -> usize {
+        let mut holders = MemberSet::from_iter([author]);
+        for member in live.iter() {
+            let relays = grid.lines_of(author).filter_map(|line| grid.crossing(member, line));
+            let relays = relays.filter(|&it| live.contains(it));
+            let from: MemberSet = relays.map(|it| if it == member { author } else { it }).collect();
+            holders.extend((!from.is_empty()).then_some(member));
+            if from.len() == 1 && !from.contains(author) {
+                holders.insert_all(&heirs_of((member, &from), HEIRS, &grid.partners(member), grid));
+            }
+        }
+        live.difference(&holders).len()
+    }
+
+    #[test]
+    fn cargo_reaches_a_quorum_in_three_hops_just_after_150_of_480_have_gone_dark() {
+        let mut roster = trial::genesis(&[1; 480]).roster();
+        roster.members[420..].iter_mut().for_each(|vessel| vessel.address = None);
+        let (grid, rng) = (Grid::of(&roster), &mut ChaCha8Rng::seed_from_u64(0));
+        let mut missed = Vec::new();
+        for _ in 0..10 {
+            let live = MemberSet::from_iter(roster.voters().iter().choose_multiple(rng, 330));
+            missed.extend(live.iter().step_by(10).map(|author| missed_by(author, &live, &grid)));
+        }
+        let short = missed.iter().filter(|&&it| 330 - it < roster.quorum() as usize).count();
+        assert!(short * 100 <= missed.len(), "{short} of {} fell short", missed.len());
+    }
 }

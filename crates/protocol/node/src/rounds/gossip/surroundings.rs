@@ -66,17 +66,6 @@ impl Surroundings<'_> {
         self.neighbours.members().iter().filter(is_narrow).collect()
     }
 
-    /// In each of this node's lines, the next partner that is listening.
-    pub(super) fn heirs(&self, me: MemberId) -> MemberSet {
-        let (grid, live) =
-            (self.mesh.grid(), self.listeners().intersection(self.mesh.responsive()));
-        let next = |line| {
-            let partners = grid.members(line).intersection(&live);
-            partners.iter().find(|&it| it > me).or(partners.iter().next())
-        };
-        grid.lines_of(me).filter_map(next).collect()
-    }
-
     /// Whether a member says that it relays, if it is a neighbour and has been heard lately.
     pub(super) fn relays(&self, peer: MemberId) -> Option<bool> {
         let summary =
