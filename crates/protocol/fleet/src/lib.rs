@@ -29,7 +29,7 @@ pub use half_aggregate::HalfAggregate;
 pub use hash::{HalfHash, Hash};
 pub use hash_chain::ChainFork;
 pub use keys::{Possession, PublicKey, PublicKeys, SecretKey, Signature, SumKey};
-pub use member_set::MemberSet;
+pub use member_set::{MemberSet, NOBODY};
 pub use meter::Work;
 pub use roster::{
     MEMBERS_MAX, Member, MemberId, RULES, RULES_NEWEST, RULES_OLDEST, Roster, Rules, Standing,

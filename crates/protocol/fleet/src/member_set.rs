@@ -11,6 +11,8 @@ use crate::{MEMBERS_MAX, MemberId, codec};
 /// of that touches the heap.
 const WORDS_INLINE: usize = 8;
 
+pub static NOBODY: MemberSet = MemberSet::new();
+
 #[derive(Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "Form", try_from = "Form")]
 pub struct MemberSet {

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tidewatch_fleet::{
-    CheckedSum, Hash, MemberId, MemberSet, Now, Purpose, Round, Signature, Sum, SumSignature,
-    Timestamp, trial,
+    CheckedSum, Hash, MemberId, MemberSet, NOBODY, Now, Purpose, Round, Signature, Sum,
+    SumSignature, Timestamp, trial,
 };
 use tidewatch_order::{
     Beat, Cargo, Checked, Claimed, Clearance, Conduct, Due, Fences, Lane, Leave, List, Next, Order,
@@ -119,6 +119,7 @@ fn play(mut view: View<Nothing>, arrivals: &[Arrival]) -> (Duration, usize) {
             oldest_pending_rounds: 0,
             cites_bids: true,
             is_cargo_coming: false,
+            loners: &NOBODY,
         };
         let due = black_box((conduct.next_beat(), conduct.next_list()));
         if let Due::Now(beat) = due.0 {

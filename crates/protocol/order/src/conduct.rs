@@ -128,6 +128,9 @@ pub struct Conduct<'a, P> {
     pub cites_bids: bool,
     /// Whether a candidacy of the round below the frontier has come, but not all that it mentions.
     pub is_cargo_coming: bool,
+    /// Members whose beats keep differing from the rest. They may send their cargo to only some, which
+    /// makes its election close. So they are passed over as forkers are, unless this member is stuck.
+    pub loners: &'a MemberSet,
 }
 
 impl<P> Conduct<'_, P> {
@@ -242,13 +245,14 @@ impl<P> Conduct<'_, P> {
     }
 
     fn is_trusted(&self, member: MemberId) -> bool {
-        !self.view.forkers().contains(member)
+        !self.view.forkers().contains(member) && (!self.loners.contains(member) || self.is_stuck())
     }
 
-    /// Itself, and those with a beat in this round or the last, but for forkers.
+    /// Itself, and those with a beat in this round or the last, but for those that it does not trust.
     fn heard(&self, round: Round) -> MemberSet {
         let heard = self.view.authors(round).union(self.view.authors(round.saturating_sub(1)));
-        let mut heard = heard.difference(self.view.forkers());
+        let heard = heard.difference(self.view.forkers());
+        let mut heard = if self.is_stuck() { heard } else { heard.difference(self.loners) };
         heard.insert(self.me);
         heard
     }
@@ -277,7 +281,7 @@ impl<P> Conduct<'_, P> {
         bids.chain(cargo(Role::Candidacy)).collect()
     }
 
-    /// A forker's lists only if there are no others.
+    /// A forker's or a loner's lists only if there are no others.
     fn citable(&self, round: Round) -> Vec<Citation> {
         let lists = self.view.lists(round).map(|list| list.citation());
         let (trusted, rest): (Vec<_>, _) = lists.partition(|list| self.is_trusted(list.author));

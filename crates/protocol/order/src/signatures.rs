@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewatch_fleet::{CheckedSum, Hash, MemberSet, Sum};
+use tidewatch_fleet::{CheckedSum, Hash, MemberSet, NOBODY, Sum};
 
 #[derive(Debug, Clone, Default)]
 pub struct Signatures {
@@ -50,7 +50,6 @@ impl Signatures {
     }
 
     pub fn signers_of(&self, body: &Hash) -> &MemberSet {
-        static NOBODY: MemberSet = MemberSet::new();
         self.by_body.get(body).unwrap_or(&NOBODY)
     }
 

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewatch_fleet::{
-    CheckedSum, Equivocation, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, Timestamp,
-    Weight,
+    CheckedSum, Equivocation, Hash, Height, MemberId, MemberSet, NOBODY, Purpose, Roster, Round,
+    Timestamp, Weight,
 };
 
 use crate::clocks::median;
@@ -261,7 +261,6 @@ impl<P> View<P> {
 
     /// Those with a beat here.
     pub fn authors(&self, round: Round) -> &MemberSet {
-        static NOBODY: MemberSet = MemberSet::new();
         self.layers.get(&round).map_or(&NOBODY, |layer| &layer.authors)
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
+use tidewatch_fleet::{Height, MemberId, MemberSet, NOBODY, Round, codec};
 use tidewatch_node::wire::{Message, Place, Solo, Want, Wanted};
 use tidewatch_node::{Config, Effect, Events, Input, Lane, Payload, Record};
 use tidewatch_order::{self as order, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
@@ -111,6 +111,7 @@ impl Signing {
             oldest_pending_rounds: 0,
             cites_bids: true,
             is_cargo_coming: false,
+            loners: &NOBODY,
         };
         (conduct.next_beat(), conduct.next_list(), conduct.stands_in(view.frontier()))
     }

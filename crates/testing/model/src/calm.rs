@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberSet, Now, Round};
+use tidewatch_fleet::{MemberSet, NOBODY, Now, Round};
 use tidewatch_order::{CARGO_REACH, Conduct, Due, Lane, Leave, Role};
 
 use crate::plots::Liars;
@@ -191,6 +191,7 @@ impl Calm {
             oldest_pending_rounds: if is_pending { self.rounds - PROPOSED_AFTER_ROUNDS } else { 0 },
             cites_bids: true,
             is_cargo_coming: false,
+            loners: &NOBODY,
         }
     }
 

@@ -95,6 +95,7 @@ impl Rounds {
     ) -> Vec<Event> {
         let (Agreement { view, order, .. }, voter) = (&*scene.agreement, &self.voter);
         let (frontier, cited) = (view.frontier(), view.at(view.frontier().saturating_sub(1)));
+        let loners = &self.gossip.loners().clone();
         let conduct = Conduct {
             me: self.me,
             now: scene.now,
@@ -105,6 +106,7 @@ impl Rounds {
             oldest_pending_rounds: voter.oldest_pending_rounds(),
             cites_bids: voter.bidding.is_open(cited),
             is_cargo_coming: self.gossip.is_cargo_coming(cited.round, view),
+            loners,
         };
         self.gossip.is_stuck = conduct.is_stuck();
         let loading = Loading {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Now, Round, trial};
+use tidewatch_fleet::{MemberId, NOBODY, Now, Round, trial};
 use tidewatch_order::{
     Beat, Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PACE, PATIENCE,
     PATIENCE_MAX, Quorums, Role, View,
@@ -46,6 +46,7 @@ impl Member {
             oldest_pending_rounds: self.pending_rounds,
             cites_bids: true,
             is_cargo_coming: false,
+            loners: &NOBODY,
         }
     }
 
@@ -109,6 +110,23 @@ fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
     assert!(matches!(closed, Due::Now(beat) if beat.cargo.len() == 1));
     member.clearance = Clearance::at_start(Fences::default(), false);
     assert_eq!(member.after(Duration::ZERO).next_beat(), Due::Idle);
+}
+
+#[test]
+fn it_cites_a_loners_cargo_only_while_it_is_stuck() {
+    let drawing = draw(
+        "calm 0 1
+        x = bid b1 on A0
+        h = candidacy c1 on A0",
+    );
+    let loners = &[member("c")].into_iter().collect();
+    let cited = |it: &Member| match (Conduct { loners, ..it.after(PATIENCE_MAX) }).next_beat() {
+        Due::Now(beat) => Vec::from_iter(beat.cargo.iter().map(|it| it.0.author)),
+        other => panic!("{other:?}"),
+    };
+    let it = Member::new(member("a"), drawing.without(""));
+    assert_eq!(cited(&it), [member("b")]);
+    assert_eq!(cited(&it.stuck()), [member("b"), member("c")]);
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! fleet could make each check ten times as dear, with no lie that convicts them. And a list that names those
 //! who shun a candidacy may elect nothing, in whatever packs they sign. When such *loners* are many,
 //! relays add their beats up apart, and a node sets those sums aside. It takes what a quorum or another's
-//! list needs of them, and checks the rest once, when the round is over.
+//! list needs of them, and checks the rest once, when the round is over. It cites none of their cargo, and
+//! the next in rank list and stand in their place.
 //!
 //! This delays only what a network might have delayed. A member that is stuck sets nothing aside.
 
@@ -51,6 +52,15 @@ impl Gossip {
     /// Its bids would not be passed on.
     pub fn is_loner(&self) -> bool {
         self.loners.contains(self.me)
+    }
+
+    pub fn loners(&self) -> &MemberSet {
+        &self.loners
+    }
+
+    /// Those whom this member's conduct passes over, as listers and as candidates.
+    pub(super) fn passed_over(&self, view: &View<Payload>) -> MemberSet {
+        if self.is_stuck { view.forkers().clone() } else { view.forkers().union(&self.loners) }
     }
 
     /// To be called when the frontier has moved.

@@ -276,7 +276,8 @@ impl Gossip {
         };
         let is_held =
             |author| view.all_cargo(round).any(|it| Place::of(it.slot) == Place::Candidacy(author));
-        let trusted = view.candidates(round).into_iter().filter(|&it| !view.forkers().contains(it));
+        let passed_over = self.passed_over(view);
+        let trusted = view.candidates(round).into_iter().filter(|&it| !passed_over.contains(it));
         let mut better = trusted.take_while(|&it| !is_held(it));
         better.any(|it| inbox.solos.waiting.keys().any(|(place, _)| *place == Place::Candidacy(it)))
     }

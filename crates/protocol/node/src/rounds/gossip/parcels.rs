@@ -101,7 +101,7 @@ impl Gossip {
     ) -> bool {
         let last = round.min(view.frontier().saturating_sub(1));
         let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
-        let heard = heard.difference(view.forkers());
+        let heard = heard.difference(&self.passed_over(view));
         heard.len() <= count
             || view
                 .listers(round)

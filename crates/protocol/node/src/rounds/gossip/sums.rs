@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Roster, Round, Sum};
+use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, NOBODY, Roster, Round, Sum};
 use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
@@ -461,6 +461,5 @@ pub(super) fn has_honest_member(members: &MemberSet, view: &View<Payload>) -> bo
 }
 
 pub(super) fn named_under<'a>(parents: &'a Parents, body: &Hash) -> &'a MemberSet {
-    static NOBODY: MemberSet = MemberSet::new();
     parents.0.binary_search_by_key(body, |it| it.0).map_or(&NOBODY, |at| &parents.0[at].1)
 }
