@@ -136,7 +136,7 @@ impl Known<'_> {
             .chain(sightings.last().map(sighted));
         let latest = all.max_by_key(|it| it.time);
         let left = trail.and_then(|it| it.last_word(latest.as_ref(), locks));
-        let source = left.map(|it| ordered(EvidenceKind::LockOff, &it.turbine, it.time)).or(latest);
+        let source = left.or(latest);
         let place = source.as_ref().map_or(UNKNOWN, |it| it.place.clone());
 
         let is_a_rival = |(it, _): &&(&Declared, _)| {
@@ -190,15 +190,27 @@ impl Known<'_> {
 }
 
 impl Trail {
-    /// Its lock-off, if that is the last that is known of the person.
-    fn last_word(&self, latest: Option<&Evidence>, locks: Option<&Vec<LockOn>>) -> Option<&Step> {
+    /// The turbine that the person has left, and when, if that is the last that is known of them.
+    fn last_word(
+        &self,
+        latest: Option<&Evidence>,
+        locks: Option<&Vec<LockOn>>,
+    ) -> Option<Evidence> {
         let off = self.lock_off.as_ref()?;
-        let is_locked_again = locks.into_iter().flatten().any(|it| it.turbine == off.turbine);
+        let is_on = |it: &Step| locks.into_iter().flatten().any(|lock| lock.turbine == it.turbine);
+        // With locks on several turbines, the last to come off need not be the last that went on.
+        let last_visit =
+            self.lock_on.as_ref().filter(|on| on.position < off.position && !is_on(on));
         // With no lock-on to date the visit by, a sighting elsewhere may be from before it.
-        let may_be_before =
-            |it: &Evidence| it.place == turbine(&off.turbine) || self.lock_on.is_none();
-        let is_last = latest.is_none_or(|it| may_be_before(it) && it.time <= off.time.into());
-        (is_last && !is_locked_again).then_some(off)
+        let may_be_before = |left: &Step| {
+            latest.is_none_or(|it| {
+                (it.place == turbine(&left.turbine) || self.lock_on.is_none())
+                    && it.time <= off.time.into()
+            })
+        };
+        let left =
+            [off].into_iter().chain(last_visit).find(|it| !is_on(it) && may_be_before(it))?;
+        Some(ordered(EvidenceKind::LockOff, &left.turbine, off.time))
     }
 }
 

@@ -256,3 +256,12 @@ fn a_lock_from_before_the_time_was_set_back_is_no_later_than_the_next_entry() {
     trails.keep_to_bounds();
     assert_eq!(trails.by_person[ADA].lock_on.as_ref().unwrap().time, minute(3));
 }
+
+#[test]
+fn a_person_has_left_their_last_turbine_though_their_last_lock_off_names_another() {
+    let day = &mut Day::default();
+    day.lock_on(1, "T2");
+    day.lock_off(2);
+    day.trail.lock_off.as_mut().unwrap().turbine = "T1".into();
+    assert_eq!(day.place(), "left T2");
+}
