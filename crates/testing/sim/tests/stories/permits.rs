@@ -112,9 +112,9 @@ fn lock_on(
 fn a_stream_of_locks_is_certified_round_by_round() -> Outcome {
     let ((mut fleet, lockout), mut seen) = (crew_sent()?, BTreeSet::new());
     let word = give_word(&mut fleet, lockout).unwrap();
-    for step in 0..300 {
-        if step % 10 == 0 && step < 200 {
-            lock_on(&mut fleet, (step / 10, 3 + step / 10), lockout, None);
+    for step in 0..200 {
+        if step % 4 == 0 && step < 80 {
+            lock_on(&mut fleet, (step / 4, 3 + step / 4), lockout, None);
         }
         fleet.run(MOMENT)?;
         let latest = certificate(&mut fleet, 1, word).map(|it| it.checkpoint);
