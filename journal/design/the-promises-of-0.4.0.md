@@ -26,7 +26,7 @@ Every run falsifies its own record for each check, and calls the check *blind* i
 | T10 | A node on an empty disk took the last alarm's acknowledgement for the next alarm's, and did not page. | **A wrong answer.** [It is mended](../bugs/in-0.3.0/an-acknowledgement-covers-the-next-alarm.md) in e6828a11. |
 | C16 | A guest on 64 kbit/s left its killed host in about 2 s, and then had no host for 14 s. The check allows 15 s for both. It had also lost a healthy host just before. | Open, and not traced. The site was clean when played again with the same seed on a quieter machine. |
 | C5 | A node refused one write as `not_a_member`, 0.3 s after its removal was asked for and before that can have been ordered. | The node was right, as traced later from the code. It stops confirming writes once it hears a sound motion to remove it, since no other node could vouch for them, and the API's manual says so. The check excused that only once every request ordered before the removal had been sent. It now excuses exactly the time in which a granted removal was pending, with a near miss just before that. |
-| T5 | Two `true`s of a plant never made the turbine safe, because the MQTT bridge took 70 and 90 s to connect. | The site gives one platform some 3,000 turbines, and a starting bridge compares their names in pairs: 15 s of processor in this build. 0.3.0 has the same loop. The site was clean when played again with the same seed on a quieter machine. |
+| T5 | Two `true`s of a plant never made the turbine safe, because the MQTT bridge took 70 and 90 s to connect. | The site gives one platform some 3,000 turbines, and a starting bridge compares their names in pairs: 15 s of processor in this build. 0.3.0 has the same loop. The names have since been indexed: with 3,204 turbines a real debug build subscribes after 0.1 s of processor where it took 17.6 s, and then uses 0.06 of a core where it used 0.17. The site was clean when played again with the same seed on a quieter machine. |
 | T2 | A release by name in a cut was pending, where the site wanted an error. | The site was older than [a name in a cut](../bugs/in-0.3.0/week-28-a-name-in-a-cut.md). It now wants the release pending, the lockout that the name meant, and the release final after the cut. It is clean. |
 
 ## What was not examined

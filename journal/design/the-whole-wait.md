@@ -57,7 +57,7 @@ They took the wait after the lock from 7.2 to 3.1 s by themselves. What is left 
 - **An interim checkpoint** has the order's hash, and zeros for the ledger's and the roster's. No listing matches it, so a liar that serves one to a returning node is simply
   caught serving a false answer. Its form is the same, so old verifiers and phones check its permits unchanged.
 
-A head is interim if an entry since the last checkpoint has a `boarding`, and that checkpoint is three rounds old or more. A node that jumps or restarts does so at a checkpoint,
+At first a head was interim if an entry since the last checkpoint had a `boarding`, and that checkpoint was three rounds old or more. A node that jumps or restarts does so at a checkpoint,
 where that state is empty, so it agrees with the others.
 
 The cost is reckoned, and not measured by itself. A fleet in which nobody boards pays nothing. At the bound, a block has four certificates in place of one:
@@ -86,9 +86,56 @@ This request drops the read, and proves freshness beside the lock.
 **Wrong guess:** that the lock could go on beside the word, which would leave two decisions in series. A lock on a turbine with no word raises `not_isolated`, which pages
 until someone acknowledges it. So the node holds the signatures until the word is final, and starts its proof then.
 
-[locks-on-a-pending-word.patch](locks-on-a-pending-word.patch) hangs the locks as soon as the node hears the word pending. It saves about 3 s, and would meet the goal of two.
-But in one of its 148 boardings the lock was ordered before the word. The two had the same agreed time, so the alarm probably never showed. Whenever a word's bid misses its round,
-the control room would be paged for nothing. The patch should come in only together with a way to order the word first, such as the vessel's bid carrying the word ahead of the lock.
+[locks-on-a-pending-word.patch](locks-on-a-pending-word.patch) hung the locks as soon as the node heard the word pending, and saved about 3 s.
+But in one of its 148 boardings the lock was ordered before the word. Whenever a word's bid missed its round, the control room would have been paged for nothing. The next section mends that.
+
+## Early locks: two decisions in series, not three
+
+The order can't be told which of two authors' proposals to take first. These were the ways round that. Only the last was built.
+
+| Option | |
+|---|---|
+| The vessel's bid carries the word ahead of the lock | Two passkey signatures already overflow a bid, so most real crews' locks travel with candidates, which may lack a word whose bid has lost. The false page becomes rare, and stays. |
+| The vessel forwards the word as a proposal of its own | A forward fits no bid, so the lock overtakes it. |
+| The ledger refuses such a lock until the word is there | A refusal spends the signature, and a lock should never be refused for the order of two packets. |
+| Hang the lock once a quorum has cited the word's bid | It is safe, but gains about half as much. |
+| No alarm while any word is pending at the reader | A guest may not have the word, and a plain `lock-on` would be excused too. |
+| Hang the lock at once, without waiting to hear the word | It saves one more round with the lab's plant, which answers at once. A real plant can take minutes, and then `board` would time out with the locks on. |
+| **The node marks the lock, and the alarm gives a marked lock's word 20 s** | Chosen. The order of the two no longer matters, since the permit is cut from whichever comes last. |
+
+The mark is a constant in the request's `after`, which nobody signs and no rule reads for a lock. So no verdict, format or load has changed.
+No promise is weaker. Before, a person who stepped across while `board` was waiting had no lock on, and raised no alarm at all. A NOT isolated still raises its alarm at once, and a plain `lock-on` is never marked.
+A node hangs early locks only behind a word from the turbine's own platform that the ledger would now grant. In a group, every part must be safe or have such a word.
+
+These are 40 real nodes, debug builds, 111 boardings each on seed 1, one run after the other on a machine with a load of 50 to 70. Each cell has the median, the p90 and the worst, in seconds.
+
+| | Lockout | then the word | then the lock | then the permit | Whole |
+|---|---|---|---|---|---|
+| Before, at 05e4e281 | 3.8, 5.0, 5.5 | 3.7, 3.9, 4.0 | 3.8, 5.1, 5.3 | 1.7, 2.5, 2.6 | **13.4**, 15.2, 16.5 |
+| Early locks, and certificates two rounds apart | 4.1, 5.4, 6.0 | 3.9, 4.1, 4.5 | 0.9, 2.3, 2.7 | 1.1, 1.9, 2.6 | **10.8**, 12.4, 13.5 |
+
+So early locks gain 2.9 s by themselves. No lock was ordered before its word in that run, so only the simulator's story has shown the mark at work.
+
+### A certificate in the next round
+
+An early lock comes one round behind its word, whose entry has just opened an interim checkpoint. A gap of three rounds then costs the lock the most that it can.
+So an entry whose permit names people now has a shorter gap. An entry that names nobody keeps three rounds.
+
+This is simulated: 120 nodes with 0.06 of a core each, no telemetry, 40 such entries a minute for two minutes, and one seed.
+
+| Gap, in rounds | From the verdict to the certificate, s: mean, p90, worst | To the verdict, mean | A node's kbit/s |
+|---|---|---|---|
+| 3 | 1.38, 2.5, 3.3 | 3.90 | 127.8 |
+| 2 | 1.23, 1.8, 2.6 | 3.94 | 129.6 |
+| **1** | **1.02, 1.0, 1.8** | 3.89 | 130.9 |
+
+**Wrong guess:** we expected a certificate in most rounds to slow the rounds, and first built a gap of two. But attestations ride with beats, and in the round's own check.
+The bound is now one certificate a round. Liars can reach it only on a turbine that has a crew's lock on.
+
+### What is left
+
+The wait is two decisions, one round for the word to be heard, and one round for the certificate. To save another decision, the plant would have to isolate on a lockout that is still pending.
+A request that is then refused would have stopped a turbine, and a word that was ordered before its lockout would be refused. That was not built.
 
 ## Many names in one command
 
