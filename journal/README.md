@@ -87,6 +87,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Any member's NOT isolated counts, and it goes by name](design/any-members-not-isolated-counts.md)
 - [The time after a reboot](design/time-after-a-reboot.md)
 - [The whole wait, from the first request to a permit](design/the-whole-wait.md)
+- [The rules of stop-work and group isolation](design/the-rules-of-stops-and-groups.md)
 - [Stops of work and groups, as people meet them](design/stops-and-groups-for-users.md)
 - [The register as a sheet](design/the-register-as-a-sheet.md)
 

@@ -284,7 +284,7 @@ pub struct Subject {
     /// The group that is locked out, or in which work stops or resumes. A stop of the whole fleet has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,
-    /// The parts of the group that is locked out. `turbine` is the first.
+    /// The parts of the group that is locked out, or that an override acts on. `turbine` is the first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub turbines: Vec<String>,
     /// The stop of work that a `resume` ends.

@@ -97,7 +97,7 @@ fn accused(evidence: &[Evidence]) -> MemberSet {
 
 fn subject(
     proposal: &Proposal,
-    Scope { turbine, crew, people, retracted, expelled, signed_by, own_crews, .. }: Scope,
+    Scope { turbine, crew, people, retracted, expelled, signed_by, own_crews, parts, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
     let request @ Request { decision, consent, .. } = proposal.request();
@@ -142,7 +142,9 @@ fn subject(
         }
         Decision::Override(order) => {
             let (lockout, release) = (Some(order.lockout), Some(order.release));
-            Subject { lockout, remove: order.remove, to: order.to, release, ..none }
+            let own = none.turbine.clone().filter(|_| !parts.is_empty());
+            let turbines = own.into_iter().chain(parts).collect();
+            Subject { lockout, turbines, remove: order.remove, to: order.to, release, ..none }
         }
         Decision::ProveDead { lockout, after, person, lasts } => {
             let until = Some(request.intended(proposal.made()).after(lasts).into());

@@ -41,6 +41,9 @@ pub struct Scope {
     /// From rules 7 on, if it hangs or takes off locks: the crews that their owners were of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own_crews: Option<Vec<String>>,
+    /// The other parts of the turbine's group that an override takes locks off.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<String>,
 }
 
 /// A decision left the turbine safe to board.

@@ -229,6 +229,15 @@ impl<'a> Deserialize<'a> for Work {
     }
 }
 
+/// As [`Tail`], for a scope's `earlier_keyed`, which has been followed by more twice.
+#[derive(Serialize, Deserialize)]
+enum ScopeTail<Names> {
+    None,
+    Some(u64),
+    WithCrews(Option<u64>, Names),
+    WithParts(Option<u64>, Option<Names>, Names),
+}
+
 impl Serialize for Scope {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
@@ -237,7 +246,13 @@ impl Serialize for Scope {
         let Scope {
             turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, ..
         } = self;
-        let tail = Tail::join(self.earlier_keyed, self.own_crews.as_ref());
+        let tail = match (self.earlier_keyed, self.own_crews.as_ref()) {
+            (keyed, crews) if !self.parts.is_empty() => {
+                ScopeTail::WithParts(keyed, crews, &self.parts)
+            }
+            (keyed, Some(crews)) => ScopeTail::WithCrews(keyed, crews),
+            (keyed, None) => keyed.map_or(ScopeTail::None, ScopeTail::Some),
+        };
         (turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, tail)
             .serialize(to)
     }
@@ -250,7 +265,12 @@ impl<'a> Deserialize<'a> for Scope {
         }
         let (turbine, crew, people, signed_by, boarding, retracted, expelled, is_hold, tail) =
             Deserialize::deserialize(from)?;
-        let (earlier_keyed, own_crews) = Tail::split(tail);
+        let (earlier_keyed, own_crews, parts) = match tail {
+            ScopeTail::None => (None, None, Vec::new()),
+            ScopeTail::Some(keyed) => (Some(keyed), None, Vec::new()),
+            ScopeTail::WithCrews(keyed, crews) => (keyed, Some(crews), Vec::new()),
+            ScopeTail::WithParts(keyed, crews, parts) => (keyed, crews, parts),
+        };
         Ok(Scope {
             turbine,
             crew,
@@ -262,6 +282,7 @@ impl<'a> Deserialize<'a> for Scope {
             is_hold,
             earlier_keyed,
             own_crews,
+            parts,
         })
     }
 }

@@ -216,6 +216,10 @@ pub enum Refusal {
     PartInUse { turbine: String, grant: Hash },
     #[error("it is not safe to board, or its last change holds its permit already")]
     NothingToRenew,
+    #[error(
+        "a group of that name, with other turbines, is still locked out by {lockout}; release it first"
+    )]
+    GroupLocked { lockout: Hash },
 }
 
 impl Refusal {
@@ -294,6 +298,7 @@ impl Refusal {
             Refusal::TooManyStops => "too_many_stops",
             Refusal::PartInUse { .. } => "part_in_use",
             Refusal::NothingToRenew => "nothing_to_renew",
+            Refusal::GroupLocked { .. } => "group_locked",
         }
     }
 
@@ -309,6 +314,7 @@ impl Refusal {
             | Refusal::LockOn { lock: id, .. }
             | Refusal::CrewLockedOn { lock: id, .. }
             | Refusal::Held { hold: id }
+            | Refusal::GroupLocked { lockout: id }
             | Refusal::WorkStopped { stop: id }
             | Refusal::PartInUse { grant: id, .. }
             | Refusal::TooLate { decision: id }

@@ -359,7 +359,18 @@ impl Register {
             let both = host.zip(next.domain());
             Flaw::NodesOrigin.unless(both.is_none_or(|(host, it)| is_apart(host, it)), origin)?;
         }
+        next.check_groups()?;
         next.check_people().map(|()| next)
+    }
+
+    /// `A1-1` could be `A11` or `A101`, so no register has it beside either.
+    fn check_groups(&self) -> Result<(), Refusal> {
+        let (all, mut spellings) =
+            (self.turbines().flat_map(|it| &it.groups), names::Index::default());
+        BTreeSet::from_iter(all).into_iter().try_for_each(|name| {
+            spellings.insert(name, ());
+            Flaw::Duplicate.unless(spellings.all(name).count() == 1, name)
+        })
     }
 
     /// The register with this person's key replaced, or taken away.

@@ -95,6 +95,9 @@ impl Ledger {
             _ if Edition::of(self.roster()) == Edition::Rules6 => None,
             Decision::Register(it) => Some(self.work.premise_of(it, Edition::of(self.roster()))),
             Decision::Retraction(_) => self.work.settings.receipt,
+            Decision::StopWork { .. } => {
+                self.work.supplement.as_ref().and_then(|it| it.departures.receipt())
+            }
             Decision::Revoke { person } => self.work.key_premise(person),
             _ if request.with_lockout(Edition::of(self.roster())).is_some() => {
                 self.work.first_fleet().map(|_| self.fleet)

@@ -15,7 +15,7 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Change, Work};
 use crate::lockouts::{self, Lockouts};
-use crate::{Aboard, Basis, Lockout, Override, Refusal};
+use crate::{Aboard, Basis, Decision, Lockout, Override, Refusal, is_same_name};
 
 /// A request names them all, for its signer to read. A long string has a dozen turbines and two breakers.
 pub const PARTS_MAX: usize = 32;
@@ -110,7 +110,12 @@ impl Work {
             self.lockouts.lock_out(Lockout { id: *lockout, ..self.lockout(turbine, case)? })
         };
         let changes = group.parts.iter().map(lock_out).collect::<Result<_, _>>()?;
-        Ok(Change::Parts(changes, Some(group)))
+        // People give words and release by the group's name, which must then mean one string.
+        let mut live = self.supplement.iter().flat_map(|it| it.groups.iter());
+        match live.find(|it| is_same_name(&it.name, name)) {
+            Some(namesake) => Err(Refusal::GroupLocked { lockout: namesake.id }),
+            None => Ok(Change::Parts(changes, Some(group))),
+        }
     }
 
     /// Passes any change but the release of a part while someone may be on another.
@@ -155,6 +160,16 @@ impl Work {
         Ok(Change::Parts(changes, None))
     }
 
+    /// The other parts that an override takes locks off.
+    pub(super) fn other_parts_of_an_override(&self, decision: &Decision) -> Vec<String> {
+        let Decision::Override(order) = decision else { return Vec::new() };
+        let lockout = self.lockouts.lockout(order.lockout).ok().filter(|_| order.release);
+        let parts = lockout.into_iter().flat_map(|it| self.other_parts(it));
+        let parts =
+            parts.filter(|it| it.locks.iter().any(|lock| order.remove.contains(&lock.person)));
+        parts.map(|it| it.turbine.clone()).collect()
+    }
+
     /// These turbines, and then the other parts of their groups.
     pub fn with_other_parts(&self, mut turbines: Vec<String>) -> Vec<String> {
         let live = turbines.iter().filter_map(|it| self.lockouts.on(it));
@@ -165,11 +180,15 @@ impl Work {
     }
 
     /// What it rests on that a lockout may be boarded, by the order alone. In a group that is the proving
-    /// which ends first, so no permit outlasts the proving of any part.
+    /// which ends first, so no permit outlasts the proving of any part. Another part's proving says whose it is.
     pub fn basis_to_board(&self, lockout: &Lockout, now: Timestamp) -> Option<Basis> {
         let mut basis = lockout.boarding(now).filter(|_| self.gives_permits())?;
         for part in self.group_of(lockout).into_iter().flat_map(|it| &it.parts) {
-            let theirs = part.live(&self.lockouts).filter(|it| it.holds.is_empty())?.basis(now)?;
+            let mut theirs =
+                part.live(&self.lockouts).filter(|it| it.holds.is_empty())?.basis(now)?;
+            if let Basis::ProvedDead(proving) = &mut theirs {
+                proving.by = format!("{} (on {} of its group)", proving.by, part.turbine);
+            }
             if theirs.until().is_some_and(|end| basis.until().is_none_or(|ours| end < ours)) {
                 basis = theirs;
             }

@@ -273,6 +273,9 @@ impl Work {
                 }
                 if let Some(supplement) = &mut self.supplement {
                     supplement.forget_former_rows(&register);
+                    self.register
+                        .iter()
+                        .for_each(|it| supplement.departures.note(it, &register, position));
                     supplement.stops.iter_mut().for_each(|it| it.take_in_newcomers(&register));
                     self.doubt_words_from_before_their_rows(&register, position);
                 }
@@ -792,6 +795,7 @@ impl Work {
             crew: crew.cloned(),
             people: people.into_iter().cloned().collect(),
             own_crews: self.own_crews(decision).filter(|_| edition >= Edition::Rules7),
+            parts: self.other_parts_of_an_override(decision),
             ..Scope::default()
         }
     }

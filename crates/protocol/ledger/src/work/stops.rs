@@ -4,7 +4,7 @@
 //! no entry holds a permit for them. Locks, clears, releases and NOT isolated are judged as ever.
 //!
 //! **Only a controller's resume lifts a stop.** A stop never expires and can't be withdrawn. It covers each
-//! turbine that has been in its group at any time since, so no change of the register lifts it either. Stops
+//! turbine that has been in its group since it was drafted, so no change of the register lifts it either. Stops
 //! stack, and a resume names one: a controller can't lift a stop that they have not read.
 
 use std::collections::BTreeSet;
@@ -13,17 +13,19 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Change, Work, tag};
-use crate::{Decision, Lockout, Refusal, Register};
+use crate::{Decision, Lockout, Refusal, Register, is_same_name};
 
 /// Each takes a supervisor's signature. A further one is refused, which raises an alarm.
 const STOPS_MAX: usize = 256;
+/// Every turbine of the largest fleet that we plan for could be regrouped twice while one stop is pending.
+const DEPARTURES_MAX: usize = 4096;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stop {
     pub id: Hash,
     /// None for the whole fleet.
     pub group: Option<String>,
-    /// All that have been in its group since it was granted.
+    /// All that have been in its group since it was drafted.
     pub turbines: BTreeSet<String>,
     pub by: String,
     /// The start of it. The order has it whole.
@@ -45,6 +47,53 @@ impl Stop {
     }
 }
 
+/// Each time that a turbine has left a group, oldest first.
+///
+/// A stop may wait days in a cut, and be drafted by an old register. Its signer meant the group as that register
+/// had it. So a draft names the last departure that its node knew, and the stop covers those that came later.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Departures(Vec<Departure>);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Departure {
+    position: u64,
+    group: String,
+    turbine: String,
+}
+
+impl Departure {
+    fn receipt(&self) -> Hash {
+        Hash::of("departure", self)
+    }
+}
+
+impl Departures {
+    pub(super) fn note(&mut self, before: &Register, after: &Register, position: u64) {
+        for was in before.turbines().filter(|it| !it.groups.is_empty()) {
+            let row = after.turbine(&was.name).ok();
+            let left =
+                was.groups.iter().filter(|it| row.is_none_or(|row| !row.groups.contains(it)));
+            self.0.extend(left.map(|it| Departure {
+                position,
+                group: it.clone(),
+                turbine: was.name.clone(),
+            }));
+        }
+        self.0.drain(..self.0.len().saturating_sub(DEPARTURES_MAX));
+    }
+
+    /// What a stop that is drafted now is to name.
+    pub fn receipt(&self) -> Option<Hash> {
+        self.0.last().map(Departure::receipt)
+    }
+
+    fn since(&self, receipts: &[Hash]) -> &[Departure] {
+        let known =
+            self.0.iter().rposition(|it| !receipts.is_empty() && receipts.contains(&it.receipt()));
+        &self.0[known.map_or(0, |last| last + 1)..]
+    }
+}
+
 /// What a stop is of, for people to read.
 pub(crate) fn area(group: Option<&String>) -> String {
     group.map_or("the fleet".into(), |name| format!("group {name}"))
@@ -58,10 +107,19 @@ impl Work {
     /// The stop that a request asks for, whoever has signed it.
     pub fn stop_of(&self, group: Option<&String>, case: &Case) -> Result<Stop, Refusal> {
         let register = self.register()?;
+        let receipts = case.request.consent.as_ref().map_or(&[][..], |it| &it.after);
+        let departures = self.supplement.iter().flat_map(|it| it.departures.since(receipts));
+        let left = Vec::from_iter(
+            departures.filter(|it| group.is_some_and(|own| is_same_name(own, &it.group))),
+        );
+        let spelt = |name: &String| {
+            let listed = register.group(name).map(|(name, _)| name);
+            listed.or_else(|unknown| left.first().map(|it| &it.group).ok_or(unknown)).cloned()
+        };
         let mut stop = Stop {
             id: case.id,
-            group: group.map(|it| register.group(it)).transpose()?.map(|(name, _)| name.clone()),
-            turbines: BTreeSet::new(),
+            group: group.map(spelt).transpose()?,
+            turbines: left.iter().map(|it| it.turbine.clone()).collect(),
             by: self.asker(case).person().cloned().unwrap_or_default(),
             reason: case.request.reason.as_deref().map(tag),
             since: case.time,
@@ -114,13 +172,17 @@ impl Work {
     /// Keeps what the alarms need of a stop's verdict.
     pub fn note_stop(&mut self, refusal: Option<&Refusal>, position: u64, case: &Case) {
         let Decision::StopWork { group } = &case.request.decision else { return };
+        let own = self.stop_of(group.as_ref(), case);
+        let stands = own.is_ok_and(|own| self.stops().any(|it| it.group == own.group));
         let Some(supplement) = &mut self.supplement else { return };
         let signer = case.request.signatures().first().map(|(name, _)| name);
         let speaker = signer.unwrap_or(&case.request.operator).clone();
         match refusal {
             None => supplement.heed_stop(group.as_ref()),
             // Its first try has had a verdict, and an alarm if it needed one.
-            Some(Refusal::SignatureUsed | Refusal::Repeated { .. }) => {}
+            Some(Refusal::SignatureUsed) => {}
+            // Its idempotency key may have served for any other request.
+            Some(Refusal::Repeated { .. }) if stands => {}
             Some(it) => {
                 supplement.note_unheeded(area(group.as_ref()), speaker, (it, position), case)
             }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp};
 
 use super::groups::Groups;
-use super::stops::{Stop, area};
+use super::stops::{Departures, Stop, area};
 use super::{Case, Work};
 use crate::{Decision, Refusal, Register, has_same_readings};
 
@@ -33,6 +33,7 @@ pub(crate) struct Supplement {
     pub stops: Vec<Stop>,
     /// The position of the last resume.
     pub resumed_at: u64,
+    pub departures: Departures,
     pub groups: Groups,
 }
 

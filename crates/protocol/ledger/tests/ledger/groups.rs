@@ -1,8 +1,8 @@
 //! The turbines of a string are locked out together, and protect their people together.
 
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Hash, MemberId, codec};
 use tidewatch_ledger::{
-    Act, Amendment, Basis, Decision, Lockout, Override, Refusal, Turbine, part_id,
+    Act, Amendment, Basis, Decision, Entry, Lockout, Override, Refusal, Turbine, part_id,
 };
 
 use crate::fleet::{Fleet, MINUTE, dispatch, lockout, retraction};
@@ -71,6 +71,19 @@ fn a_group_is_locked_out_whole_as_its_signer_read_it_or_not_at_all() {
 }
 
 #[test]
+fn a_groups_name_never_means_two_strings() {
+    let (mut fleet, [lockout, _], _) = Fleet::on_a_string();
+    let mut regroup = |groups: [&str; 3]| {
+        let rows = ["T001", "T002", "T003"].into_iter().zip(groups);
+        let turbines = rows.map(|(name, group)| in_groups(name, &[group])).collect();
+        fleet.change(Amendment { turbines, ..Amendment::default() }).map_err(|it| it.code())
+    };
+    assert_eq!(regroup(["A1-1", "A11", "A101"]), Err("unsound_register"));
+    regroup(["S2", "s2", "S1"]).unwrap();
+    assert_eq!(fleet.lock_out_group("S1"), Err(Refusal::GroupLocked { lockout }));
+}
+
+#[test]
 fn no_part_is_released_while_another_has_a_lock_or_a_crew_whatever_the_register_says_later() {
     let (mut fleet, [first, second], crew) = Fleet::on_a_string();
     let lock = fleet.lock_on(first, "ada");
@@ -126,7 +139,8 @@ fn a_permit_for_one_part_ends_with_the_proving_of_another() {
     let proving = Decision::ProveDead { lockout, after: None, person: "sam".into(), lasts: MINUTE };
     fleet.ask(0, &["sam", "cat"], proving).unwrap();
     fleet.isolate("T001");
-    assert_eq!(fleet.last_permit().and_then(|it| it.until()), Some(fleet.time.after(MINUTE)));
+    let Some(Basis::ProvedDead(named)) = fleet.last_permit() else { panic!("no proving") };
+    assert_eq!((&*named.by, named.until), ("sam (on T002 of its group)", fleet.time.after(MINUTE)));
     fleet.wait(2 * MINUTE);
     assert_eq!(fleet.basis("T001"), None);
 }
@@ -159,6 +173,9 @@ fn an_override_that_releases_a_part_must_name_the_locks_on_every_part() {
     assert_eq!(release(true, &["ada"]), Err(in_use));
     assert_eq!(release(true, &["ada", "bo"]), Ok(()));
     assert!(fleet.ledger.lockout_on("T001").is_none() && fleet.part("T002").locks.is_empty());
+    let entry = fleet.entries.last().unwrap();
+    assert_eq!(entry.scope.parts, ["T002"]);
+    assert_eq!(codec::decode::<Entry>(&codec::encode(entry)).unwrap(), *entry);
 }
 
 #[test]

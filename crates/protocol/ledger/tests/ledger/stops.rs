@@ -2,8 +2,8 @@
 
 use tidewatch_fleet::{Genesis, Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
-    Amendment, Basis, Decision, Enclosed, Ledger, Refusal, Register, Request, Turbine,
-    split_reference, words,
+    Amendment, Basis, Decision, Enclosed, KeyHash, Ledger, Once, Proposal, Refusal, Register,
+    Request, Turbine, split_reference, words,
 };
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
@@ -134,6 +134,29 @@ fn a_refused_stop_is_an_alarm_until_a_stop_of_its_area_is_granted() {
 }
 
 #[test]
+fn a_stop_that_is_refused_for_another_requests_idempotency_key_is_an_alarm() {
+    let mut fleet = Fleet::with(&founding());
+    let under_one_key = [lockout("T001"), stop(None)].map(|decision| {
+        let request = fleet.signed(0, &["sam"], decision);
+        let (origin, once) = (
+            fleet.sign_request(0, request.clone()).origin(),
+            Once { key: KeyHash::of("k"), searched: 0 },
+        );
+        Proposal::sign_once(
+            &fleet.crypto,
+            &trial::member_key(0),
+            origin,
+            fleet.time,
+            request,
+            Some(once),
+        )
+    });
+    let verdicts = under_one_key.map(|it| fleet.order(&[&it]).remove(0).map(drop));
+    assert_eq!(verdicts, [Ok(()), Err(Refusal::Repeated { position: 1 })]);
+    assert_eq!(fleet.ledger.refused_stops().count(), 1);
+}
+
+#[test]
 fn a_stop_of_a_group_covers_every_turbine_that_has_been_in_it_since_and_outlives_a_refounding() {
     let mut fleet = Fleet::with(&string());
     fleet.ask(0, &["sam"], stop(Some("S1"))).unwrap();
@@ -146,6 +169,23 @@ fn a_stop_of_a_group_covers_every_turbine_that_has_been_in_it_since_and_outlives
     fleet.change(Amendment { turbines, remove_turbines, ..Amendment::default() }).unwrap();
     let refounding = draft(&fleet, &["p003", "p004"]);
     assert_eq!(stopped(&fleet.followed_by(refounding)), [true; 3]);
+}
+
+#[test]
+fn a_stop_covers_the_turbines_that_left_its_group_after_its_draft_and_none_that_left_before() {
+    let mut fleet = Fleet::with(&string());
+    let regroup = |fleet: &mut Fleet, name, group| {
+        let turbines = vec![in_groups(name, &[group])];
+        fleet.change(Amendment { turbines, ..Amendment::default() }).unwrap();
+    };
+    regroup(&mut fleet, "T001", "S9");
+    let request = fleet.signed(1, &["sam"], stop(Some("S1")));
+    let pending = fleet.sign_request(1, request);
+    regroup(&mut fleet, "T002", "S9");
+    assert!(fleet.ledger.would_stop(&pending).unwrap().turbines.iter().eq(["T002"]));
+    fleet.order(&[&pending]).remove(0).unwrap();
+    assert!(fleet.ledger.stops().flat_map(|it| &it.turbines).eq(["T002"]));
+    assert_eq!(fleet.ask(0, &["sam"], stop(Some("S1"))).unwrap_err().code(), "unknown_group");
 }
 
 #[test]

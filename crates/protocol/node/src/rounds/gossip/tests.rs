@@ -1,11 +1,16 @@
 //! The limits on what a neighbour can make this node hold, or send.
 
-use tidewatch_fleet::{Crypto, Hash, MEMBERS_MAX, Purpose, Timestamp, codec, trial};
+use tidewatch_fleet::{
+    Crypto, Genesis, Hash, MEMBERS_MAX, Purpose, StartId, Timestamp, codec, trial,
+};
+use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_order::Leave;
 
 use super::receiving::{BYTES_PER_PEER_MAX, SUMS_MAX, WINDOW_ROUNDS};
 use super::*;
 use crate::MESSAGE_BYTES_MAX;
+use crate::pool::Pool;
+use crate::rounds::message::{Parcel, Solo};
 
 const PEER: MemberId = MemberId(1);
 
@@ -101,4 +106,31 @@ fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {
     let answer = held.answer(&crate::wire::Wanted::Beats(view.voters().clone()));
     let bytes = codec::encoded_len(&answer);
     assert!(answer.beats == [beat] && bytes < MESSAGE_BYTES_MAX / 4, "{bytes} bytes");
+}
+
+/// Release 0.3.0 could not decode it, and would stall behind a head that cited it.
+#[test]
+fn an_event_that_carries_a_stop_of_work_is_dropped_under_rules_7() {
+    for (rules, is_taken) in [(7, false), (8, true)] {
+        let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(1));
+        let genesis = Genesis { rules, ..trial::genesis(&[1; 4]) };
+        let origin = Origin { author: PEER, start: StartId(0), sequence: 0 };
+        let request = Request::by("liar", Decision::StopWork { group: None });
+        let stop = Proposal::sign(&crypto, &key, origin, Timestamp(0), request);
+        let load = Payload { proposals: vec![(&stop).into()], ..Payload::default() };
+        let (height, members, digest) = (Height::default(), MemberSet::new(), Hash::ZERO);
+        let list =
+            Checked::sign(List { height, author: PEER, members, digest, load }, &crypto, &key);
+
+        let (mut gossip, mut news) = (Gossip::new(MemberId(0)), Admitted::default());
+        gossip.receive_parcel(PEER, Parcel::whole(Solo::List(list.signed().clone())), None);
+        let around = (&Pool::default(), &Grid::of(&genesis.roster()));
+        gossip.open_parcels(
+            Duration::ZERO,
+            &mut Agreement::found(crypto, &genesis),
+            around,
+            &mut news,
+        );
+        assert_eq!(!news.headers.is_empty(), is_taken, "under rules {rules}");
+    }
 }
