@@ -24,6 +24,13 @@ The ledger's rules mend both. This entry is about what the API, the command, the
 - `board` would have hung locks under a stop, and then been refused its permit. It now looks for an obstacle first.
 - A row said "see T4", and T4's row said only "Locked out". A part's row now says that its word is awaited.
 - Twenty stops would push a technician's own turbine off their phone. Past two, the phone shows only those that concern its owner.
+- A stop of a group of 750 among 992 lockouts made a read of the list take 2.3 s instead of 61 ms, and 21 stops 6.3 s, all on the node's thread. The ledger compared every spelling. With a look-up by name the three are 29, 72 and 275 ms (real, a busy machine, one run each).
+
+## What a second tester found
+
+- **Wrongly safe:** once rows were renamed, two live groups could share a name, and `isolated --group` gave words for both. The command now refuses a name that could mean two.
+- `stop-work` under a used idempotency key printed "final" after a `resume`, with work not stopped. The command now checks that the stop stands.
+- `isolated --group --no-longer` sent nothing unless the node knew a live lockout of the group. It now takes the register's rows too.
 
 ## Left as it is
 

@@ -116,7 +116,7 @@ def not_isolated_on_one_part_bars_all_in_a_cut_and_each_part_then_needs_a_new_wo
     ]
     do(site, f"isolated --group S1 --after {after} @sam")
     await_safe(site, ["T041"])
-    return expect(*checks, says(site, "permit print T041", FINAL, "PERMIT: T041"))
+    return expect(*checks, says(site, "permit print T041 --proof-wait 90", FINAL, "PERMIT: T041"))
 
 
 @case
@@ -146,11 +146,12 @@ def group_lockout_waits_whole_in_a_cut_and_across_a_restart(site):
     heal = cut_off_the_vessel(site)
     asked = says(site, "lockout --group S1 @sam --wait 1", PENDING, "It grants nothing yet", "v001")
     early = says(site, "lock-on T042 @ada", REFUSED, "lockout_not_final", "v001")
+    barred = says(site, "isolated --group north --no-longer --wait 1", PENDING, "T043, NOT isolated", "v001")
     restart(site, "v001")
     meanwhile = locked(site)
     heal()
     until("the lockouts", lambda: locked(site), 120)
-    return expect(asked, early, ("in the cut", meanwhile, []), ("afterwards", locked(site), STRING))
+    return expect(asked, early, barred, ("in the cut", meanwhile, []), ("afterwards", locked(site), STRING))
 
 
 @case
@@ -183,6 +184,18 @@ def parts_stay_as_they_were_locked_out_and_a_blank_cell_keeps_a_turbines_groups(
         says(site, "release T040 @sam", REFUSED, "part_in_use"),
         says(site, "register show", FINAL, "S1; south"),
     )
+
+
+@case
+def word_by_a_groups_name_never_reaches_two_lockouts_of_that_name(site):
+    found(site)
+    do(site, "lockout --group S1 @sam")
+    rows = "".join(f"T04{n},54.3,6.2{n},p001,old\n" for n in range(3)) + "T043,54.4,6.2,p001,S1\n"
+    changed = change_turbines(site, "renamed", HEADER + rows)[0]
+    is_twice = attempt(site, "lockout --group S1 @sam")[0] == FINAL
+    attempt(site, "isolated --group S1")
+    words = [it["turbine"] for it in site.get("/v1/lockouts")["lockouts"] if it["isolation"]]
+    return expect(("the change", changed, FINAL), ("the words", words, [] if is_twice else STRING))
 
 
 @case

@@ -115,7 +115,7 @@ def stop_ends_permits_and_dispatches_pages_once_and_outlasts_a_restart_until_a_c
     rows = {it["kind"]: it for it in csv.DictReader(io.StringIO(do(site, "log --csv")))}
     return expect(
         *checks,
-        says(site, "permit print T042", FINAL, "PERMIT: T042"),
+        says(site, "permit print T042 --proof-wait 90", FINAL, "PERMIT: T042"),
         ("the stop's row", [rows["stop_work"][it] for it in ("signed_by", "reason")], ["sam", "'=lightning"]),
         ("the resumption's row", rows["resume"]["decision"], f"resume in the fleet; ending stop {stop}"),
     )
@@ -134,7 +134,7 @@ def stop_of_a_group_leaves_other_turbines_safe_and_each_stop_needs_its_own_resum
     checks += [
         ("safe", site.get("/v1/lockouts")["safe_to_board"], ["T042"]),
         ("the obstacle", site.get("/v1/lockouts/T043")["obstacle"]["stop"][:12], north),
-        says(site, "stop-work --all @sam", FINAL),
+        says(site, "stop-work --all @sam --idempotency-key gale", FINAL),
         says(site, f"resume {north} @cat", FINAL, "This leaves stop"),
         ("safe under the other stop", site.get("/v1/lockouts")["safe_to_board"], []),
     ]
@@ -144,6 +144,7 @@ def stop_of_a_group_leaves_other_turbines_safe_and_each_stop_needs_its_own_resum
     kinds = [it["kind"] for it in site.get("/v1/order?group=north")["entries"]]
     return expect(
         *checks,
+        says(site, "stop-work --all @sam --idempotency-key gale", FAILED, "it stops NOTHING now"),
         ("the group's record", kinds, ["stop_work", "resume"]),
         says(site, "log --group nort", FAILED, "unknown_group"),
     )

@@ -653,6 +653,7 @@ impl Waiter {
             }
         }
         retracting::conclude(&record)?;
+        stops::ensure_it_stands(client, &record)?;
         Ok(ExitCode::from(match record.status {
             Outcome::Final => 0,
             Outcome::Refused => REFUSED,

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewatch_api_types::{Lockouts, Stop};
+use tidewatch_api_types::{Lockouts, Outcome, Record, Stop};
 use tidewatch_client::Client;
 use tidewatch_fleet::Hash;
 
@@ -76,6 +76,21 @@ pub(crate) fn line(stop: &Stop) -> String {
         false => format!("A controller can end it: tidewatch resume {id}"),
     };
     format!("{} Since {since}. {end}", stop.in_words())
+}
+
+/// A record stays final after a `resume`, and a repeated idempotency key gives that record again.
+pub(crate) fn ensure_it_stands(client: &Client, record: &Record) -> Result<()> {
+    if record.kind == "stop_work" && record.status == Outcome::Final {
+        let Lockouts { stops, position, .. } = client
+            .get("/v1/lockouts?stale=true")
+            .context("whether that stop still stands is unknown")?;
+        ensure!(
+            Some(position) < record.position || stops.iter().any(|it| it.id == record.id),
+            "a controller has ended that stop since, so it stops NOTHING now. Stop work again, with a new \
+             --idempotency-key or none"
+        );
+    }
+    Ok(())
 }
 
 /// For whoever is about to sign a `resume`: what it ends, and what it leaves.

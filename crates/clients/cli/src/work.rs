@@ -1,11 +1,12 @@
 //! A day's work on a turbine, as commands. Each finds the id that its decision must cite from what
 //! a person has to hand.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
-use tidewatch_api_types::{Lockout, Lockouts, PendingPage, Record, Register};
+use tidewatch_api_types::{Group, Lockout, Lockouts, PendingPage, Record, Register};
 use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{is_same_name, part_id};
@@ -317,7 +318,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             })
         }
         Command::Isolated { on, no_longer: true, person, .. } => {
-            let turbines = on.turbines().context("it was NOT sent. Name a turbine: NOT isolated on one part bars all")?;
+            let turbines = on.all_meant().context("it was NOT sent. Name a turbine: NOT isolated on one part bars all")?;
             on.terms.retract(&turbines, person.as_deref())
         }
         Command::Isolated { on, after, .. } => {
@@ -367,24 +368,44 @@ impl OnLockouts {
     fn turbines(&self) -> Result<Vec<String>> {
         let Some(name) = &self.group else { return Ok(self.lockouts.clone()) };
         let client = self.terms.client()?;
-        let parts = |Lockouts { groups, .. }| {
-            let parts = groups
-                .into_iter()
-                .filter(|it| is_same_name(&it.name, name))
-                .flat_map(|it| it.parts);
-            Vec::from_iter(parts.filter(|it| !it.released).map(|it| it.turbine))
-        };
         let quick: Lockouts = client.get("/v1/lockouts?stale=true")?;
-        let (is_current, mut turbines) = (quick.current, parts(quick));
-        if turbines.is_empty() && is_current {
-            turbines = parts(client.get("/v1/lockouts")?);
+        let (is_current, mut found) = (quick.current, live_groups(quick, name));
+        if found.is_empty() && is_current {
+            found = live_groups(client.get("/v1/lockouts")?, name);
         }
         ensure!(
-            !turbines.is_empty(),
-            "this node knows of no final, live lockout of a group {name}"
+            found.len() <= 1,
+            "{name} could mean two groups that are locked out. Name the turbines"
         );
-        Ok(turbines)
+        found
+            .pop()
+            .with_context(|| format!("this node knows of no final, live lockout of a group {name}"))
     }
+
+    /// For a NOT isolated: all that the name could mean, locked out or not.
+    fn all_meant(&self) -> Result<Vec<String>> {
+        let Some(name) = &self.group else { return Ok(self.lockouts.clone()) };
+        let client = self.terms.client()?;
+        let live = client.get("/v1/lockouts?stale=true").map(|it| live_groups(it, name));
+        let rows = client.get("/v1/register?stale=true").map(|it: Register| it.turbines);
+        let mut rows = rows.unwrap_or_default();
+        rows.retain(|row| row.groups.iter().flatten().any(|it| is_same_name(it, name)));
+        let all = live
+            .unwrap_or_default()
+            .into_iter()
+            .flatten()
+            .chain(rows.into_iter().map(|it| it.name));
+        let all = Vec::from_iter(BTreeSet::from_iter(all));
+        ensure!(!all.is_empty(), "this node gives no turbine of a group {name}");
+        Ok(all)
+    }
+}
+
+/// The parts that are still locked out, of each group that the name could mean.
+fn live_groups(Lockouts { groups, .. }: Lockouts, name: &str) -> Vec<Vec<String>> {
+    let live =
+        |it: Group| it.parts.into_iter().filter(|it| !it.released).map(|it| it.turbine).collect();
+    groups.into_iter().filter(|it| is_same_name(&it.name, name)).map(live).collect()
 }
 
 #[derive(Clone, Copy)]
