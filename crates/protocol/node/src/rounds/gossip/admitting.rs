@@ -1,7 +1,8 @@
 //! Moving what has come into the view, lowest round first, and checking sums no sooner than they are needed.
 //!
 //! A calm round has one check, when its quorum has come. The rest of the round below *rides* in that check,
-//! since the list that names those beats is not cited until then. So do attestations.
+//! since the list that names those beats is not cited until then. So do attestations. A large and busy fleet
+//! checks that rest in the *lull* after each beat instead, since every beat waits for the quorum's check.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tidewatch_order::{Leave, Unfit, View};
 
 use super::checking;
 use super::solos::Waiting;
-use super::sums::has_honest_member;
+use super::sums::{Sums, has_honest_member};
 use super::{Admitted, Gossip, Inbox, Timing};
 use crate::agreement::Agreement;
 use crate::pool::Pool;
@@ -26,6 +27,9 @@ const BODIES_PER_TICK_MAX: usize = 256;
 const LISTERS: usize = 3;
 /// In a stall with events that the view has no room for, its accounts double this often.
 const WIDEN_AFTER: Duration = Duration::from_secs(10);
+/// Among 480, a check in the lull takes 30 ms off a round. Among 160 an earlier form of it took off nothing.
+/// See journal/design/what-a-calm-round-can-spare.md.
+const LULL_MEMBERS_MIN: usize = 200;
 /// A winner takes a quorum this many rounds up.
 pub(super) const ELECTION_ROUNDS: Round = 3;
 
@@ -283,9 +287,21 @@ impl Gossip {
         Some(match inbox.listed().map(needed_at).min() {
             Some(_) if is_awaited => again_at,
             _ if is_undecided || is_weighed => later_at,
+            _ if round + 1 == view.frontier() && self.has_lull_for(sums, view) => {
+                self.signed_at + timing.hold()
+            }
             Some(needed_at) => needed_at.max(later_at),
             None => idly_at,
         })
+    }
+
+    /// Whether the rest of the last round is to be checked once this node's beat has left, while nothing else
+    /// waits for the processor. That is one check more, so not in an idle fleet, nor where rounds are already slow.
+    fn has_lull_for(&self, sums: &Sums, view: &View<Payload>) -> bool {
+        view.roster().members.len() >= LULL_MEMBERS_MIN
+            && self.took < self.timing.unqueued().round_trip() * 2
+            && !sums.is_dear()
+            && (sums.checked_at..=self.signed_at).contains(&self.reached.1)
     }
 
     pub(super) fn is_to_list(&self, member: MemberId, round: Round, view: &View<Payload>) -> bool {
