@@ -17,6 +17,11 @@ from shift_cases import begin_not_isolated, console, first_node_cut_off, fourth_
 CASES = {}
 
 
+def case(story):
+    CASES[story.__name__] = story
+    return story
+
+
 def pair(story):
     for name, trigger in (story.__name__, True), (story.__name__ + "_control", False):
         CASES[name] = lambda site, trigger=trigger: story(site, trigger)
@@ -164,6 +169,26 @@ def console_calls_a_final_not_isolated_not_sent(_, trigger):
             return False, f"it has barred {turbine}, and the console says {phone.text('#requests')!r}"
         fleet.make_safe("T2")
         return bool(within(60, lambda: fleet.get("lockouts/T2/permit")["code"])), "the console calls it final"
+
+
+@case
+def console_finds_a_not_isolated_that_became_final_while_its_page_was_away(_):
+    """The node gave no id for the NOT isolated, and the page never sees it pending."""
+    with console() as (fleet, phone):
+        (rows := fleet.folder / "rows").mkdir()
+        (rows / "turbines.csv").write_text("name,latitude,longitude,platform\nT5,54,6,p001\n")
+        with first_node_cut_off(fleet):
+            fleet.run("register change --register rows @cat @cy", "lockout T5 @sam", at="p002")
+            until("p001 to notice", lambda: fleet.get("status")["state"] != "live")
+            begin_not_isolated(phone, "T5")
+            phone.shows("#outcome", "may or may not count")
+            page = phone.get("/url")
+            phone.post("/url", {"url": "about:blank"})
+        until("the bar", lambda: is_barred_by(fleet, "T5", "p001")[0])
+        until("p001 to have the verdict", lambda: fleet.get("status")["pending"] == 0)
+        phone.post("/url", {"url": page})
+        is_final = within(45, lambda: (it := phone.text("#requests")) and "Final" in it and "Not saved" not in it)
+        return bool(is_final), f"the console says {phone.text('#requests')!r}"
 
 
 CASES["slip_in_a_bridges_turbines_with_longer_topics"] = lambda site: slip_in_a_bridges_turbines(

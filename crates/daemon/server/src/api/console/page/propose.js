@@ -168,6 +168,7 @@ export function join(draft) {
  * has gone unanswered, a refusal settles nothing: the node may have lost the first since.
  */
 async function send(self, request, isInDoubt = false) {
+  const searched = view.ledger?.position;
   let draft;
   self.tell("normal", "Sending", "The node has yet to say that it has this.");
   try {
@@ -182,7 +183,7 @@ async function send(self, request, isInDoubt = false) {
     }
     isInDoubt ||= !isPutOff(error);
     self.offer("Send again", () => send(self, request, isInDoubt));
-    note(self.key, { turbine: request.turbine });
+    note(self.key, { turbine: request.turbine, searched });
     if (isUnsaved(error)) return tellUnsaved(self, error);
     if (!isInDoubt) return self.tell("warning", "Not taken", named(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, so it may or may not be saved. Sending again is safe.");

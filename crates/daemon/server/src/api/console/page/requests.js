@@ -21,6 +21,7 @@ import { describe } from "./words.js";
  * @property {string} [id] The decision that it became.
  * @property {string} [whyUnsaved]
  * @property {string} [turbine] The node gives no id for a NOT isolated that it has not saved, so this finds it.
+ * @property {number} [searched] The order does not have that NOT isolated up to this position.
  * @property {boolean} [isAdopted] This token made it elsewhere, so only bad news is told.
  * @property {Outcome | null} [outcome] None while it is shown under Pending or To sign.
  * @property {boolean} [isOver]
@@ -76,8 +77,25 @@ const pending = () => /** @type {Answer[]} */ (view.pending);
 /** @type {(path: string, query?: object) => Promise<Answer | null>} */
 const find = (path, query) => read(path, query, LEASE_MS).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
 
+const followedIds = () => new Set([...seen, ...[...notes.values()].map(({ id }) => id)]);
+/** @param {Note} noted */
+const isUntraced = ({ isRetraction, whyUnsaved, id }) => Boolean(isRetraction && whyUnsaved && !id);
+
+/**
+ * A NOT isolated that has no id can become final without the page ever seeing it pending.
+ * @type {(noted: Note) => Promise<Partial<Note>>}
+ */
+async function searchOrder({ turbine, searched }) {
+  const { position } = /** @type {Answer} */ (view).ledger;
+  const { entries, next } = await read("order", { turbine, after: searched }, LEASE_MS);
+  const followed = followedIds();
+  const record = /** @type {Answer[]} */ (entries).find((it) => retracts(it) && isOurs(it) && !followed.has(it.id));
+  return record ? { id: record.id } : { searched: next ?? position };
+}
+
 /** @type {(key: string, noted: Note) => Promise<Partial<Note>>} */
 async function lookUp(key, noted) {
+  if (isUntraced(noted) && noted.searched !== undefined) Object.assign(noted, await searchOrder(noted).catch(() => ({})));
   const draft = !noted.id && noted.draft ? await find(`drafts/${noted.draft}`) : null;
   const id = noted.id ?? (draft ? draft.renewal ?? draft.decision : (await find("decisions", { key }))?.id);
   const record = id && (pending().find((it) => it.id === id) ?? await find(`decisions/${id}`, { late: true }));
@@ -97,9 +115,9 @@ function unanswered({ id, whyUnsaved, isUnsigned }) {
 }
 
 export async function refreshRequests() {
-  const followed = new Set([...seen, ...[...notes.values()].map(({ id }) => id)]);
+  const followed = followedIds();
   for (const record of pending().filter((it) => isOurs(it) && !followed.has(it.id))) {
-    const sent = [...notes.values()].find((it) => it.isRetraction && it.whyUnsaved && !it.id && it.turbine === record.turbine);
+    const sent = [...notes.values()].find((it) => isUntraced(it) && it.turbine === record.turbine);
     if (sent && retracts(record)) sent.id = record.id;
     else notes.set(record.id, { id: record.id, words: describe(record), isRetraction: retracts(record), isAdopted: true });
   }
