@@ -12,3 +12,6 @@ mod thirds;
 mod trust;
 mod whispers;
 mod words;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

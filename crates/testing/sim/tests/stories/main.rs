@@ -48,6 +48,9 @@ use tidewatch_node::wire::Message;
 use tidewatch_node::{Capacity, Effect, Known, ProposeError, Record, State, Status};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation, Worksite};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 type Outcome = Result<(), Violation>;
 
 const fn seconds(count: u64) -> Duration {
