@@ -13,6 +13,7 @@
 //! **A node that has been down, paused or cut off may have missed an alarm's end and its return.** So it counts only
 //! what is signed after it is back, unless the order shows that the alarm is the same.
 
+mod saved;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_api_types::text::some_of;
 use tidewatch_api_types::{Acknowledged, AlarmKind, RaisedAlarm};
 use tidewatch_fleet::Timestamp;
+
+pub use self::saved::Saved;
 
 /// Longer than Prometheus's default scrape interval of a minute, and than Alertmanager's first wait.
 const EXPORTED_FOR: Duration = Duration::from_secs(90);

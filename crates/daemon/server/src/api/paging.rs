@@ -4,14 +4,13 @@
 //! and keeps what its [`Annunciator`] makes of that on its disk.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde_json::json;
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{Acknowledged, Alarm, AlarmKind, RaisedAlarm};
 use tidewatch_fleet::{Hash, Now, Timestamp};
-use tidewatch_host::files;
 use tidewatch_ledger::{Decision, Declared, Says, Topic};
 use tidewatch_node::presence::vessels_of;
 use tidewatch_node::{Isolation, Node, State};
@@ -20,7 +19,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::annunciator::{Annunciator, Look, Sight, Standing};
+use super::annunciator::{Annunciator, Look, Saved, Sight, Standing};
 use super::declarations::own_name;
 use super::{Api, Problem, alarms, stops};
 
@@ -35,15 +34,14 @@ pub struct Pages {
     pub annunciator: watch::Sender<Annunciator>,
     /// Each client of the stream holds one of its receivers.
     pub followers: watch::Sender<()>,
-    path: PathBuf,
+    disk: Arc<Mutex<Saved>>,
 }
 
 impl Pages {
-    /// If the file is lost or damaged, each alarm that stands is raised afresh.
     pub fn open(folder: &Folder) -> Pages {
-        let path = folder.data().join("alarms.json");
-        let saved = files::read_json(&path, "a list of alarms").unwrap_or_default();
-        Pages { annunciator: watch::Sender::new(saved), followers: Default::default(), path }
+        let (disk, saved) = Saved::open(&folder.data());
+        let disk = Arc::new(Mutex::new(disk));
+        Pages { annunciator: watch::Sender::new(saved), followers: Default::default(), disk }
     }
 
     pub fn raised(&self) -> Vec<RaisedAlarm> {
@@ -200,15 +198,16 @@ fn acknowledge(annunciator: &mut Annunciator, own: &str, signed: &Declared) {
 }
 
 /// The disk may hang or be full, and no look waits for it.
-async fn save(Pages { annunciator, path, .. }: Pages) {
+async fn save(Pages { annunciator, disk, .. }: Pages) {
     let mut changes = annunciator.subscribe();
     let mut saved = Vec::from_iter(changes.borrow().raised().cloned());
     drop(annunciator);
     loop {
-        let (latest, path) = (changes.borrow_and_update().clone(), path.clone());
+        let (latest, disk) = (changes.borrow_and_update().clone(), disk.clone());
         if !latest.raised().eq(&saved) {
             let shown = latest.raised().cloned().collect();
-            match tokio::task::spawn_blocking(move || files::write_json(&path, &latest)).await {
+            let save = move || disk.lock().expect("saving does not panic").save(&latest);
+            match tokio::task::spawn_blocking(save).await {
                 Ok(Ok(())) => saved = shown,
                 _ => {
                     sleep(LOOK_EVERY).await;

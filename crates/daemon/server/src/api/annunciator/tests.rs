@@ -232,3 +232,22 @@ fn the_page_of_a_fleets_stop_names_24_people_and_counts_the_rest() {
     );
     assert_eq!(raised.people.len(), 3000);
 }
+
+#[test]
+fn after_a_storm_a_change_writes_few_bytes_and_a_restart_still_has_every_alarm() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((mut saved, mut annunciator), mut largest) = (Saved::open(folder.path()), 0);
+    let bytes = |name| std::fs::metadata(folder.path().join(name)).unwrap().len();
+    for second in 0..160 {
+        // The last ones are alarms that have been filed, and come back.
+        let standing = [(format!("{:012}", second % 140), standing(AlarmKind::Overdue))].into();
+        let uptime = Duration::from_secs(second);
+        let (sight, proven, time) = (Sight::Sure, Some(uptime), time(second));
+        annunciator.note(&Look { standing, sight, uptime, proven, time });
+        saved.save(&annunciator).unwrap();
+        assert!(Saved::open(folder.path()).1.raised().eq(annunciator.raised()), "at {second} s");
+        largest = largest.max(bytes("alarms.json"));
+    }
+    assert_eq!(annunciator.raised().count(), 140);
+    assert!(largest * 3 < bytes("alarms-closed.json"), "{largest} bytes");
+}
