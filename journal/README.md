@@ -149,11 +149,14 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Observed state records facts, and rewrites nothing](design/observed-state-records-facts.md)
 - [Old snapshots stay as they are](design/old-snapshots-stay-as-they-are.md)
 - [A shared register lends its rate](design/a-busy-register-lends-its-rate.md)
+- [A crowd outranks by date](design/a-crowd-outranks-by-date.md)
 - [Take only what you need](design/take-only-what-you-need.md)
 - [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
 - [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)
 - [What telemetry costs a processor](design/what-telemetry-costs-a-processor.md)
 - [Merging telemetry for less](design/merging-for-less.md)
+- [A longer backlog](design/a-longer-backlog.md)
+- [What grows with a node's age](design/what-grows-with-age.md)
 - [A save waits for no merge](design/a-save-waits-for-no-merge.md)
 - [A write costs what it touches](design/a-write-costs-what-it-touches.md)
 - [An unbroken, dated chain](design/an-unbroken-dated-chain.md)

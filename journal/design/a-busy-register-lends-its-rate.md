@@ -1,5 +1,7 @@
 # A shared register lends its rate
 
+The limit is gone: [a crowd now outranks by date](a-crowd-outranks-by-date.md).
+
 **The problem.** At 480 under the standard load, some 200 updates in a million were not saved ([the runs](0.2.0-beside-0.1.0.md)). Each member had an equal part of a register's
 400 tombstones a second, and the busiest plant has eleven times the mean load. To confirm that, 480 simulated replicas wrote one register at the lab's rate and skew for 210 s.
 The busiest got 429 twice, and nobody else did. A refusal takes a whole batch, and the lab has eight such registers.

@@ -27,6 +27,17 @@ pub struct Awaited {
     places: BTreeMap<MemberId, BTreeMap<StartId, Place>>,
 }
 
+impl Awaited {
+    /// The authors of which such a place has yet to be taken in.
+    pub fn authors(&mut self, store: &Store) -> MemberSet {
+        self.places.retain(|&author, places| {
+            places.retain(|_, place| !store.holding(author).covers(*place));
+            !places.is_empty()
+        });
+        self.places.keys().copied().collect()
+    }
+}
+
 /// For the claims in an answer, if it has any. Those of an author with many branches are left out first.
 pub fn seals(answer: &Reply, store: &Store) -> Option<Reply> {
     let Reply::Differences(claimed, _) = answer else { return None };

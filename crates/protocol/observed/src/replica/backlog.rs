@@ -130,10 +130,12 @@ impl Replica {
             &self.store.delayed.0,
             &self.heads.owed,
             &self.heads.unproven,
+            &self.readiness.owed(),
+            &self.awaited.authors(&self.store),
             &claimed.collect(),
         ];
         let wanted = wanted.into_iter().fold(routes.neighbours.clone(), |all, it| all.union(it));
-        let is_idle = self.readiness.has_caught_up() && now.uptime >= self.backlog.all_read_until;
+        let is_idle = now.uptime >= self.backlog.all_read_until;
         let is_unwanted =
             |author, peer| is_idle && !wanted.contains(author) && routes.feed(author) == Some(peer);
         let mut due = mem::take(&mut self.backlog.due);

@@ -124,6 +124,12 @@ impl Readiness {
         self.given_up.iter().flat_map(|it| it.owed.keys().copied()).collect()
     }
 
+    /// The authors of which a witness has claimed more than has been taken in.
+    pub fn owed(&self) -> MemberSet {
+        let witnesses = self.witnesses.iter().chain(&self.given_up);
+        witnesses.flat_map(|it| it.owed.keys().copied()).collect()
+    }
+
     pub fn witnesses(&self) -> usize {
         self.witnesses.len()
     }

@@ -67,6 +67,25 @@ fn at_a_cycles_start() -> Network {
     network
 }
 
+#[test]
+fn a_node_leaves_runs_unopened_before_it_has_caught_up_and_catches_up_no_later_for_that() {
+    let [lazy, eager] = [true, false].map(|has_backlog| {
+        let mut network = square(has_backlog);
+        network.restart(FAR);
+        network.nodes[FAR].is_isolated = true;
+        has_backlog.then(|| network.nodes[FAR].replica.allow_backlog());
+        count_for(&mut network, 60);
+        let runs = network.nodes[FAR].replica.progress().runs;
+        network.nodes[FAR].is_isolated = false;
+        let has_caught_up = |_: &_| {
+            count_for(&mut network, 1);
+            network.nodes[FAR].replica.progress().has_caught_up
+        };
+        (runs, (0..60).find(has_caught_up).expect("it catches up"))
+    });
+    assert!(lazy.0 * 2 < eager.0 && lazy.1 <= eager.1, "{lazy:?}, {eager:?}");
+}
+
 fn count_until_opened(network: &mut Network) {
     let held = network.read(FAR, COUNT);
     while network.read(FAR, COUNT) == held {
