@@ -420,7 +420,12 @@ impl Gossip {
             needs.extend(self.holes_in_pushes());
         }
         if !post.has_room(Class::Decisions) {
-            return;
+            if around.is_lean {
+                return;
+            }
+            // A node that stays in the grid beside a TCP flow can be over its estimate for minutes. More beats
+            // come by themselves, but its order would wait all that time for one list or one winner.
+            needs.retain(|it| !matches!(it.why, Why::Short | Why::Undecided | Why::Idle(..)));
         }
         let at = (post.now.uptime, agreement.oldest());
         for Question { need, peers, is_first, whole } in
