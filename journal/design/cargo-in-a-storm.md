@@ -75,6 +75,22 @@ Nor did we measure 6, 8 and 9 each alone.
 
 **Our wrong guess** was that cargo came late because its authors aimed badly, or because it cited a list that readers lacked. The traces showed almost none of the second. Most of it had been sent seconds early, and lost.
 
+## A faded node that falls behind
+
+The slowest proposals were made at a few faded nodes, so we traced each node in a harsher Tight: `--kbit 250-700 --fade-seconds 80`. Two things held those nodes back.
+
+1. **A node that stays in the grid had no room to ask.** It sends more than its estimate, by design, and gossip asked for nothing while the uplink had no room. Such a node was level with the fleet's rounds,
+   and its order stood for 20 to 30 s for want of one candidacy. It now asks for lists, cargo and listed beats in any case. A lean node still waits for room.
+2. **Beside TCP, a guest's estimate spirals down.** Behind another's queue the link delivers only what is offered, so each cut leads to the next. One node on over 250 kbit/s ended at 16, and stood still.
+   [A floor](a-floor-behind-anothers-queue.patch) of three quarters of what was lately delivered there seems to help. We did not keep it: it had two seeds, and it changes the traffic of every thin link.
+
+| Seeds 301 and 302 | p50 | p99 | Samples not live, of about 6,200 |
+|---|---|---|---|
+| Before 1 | 11.0, 10.6 | 28.0, 38.7 | 93, 125 |
+| With 1, then for lean nodes too | 9.9, 9.8 | **19.6, 23.0** | 22, 42 |
+| Before the floor, on an earlier base | 10.5, 13.5 | 35.4, 48.7 | 106, 130 |
+| With the floor alone | 10.7, 12.4 | 28.9, 28.5 | 107, 123 |
+
 ## What stands in the way
 
 - A round of Tight takes 2.1 s. A calm's takes 1.05 s on this processor, and the modems' queues add 0.85 s. So four and a half rounds are already 9.5 s, and only cheaper rounds or a router that puts Tidewatch first can shorten them.

@@ -95,3 +95,5 @@ That was another machine, and much else had changed, so the gain can't be put do
 **They were taken out.** Changes a and b alter the traffic of every fleet. With them, `a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link` failed, and
 8 seeds of 3,000 did not settle, against 1 of 3,300 before. Neither was traced. Start again from a and c, which show the clearest gains. Not tried: having only one end of each link redial, and
 dialing a neighbour's standby first once another has answered at its own.
+
+We later tried c again, among 150 on one seed. Once the provider was back, the p50 and p99 were 6.6 and 8.8 s for 6.2 and 9.6, and a round had at most 12 bodies for 32. That is too little to keep without a real run.
