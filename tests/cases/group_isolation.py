@@ -10,6 +10,7 @@ import io
 import sys
 
 import edges
+from boarding_cases import plant_answers
 from edges import until
 from names_in_a_cut import cut_off_the_vessel
 from people import expect
@@ -138,6 +139,24 @@ def people_on_one_part_get_an_alarm_when_the_platform_of_another_falls_silent(si
         ("its detail", "T041 of its group is not known to be isolated" in alarm["detail"] or alarm["detail"], True),
         ("safe meanwhile", safe, []),
     )
+
+
+@case
+def plants_give_a_strings_words_and_one_plants_false_bars_the_crews_part_until_all_have_answered(site):
+    found(site)
+    site.start_broker()
+    site.start_bridge(*edges.WORDS)
+    do(site, "lockout --group S1 @sam", "dispatch T041 C3 @sam")
+    for turbine in STRING:
+        plant_answers(site, turbine)
+    await_safe(site, ["T041"])
+    site.publish("isolated/T040", b'{"isolated":false}', "-q", "1")
+    until("the bar", lambda: all(it["retraction"] for it in view(site)["lockouts"]))
+    barred = site.get("/v1/lockouts")["safe_to_board"]
+    for turbine in STRING:
+        plant_answers(site, turbine)
+    until("the plants' new words", lambda: view(site)["safe_to_board"] == ["T041"], 120)
+    return expect(("safe under the bar", barred, []), says(site, "board T041 @ada", FINAL, "PERMIT: T041"))
 
 
 @case
