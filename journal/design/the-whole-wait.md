@@ -114,7 +114,7 @@ These are 40 real nodes, debug builds, 111 boardings each on seed 1, one run aft
 | Before, at 05e4e281 | 3.8, 5.0, 5.5 | 3.7, 3.9, 4.0 | 3.8, 5.1, 5.3 | 1.7, 2.5, 2.6 | **13.4**, 15.2, 16.5 |
 | Early locks, and certificates two rounds apart | 4.1, 5.4, 6.0 | 3.9, 4.1, 4.5 | 0.9, 2.3, 2.7 | 1.1, 1.9, 2.6 | **10.8**, 12.4, 13.5 |
 
-So early locks gain 2.9 s by themselves. No lock was ordered before its word in that run, so only the simulator's story has shown the mark at work.
+So early locks gain 2.9 s by themselves. No lock was ordered before its word in that run. So we stalled five real nodes until a word expired behind its early lock. `board` then gave no permit and named the lock, and the alarm came when the 20 s were over.
 
 ### A certificate in the next round
 
