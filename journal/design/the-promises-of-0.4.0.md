@@ -29,6 +29,24 @@ Every run falsifies its own record for each check, and calls the check *blind* i
 | T5 | Two `true`s of a plant never made the turbine safe, because the MQTT bridge took 70 and 90 s to connect. | The site gives one platform some 3,000 turbines, and a starting bridge compares their names in pairs: 15 s of processor in this build. 0.3.0 has the same loop. The names have since been indexed: with 3,204 turbines a real debug build subscribes after 0.1 s of processor where it took 17.6 s, and then uses 0.06 of a core where it used 0.17. The site was clean when played again with the same seed on a quieter machine. |
 | T2 | A release by name in a cut was pending, where the site wanted an error. | The site was older than [a name in a cut](../bugs/in-0.3.0/week-28-a-name-in-a-cut.md). It now wants the release pending, the lockout that the name meant, and the release final after the cut. It is clean. |
 
+## Stops and groups, tried by a stranger
+
+Someone who wrote neither played 22 stories on five real nodes at 73a9a52f, by the commands of the manual, having also read the rules' code.
+
+| What was found | |
+|---|---|
+| A stop of a group that waited in a cut did not cover a turbine that had left the group meanwhile. | **Wrongly safe** |
+| Two live lockouts could have one group's name, and `isolated --group` then gave words for both strings. | **Wrongly safe** |
+| A permit said "proved dead" of a turbine, when another part of its group had been proved. | A wrong answer |
+| An override that took a lock off another part was missing from that part's record, and the muster kept the person there. | Two wrong answers |
+| A stop that was repeated under its idempotency key after a resume was reported as final. | A wrong answer |
+| `isolated --group --no-longer` sent nothing at a node that knew of no such lockout. Alike names of groups could not be locked out. | Work that was refused |
+
+All were mended by ab384723, and their stories were played again there.
+
+Nothing was wrong with fast and slow clocks, a stall followed by a power cut and a lost disk, or a stop whose node died. Nor was it with races of a release and a lock, withdrawals, replayed signatures, or an old backup.
+Overrides that were overtaken, a proving that lapsed, MQTT plants on two parts, and a refounding with and without a dark survivor held too. No console, OPC UA plant, liar or mixed fleet was tried.
+
 ## What was not examined
 
 No run examined B15 to B18, D25, L17 to L19, C13, C14, N1 to N4, K5, K9, O3, O9, O28, M3, M15, S2, S5, S7, T9 or T12. The sites `captured` and `demo` were not played.

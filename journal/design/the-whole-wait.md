@@ -107,14 +107,15 @@ The mark is a constant in the request's `after`, which nobody signs and no rule 
 No promise is weaker. Before, a person who stepped across while `board` was waiting had no lock on, and raised no alarm at all. A NOT isolated still raises its alarm at once, and a plain `lock-on` is never marked.
 A node hangs early locks only behind a word from the turbine's own platform that the ledger would now grant. In a group, every part must be safe or have such a word.
 
-These are 40 real nodes, debug builds, 111 boardings each on seed 1, one run after the other on a machine with a load of 50 to 70. Each cell has the median, the p90 and the worst, in seconds.
+These are 40 real nodes, debug builds, 111 boardings each on seed 1, one run of each on a machine with a load of 50 to 110. Each cell has the median, the p90 and the worst, in seconds.
 
 | | Lockout | then the word | then the lock | then the permit | Whole |
 |---|---|---|---|---|---|
 | Before, at 05e4e281 | 3.8, 5.0, 5.5 | 3.7, 3.9, 4.0 | 3.8, 5.1, 5.3 | 1.7, 2.5, 2.6 | **13.4**, 15.2, 16.5 |
 | Early locks, and certificates two rounds apart | 4.1, 5.4, 6.0 | 3.9, 4.1, 4.5 | 0.9, 2.3, 2.7 | 1.1, 1.9, 2.6 | **10.8**, 12.4, 13.5 |
+| At ab384723: certificates in the next round, and other work on the rounds | 4.2, 5.2, 5.6 | 3.8, 4.1, 4.9 | 0.8, 1.7, 2.5 | 1.0, 1.1, 1.8 | **10.3**, 11.7, 12.7 |
 
-So early locks gain 2.9 s by themselves. No lock was ordered before its word in that run. So we stalled five real nodes until a word expired behind its early lock. `board` then gave no permit and named the lock, and the alarm came when the 20 s were over.
+So early locks gain 2.9 s by themselves. One lock in those 222 was ordered before its word. We also stalled five real nodes until a word expired behind its early lock. `board` then gave no permit and named the lock, and the alarm came when the 20 s were over.
 
 ### A certificate in the next round
 
