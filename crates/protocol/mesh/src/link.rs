@@ -37,6 +37,8 @@ pub(crate) struct Link {
     pub terms: Option<Terms>,
     pub reach: Reach,
 
+    /// It runs 0.3.0, and must be told each reach whole.
+    pub is_on_wire_10: bool,
     pub told_terms: Option<Terms>,
     pub told_reach: Reach,
     /// For its next message.
@@ -74,6 +76,7 @@ impl Link {
             leave_at: None,
             terms: None,
             reach: Reach::default(),
+            is_on_wire_10: false,
             told_terms: None,
             told_reach: Reach::default(),
             remarks: Vec::new(),

@@ -18,7 +18,7 @@ pub struct Message {
     pub(crate) remarks: Vec<Remark>,
 }
 
-/// Of addresses and calls.
+/// Of addresses, calls and routes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Remark {
     /// Where the receiver's packets come from.
@@ -32,6 +32,8 @@ pub(crate) enum Remark {
     Introduce(MemberId),
     /// Call this member, whom I see at this address.
     Call(MemberId, Option<SocketAddr>),
+    /// Who has entered or left each set of the sender's reach. Wire format 10 lacks it.
+    Rerouted(Box<Reach>),
 }
 
 /// Where the sender stands on this link.
@@ -68,4 +70,15 @@ pub(crate) struct Reach {
     pub within_two: MemberSet,
     /// Those that reach the sky through it, by any number of LAN hops.
     pub carried: MemberSet,
+}
+
+impl Reach {
+    /// Gives the changes between two reaches, or else the reach that changes lead to.
+    pub fn toggled(&self, other: &Reach) -> Reach {
+        Reach {
+            neighbours: self.neighbours.symmetric_difference(&other.neighbours),
+            within_two: self.within_two.symmetric_difference(&other.within_two),
+            carried: self.carried.symmetric_difference(&other.carried),
+        }
+    }
 }

@@ -22,7 +22,7 @@ use self::carrying::{CARRIED_MAX, Carrying};
 use self::places::REPLACE_AFTER;
 use crate::dialer::Dialer;
 use crate::link::{Link, SILENCE, SILENCE_IN_COMPANY};
-use crate::message::Remark;
+use crate::message::{Reach, Remark};
 use crate::paths::{Book, Calls, Uplinks};
 use crate::routes::Routes;
 use crate::tuning::{FRUGAL, RELAY_BITS_S};
@@ -30,6 +30,8 @@ use crate::{Capacity, Grid, Message, Path, Reading, SavedAddresses, Tuning};
 
 /// Ticks in between cost one comparison.
 const WORK_EVERY: Duration = Duration::from_millis(100);
+/// Routes cost time for each member, and in a large fleet some neighbour's reach is always changing.
+const REROUTE_PER_MEMBER: Duration = Duration::from_micros(200);
 /// A lean link must seem wide for this long before its partners are dialed, which would fill it if it is not.
 const LEAN_UNTIL_WIDE_FOR: Duration = Duration::from_secs(15);
 /// Of silence, or of waiting for a link to be accepted.
@@ -100,6 +102,9 @@ pub struct Mesh {
     /// Whether they reach a quorum of the roster.
     has_quorum: bool,
     are_routes_stale: bool,
+    /// A neighbour's reach has changed, which can wait until `reroute_at`.
+    has_route_news: bool,
+    reroute_at: Duration,
     dialer: Dialer,
     hang_ups: MemberSet,
     displaced_for: BTreeMap<MemberId, Duration>,
@@ -159,6 +164,8 @@ impl Mesh {
             neighbours: MemberSet::new(),
             responsive: MemberSet::new(),
             are_routes_stale: true,
+            has_route_news: false,
+            reroute_at: Duration::ZERO,
             routes: Routes::default(),
             has_quorum: false,
             dialer: Dialer::default(),
@@ -332,12 +339,11 @@ impl Mesh {
         let stated = link.terms.map(|terms| (terms.capacity, terms.is_carried()));
         link.terms = message.terms.or(link.terms);
         let Some(terms) = link.terms else { return };
-        self.are_routes_stale |= message.terms.is_some() || message.reach.is_some();
         if let Some(reach) = message.reach {
-            link.reach = *reach;
-            link.reach.carried = link.reach.carried.iter().take(CARRIED_MAX).collect();
+            self.hear_reach(at, *reach);
         }
         if message.terms.is_some() {
+            self.has_route_news = true;
             self.review_informed();
         }
         self.hear_remarks(now.uptime, at, message.remarks);
@@ -356,6 +362,18 @@ impl Mesh {
         }
     }
 
+    fn hear_reach(&mut self, at: usize, reach: Reach) {
+        let carried = reach.carried.iter().take(CARRIED_MAX).collect();
+        (self.links[at].reach, self.has_route_news) = (Reach { carried, ..reach }, true);
+    }
+
+    /// For a new link, before the next tick.
+    pub fn note_wire_10(&mut self, peer: MemberId) {
+        if let Some(at) = self.position(peer) {
+            self.links[at].is_on_wire_10 = true;
+        }
+    }
+
     pub fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
         let now = now.uptime;
         if now >= self.work_at {
@@ -369,7 +387,7 @@ impl Mesh {
             self.shed(now);
             let stated = self.links.iter().filter_map(|link| Some(link.terms?.capacity));
             self.is_short = self.capacity.is_short(stated, self.is_short);
-            self.choose_routes();
+            self.choose_routes(now);
             out.extend(std::mem::take(&mut self.hang_ups).iter().map(Action::HangUp));
             self.tend_addresses(now, out);
             self.dial(now);
@@ -486,8 +504,12 @@ impl Mesh {
         Some(self.links.remove(at))
     }
 
-    fn choose_routes(&mut self) {
-        if std::mem::take(&mut self.are_routes_stale) {
+    fn choose_routes(&mut self, now: Duration) {
+        if std::mem::take(&mut self.are_routes_stale)
+            || self.has_route_news && now >= self.reroute_at
+        {
+            let wait = REROUTE_PER_MEMBER * self.others as u32;
+            (self.has_route_news, self.reroute_at) = (false, now + wait);
             let others = self.roster.all_active().map(|(id, _)| id).filter(|&id| id != self.me);
             let members = (&others.collect(), &self.dialable);
             let routes =

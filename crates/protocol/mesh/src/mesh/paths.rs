@@ -136,6 +136,10 @@ impl Mesh {
                 }
                 Remark::Introduce(other) => self.pass_on_introduction(now, at, other),
                 Remark::Call(whom, address) => self.call_back(now, at, whom, address),
+                Remark::Rerouted(changes) => {
+                    let reach = link.reach.toggled(&changes);
+                    self.hear_reach(at, reach);
+                }
             }
         }
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Epoch, MemberId, MemberSet};
 
+use super::carrying::CARRIED_MAX;
 use super::{Action, Mesh};
 use crate::Message;
 use crate::link::Link;
-use crate::message::{Reach, Terms};
+use crate::message::{Reach, Remark, Terms};
 
 /// A change of route goes to every neighbour, so changes are gathered for as long as it takes to
 /// tell them all at this pace,
@@ -16,6 +17,8 @@ const ADVERTISE_EACH: Duration = Duration::from_millis(20);
 const ADVERTISE_EVERY_MIN: Duration = Duration::from_millis(400);
 /// A new link that brings nobody new in reach waits this many times as long to be told.
 const SHORTER_ROUTE_TURNS: f32 = 4.0;
+/// With more, a reach is longer than its packet's headers, and neighbours are told only how it has changed.
+const NEIGHBOURS_TOLD_WHOLE_MAX: usize = 56;
 
 impl Mesh {
     /// The last roster that this node can prove.
@@ -83,8 +86,16 @@ impl Mesh {
             };
             let is_due = advertising && (turns >= SHORTER_ROUTE_TURNS || !is_only_shorter());
             if (is_new || is_due) && link.told_reach != *reach {
+                // A neighbour keeps only so many of the carried, and could not follow changes to the rest.
+                let is_as_told = !is_new && link.told_reach.carried.len() <= CARRIED_MAX;
+                let is_long = reach.neighbours.len() > NEIGHBOURS_TOLD_WHOLE_MAX;
+                match is_long && is_as_told && !link.is_on_wire_10 {
+                    true => message
+                        .remarks
+                        .push(Remark::Rerouted(link.told_reach.toggled(reach).into())),
+                    false => message.reach = Some(reach.clone().into()),
+                }
                 link.told_reach.clone_from(reach);
-                message.reach = Some(reach.clone().into());
             }
             let is_news = link.told_terms.is_none_or(|told| told.known != terms.known);
             if is_news || advertising && link.told_terms != Some(terms) {
@@ -94,10 +105,62 @@ impl Mesh {
             if !is_new && message != Message::default() {
                 self.advertised_at = now;
             }
-            message.remarks = std::mem::take(&mut link.remarks);
+            message.remarks.append(&mut link.remarks);
             if message != Message::default() {
                 out.push(Action::Send(link.peer, message));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_fleet::{Now, codec, trial};
+
+    use super::*;
+
+    const HUB: MemberId = MemberId(0);
+
+    fn at(second: u64) -> Now {
+        Now { uptime: Duration::from_secs(second), ..Now::default() }
+    }
+
+    /// Hands what `from` says on this tick to those of `to` that it is for, and gives the bytes that each got.
+    fn tell(now: Now, from: &mut Mesh, to: &mut [Mesh]) -> Vec<usize> {
+        let (mut actions, mut bytes) = (Vec::new(), vec![0; to.len()]);
+        from.tick(now, &mut actions);
+        for action in actions {
+            if let Action::Send(peer, message) = action
+                && let Some(at) = to.iter().position(|it| it.me == peer)
+            {
+                bytes[at] += codec::encoded_len(&message);
+                to[at].receive(now, from.me, message);
+            }
+        }
+        bytes
+    }
+
+    #[test]
+    fn a_long_reach_is_told_as_its_changes_except_to_a_neighbour_on_wire_10() {
+        let roster = Arc::new(trial::genesis(&[1; 1024]).roster());
+        let mesh = |id| Mesh::new(id, roster.clone(), Default::default(), 0);
+        let mut hub = [mesh(HUB)];
+        let mut others = Vec::from_iter(hub[0].partners().iter().map(mesh));
+        for other in &mut others {
+            other.connected(at(0), HUB, true, Default::default());
+            hub[0].connected(at(0), other.me, false, Default::default());
+            tell(at(0), other, &mut hub);
+        }
+        hub[0].note_wire_10(others[1].me);
+        tell(at(0), &mut hub[0], &mut others);
+
+        let lost = others.pop().unwrap().me;
+        hub[0].disconnected(at(2), lost);
+        let bytes = tell(at(2), &mut hub[0], &mut others);
+        assert!(bytes[0] * 4 < bytes[1], "{bytes:?}");
+        assert_eq!(hub[0].routes.reach().neighbours.len(), others.len());
+        assert!(others.iter().all(|it| it.links[0].reach == *hub[0].routes.reach()));
     }
 }
