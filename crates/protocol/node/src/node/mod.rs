@@ -62,7 +62,7 @@ use crate::proposals::Proposals;
 use crate::provenance::Provenance;
 use crate::rounds::{ADRIFT, Rounds, Scene};
 use crate::sync::{Syncer, is_visitor};
-use crate::voting::roll_call::RollCall;
+use crate::voting::roll_call::{RollCall, WORD_LIFE};
 use crate::voting::twin::TwinWatch;
 use crate::wire::{Message, Post, Summary};
 use crate::witness::Witness;
@@ -157,7 +157,10 @@ impl Node {
                 self.presence.link(peer);
                 self.mesh.connected(now, peer, dialed, path);
             }
-            Input::SpeaksWire10(peer) => self.neighbours.note_wire(peer, true),
+            Input::SpeaksWire10(peer) => {
+                self.neighbours.note_wire(peer, true);
+                self.mesh.note_wire_10(peer);
+            }
             Input::Disconnected(peer) => {
                 self.twin.note_lost(now.uptime, peer, self.neighbours.members());
                 self.unlink(peer);
@@ -271,6 +274,8 @@ impl Node {
         self.tick_observed(now, out);
         if self.rounds.progress.is_stalled(now) {
             self.pool.stop_relying_on_events(now.uptime);
+        } else if self.pool.has_a_crowd_of_words() && self.do_rounds_go_on(now) {
+            self.pool.drop_words(now.uptime, WORD_LIFE);
         }
         self.pool.age(now.uptime, self.me);
     }

@@ -7,6 +7,7 @@ use tidewatch_fleet::{Height, Now};
 
 use super::{Node, Stage};
 use crate::pool::Verified;
+use crate::voting::roll_call::gather;
 use crate::{Effect, Record, Ticket};
 
 /// Slow rounds take attestations along by themselves, and words would only make them slower.
@@ -87,7 +88,9 @@ impl Node {
             .neighbours
             .responsive(&self.mesh)
             .all(|(_, summary)| summary.frontier == self.rounds.progress.frontier);
-        let stalled = self.rounds.progress.is_stalled(now)
+        // Every member answers a call, and in a large fleet that would prolong a slow round.
+        let (progress, members) = (&self.rounds.progress, self.agreement.roster().members.len());
+        let stalled = progress.is_stalled(now) && !progress.has_moved_within(now, gather(members))
             || (level && self.agreement.head() == Height::default());
         // A member that is alone still hears its own attestation, which may be all that is needed.
         let awaits_succession = self.agreement.checkpoints.awaits_succession();

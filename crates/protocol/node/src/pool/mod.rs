@@ -56,6 +56,7 @@ const JUST_COME: Duration = crate::TICK;
 const RETRACTION_OVERDUE: Duration = Duration::from_secs(8);
 /// More than a few rounds could carry whole.
 const LONG_BACKLOG: usize = 256;
+const CROWD_OF_WORDS: usize = 1024;
 
 /// A note's place in the queue of offers.
 pub(crate) type Turn = (Duration, NoteId);
@@ -552,12 +553,22 @@ impl Pool {
                 }
             }
         }
-        while let Some((_, id)) = self.words.pop_front_if(|(until, _)| now >= *until) {
-            self.remove(id);
-            self.shun(now, id);
-        }
+        self.drop_words(now, Duration::ZERO);
         while let Some((_, id)) = self.dropped_until.pop_front_if(|(until, _)| now >= *until) {
             self.dropped.remove(&id);
+        }
+    }
+
+    /// To offer so many until they lapse would take a part of the link from the first rounds.
+    pub fn has_a_crowd_of_words(&self) -> bool {
+        self.words.len() > CROWD_OF_WORDS
+    }
+
+    /// Those with no more than so much of their life left.
+    pub fn drop_words(&mut self, now: Duration, left: Duration) {
+        while let Some((_, id)) = self.words.pop_front_if(|(until, _)| now + left >= *until) {
+            self.remove(id);
+            self.shun(now, id);
         }
     }
 

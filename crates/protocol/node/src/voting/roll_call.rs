@@ -10,7 +10,9 @@
 //! When a thousand call at once, repeating each tag in each word would come to 7 MB. So a crowd's
 //! first calls are answered with one hash of all their tags, which a caller that heard the same
 //! calls can check. One that can't, perhaps because a liar gave out two tags, calls again and is
-//! answered by name.
+//! answered by name. But a caller more often lacks a tag because words are queued or lost, and names
+//! would make that worse. So in a large fleet it waits while words keep coming, and its first repeats
+//! are answered as a crowd again.
 //!
 //! A word also attests to the end of an epoch. Otherwise a fleet that restarts just then could wait
 //! for ever: the roll call needs a member with a new key, which can't join without the certificate,
@@ -52,6 +54,11 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 /// Between words, for each voter: a big fleet's answers go in fewer, fuller words.
 const GATHER_PER_VOTER: Duration = Duration::from_millis(6);
 const GATHER_MIN: Duration = Duration::from_millis(200);
+/// For each so many members, a caller repeats once before it asks to be answered by name.
+const MEMBERS_PER_CROWD_CALL: usize = 768;
+/// A call is not repeated while each gathering brings news of one member in so many. Liars have
+/// each one tag and one answer to give, so they can put a repeat off for ten gatherings at most.
+const BUSY_ONE_IN: usize = 16;
 /// Fewer callers than this are answered by name.
 const CROWD_MIN: usize = 16;
 /// Of one caller, the tags that may await an answer. All but one are of its earlier starts.
@@ -96,6 +103,7 @@ pub type Roll = [Round; Lane::ALL.len()];
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub tag: Tag,
+    /// It wants to be answered by name.
     pub is_repeat: bool,
     /// Those who have answered to the caller's satisfaction.
     pub heard: MemberSet,
@@ -168,6 +176,9 @@ pub(crate) struct RollCall {
     serial: u32,
     spoke_at: Option<Duration>,
     called_at: Option<Duration>,
+    calls: usize,
+    /// How many tags and answers had come when a repeat was last put off, and until when that was.
+    put_off: (usize, Duration),
     words: Allowance,
     /// Each member's latest, and ours.
     tags: BTreeMap<MemberId, Tag>,
@@ -175,8 +186,9 @@ pub(crate) struct RollCall {
     owed: BTreeMap<MemberId, Vec<Owed>>,
     /// The tag of each caller that was last answered. Turns go up from it, and round.
     answered: BTreeMap<MemberId, Tag>,
-    /// By author, the crowd that we are in, until its hash is seen to cover our tag.
-    unread: BTreeMap<MemberId, (Height, Crowd)>,
+    /// By author, the crowd that we are in, until its hash is seen to cover our tag. Each says whether
+    /// the hash has been found to be of other tags than are here.
+    unread: BTreeMap<MemberId, (Height, Crowd, bool)>,
     reread_at: Duration,
     /// For each member that has answered, its floor and our events above that.
     answers: BTreeMap<MemberId, (Height, Roll)>,
@@ -196,6 +208,8 @@ impl RollCall {
             serial,
             spoke_at: None,
             called_at: None,
+            calls: 0,
+            put_off: (0, Duration::ZERO),
             words: Allowance::default(),
             tags: BTreeMap::from([(me, tag)]),
             owed: BTreeMap::new(),
@@ -211,7 +225,9 @@ impl RollCall {
 
     pub fn hear(&mut self, now: Duration, word: &Word) {
         if let Some(call) = word.call.as_ref().filter(|_| word.author != self.me) {
-            self.tags.insert(word.author, call.tag);
+            if self.tags.insert(word.author, call.tag).is_some_and(|last| last != call.tag) {
+                self.unread.values_mut().for_each(|(.., is_foreign)| *is_foreign = false);
+            }
             if !call.heard.contains(self.me) {
                 let owed = self.owed.entry(word.author).or_default();
                 let apart = (self.serial.wrapping_sub(word.serial) as i32).unsigned_abs();
@@ -236,20 +252,24 @@ impl RollCall {
             self.unread.remove(&word.author);
         } else if let Some(crowd) = word.crowds.iter().find(|crowd| crowd.callers.contains(self.me))
         {
-            self.unread.insert(word.author, (word.floor, crowd.clone()));
+            self.unread.insert(word.author, (word.floor, crowd.clone(), false));
         }
     }
 
     fn read_crowds(&mut self, now: Duration) {
         if now >= self.reread_at {
             self.reread_at = now + REREAD_INTERVAL;
-            let is_ours = |_: &_, (_, crowd): &mut (_, Crowd)| {
-                hash_of(&self.tags, &crowd.callers) == crowd.tags
+            let known = MemberSet::from_iter(self.tags.keys().copied());
+            let is_ours = |_: &_, (_, crowd, is_foreign): &mut (_, Crowd, bool)| {
+                !*is_foreign && crowd.callers.is_subset(&known) && {
+                    *is_foreign = hash_of(&self.tags, &crowd.callers) != crowd.tags;
+                    !*is_foreign
+                }
             };
             self.answers.extend(
                 self.unread
                     .extract_if(.., is_ours)
-                    .map(|(by, (floor, it))| (by, (floor, it.rounds))),
+                    .map(|(by, (floor, it, _))| (by, (floor, it.rounds))),
             );
         }
     }
@@ -310,7 +330,7 @@ impl RollCall {
         attest: impl FnOnce() -> Option<Attestation>,
     ) -> Option<Word> {
         let members = agreement.roster().members.len();
-        let gather = GATHER_MIN.max(GATHER_PER_VOTER * members as u32);
+        let gather = gather(members);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
             || self.words.debt(now) > WORD_INTERVAL * WORD_BURST
         {
@@ -328,9 +348,10 @@ impl RollCall {
         let interval =
             if self.in_reach_since.is_some() { WORD_INTERVAL } else { UNROUTED_INTERVAL };
         let is_due = self.called_at.is_none_or(|at| now >= at + interval + gather * RECALL_GATHERS);
+        let is_due = !self.is_still_hearing(now, members) && is_due;
         let call = calling.filter(|_| is_due).map(|from| Call {
             tag: self.tag,
-            is_repeat: self.called_at.is_some(),
+            is_repeat: self.calls > members / MEMBERS_PER_CROWD_CALL,
             heard: self.content(from),
         });
         let attestation = if is_due { attest() } else { None };
@@ -342,7 +363,7 @@ impl RollCall {
         self.spoke_at = Some(now);
         self.words.spend(now, WORD_INTERVAL);
         if call.is_some() || attestation.is_some() {
-            self.called_at = Some(now);
+            (self.called_at, self.calls) = (Some(now), self.calls + 1);
         }
         let mut word = Word {
             author: self.me,
@@ -357,6 +378,16 @@ impl RollCall {
         word.signature = agreement.crypto.sign(key, Purpose::Word, word.digest());
         self.shares.take(now, (&word, Way::Direct), members);
         Some(word)
+    }
+
+    /// Whether the last call's words are still coming in, as they do for long on a slow processor.
+    fn is_still_hearing(&mut self, now: Duration, members: usize) -> bool {
+        let heard = self.tags.len() + self.answers.len() + self.unread.len();
+        let is_large = members >= MEMBERS_PER_CROWD_CALL;
+        if is_large && self.calls > 0 && heard >= self.put_off.0 + members / BUSY_ONE_IN {
+            self.put_off = (heard, now + gather(members));
+        }
+        now < self.put_off.1
     }
 
     /// This node, and those who hold no event of its own beyond `fences`, and have forgotten none there.
@@ -376,6 +407,11 @@ impl RollCall {
         weight == roster.total_weight()
             || self.quorum_at.is_some_and(|quorum_at| now >= quorum_at + STRAGGLERS_WAIT)
     }
+}
+
+/// The least time between a member's words. One word from each member takes about that long to spread.
+pub(crate) fn gather(members: usize) -> Duration {
+    GATHER_MIN.max(GATHER_PER_VOTER * members as u32)
 }
 
 fn hash_of(tags: &BTreeMap<MemberId, Tag>, callers: &MemberSet) -> Hash {
@@ -514,5 +550,54 @@ mod tests {
             assert!(nodes[0].allows(now, agreement.roster(), Fences::default()));
             assert!(!restarted.allows(now, agreement.roster(), Fences::default()));
         }
+    }
+
+    /// When a member of 1,000 calls, and whether it then asks to be answered by name, if so many new
+    /// callers are heard in each second.
+    fn calls_among_a_thousand(heard_a_second: u16) -> Vec<(u64, bool)> {
+        let agreement = Agreement::found(Crypto::new(Hash::ZERO), &trial::genesis(&[1; 1000]));
+        let (mut node, key) = (RollCall::new(MemberId(0), [0; 4], 0), trial::member_key(0));
+        node.note_routes(Duration::ZERO, true);
+        let mut callers = (1..1000).map(|author| {
+            let call = Call { tag: [1; 4], is_repeat: false, heard: MemberSet::new() };
+            Word { call: Some(call), ..self::call(author, [1; 4]) }
+        });
+        let calls = (0..200).filter_map(|second| {
+            let now = Duration::from_secs(second);
+            callers.by_ref().take(heard_a_second.into()).for_each(|word| node.hear(now, &word));
+            let word = node.speak(now, &key, &agreement, Some(Fences::default()), || None)?;
+            Some((second, word.call?.is_repeat))
+        });
+        calls.take(3).collect()
+    }
+
+    #[test]
+    fn a_large_fleets_call_is_repeated_once_for_a_crowds_answer_before_it_asks_for_names() {
+        assert_eq!(calls_among_a_thousand(0), [(0, false), (28, false), (56, true)]);
+    }
+
+    #[test]
+    fn a_large_fleets_call_is_not_repeated_while_words_pour_in_but_a_trickle_does_not_hold_it() {
+        assert!(calls_among_a_thousand(20)[1].0 >= 50);
+        assert!(calls_among_a_thousand(1)[1].0 < 35);
+    }
+
+    #[test]
+    fn a_crowd_that_was_hashed_with_another_tag_of_a_member_is_read_once_that_tag_comes() {
+        let agreement =
+            Agreement::found(Crypto::new(Hash::ZERO), &trial::genesis(&[1; MEMBERS as usize]));
+        let mut nodes: Vec<_> =
+            (0..MEMBERS).map(|id| RollCall::new(MemberId(id), [id as u8; 4], 0)).collect();
+        let answers = answers_to_all(&agreement, &mut nodes);
+        let mut node = RollCall::new(MemberId(0), [0; 4], 0);
+        node.tags.clone_from(&nodes[0].tags);
+        node.hear(Duration::ZERO, &call(5, [0xff; 4]));
+        answers.iter().for_each(|word| node.hear(Duration::ZERO, word));
+        let allows = |node: &mut RollCall, second| {
+            node.allows(Duration::from_secs(second), agreement.roster(), Fences::default())
+        };
+        assert!(!allows(&mut node, 2) && !allows(&mut node, 20));
+        node.hear(Duration::from_secs(20), &call(5, [5; 4]));
+        assert!(allows(&mut node, 21));
     }
 }
