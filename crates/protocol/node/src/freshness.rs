@@ -37,6 +37,9 @@ const STARVED_AFTER: Duration = Duration::from_secs(45);
 const PAUSE: Duration = Duration::from_secs(3);
 /// Every marker goes to the whole fleet. At this rate, one may be lost and the node stay current.
 const MARKER_INTERVAL: Duration = Duration::from_secs(7);
+/// But loads have room for only so many, so for each member of a large fleet the wait is at least this.
+const MARKER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+const MARKER_INTERVAL_MAX: Duration = Duration::from_secs(10);
 /// A node that trails by so many rounds sees each carried late, and has none to spare. It draws this often.
 const TRAILING: (Round, Duration) = (6, Duration::from_secs(3));
 /// Where rounds are slow all need markers, and the newest when a list is signed. They draw this often,
@@ -211,7 +214,9 @@ impl Freshness {
         let read =
             self.waiting_read(now).filter(|_| has_no_beat || it.members > DIRECT_MEMBERS_MAX);
         let prompt_gap = if has_no_beat { PROMPT_GAP } else { SLOW_MARKER_INTERVAL };
-        let is_ageing = self.proven.is_none_or(|proven| now >= proven + MARKER_INTERVAL);
+        let usual = (MARKER_INTERVAL_PER_MEMBER * it.members as u32)
+            .clamp(MARKER_INTERVAL, MARKER_INTERVAL_MAX);
+        let is_ageing = self.proven.is_none_or(|proven| now >= proven + usual);
         let is_needed = !it.signs || missed >= BEATS_MISSED_MAX && is_ageing;
         // A fleet that has made no round yet is calling the roll.
         if read.is_none() && (!is_needed && !it.is_slow || it.fleet == Height::default()) {
@@ -219,7 +224,7 @@ impl Freshness {
         }
         let slow_interval = SLOW_MARKER_INTERVAL.max(SLOW_MARKER_GAP * it.members as u32);
         let is_trailing = leads(it.fleet, it.frontier, TRAILING.0) && self.is_current(now);
-        let interval = if is_trailing { TRAILING.1 } else { MARKER_INTERVAL };
+        let interval = if is_trailing { TRAILING.1 } else { usual };
         let is_due = self.marked.is_none_or(|(at, fleet)| {
             read >= Some(at) && now >= at + prompt_gap
                 || it.is_slow && now >= at + slow_interval

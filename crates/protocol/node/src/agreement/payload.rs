@@ -35,7 +35,7 @@ impl From<&Sum> for Attestation {
 }
 
 /// A random number that a node wants to see ordered: a head above it must be newer than it is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Marker(pub [u8; 12]);
 
 impl Marker {

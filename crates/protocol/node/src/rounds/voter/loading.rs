@@ -12,7 +12,7 @@ use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
 use super::bidding::{RUSH, RUSH_WITHIN};
-use super::underway::{Forecast, Underway};
+use super::underway::{Forecast, Underway, markers_underway};
 use super::{Voter, expulsions};
 use crate::Payload;
 use crate::pool::Pool;
@@ -87,7 +87,10 @@ impl Loading<'_> {
 
     pub fn candidacy(&self, round: Round) -> Payload {
         let mut load = Payload {
-            markers: self.voter.markers.to_carry(CANDIDACY_MARKERS_MAX),
+            markers: self
+                .voter
+                .markers
+                .to_carry(CANDIDACY_MARKERS_MAX, &markers_underway(self.view, round)),
             closes_bidding: self.voter.bidding.has_trouble_to_report(self.view.at(round))
                 || self.pool.authors_within(RUSH_WITHIN).len() > RUSH,
             ..Payload::default()
@@ -126,7 +129,8 @@ impl Loading<'_> {
     }
 
     pub fn list(&self, round: Round) -> Payload {
-        let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
+        let markers =
+            self.voter.markers.to_carry(LIST_MARKERS_MAX, &markers_underway(self.view, round));
         let mut load = Payload { markers, ..Payload::default() };
         if !self.is_stuck && self.voter.oldest_pending_rounds() < NEGLECTED_ROUNDS {
             if self.voter.quorums.is_contested() {

@@ -8,7 +8,7 @@
 //! A node whose markers are not carried that way also *pleads*, by the slow path. It goes on until the
 //! grid has been seen to carry several in a row, or it would lapse each time that it had been heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,8 @@ pub(crate) struct Markers {
     unheard: Option<(Duration, u32)>,
     /// How many more the grid must carry before it stops pleading.
     pleads_for: u8,
+    /// As of this round. They take ten rankings of the roster to find.
+    carriers: Option<MemberSet>,
 }
 
 struct Own {
@@ -151,7 +153,12 @@ impl Markers {
         if self.is_fleet_busy && !is_repeat { Audience::Carriers } else { Audience::Everyone }
     }
 
-    pub fn next_round(&mut self, carried: &[Marker]) {
+    pub fn carriers(&mut self, view: &View<Payload>) -> &MemberSet {
+        self.carriers.get_or_insert_with(|| carriers(view))
+    }
+
+    pub fn next_round(&mut self, carried: &BTreeSet<Marker>) {
+        self.carriers = None;
         if let Some(own) = &mut self.own {
             own.rounds = own.rounds.map(|rounds| rounds.saturating_add(1));
             own.is_carried |= carried.contains(&own.marker);
@@ -194,10 +201,14 @@ impl Markers {
     }
 
     /// At most so many: this node's, and then each neighbour's in turn. A plea is in the first turn.
-    pub fn to_carry(&self, count: usize) -> Vec<Marker> {
+    /// Those that are `underway` in other loads come last, or a crowd would get one load's room in three rounds.
+    pub fn to_carry(&self, count: usize, underway: &BTreeSet<Marker>) -> Vec<Marker> {
         let turns = self.held.values().flat_map(|held| held.iter().enumerate());
         let mut turns = Vec::from_iter(turns.chain(self.pleaded.values().map(|it| (0, it))));
-        turns.sort_by_key(|(turn, it)| (*turn, it.came_at));
+        let is_crowd = turns.len() > count;
+        turns.sort_by_cached_key(|(turn, it)| {
+            (is_crowd && underway.contains(&it.mark.marker), *turn, it.came_at)
+        });
         let own = self.own.iter().filter(|own| !own.is_carried).map(|own| own.marker);
         let mut chosen = Vec::new();
         for marker in own.chain(turns.into_iter().map(|(_, it)| it.mark.marker)) {
@@ -210,7 +221,7 @@ impl Markers {
 }
 
 /// Those who are likely to sign the next few lists and candidacies.
-pub(crate) fn carriers(view: &View<Payload>) -> MemberSet {
+fn carriers(view: &View<Payload>) -> MemberSet {
     let last = view.frontier().saturating_sub(1);
     let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
     let is_heard = |it: &MemberId| heard.contains(*it) && !view.forkers().contains(*it);
@@ -242,7 +253,7 @@ mod tests {
             .count();
         assert_eq!(taken, PER_NEIGHBOUR_MAX);
         assert_eq!(markers.take(MemberId(2), honest), Audience::Everyone);
-        assert!(markers.to_carry(2).contains(&honest.marker));
+        assert!(markers.to_carry(2, &BTreeSet::new()).contains(&honest.marker));
     }
 
     #[test]
@@ -261,8 +272,17 @@ mod tests {
         markers.set_own(Some(marker));
         let sent = [0, 1, 4].map(|second| markers.due(Duration::from_secs(second), true));
         assert_eq!(sent, [Some(marker), None, Some(marker)]);
-        markers.next_round(&[marker]);
+        markers.next_round(&[marker].into());
         assert_eq!(markers.due(Duration::from_secs(60), true), None);
         assert!(!markers.are_waiting());
+    }
+
+    #[test]
+    fn a_crowd_of_markers_is_shared_out_among_loads_that_are_underway_together() {
+        let mut markers = Markers::default();
+        (0..40).for_each(|it| _ = markers.take(MemberId(1), mark(it.into(), it)));
+        let first = BTreeSet::from_iter(markers.to_carry(20, &BTreeSet::new()));
+        let second = BTreeSet::from_iter(markers.to_carry(20, &first));
+        assert_eq!(first.union(&second).count(), 40);
     }
 }

@@ -82,8 +82,8 @@ impl Forecast {
 }
 
 /// Those in a load that a quorum has lately cited, which is all that a marker needs.
-pub(super) fn markers(view: &View<Payload>) -> Vec<Marker> {
-    let mut markers = Vec::new();
+pub(super) fn markers(view: &View<Payload>) -> BTreeSet<Marker> {
+    let mut markers = BTreeSet::new();
     for round in view.frontier().saturating_sub(4)..view.frontier() {
         let lists = view.lists(round).filter(|list| {
             is_of_a_quorum(view, round + 2, |beat| beat.list == Some(list.citation()))
@@ -93,6 +93,15 @@ pub(super) fn markers(view: &View<Payload>) -> Vec<Marker> {
         markers.extend(loads.flat_map(|load| &load.markers));
     }
     markers
+}
+
+/// Those in the other loads than those of `round` that a quorum may yet cite.
+pub(super) fn markers_underway(view: &View<Payload>, round: Round) -> BTreeSet<Marker> {
+    let rounds = |back| view.frontier().saturating_sub(back)..=view.frontier() + 2;
+    let lists = rounds(2).filter(|&it| it != round).flat_map(|it| view.lists(it));
+    let cargo = rounds(1).filter(|&it| it != round).flat_map(|it| view.all_cargo(it));
+    let loads = lists.map(|it| &it.load).chain(cargo.map(|it| &it.load));
+    loads.flat_map(|load| &load.markers).copied().collect()
 }
 
 fn is_cited(view: &View<Payload>, cargo: &Checked<Cargo<Payload>>) -> bool {
