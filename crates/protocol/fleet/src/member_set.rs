@@ -84,6 +84,24 @@ impl MemberSet {
         self.words.iter_mut().zip(&other.words).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
+    /// Adds those of `these` that are not in `but`, with no new set.
+    pub fn insert_difference(&mut self, these: &MemberSet, but: &MemberSet) {
+        self.words.resize(self.words.len().max(these.words.len()), 0);
+        let but = but.words.iter().chain(std::iter::repeat(&0));
+        (self.words.iter_mut().zip(&these.words).zip(but))
+            .for_each(|((ours, it), but)| *ours |= it & !but);
+        self.trim();
+    }
+
+    /// Makes this the union, and leaves in `other` those who were in both.
+    pub(crate) fn carry(&mut self, other: &mut MemberSet) {
+        self.words.resize(self.words.len().max(other.words.len()), 0);
+        for (ours, theirs) in self.words.iter_mut().zip(&mut other.words) {
+            (*ours, *theirs) = (*ours | *theirs, *ours & *theirs);
+        }
+        other.trim();
+    }
+
     pub fn intersection(&self, other: &MemberSet) -> MemberSet {
         let (long, short) = self.by_length(other);
         MemberSet::combine(&short.words, long, |short, long| short & long)
@@ -260,6 +278,11 @@ mod tests {
                 prop_assert_eq!(ours.intersection(&theirs), set(a.intersection(b)));
                 prop_assert_eq!(ours.difference(&theirs), set(a.difference(b)));
                 prop_assert_eq!(ours.symmetric_difference(&theirs), set(a.symmetric_difference(b)));
+                let (mut sum, mut carried, mut rest) = (ours.clone(), theirs.clone(), set(&[3]));
+                sum.carry(&mut carried);
+                prop_assert_eq!((sum, carried), (set(a.union(b)), set(a.intersection(b))));
+                rest.insert_difference(&ours, &theirs);
+                prop_assert_eq!(rest, set(a.difference(b).chain(&[3])));
                 ours.insert_all(&theirs);
                 prop_assert_eq!(ours, set(a.union(b)));
             }

@@ -239,8 +239,7 @@ impl Contents {
             let (layers, mut carried) = (contents.entry(*content).or_default(), signers.clone());
             // A layer beyond the limit need only exist, so a liar's parts cost no more than this.
             for layer in layers.iter_mut().take(Sum::MULTIPLICITY_MAX) {
-                let again = layer.intersection(&carried);
-                layer.insert_all(&std::mem::replace(&mut carried, again));
+                layer.carry(&mut carried);
                 if carried.is_empty() {
                     break;
                 }

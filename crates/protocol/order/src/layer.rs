@@ -12,7 +12,7 @@ use crate::votes::Ballot;
 use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
 
 /// With a third dark, the first twelve who are heard are nearly always among these. Any more take a new shuffle.
-const LISTERS_KEPT: usize = 28;
+pub const LISTERS_KEPT: usize = 28;
 
 #[derive(Clone)]
 pub(crate) struct Layer<P> {

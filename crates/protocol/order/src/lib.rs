@@ -86,6 +86,7 @@ pub use events::{
 #[cfg(feature = "flaws")]
 pub use flaws::{Flaw, with_flaw};
 pub use forks::Dispute;
+pub use layer::LISTERS_KEPT;
 pub use order::{Next, Order, Winner, floor_below};
 pub use ranking::ranking;
 pub use room::{BRANCHES_MAX, Leave};

@@ -55,7 +55,8 @@ impl Signatures {
 
     /// The members that `sum` lists under a body which they are not yet known to have signed.
     pub fn news_in(&self, sum: &Sum) -> MemberSet {
-        let new = sum.parts.iter().map(|(hash, signers)| signers.difference(self.signers_of(hash)));
-        new.fold(MemberSet::new(), |all, new| all.union(&new))
+        let mut news = MemberSet::new();
+        sum.parts.iter().for_each(|(hash, it)| news.insert_difference(it, self.signers_of(hash)));
+        news
     }
 }

@@ -4,16 +4,15 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    CheckedSum, Height, MemberId, Now, Purpose, Round, SecretKey, Sum, Timestamp, Weight, codec,
+    CheckedSum, Height, MemberId, MemberSet, Now, Purpose, Round, SecretKey, Sum, Timestamp,
+    Weight, codec,
 };
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
 use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role, View};
 
 use super::gossip::DIRECT_MEMBERS_MAX;
-use super::voter::{
-    Audience, Held, Loading, Mark, Pace, carriers, has_room_for_a_bid, is_headless,
-};
+use super::voter::{Audience, Held, Loading, Mark, Pace, has_room_for_a_bid, is_headless};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
 use crate::agreement::payload::Marker;
@@ -34,6 +33,8 @@ const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
 const LAST_CALL_MARGIN: f32 = 0.4;
 /// A member on a lean link signs only if less than one part in so many of all weight is to spare.
 const AMPLE_ONE_IN: Weight = 64;
+/// That is judged by one round, and by one more for each so many voters.
+const VOTERS_PER_SAMPLED_ROUND: usize = 512;
 /// Or if no head has come in so many rounds.
 const HEADLESS_ROUNDS: Round = 8;
 /// It then goes on for this long, or all such members would stop as soon as they had ended the shortage.
@@ -319,7 +320,11 @@ impl Rounds {
         // If a quorum seems to have signed already, it is this node that is slow and not the fleet.
         let is_signed = view.is_quorum(&self.gossip.claimed(scene.agreement.frontier()));
         let due_in = self.timing(scene).answer() * if is_signed { 8 } else { 3 };
-        let mut others = view.authors(view.frontier().saturating_sub(2)).difference(view.forkers());
+        // A host sends little more than each round's first quorum, but that differs from round to round.
+        let rounds = (0..=view.voters().span() / VOTERS_PER_SAMPLED_ROUND)
+            .map(|back| view.frontier().saturating_sub(2 + back as Round));
+        let others = rounds.fold(MemberSet::new(), |all, round| all.union(view.authors(round)));
+        let mut others = others.difference(view.forkers());
         others.remove(self.me);
         let spare = view.weight_of(&others).saturating_sub(view.quorum());
         let is_ample = spare * AMPLE_ONE_IN >= view.weight_of(view.voters())
@@ -485,7 +490,7 @@ impl Rounds {
                     && !(mark.is_remote && self.gossip.is_first_hop(mark.author, from)) =>
             {
                 self.pass_on(from, mark, mesh);
-                self.gossip.narrow_last_push(|| carriers(view));
+                self.gossip.narrow_last_push(|| self.voter.markers.carriers(view).clone());
             }
             _ => self.pass_on(from, mark, mesh),
         }

@@ -134,7 +134,8 @@ impl Rounds {
                 self.forks.rumours.receive_want((height, peer), &authors, &places)
             }
             Message::Orphans(Rumour::Terms(terms)) => {
-                for term in self.forks.rumours.awaited(peer, terms) {
+                let most = rumours::terms_max(&self.forks.suspects);
+                for term in self.forks.rumours.awaited(peer, terms, most) {
                     self.gossip.receive_term(now, peer, term, view);
                 }
             }

@@ -36,6 +36,7 @@ pub(crate) const FAN_OUT: usize = 6;
 const OFFER_EVERY: Duration = Duration::from_secs(3);
 /// Long enough for the last answers to have come.
 const ASK_EVERY: Duration = Duration::from_secs(3);
+const MEMBERS_AT_FULL_PACE: usize = 480;
 /// An offer that has waited so many turns is taken up whatever else has been asked, or liars with
 /// more to offer could keep it waiting for ever.
 const PATIENT_TURNS: u8 = 2;
@@ -46,10 +47,11 @@ pub(super) const PLACES_MAX: usize = 512;
 
 /// Terms are kept of so many rounds, by when a rumour has usually gone round.
 const TERM_ROUNDS: usize = 32;
-/// Of one round: every line of 480 members, twice.
-const TERMS_KEPT_MAX: usize = 96;
-/// Of one answer. More would be longer than a total.
+/// Of one round: every line of 2,000 members, twice.
+const TERMS_KEPT_MAX: usize = 192;
+/// Of one answer: so many, or one for each so many members. More would be longer than a total.
 const TERMS_SENT_MAX: usize = 12;
+const MEMBERS_PER_TERM: usize = 48;
 
 /// Of the uplink, for all answers.
 const UPLINK_ONE_IN: u64 = 10;
@@ -145,6 +147,7 @@ impl Terms {
         &mut self,
         checked: &[&Sum],
         (peer, authors): (MemberId, &MemberSet),
+        terms_max: usize,
     ) -> Option<Vec<Sum>> {
         let sent = self.sent.entry(peer).or_default();
         if std::mem::replace(sent, sent.union(authors)).overlap(authors) > 0 {
@@ -155,8 +158,17 @@ impl Terms {
         let chosen =
             Vec::from_iter(cover(authors.clone(), &offers).into_iter().map(|at| all[at].clone()));
         let is_shorter = codec::encoded_len(&chosen) < codec::encoded_len(&checked);
-        (is_shorter && chosen.len() <= TERMS_SENT_MAX).then_some(chosen)
+        (is_shorter && chosen.len() <= terms_max).then_some(chosen)
     }
+}
+
+/// Latecomers and totals both grow with the fleet, so a large one takes its turns more seldom.
+fn slowness(suspects: &MemberSet) -> u32 {
+    (suspects.len() / MEMBERS_AT_FULL_PACE).max(1) as u32
+}
+
+pub(super) fn terms_max(suspects: &MemberSet) -> usize {
+    TERMS_SENT_MAX.max(suspects.len() / MEMBERS_PER_TERM)
 }
 
 impl Rumours {
@@ -224,13 +236,13 @@ impl Rumours {
     }
 
     /// Those of a neighbour's terms that are worth a check. A false one costs it nothing, so it has one answer to each want.
-    pub fn awaited(&mut self, peer: MemberId, mut terms: Vec<Sum>) -> Vec<Sum> {
+    pub fn awaited(&mut self, peer: MemberId, mut terms: Vec<Sum>, terms_max: usize) -> Vec<Sum> {
         let height = terms.first().map(|it| it.height).unwrap_or_default();
         let is_due = self
             .offers
             .get_mut(&(height, peer))
             .is_some_and(|it| std::mem::take(&mut it.is_answer_due));
-        terms.truncate(TERMS_SENT_MAX);
+        terms.truncate(terms_max);
         terms.retain(|it| is_due && it.height == height);
         terms
     }
@@ -262,7 +274,7 @@ impl Rumours {
         if now < self.offer_at || listeners.is_empty() || !post.has_room(Class::History) {
             return;
         }
-        self.offer_at = now + OFFER_EVERY;
+        self.offer_at = now + OFFER_EVERY * slowness(held.suspects);
         let (peers, salt) = (listeners.iter().choose_multiple(rng, FAN_OUT), rng.random());
         let mut rounds = Vec::new();
         for (&height, telling) in self.rounds.range_mut(..settled) {
@@ -291,7 +303,7 @@ impl Rumours {
         if post.now.uptime < self.ask_at {
             return;
         }
-        self.ask_at = post.now.uptime + ASK_EVERY;
+        self.ask_at = post.now.uptime + ASK_EVERY * slowness(held.suspects);
         let mut asked = BTreeMap::<Height, MemberSet>::new();
         let offers = std::mem::take(&mut self.offers).into_iter();
         let mut offers = Vec::from_iter(offers.map(|(key, it)| (held.news_in(&it), key, it)));
@@ -341,8 +353,10 @@ impl Rumours {
             let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
             let mut exhibits = Exhibit::all(headers);
             let checked = Vec::from_iter(held.sums_of(height, authors).map(|it| &**it));
-            let terms =
-                self.terms.get_mut(&height).and_then(|it| it.shorten(&checked, (peer, authors)));
+            let terms = self
+                .terms
+                .get_mut(&height)
+                .and_then(|it| it.shorten(&checked, (peer, authors), terms_max(held.suspects)));
             if terms.is_none() {
                 exhibits.extend(Exhibit::all(checked.into_iter().cloned()));
             }
@@ -388,7 +402,7 @@ mod tests {
     fn a_beat_is_sent_in_its_term_at_first_and_in_a_checked_total_if_it_is_wanted_again() {
         let mut terms = Terms { sums: vec![sum(0..9), sum(9..10)], ..Terms::default() };
         let (total, wanted) = (sum(0..10), sum(9..10).signers());
-        let answers = [(); 2].map(|_| terms.shorten(&[&total], (PEER, &wanted)));
+        let answers = [(); 2].map(|_| terms.shorten(&[&total], (PEER, &wanted), TERMS_SENT_MAX));
         assert_eq!(answers, [Some(vec![sum(9..10)]), None]);
     }
 
@@ -431,7 +445,7 @@ mod tests {
         rumours.receive_offer(PEER, 0, Inventory { height, authors, bodies: [0; 2], headers });
         let taken = [false, true, false].map(|is_asked| {
             rumours.offers.values_mut().for_each(|it| it.is_answer_due |= is_asked);
-            rumours.awaited(PEER, vec![sum(0..1); 99]).len()
+            rumours.awaited(PEER, vec![sum(0..1); 99], TERMS_SENT_MAX).len()
         });
         assert_eq!(taken, [0, TERMS_SENT_MAX, 0]);
     }

@@ -30,6 +30,8 @@ const WIDEN_AFTER: Duration = Duration::from_secs(10);
 /// Among 480, a check in the lull takes 30 ms off a round. Among 160 an earlier form of it took off nothing.
 /// See journal/design/what-a-calm-round-can-spare.md.
 const LULL_MEMBERS_MIN: usize = 200;
+/// Below the frontier. Whoever asks about a round further down lacks most of it, and is better sent a total.
+const TERM_ROUNDS: Round = 6;
 /// A winner takes a quorum this many rounds up.
 pub(super) const ELECTION_ROUNDS: Round = 3;
 
@@ -74,6 +76,10 @@ impl Gossip {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);
             self.review_loners(&agreement.view);
+            let over = agreement.at(agreement.frontier().round.saturating_sub(TERM_ROUNDS));
+            self.rounds
+                .range_mut(floor.min(over)..over)
+                .for_each(|(_, it)| it.sums.terms = Vec::new());
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)

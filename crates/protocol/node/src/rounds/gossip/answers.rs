@@ -7,10 +7,11 @@ use tidewatch_order::{
     Beat, CARGO_REACH, Checked, Citation, List, Parents, Role, Signed, Slot, View,
 };
 
+use super::checking::cover;
 use super::receiving::SUMS_MAX;
 use super::sums::{Sums, is_fanciful};
 use crate::rounds::message::{Beats, Place, Solo, Spelling, Wanted};
-use crate::{Events, MESSAGE_BYTES_MAX, Payload};
+use crate::{DATAGRAM_BYTES_MAX, Events, MESSAGE_BYTES_MAX, Payload};
 
 /// An answer ends with the first event that takes it past this. The rest is asked for again.
 const ANSWER_BYTES: usize = MESSAGE_BYTES_MAX / 8;
@@ -74,6 +75,33 @@ impl Held<'_> {
     /// Sums that list `beats`, to be pushed.
     pub fn totals(&self, beats: &Parents) -> Vec<Beats> {
         self.sums.proofs(beats, self.crypto).iter().filter_map(|sum| self.pack(sum)).collect()
+    }
+
+    /// Lines on trust that list all of `authors` who are here, if a total would take over a packet and they are shorter.
+    /// A total that is passed on is added to others, and soon counts each member many times.
+    pub fn lines(&self, authors: &MemberSet) -> Option<Vec<Beats>> {
+        let wanted = authors.intersection(self.view.authors(self.round));
+        let (terms, checked) = (&self.sums.terms, self.sums.signatures.sums());
+        let totals =
+            Vec::from_iter(checked.iter().map(|it| (it.signers(), codec::encoded_len(it))));
+        let total_bytes: usize =
+            cover(wanted.clone(), &totals).iter().map(|&at| totals[at].1).sum();
+        if total_bytes <= DATAGRAM_BYTES_MAX {
+            return None;
+        }
+        let lines = terms.iter().map(|(_, signers, bytes)| (signers.clone(), *bytes));
+        let offers = Vec::from_iter(lines.chain(totals));
+        let chosen = cover(wanted, &offers);
+        let pack = |&at: &usize| match terms.get(at) {
+            Some((term, ..)) => {
+                let mut line = self.pack_with(term, |hash| self.sums.body(hash))?;
+                line.is_on_trust = true;
+                Some(line)
+            }
+            None => self.pack(&checked[at - terms.len()]),
+        };
+        let is_shorter = chosen.iter().map(|&at| offers[at].1).sum::<usize>() < total_bytes;
+        is_shorter.then(|| chosen.iter().map(pack).collect())?
     }
 
     /// An event is named by its author alone if this node can serve it, and knows of no other variant.

@@ -65,6 +65,10 @@ impl Asking {
         awaited.map(|(count, _)| *count -= 1).is_some()
     }
 
+    pub fn awaits(&self, peer: MemberId, height: Height) -> bool {
+        self.awaited.contains_key(&(height, peer))
+    }
+
     pub fn wants_work(&mut self) {
         self.in_vain = 0;
     }

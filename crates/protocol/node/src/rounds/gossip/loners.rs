@@ -15,12 +15,16 @@ use tidewatch_fleet::{Height, MemberSet};
 use tidewatch_order::{Signatures, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::sums::{BODIES_PER_CHECK, has_honest_member};
+use super::sums::{BODIES_PER_CHECK, bodies_max, has_honest_member};
 use super::{Gossip, Inbox};
 use crate::Payload;
 
 /// A body is rare if no more than one voter in so many signs it. Liars who share more widely have few between them.
 const RARE_ONE_IN: usize = 100;
+/// A large fleet always has dozens of members that are slow enough to seem loners. They do no harm unless
+/// they have brought many bodies in the last few rounds, or are so large a pack as to sway an election.
+const JUDGED_ROUNDS: usize = 6;
+const PACK_ONE_IN: usize = 6;
 /// Longer than it takes to check what was set aside.
 const REMEMBERED_ROUNDS: usize = 32;
 
@@ -73,7 +77,11 @@ impl Gossip {
         let loners =
             [twice, thrice].into_iter().find(|it| !has_honest_member(it, view)).unwrap_or(always);
         // Any more than half are the weather's doing, and every round would need them.
-        let are_many = (BODIES_PER_CHECK..view.voters().len() / 2).contains(&loners.len());
+        let voters = view.voters().len();
+        let mut last = self.rounds.range(..view.at(frontier)).rev().take(JUDGED_ROUNDS);
+        let do_harm = loners.len() * PACK_ONE_IN >= voters
+            || last.any(|(_, it)| it.sums.signatures.parts().count() >= bodies_max(voters));
+        let are_many = do_harm && (BODIES_PER_CHECK..voters / 2).contains(&loners.len());
         self.loners = if are_many { loners } else { MemberSet::new() };
         for round in (frontier..=frontier + 1).filter(|_| are_many) {
             self.rounds.entry(view.at(round)).or_default().sums.set_aside(self.loners.clone());

@@ -23,6 +23,8 @@ const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
 
+/// Of a list that names more beats than this, only those that have not come are asked for.
+const LONG_LIST: usize = 512;
 /// A sum that lacks more is from before pushes began, and its round is fetched whole in any case.
 const HOLES_MAX: usize = 2;
 
@@ -364,7 +366,11 @@ impl Survey<'_> {
             let wait = if are_riding { 3 } else { u32::from(members.is_subset(&coming)) };
             let wait = self.timing.answer() * wait;
             coming = coming.union(members);
-            let need = (Why::Listed(hash), Wanted::AllOf(members.clone()));
+            // One total is the cheapest to check, but among so many members it is kilobytes long.
+            let missing = members.difference(&sums.claimed);
+            let is_whole = members.len() <= LONG_LIST || missing.is_empty() || sums.is_spoilt;
+            let wanted = Wanted::AllOf(if is_whole { members.clone() } else { missing });
+            let need = (Why::Listed(hash), wanted);
             self.need(round, need, holders, due_at + wait);
         }
         listed

@@ -64,7 +64,12 @@ impl Gossip {
             true => return,
             false => Way::Vouched,
         };
-        self.hosting.note_total(now, peer, beats.height);
+        if way == Way::OnTrust && self.asking.awaits(peer, beats.height) {
+            self.asking.wants_work();
+        }
+        if way != Way::OnTrust {
+            self.hosting.note_total(now, peer, beats.height);
+        }
         if self.is_by_the_grid(now, Source { peer, way }) {
             self.lifelines.note_push(&beats.signers());
         }

@@ -385,7 +385,7 @@ impl Gossip {
         }
         self.judge_pushes(agreement, around, post);
         self.pass_along(agreement, around, post);
-        self.server.serve(agreement, &self.rounds, around, post);
+        self.server.serve(agreement, (&self.rounds, &self.wariness), around, post);
         sent
     }
 

@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, Round, codec};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::PROPOSAL_BYTES_MAX;
 use tidewatch_mesh::Class;
 
 use super::answers::Held;
 use super::receiving::WINDOW_ROUNDS;
 use super::sums::parts_bytes;
+use super::wariness::Wariness;
 use super::{Inbox, Surroundings, held};
 use crate::Payload;
 use crate::agreement::Agreement;
@@ -82,7 +83,7 @@ impl Server {
     pub fn serve(
         &mut self,
         agreement: &Agreement,
-        rounds: &BTreeMap<Height, Inbox>,
+        (rounds, wariness): (&BTreeMap<Height, Inbox>, &Wariness),
         around: &Surroundings,
         post: &mut Post,
     ) {
@@ -95,6 +96,9 @@ impl Server {
             let down_bytes_s =
                 around.mesh.capacity(peer).map_or(0, |it| it.down_bits_s as usize / 8);
             let urgent_bytes = (down_bytes_s / 4).clamp(DATAGRAM_BYTES_MAX, URGENT_BYTES_MAX);
+            // A node of 0.3.0 would take lines for no answer, and go on to ask for whole rounds.
+            let takes_lines = wariness.may_send_on_trust(now, &MemberSet::from_iter([peer]))
+                && !around.neighbours.on_wire_10().contains(peer);
             wants.retain_mut(|standing| {
                 let held = held(standing.want.height, rounds, agreement);
                 let is_answered = match standing.want.wanted {
@@ -103,7 +107,9 @@ impl Server {
                         let cargo = held.and_then(|it| it.view.cargo(it.round, slot, hash));
                         cargo.is_some_and(|it| send_proposals(peer, &it.load, places, post))
                     }
-                    _ => held.is_some_and(|held| standing.answer((peer, urgent_bytes), held, post)),
+                    _ => held.is_some_and(|held| {
+                        standing.answer((peer, urgent_bytes), takes_lines, held, post)
+                    }),
                 };
                 !is_answered && now < standing.since + stands_for
             });
@@ -117,6 +123,7 @@ impl Standing {
     fn answer(
         &mut self,
         (peer, urgent_bytes): (MemberId, usize),
+        takes_lines: bool,
         held: Held,
         post: &mut Post,
     ) -> bool {
@@ -131,7 +138,18 @@ impl Standing {
         {
             return false;
         }
-        let answer = held.answer(&self.want.wanted);
+        let lines = match &self.want.wanted {
+            Wanted::AllOf(authors) if !authors.is_subset(view.authors(round)) => None,
+            Wanted::Beats(authors) | Wanted::AllOf(authors) if takes_lines => held.lines(authors),
+            _ => None,
+        };
+        let answer = match lines {
+            Some(lines) => Vec::from_iter(lines.into_iter().map(Message::Beats)),
+            None => {
+                let events = Some(held.answer(&self.want.wanted)).filter(|it| !it.is_empty());
+                Vec::from_iter(events.map(Message::Events))
+            }
+        };
         if answer.is_empty() {
             self.seen = Some(count);
             return false;
@@ -146,7 +164,7 @@ impl Standing {
             true => Lane::Express,
             false => Lane::Control,
         };
-        post.answer(peer, lane, &Message::Events(answer));
+        answer.iter().for_each(|it| post.answer(peer, lane, it));
         let Wanted::Beats(authors) = &mut self.want.wanted else { return true };
         *authors = authors.difference(view.authors(round));
         (self.seen, self.is_half_answered) = (Some(count), true);

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, NOBODY, Roster, Round, Sum};
-use tidewatch_order::{Beat, Leave, Parents, Signatures, Unfit, View, totals};
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Hash, MemberId, MemberSet, NOBODY, Roster, Round, Sum, codec,
+};
+use tidewatch_order::{Beat, LISTERS_KEPT, Leave, Parents, Signatures, Unfit, View, totals};
 
 use super::Admitted;
 use super::checking::{self, Batch, Verdicts};
@@ -21,6 +23,12 @@ use crate::rounds::message::{Beats, Place};
 const SUM_COST: usize = 2;
 /// So many bodies add as much to a check as its pairings cost.
 pub(super) const BODIES_PER_CHECK: usize = 24;
+/// A check also adds every signer's key, and so many of those cost as much as a body.
+const KEYS_PER_BODY: usize = 40;
+/// A line or two in each direction of the largest grid, for each check of a round.
+const TERMS_MAX: usize = 256;
+/// An answer that was a total is kept too. Passed on as it came, it does not grow at each hop.
+const TERM_MULTIPLICITY_MAX: usize = 5;
 /// Of those who are heard: the first three, and those who list if they fail.
 const LISTERS_IN_TURN: usize = 6;
 
@@ -37,6 +45,10 @@ pub(super) struct Sums {
     pub untaken: BTreeMap<Hash, Untaken>,
     /// A total with lines on trust has failed, so no more of those are taken.
     pub is_spoilt: bool,
+    /// What the checked totals were added up from, each with its signers and its length. A term need not hold by itself.
+    pub terms: Vec<(Sum, MemberSet, usize)>,
+    /// How many voters the round has, once a sum has come.
+    voters: usize,
     unchecked: Vec<Arrival>,
     /// Those whose only news is of `loners`. They are not claimed.
     aside: Vec<Arrival>,
@@ -119,6 +131,7 @@ impl Sums {
             return;
         }
         let signers = sum.signers();
+        self.voters = view.voters().span();
         self.claim(now, &signers.difference(&self.loners), view);
         let body_count = sum.parts.chunk_by(|a, b| a.0 == b.0).count();
         self.queue(Arrival { source, at: now, signers, sum, body_count, bodies });
@@ -245,7 +258,8 @@ impl Sums {
     /// About how many plain checks the next would cost.
     pub fn dearness(&self) -> u32 {
         // Some of them are nearly always needed.
-        1 + (self.bodies_to_check() / BODIES_PER_CHECK) as u32 + u32::from(!self.loners.is_empty())
+        1 + (self.bodies_to_check() / bodies_max(self.voters)) as u32
+            + u32::from(!self.loners.is_empty())
     }
 
     /// Whether it has more bodies than weather explains. Each check then holds up the node, so there must be few.
@@ -269,6 +283,16 @@ impl Sums {
         totals.into_iter().for_each(|total| self.add_checked(total, news));
         if culprits.is_empty() && chosen.len() > 1 {
             news.terms.extend(chosen.iter().map(|arrival| arrival.sum.clone()));
+            // A relay answers for a sum that lists nobody else, even on trust. And totals that count
+            // members many times may add up to more than a sum may, which would pass for a forgery.
+            let is_fit = |it: &&Arrival| {
+                let mut layers = it.sum.parts.chunk_by(|one, other| one.0 == other.0);
+                it.signers.len() > 1 && layers.all(|it| it.len() <= TERM_MULTIPLICITY_MAX)
+            };
+            let lines = chosen.iter().filter(is_fit);
+            let lines =
+                lines.map(|it| (it.sum.clone(), it.signers.clone(), codec::encoded_len(&it.sum)));
+            self.terms.extend(lines.take(TERMS_MAX.saturating_sub(self.terms.len())));
         }
         chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
         if self.is_spoilt {
@@ -424,12 +448,17 @@ impl Sums {
 
     /// For a round that no view will take more of. It can still be served, and show a late fork.
     pub fn close(&mut self) {
-        (self.unread, self.untaken, self.cited) = Default::default();
+        (self.unread, self.untaken, self.cited, self.terms) = Default::default();
     }
 
     pub fn forget_bodies(&mut self) {
         self.bodies = BTreeMap::new();
     }
+}
+
+/// So many bodies double the cost of a check.
+pub(super) fn bodies_max(voters: usize) -> usize {
+    BODIES_PER_CHECK.max(voters / KEYS_PER_BODY)
 }
 
 pub(super) fn memory_bytes(sum: &Sum, bodies: &[(Hash, Beat)]) -> usize {
@@ -445,7 +474,9 @@ pub(crate) fn parts_bytes(parts: &[(Hash, MemberSet)]) -> usize {
 /// Those who may well be due to list a round, and have no list of it here yet.
 pub(super) fn in_turn(view: &View<Payload>, round: Round) -> MemberSet {
     let heard = view.authors(round).union(view.authors(round + 1));
-    let first = view.listers(round).filter(|&it| heard.contains(it)).take(LISTERS_IN_TURN);
+    // If hardly any are heard, to find them would take a ranking of the whole roster.
+    let first = view.listers(round).take(if heard.is_empty() { 0 } else { LISTERS_KEPT });
+    let first = first.filter(|&it| heard.contains(it)).take(LISTERS_IN_TURN);
     first.filter(|&due| view.lists(round).all(|it| it.author != due)).collect()
 }
 

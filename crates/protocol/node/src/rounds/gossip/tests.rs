@@ -134,3 +134,47 @@ fn an_event_that_carries_a_stop_of_work_is_dropped_under_rules_7() {
         assert_eq!(!news.headers.is_empty(), is_taken, "under rules {rules}");
     }
 }
+
+/// A round of 900 members with eight bodies, which came as 30 lines and was checked as one total.
+fn round_of_lines() -> (Agreement, Gossip) {
+    let (mut agreement, mut gossip) = (agreement_of(900), Gossip::new(MemberId(0)));
+    let (height, news) = (agreement.at(0), &mut Admitted::default());
+    let body = |time| Beat { height, time: Timestamp(time), list: None, cargo: [].into() };
+    let beats = Vec::from_iter((0..8).map(body));
+    for line in 0..30 {
+        let members = (0..30).map(|step| step * 30 + line);
+        let own = Vec::from_iter(members.map(|it| signed(it, beats[usize::from(it) % 8].hash())));
+        let sums = vec![agreement.crypto.add_sums(&Vec::from_iter(&own)).into_inner()];
+        let events = Events { sums, beats: beats.clone(), ..Events::at(height) };
+        gossip.hold_events((Duration::ZERO, PEER), (events, true), &agreement.view);
+    }
+    gossip.check(Duration::ZERO, &[height], &agreement, news);
+    gossip.rounds.get_mut(&height).unwrap().sums.offer(&mut agreement.view, Leave::Unasked, news);
+    (agreement, gossip)
+}
+
+#[test]
+fn a_few_beats_of_a_large_round_are_answered_with_their_lines_on_trust_and_not_a_total() {
+    let (agreement, gossip) = round_of_lines();
+    let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
+    let wanted = MemberSet::from_iter([7, 37, 410].map(MemberId));
+    let lines = held.lines(&wanted).unwrap();
+    let total = held.answer(&crate::wire::Wanted::AllOf(wanted.clone()));
+    assert!(lines.len() == 2 && codec::encoded_len(&lines) * 3 < codec::encoded_len(&total));
+
+    let (mut asker, theirs) = (Gossip::new(MemberId(2)), agreement_of(900));
+    for line in lines {
+        assert!(line.is_on_trust);
+        asker.receive_beats((Duration::ZERO, PEER), line, &theirs.view, &Grid::default());
+    }
+    asker.check(Duration::ZERO, &[theirs.at(0)], &theirs, &mut Admitted::default());
+    assert!(wanted.is_subset(asker.signatures(theirs.at(0)).unwrap().authors()));
+    assert!(!asker.is_wary(Duration::ZERO));
+}
+
+#[test]
+fn all_the_beats_of_a_large_round_are_answered_with_a_total() {
+    let (agreement, gossip) = round_of_lines();
+    let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
+    assert_eq!(held.lines(agreement.view.voters()), None);
+}
