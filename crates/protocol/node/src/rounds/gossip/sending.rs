@@ -30,6 +30,9 @@ const SHORT_ONE_IN: Weight = 8;
 const LISTERS_HURRIED: usize = 12;
 /// In a stall, after which the forkers' votes may be what it lacks.
 const SHUNNED_FOR: Duration = Duration::from_secs(6);
+/// A member that has signed within so many rounds below the last counts towards a quorum without forkers. The
+/// first rounds with forks are dear, and slow members skip them. To heed the forkers for that would keep rounds dear.
+const COUNTED_ON_ROUNDS: Round = 4;
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
 /// carried waits for the last node to have it.
 const URGENT_BYTES_MAX: usize = 16 * 1024;
@@ -449,7 +452,10 @@ impl Gossip {
 
     fn review_forkers(&mut self, stalled_for: Option<Duration>, view: &View<Payload>) {
         let last = view.frontier().saturating_sub(1);
-        let heard = self.claimed(view.at(last)).union(view.authors(last.saturating_sub(1)));
+        let is_direct = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
+        let below = 1..=if is_direct { 1 } else { COUNTED_ON_ROUNDS };
+        let below = below.map(|it| view.authors(last.saturating_sub(it)));
+        let heard = below.fold(self.claimed(view.at(last)), |all, it| all.union(it));
         let is_needed =
             !view.is_quorum(&heard.difference(view.forkers())) || stalled_for > Some(SHUNNED_FOR);
         self.shunned = if is_needed { MemberSet::new() } else { view.forkers().clone() };
