@@ -72,7 +72,25 @@ On a busy machine that took 9.9 minutes of processor. The demo's 13 real nodes t
 The simulated tests could likewise leave the `dev` profile. Twelve seeds of `swarm` took 50.6 s of processor in `dev` and 33.9 s in the `swarm` profile, and the profile of a story is flat.
 A second build would use up half of that gain, so the tests stay in `dev`.
 
-## Profile-guided optimisation: two tries with no figure
+## Profile-guided optimisation
+
+`scripts/build-tuned` trains on 48 real nodes (`scenarios/tuning.toml`), and builds with the counts and fat LTO. Three builds of 15537d54 then shared two fleets of 84 real nodes by lot, with other seeds and no register.
+The machine's load was about 110. Figures are ms of a platform's second, for each fleet.
+
+| | 16 codegen units | 1, as `release` has | Tuned | Gain over `release` |
+|---|---|---|---|---|
+| Full load: the whole node (± 1) | 45.8, 43.3 | 44.6, 39.6 | 38.3, 34.6 | **13%** |
+| its voting thread (± 0.2) | 22.2, 20.4 | 21.2, 19.5 | 18.1, 16.6 | 15% |
+| Idle and polled: the whole node (± 0.1) | 13.9, 13.7 | 13.0, 12.7 | 10.0, 9.8 | **23%** |
+
+Fat LTO alone was not built again. It gave 3 to 4% above, so most of the gain is the profile's. An idle node gains most, which fits a cost of cold caches: the busy functions are 6 MB of 41, and now lie together.
+It was not measured among 480, nor in a fault. The figures come from the script's commands run one by one. The script itself was run only with those programs in place of its builds.
+
+- **The counts are not kept in the repository.** They are tied to symbols' hashes, so they would go stale with the next edit, and silently. The price is two builds of 33 minutes of processor each, of which the link is about half and uses one core.
+  So `release`, the benchmark and the demo are not tuned, and the package is only on request.
+- **What the fleet never ran is left out of the counts** (`--sparse`), or the compiler would take it for cold and make it small and slow. So is the arithmetic of keys: the training machine runs only one of its two back ends, and no branch may come to depend on a secret.
+
+### Two earlier tries with no figure
 
 The plan was to train on `fade-third` among 60 real nodes, and then to compare a plain build, fat LTO, and fat LTO with the profile, among 480.
 
