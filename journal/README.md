@@ -97,6 +97,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Measuring the link](design/measuring-the-link.md)
 - [Ahead of the modem's queue](design/ahead-of-the-modems-queue.md)
 - [Fewer packets, and no scan in a turn](design/fewer-packets-and-scans.md)
+- [What packets carry, and the ticks that a resting node skips](design/dozing-between-rounds.md)
 - [Rounds on a faded link](design/rounds-on-a-faded-link.md)
 - [QUIC on the node's own tick](design/quic-on-the-nodes-own-tick.md). *Partly superseded.* For congestion, see [measuring the link](design/measuring-the-link.md).
 - [Two hops by design](design/two-hops-by-design.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md).

@@ -40,7 +40,7 @@ Two fleets of 36 then ran side by side. A third of the links faded to 400-900 kb
 | Before | 146 | 3.8 / 5.9 | 0.9 / 15 | 21 |
 | With both changes | 122 | 3.9 / 6.3 | 0.9 / 45 | 12 |
 
-One pair can't say whether the older updates are the change's doing, and two more pairs were invalid on an overloaded machine. **Repeat this on a quiet one.** If the cost is real, give a link that has lately lost packets the short wait.
+One pair can't say whether the older updates are the change's doing, and two more pairs were invalid on an overloaded machine. [Later runs](dozing-between-rounds.md#do-later-acknowledgements-age-telemetry) found no such cost.
 In both fleets the thin vessels were still fetching telemetry when the lab's 40 s to settle ended, which failed its two checks of observed state.
 
 A peer of 0.3.0 allows only 300 ms, and would count the rest into its round trip, so it still gets the short wait. We allow it 600 ms too, so a lost last packet is resent later on those links as well. QUIC allows no wait longer than the round trip, so low orbits gain nothing.
@@ -66,7 +66,7 @@ That is a small gain, and we did not separate its parts. A roster of 120 is shor
 
 A report is now dated as its packet leaves, and not as the turn's sending begins. Among 480 starved nodes, 100 of 330 had taken their links for faded. That a wait for the processor passed for a queue is our guess at the cause.
 
-**The tick stays.** A node whose parts each name their next deadline could sleep through most of an idle second. But every missed deadline would be a stall, and under load nearly every tick has a packet to read.
+**The tick stays,** though a resting node [now skips most of its work](dozing-between-rounds.md). A node whose parts each name their next deadline could sleep through most of an idle second. But every missed deadline would be a stall, and under load nearly every tick has a packet to read.
 We also left `recvmmsg` and `sendmmsg`: all of receiving is 0.5 ms, and sending is paid for each packet inside the kernel.
 
 ## The test that counts
