@@ -81,3 +81,9 @@ Such a link carries 450 kbit/s of telemetry, and the full load is about 430. So 
 
 Two more pairs of 36 real nodes had a p99 at the faded nodes of 60 s or more with the short wait, and of 56 and 60 with the long. Their medians were 1.7 and 1.9 s against 7.1 and 7.4, which looks like a cost.
 But some nodes were far worse with the short wait, and we put it down to the draws. A pair with equal rates would settle that. Ours was invalid, at a load of 430, and did not settle in the 20 s that we allowed.
+
+## Beside release 0.3.0
+
+A node is told which neighbours speak wire 10 (`Input::SpeaksWire10`), and sends those no changes of reach. They do get its pings, which they drop.
+The pinned transcripts show only that old bytes still read the same. So the lab also ran 14 real nodes of 0.3.0 beside 14 of f9d3ab03 under rules 7, with a busy register, a cut and restarts.
+All twelve promises that it tested held. What only a fleet of hundreds sends was checked by reading.
