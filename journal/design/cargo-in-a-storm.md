@@ -91,6 +91,8 @@ The slowest proposals were made at a few faded nodes, so we traced each node in 
 | Before the floor, on an earlier base | 10.5, 13.5 | 35.4, 48.7 | 106, 130 |
 | With the floor alone | 10.7, 12.4 | 28.9, 28.5 | 107, 123 |
 
+With 1 as it was kept, and the other changes of this release, Tight itself has a p99 of 16.8, 13.7 and 15.8 s on the fresh seeds 311 to 313, over a floor of 7.1 s. We have no run of those seeds without it.
+
 ## What stands in the way
 
 - A round of Tight takes 2.1 s. A calm's takes 1.05 s on this processor, and the modems' queues add 0.85 s. So four and a half rounds are already 9.5 s, and only cheaper rounds or a router that puts Tidewatch first can shorten them.

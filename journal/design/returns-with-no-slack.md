@@ -1,7 +1,7 @@
 # Returns with no slack, and one token bucket
 
 All figures are simulated, and the machine was busy. Four stories had passed or failed by the draw of their traffic, so we played each on fresh seeds and traced the slowest.
-[The long chain of keys](../bugs/in-0.3.0/a-burst-of-motions.md) has its own account.
+[The long chain of keys](../bugs/in-0.3.0/a-burst-of-motions.md) has its own account. The follower that hangs up on a flooder and the vessel's burst each passed on twelve fresh seeds, and we changed nothing for them.
 
 ## A return behind a deep queue
 
@@ -16,7 +16,8 @@ It was live 29 s after its estimate happened to fall under the bar for a lean li
 | A guest goes lean as soon as it takes a host | 71 | 90 | | |
 | **It goes lean if it has not gained in 10 s** | 62 | 69 | 68 | 65 |
 
-These four seeds were the worst of the eight, so part of each gain is a new draw. The rule never fired in a storm with no return in it (Tight on 250-700 kbit/s, seed 301).
+These four seeds were the worst of the eight, so part of each gain is a new draw. The fresh seeds 109 to 111 then took 66, 74 and 85 s, which is no sure gain on the first eight's mean of 84.
+The rule never fired in a storm with no return in it (Tight on 250-700 kbit/s, seed 301).
 
 ## Liars who say that they stayed
 
