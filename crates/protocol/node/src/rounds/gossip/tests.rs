@@ -178,3 +178,30 @@ fn all_the_beats_of_a_large_round_are_answered_with_a_total() {
     let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
     assert_eq!(held.lines(agreement.view.voters()), None);
 }
+
+#[test]
+fn the_rest_of_a_round_is_checked_after_the_beat_only_in_a_large_fleet_with_quick_rounds() {
+    let is_rest_checked = |members: u16, round_ms| {
+        let (mut agreement, pool) = (agreement_of(members.into()), Pool::default());
+        let (height, grid) = (agreement.at(0), Grid::of(agreement.roster()));
+        let me = agreement.view.listers(0).last().unwrap();
+        let (mut gossip, timing) = (Gossip::new(me), Timing::of(Duration::from_millis(600)));
+        let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
+        let mut turn = |after_ms: u64, signers: std::ops::Range<u16>| {
+            let now = Duration::from_millis(round_ms + after_ms);
+            for sum in signers.map(|it| signed(it, beat.hash()).into_inner()) {
+                let events =
+                    Events { sums: vec![sum], beats: vec![beat.clone()], ..Events::at(height) };
+                gossip.hold_events((now, PEER), (events, false), &agreement.view);
+            }
+            gossip.admit((now, timing), &mut agreement, (&pool, &grid));
+            gossip.signed_at = Duration::from_millis(round_ms + 40);
+            agreement.view.authors(0).len() as u16
+        };
+        let first = members * 3 / 4;
+        assert_eq!([turn(0, 0..first), turn(80, first..members)], [first; 2]);
+        turn(160, 0..0) == members
+    };
+    assert!(is_rest_checked(200, 900));
+    assert!(!is_rest_checked(200, 3000) && !is_rest_checked(100, 900));
+}
