@@ -51,6 +51,9 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [What a round takes above its two hops](design/lines-on-trust.md)
 - [A round, hop by hop, and six cures for slow ones that we did not keep](design/a-round-hop-by-hop.md)
 - [One check of sums in a round](design/one-check-a-round.md)
+- [What a calm round can spare](design/what-a-calm-round-can-spare.md)
+- [The start of a cut](design/the-start-of-a-cut.md)
+- [Forkers on a short processor](design/forkers-on-a-short-processor.md)
 - [Plain reads share a resting round](design/reads-share-a-round.md)
 
 ## The ledger

@@ -34,6 +34,22 @@ makes that node set the whole round aside. Nor would two sums replace loners, si
 
 We kept shunners as loners. It judges by what most cite and not by what one node holds, and does nothing until 24 members are loners. That fade, a cut and return, and `halve` gave the same figures to the last digit with it and without.
 
+## Passing loners over
+
+A later trace showed the order five rounds behind, and not three, about half of the time. A liar sends its candidacy to half of the fleet, so only some honest members cite it. It is then neither elected nor passed over
+until row 3. Listers also held out for the loners' beats, which could have made that vote hard.
+
+So a member that is not stuck now treats loners as it does forkers. It cites none of their cargo, prefers others' lists, and does not count them in working out who is due to list or stand. Row 1 then passes the liar over.
+
+| p50 / p99, s | Seed 1 | Seed 2 |
+|---|---|---|
+| Before | 9.9 / 17.1 | 13.4 / 20.0 |
+| With [four heirs](the-start-of-a-cut.md) | 10.2 / 17.5 | 11.8 / 27.4 |
+| **And loners passed over** | 8.8 / 28.6 | 10.9 / 18.6 |
+
+Once all agreed on the loners, the order stayed three rounds behind. That took 8 and 16 rounds from the first lie. **The p50 gains a second, and the p99 nothing that two seeds can show.**
+The 28.6 s came as the liars were stopped. That round's lists named liars' beats that few held, and ten members took up to 13 s to fetch them. We did not find why the lists' totals failed them.
+
 ## What is left
 
 The goal is missed on two seeds of three. Rounds still take about 1.8 s, since a quorum without liars waits for the slowest honest member. One honest member that cites another list still costs a head.
