@@ -5,7 +5,7 @@ Two of the lab's checks broke. Both also break for a fleet that has not settled,
 
 **Our wrong guess** was that [checking several rounds at once](one-check-a-round.md) had caused it. A profile of 81 real nodes, 26 of them forking, showed no hot spot. The simulator showed the collapse once the processor was short.
 
-All figures below are **simulated**, by `liars fork --nodes 200 --liars 66 --seconds 45 --no-return`, with the switches of [the probe](rounds-probe.patch). Each is one run. A calm takes about 0.015 of a core.
+All figures below are **simulated**, by `liars fork --nodes 200 --liars 66 --seconds 45 --no-return`, with the switches of [the probe](rounds-probe.patch). Each is one run. In the first table, the first row is of seed 1 and 40 s of lying, and the last of 60 s. A calm takes about 0.015 of a core.
 
 | Share of a core | p50 / p99, s | All expelled after |
 |---|---|---|
