@@ -50,6 +50,9 @@ So a member that is not stuck now treats loners as it does forkers. It cites non
 Once all agreed on the loners, the order stayed three rounds behind. That took 8 and 16 rounds from the first lie. **The p50 gains a second, and the p99 nothing that two seeds can show.**
 The 28.6 s came as the liars were stopped. That round's lists named liars' beats that few held, and ten members took up to 13 s to fetch them. We did not find why the lists' totals failed them.
 
+Each node judges for itself who is a loner. While nodes disagree, a loner's cargo is cited by only some, which is itself a close election. The traces show that in the first rounds of lying.
+It could also happen to honest members in a storm, which we did not measure with this change. The model's searches run with no loners.
+
 ## What is left
 
 The goal is missed on two seeds of three. Rounds still take about 1.8 s, since a quorum without liars waits for the slowest honest member. One honest member that cites another list still costs a head.
