@@ -78,7 +78,17 @@ Eleven bugs were planted, and are at the end of `tests/planted/bugs.toml`. All f
 | A stop refuses no crew; a supervisor resumes; a stop of one part spares the others | 7; 9; 22 |
 | No permit is renewed; a NOT isolated bars only its own part | 2; 2 |
 | A permit outlasts another part's proving; a part is safe beside a silent part | 34; 37 |
-| A part is released beside a crew | None of 300, since both foremen cleared their crews at once. The second foreman now waits 7.5 s. |
+| A part is released beside a crew | None of 300, since both foremen cleared their crews at once. The second foreman now waits 7.5 s, and story 2 fails. |
+
+The search ran on four cores of a busy machine. No story failed, and each demanded that the healed fleet be safe again.
+
+| Oracle | Seeds | Stories | Code |
+|---|---|---|---|
+| `boarding` | From 1,000,000,000 | 5,000 | Before the cures of the next section |
+| `boarding` | From 2,000,000,000 | 1,400, and then 2,800 | Before those cures, and then a4cc08c1 |
+| `swarm --isolations`, which draws no stops or strings | From 7,700,000 | 42 | 18 before those cures, and the rest a4cc08c1 |
+
+That is 9,200 stories, where the goal was 50,000 of each oracle. A story of `boarding` took about a second of a thread here, and a seed of `--isolations` 20 to 30 s.
 
 The stories hang no personal locks, so a crew stands for people there. Locks on parts, overrides and `extend` have only the ledger's own tests and the cases on real processes.
 
