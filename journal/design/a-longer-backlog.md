@@ -27,7 +27,8 @@ Each author has its own moment in the cycle, so the nodes of a fleet that starte
 | The node polls for roll calls and acknowledgements in its plain view. | A run with a text of over 128 bytes never waits. These now come sooner than before. |
 | The digest settles 30 s after the last write. | A quiet author's runs are opened, so it settles after 10 s. |
 
-The request for health reports is a number, and can come 30 s late.
+Three things still go by the plain view, which can be 30 s late among 480 and 60 s among 1,000. They are the request for health reports, the pollers' datings of declarations, and an export's wait for authors to settle.
+A review found the last two. Each errs on the safe side. The cure is to open a run that writes a key of the node's own, which begins with `$`, in place of going by a text's length.
 
 ## Before a node has caught up
 
