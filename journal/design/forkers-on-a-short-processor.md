@@ -1,7 +1,9 @@
 # Forkers on a short processor
 
 **The problem.** One real run of `forkers` at 480, on one machine whose host was stealing cores, collapsed: the p50 was 171 s, the p99 349 s, and the fleet had not settled by the end.
-Two of the lab's checks broke. Both also break for a fleet that has not settled, and we did not see which of their clauses it was. The same seed on ten machines had a p99 of 41 s, and kept every promise.
+Two of the lab's checks broke. Both also break for a fleet that has not settled, and we did not see which of their clauses it was.
+Release 0.3.0 collapses on that seed too, with a p99 of 290 s, so it is no regression. There the broken checks were nodes that ended one entry behind, and saved proposals that were not yet ordered.
+The same seed on ten machines had a p99 of 41 s, and kept every promise.
 
 **Our wrong guess** was that [checking several rounds at once](one-check-a-round.md) had caused it. A profile of 81 real nodes, 26 of them forking, showed no hot spot. The simulator showed the collapse once the processor was short.
 
