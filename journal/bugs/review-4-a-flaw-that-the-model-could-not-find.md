@@ -18,3 +18,7 @@ The true rule passes every search of the tests.
 Its last change (e02ebb67) left the fault, the seed and the limit of 20 s as they were. The old assertion passed if any one member was missing from a round, even an honest one while the liar signed on.
 The new one wants the liar missing from two rounds, and each honest member in one of them. **It is as strict**, and stricter about the liar having struck. The change before it had made the fault milder,
 and the first fault is back as `whole_rounds_alone_end_the_halt_of_a_fork_with_false_hints`.
+
+**It was replaced again**, after a change of traffic made it fail. Its longest round was 2.8 s, for a limit of 20, but one honest member was missing from the two rounds that it looked at. A trace showed that member signing in the second before and soon after.
+Any member misses two rounds running now and then, so two rounds were too few to judge by. The check now begins with the same two rounds and goes on for ten seconds. The liar must be in none of them, and each honest member in two thirds, where half was enough.
+The fault, the seed and the limit are as they were.

@@ -94,13 +94,24 @@ fn longest_round(fleet: &mut Fleet, span: Duration) -> Result<Duration, Violatio
     Ok(longest)
 }
 
-/// It falls silent once it has struck. An honest member may jump a round, or come late for it.
-fn assert_all_sign_but_the_liar(fleet: &Fleet) {
-    let view = fleet.hosts[0].node().unwrap().view();
-    let rounds = Vec::from_iter((2..4).map(|back| view.authors(view.frontier() - back)));
-    let signers = rounds.iter().flat_map(|it| it.iter()).map(MemberId::index);
-    let honest = (0..fleet.hosts.len()).filter(|&host| host != LIAR);
-    assert_eq!(BTreeSet::from_iter(signers), honest.collect(), "{rounds:?}");
+/// The liar falls silent once it has struck. An honest member that loses a packet may miss two rounds
+/// running, so each is held to two thirds of the rounds of the next ten seconds.
+fn assert_all_sign_but_the_liar(fleet: &mut Fleet) -> Outcome {
+    let (mut crews, mut rounds) = (Crews::new(200, 40, 2), BTreeMap::<_, MemberSet>::new());
+    for _ in 0..50 {
+        let view = fleet.hosts[0].node().unwrap().view();
+        for round in (2..4).map(|back| view.frontier() - back) {
+            rounds.entry(view.at(round)).or_default().insert_all(view.authors(round));
+        }
+        crews.work(fleet, Duration::from_millis(200))?;
+    }
+    assert!(rounds.len() >= 10, "{rounds:?}");
+    for host in 0..fleet.hosts.len() {
+        let signed = rounds.values().filter(|it| it.contains(MemberId(host as u16))).count();
+        let is_right = if host == LIAR { signed == 0 } else { signed * 3 >= rounds.len() * 2 };
+        assert!(is_right, "host {host} signed {signed} of {rounds:?}");
+    }
+    Ok(())
 }
 
 /// As if some lie that nobody has thought of had made useless all that steers asking: everyone seems
@@ -126,7 +137,7 @@ fn without_guidance(members: usize, character: Character) -> Outcome {
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
     println!("{character} among {members}: a round took {longest:.1?}");
-    assert_all_sign_but_the_liar(&fleet);
+    assert_all_sign_but_the_liar(&mut fleet)?;
     assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
     Ok(())
 }
@@ -154,7 +165,7 @@ fn without_repair(character: Character) -> Outcome {
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
     assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
-    assert_all_sign_but_the_liar(&fleet);
+    assert_all_sign_but_the_liar(&mut fleet)?;
     Ok(())
 }
 
