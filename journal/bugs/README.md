@@ -39,6 +39,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [Two faults of metered nodes](in-0.3.0/two-faults-of-metered-nodes.md)
 - [Two known issues of the ledger that are limits](in-0.3.0/two-limits-of-the-ledger.md)
 - [week-28: in a cut, a command refused a turbine's name](in-0.3.0/week-28-a-name-in-a-cut.md)
+- [The console missed a quick verdict](in-0.3.0/the-console-missed-a-quick-verdict.md)
 
 ## Found in 0.2.0
 

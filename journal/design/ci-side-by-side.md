@@ -35,3 +35,10 @@ A test that makes 300 proposals in turn then outlasted its client's 120 s. The s
 We suspect that the kernel's automatic groups made it worse, since many cases start each node in a session of its own. We did not test that.
 
 So the cases now start when the programs' tests have ended, and the simulated tests fill the idle time of both. No test's limit, timing or workload has changed.
+
+## Simulated fleets in an optimised build
+
+The simulator's tests had grown to 1,514 s of a run of 1,781 s. Their profile is flat, with a tenth in the allocator. Two stories took 25.5 and 14.2 s of processor in the `dev` profile, and 18.5 and 9.5 s in `swarm`, which keeps the assertions and the checks of overflow.
+So `tidewatch-sim`'s tests now run in `swarm`, and its two largest test programs use mimalloc, which was not timed by itself.
+
+With everything built, the phase then took 1,223 s where it had taken 1,499, though it had gained stories. That misses the goal of 15 minutes for all of CI. The phase gets only what the cases leave of the processor for the first 17 minutes, so the next gain must come from shorter stories or cheaper cases.
