@@ -29,7 +29,7 @@ round for the certificate, or 13 s at 4 s a decision. The crew spends nearly all
 A NOT isolated took 0.8 to 0.9 s, and at worst 2.4 s, until no node said safe. 0.3.0 takes the same, since a pending NOT isolated already counts at each node that hears it.
 In the first run of 0.3.0 the lab said NOT isolated at another platform, which rules 7 refuse. The lab then went on polling, which loaded that run. It now speaks at the turbine's platform.
 
-**At 480 real nodes the goal of 20 s is missed too.** These are one run of each on one rented 32-core machine with no AVX-512, which ran nothing else and was nearly full. Each had 113 boardings, and every promise that it tested held.
+**At 480 real nodes that design missed the goal of 20 s too.** [Early locks](#early-locks-two-decisions-in-series-not-three) later met it. These are one run of each on one rented 32-core machine with no AVX-512, which ran nothing else and was nearly full. Each had 113 boardings, and every promise that it tested held.
 
 | Seconds, p50 and p99 | To a permit | NOT isolated | One decision | Busy cores | A node's kbit/s out | Its kB/s to disk |
 |---|---|---|---|---|---|---|
@@ -116,6 +116,15 @@ These are 40 real nodes, debug builds, 111 boardings each on seed 1, one run of 
 | At ab384723: certificates in the next round, and other work on the rounds | 4.2, 5.2, 5.6 | 3.8, 4.1, 4.9 | 0.8, 1.7, 2.5 | 1.0, 1.1, 1.8 | **10.3**, 11.7, 12.7 |
 
 So early locks gain 2.9 s by themselves. One lock in those 222 was ordered before its word. We also stalled five real nodes until a word expired behind its early lock. `board` then gave no permit and named the lock, and the alarm came when the 20 s were over.
+
+**At 480 real nodes the p99 is now 19.8 s,** for a goal of 20, and 2.4 times as quick as 0.3.0. That is one run of 4e666929 on one 32-core machine, with seed 2635101553, and every promise that it tested held.
+With so little to spare, another run could miss the goal. The earlier runs were on another day's machine, but one decision took about as long.
+
+| Seconds, p50 and p99 | To a permit | NOT isolated | One decision |
+|---|---|---|---|
+| 0.3.0 | 37.5, 48.4 | 1.9, 3.9 | 7.4, 8.7 |
+| 53d414e1 | 25.7, 28.2 | 1.6, 3.3 | 6.9, 8.6 |
+| 4e666929 | **16.6, 19.8** | 1.4, 3.3 | 6.7, 8.4 |
 
 ### A certificate in the next round
 
