@@ -373,6 +373,26 @@ def word_by_hand_gives_no_permit_between_a_plants_falses_after_its_bridge_restar
 
 
 @pair
+def word_by_hand_gives_no_permit_after_a_plants_false_though_its_bridge_is_slow_to_retract(site, trigger):
+    """The bridge is paused from just before the word, for less time than its report counts. The control's runs on."""
+    with_a_bridge(site)
+    send_crew(site, "T042")
+    site.publish("isolated/T042", FALSE, "-q", "1")
+    until("the retraction", lambda: seen(site, "T042")["state"] == "not_isolated")
+    time.sleep(5)
+
+    def give_a_word(_):
+        if trigger:
+            site.running["bridge"].send_signal(signal.SIGSTOP)
+        supervisor_gives_the_word(site, "T042", "p001")
+        time.sleep(3)
+        site.running["bridge"].send_signal(signal.SIGCONT)
+
+    got = permits_while(site, "T042", give_a_word)
+    return not any(got.values()), f"the plant's last word was NOT isolated, and plain reads got {got}"
+
+
+@pair
 def true_does_not_overrule_a_false_of_another_topic_when_the_bridge_restarts(site, trigger):
     """T042/breaker has just said false, and T042 says true every second. The control's bridge keeps running."""
     with_a_bridge(site)

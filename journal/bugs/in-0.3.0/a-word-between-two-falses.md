@@ -18,6 +18,14 @@ A bridge that never forgot a moved turbine had the opposite fault. It retracted 
   The bridge's notes also say whether another topic had a `false`.
 - **A running bridge drops a turbine that the register gives to another platform.** It reports such a turbine only while a `false` that the order has granted still counts.
 
+## A bridge that is slower than the order
+
+A full run of the checks later got one "safe" from the control of the broker's case. A word by hand answered the plant's `false` at the node, and only the bridge's next retraction undid that.
+The bridge looks twice a second, so it nearly always came before the word was final. On a crowded machine it did not. A bridge that hung could have left the turbine safe for the ten seconds that its report counts.
+
+The node had the fact all along, since each report says that the plant's last word is `false`. A word by hand now has a broken link to such a bridge from the start.
+A unit test had asserted that such a word stands, and now asserts that it does not. `word_by_hand_gives_no_permit_after_a_plants_false_though_its_bridge_is_slow_to_retract` pauses the bridge. It got 6 safe answers and 6 permits before the change, and none after.
+
 ## What lost
 
 | Option | Why not |

@@ -71,8 +71,12 @@ enum Link {
 }
 
 impl Link {
-    /// For a word that is given now.
+    /// For a word that is given now. A bridge whose plant says "not isolated" will retract that word, but may be
+    /// slower than the order.
     fn to(hearing: Hearing) -> Link {
+        if hearing.objects {
+            return Link::Broken;
+        }
         let quiet = || hearing.connection.map_or(Link::Broken, Link::Quiet);
         hearing.heard_through().map_or_else(quiet, Link::Through)
     }

@@ -372,6 +372,19 @@ fn after_a_lost_disk_every_word_must_be_said_afresh() {
 }
 
 #[test]
+fn a_word_by_hand_does_not_count_while_its_plants_last_word_is_false() {
+    for ago in [1, 90] {
+        let mut platform = Platform::new();
+        platform.report("b", [Listened { not_isolated: Some(at(ago)), ..line("t42", Some(7)) }]);
+        platform.say(None);
+        assert_eq!(platform.doubt(), PLANT_SILENT);
+        platform.hear(Some(8));
+        platform.say(None);
+        assert_eq!(platform.doubt(), None);
+    }
+}
+
+#[test]
 fn a_plants_false_contradicts_for_half_a_minute_or_until_a_later_word_is_granted() {
     let is_contradicted = |it: &Platform| it.watches.is_contradicted(at(it.now), "T042");
     let said = |ago| [Listened { not_isolated: Some(at(ago)), ..line("t42", Some(7)) }];
@@ -383,7 +396,7 @@ fn a_plants_false_contradicts_for_half_a_minute_or_until_a_later_word_is_granted
     platform.say(None);
     platform.now += 5;
     platform.report("b", said(6));
-    assert!(!is_contradicted(&platform) && platform.doubt().is_none());
+    assert!(!is_contradicted(&platform) && platform.doubt() == PLANT_SILENT);
     platform.report("b", said(1));
     platform.now += 29;
     assert!(is_contradicted(&platform) && platform.doubt().is_some());
