@@ -115,6 +115,9 @@ A rush now counts only pending proposals that are dated in the last 4 s.
 
 The fade still closes bidding, because a stalled round gathers a crowd of bids that their authors can't see. Closing for 12 rounds would end that sooner. We left it, since 0.3.0 closes for 40, and liars who heckle would get three times as many turns.
 
+The crash later did the same, by another draw of the traffic: one stalled round gathered a crowd, and every decision took 4.5 s for 3.3 during the next 35 s. **A single crowd now closes only its own round**,
+and a second within 40 rounds closes bidding as before. Liars who bid in crowds gain one round in each turn, or one crowd in 40 rounds with no closing. The stories of a third that heckle, halve or mingle still pass.
+
 The lab's scenario `hangover` has all three faults. One run on 480 real processes, at 53d414e1 with seed 3983429561, **missed three of its six goals**. The p99 was 10.5 s after the crash and 10.6 s after the cut, where 10.4 s was allowed.
 The first new verdict came 16.9 s after the squall, for a goal of 15 s. The squall's own p99 was 26.8 s. A minute after each fault, bytes and processor were as in the calm.
 

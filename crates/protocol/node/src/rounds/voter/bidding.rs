@@ -1,7 +1,7 @@
 //! Whether bidding is open, and how this node's own bids have fared.
 //!
 //! Every bid has an election, and the order waits for each. So bidding closes for a while under a
-//! *crowd* of bids, a *rush* of proposals, or a *heckler* who keeps an election open. The candidates
+//! second *crowd* of bids, a *rush* of proposals, or a *heckler* who keeps an election open. The candidates
 //! then carry everything, a round later. Heads report those, so that all members close together.
 
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ const BIDS_SEEN_MAX: usize = BIDS_MAX / 2 + 1;
 pub(crate) struct Bidding {
     /// Bids below this are neither made, cited nor passed on.
     pub opens: Height,
+    /// The last round in which it saw a crowd.
+    crowded: Option<Height>,
     /// Until this, its candidacies ask for bidding to close.
     reports_until: Height,
     /// The lowest round whose elections it has yet to look at.
@@ -43,9 +45,22 @@ impl Bidding {
         self.unread = view.at(order.open_round());
         for round in view.frontier().saturating_sub(1)..=view.frontier() + 2 {
             if bids_in(view, round) > BIDS_MAX {
-                self.close(view.at(round));
-                self.report(view);
+                self.see_crowd(view, view.at(round));
             }
+        }
+    }
+
+    /// One crowd closes only its own round, since any stall gathers one at the usual pace of work.
+    fn see_crowd(&mut self, view: &View<Payload>, height: Height) {
+        let is_near = |last: Height| {
+            last.epoch == height.epoch
+                && (1..CLOSED_ROUNDS).contains(&last.round.abs_diff(height.round))
+        };
+        if self.crowded.replace(height).is_some_and(is_near) {
+            self.close(height);
+            self.report(view);
+        } else {
+            self.opens = self.opens.max(view.at(height.round + 1));
         }
     }
 
