@@ -31,6 +31,8 @@ const LEAN_PURSUIT_ROUNDS: Round = 24;
 const ENTRY_IN_ROUNDS_BITS: f64 = 8000.0;
 /// About how long a proposal is in the pool.
 const PENDING_FOR: Duration = Duration::from_secs(6);
+/// The entries of a shorter jump may be one burst, after which the link could follow the rounds again.
+const RUSH_LASTS: Duration = Duration::from_secs(10);
 /// Several checkpoints of a busy fleet. With none for this long, it may be waiting for this node's vote.
 const NEXT_JUMP_WITHIN: Duration = Duration::from_secs(30);
 /// With no new round for this long, the rounds are not to be had, and a ledger may be.
@@ -101,7 +103,7 @@ impl Node {
     /// To be called before `ledger` is adopted.
     pub(super) fn note_jump(&mut self, now: Now, ledger: &Ledger) {
         let entries = ledger.position().saturating_sub(self.ledger().position());
-        let span = ledger.agreed_time().since(self.ledger().agreed_time());
+        let span = ledger.agreed_time().since(self.ledger().agreed_time()).max(RUSH_LASTS);
         self.lag.outrun_at = self.is_too_much(entries, span).then_some(now.uptime);
         (self.lag.jumped_at, self.lag.is_pursuing) =
             (Some(now.uptime), self.lag.outrun_at.is_none());

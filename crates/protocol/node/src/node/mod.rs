@@ -368,7 +368,10 @@ impl Node {
             scene,
             key: &self.key,
             clearance: &mut self.clearance,
-            peers: &mut self.sync.peers,
+            peers: match self.mesh.is_lean() {
+                true => &mut self.sync.lean_round_peers,
+                false => &mut self.sync.peers,
+            },
         }
     }
 

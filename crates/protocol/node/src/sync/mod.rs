@@ -50,6 +50,9 @@ const ARCHIVE_TICK: Duration = Duration::from_millis(250);
 pub(crate) struct Syncer {
     pub trust: Trust,
     pub peers: Peers,
+    /// How each has served the rounds to this node while it was lean. A follower has few neighbours and asks all
+    /// for rounds, so on one record a liar that serves those would be asked for entries as often as any other.
+    pub lean_round_peers: Peers,
     pub visits: Visits,
     fetcher: Fetcher<Want>,
     ledger: LedgerDownload,
@@ -113,6 +116,7 @@ impl Syncer {
         Syncer {
             trust,
             peers: Peers::default(),
+            lean_round_peers: Peers::default(),
             visits: Visits::default(),
             fetcher: Fetcher::default(),
             ledger: LedgerDownload::default(),
