@@ -41,4 +41,4 @@ Five rounds are kept, in fleets of over 25. If honest members do go dark while f
 
 ## What is left
 
-The fresh seed gained little, so **this ends one loop and is no full cure**. Nothing here was run on real processes. The first three rounds after the forks take 25 s on this processor, since their lists name forked beats whatever is shunned.
+The fresh seed gained little, so **this ends one loop and is no full cure**. One later run of [480 real processes](real-weather-at-480.md) settled, on the seed that had stalled. The first three rounds after the forks take 25 s on this processor, since their lists name forked beats whatever is shunned.
