@@ -257,4 +257,5 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The figures of the old rounds](design/figures-of-the-old-rounds.md)
 - [The rounds of lists on 480 real processes: every run](design/lists-at-480.md)
 - [Beyond one machine: a power cut, 2,000 nodes, and 480 with processor to spare](design/beyond-one-machine.md)
+- [Two thousand: what grew with the roster, and why a fade still collapses it](design/two-thousand.md)
 - [In turn with earlier releases](design/in-turn-with-earlier-releases.md)
