@@ -33,7 +33,7 @@ Every promise that the lab tested held: 11, 11 and 12 of them. **All three runs 
 | the slowest 1%, at the last node | 6.3 | 10.3 | 14.7 | 3.0 |
 | **A round, s:** typical; the longest | 0.90; 0.97 | 1.18; 1.35 | 1.33; 1.57 | 0.6 |
 | Half, 90% and the last of the nodes in the grid have it, s after the first | .07, .11, .13 | .11, .15, .23 | .08, .11, .17 | 0 |
-| **All are live** after a founding, s | 28 | 36 | over 100 | |
+| **All are live** after a founding, s | 28 | 36 | over 120, when 1,987 were | |
 | **An update is saved,** the slowest 1%, s | 0.16 | 0.22 | 0.78 | 0.003 |
 | **Computing,** ms of a node's second | 53 | 62 | 84 | 12 at 480 |
 | of which voting; telemetry; the API | 37; 10; 3 | 46; 11; 3 | 49; 29; 3 | |
@@ -117,7 +117,7 @@ A node that missed a crowd's answer called again and was answered by name, so th
 
 At 97de741c, with seed 2879422924, the first round still took about 90 s, but the roll call peaked at 278 kbit/s and then fell. By their logs the first node was live after 155 s, 900 after 183 s and 969 in the end.
 Rounds had come down to about 2.3 s, and the 200 nodes whose traces were read were live through the last minute. So the fleet came up slowly, and did not collapse.
-**But the lab gave up after five minutes, having counted no node live.** It counts a node that does not answer as not live, and whether that was the cause is unknown. So no load was played.
+**But the lab waits only two minutes for a founding, and counted no node live, so no load was played.** The nodes ran on until about 290 s.
 
 ## Among 480
 
