@@ -198,6 +198,11 @@ def a_failed_not_isolated_ends_once_it_is_said_again_and_no_request_outlasts_a_s
     phone.tap("#dismiss")
     phone.check("expected the alarm to end", lambda: "may not count" not in phone.text("#alarms"), "#alarms")
     phone.says("#requests", "Lock out T1")
+    # As when a look-up fails because the page is closing, and its outcome is noted.
+    phone.evaluate(
+        """const main = document.querySelector('script[type=module]').src;
+        return import(new URL('requests.js', main)).then(({ note }) => { onunload = () => note('none', {}); })"""
+    )
     sign_in_as(site, phone, "next")
     phone.shows("#state", "Live")
     kept = json.loads(phone.evaluate("return sessionStorage.requests ?? '[]'"))

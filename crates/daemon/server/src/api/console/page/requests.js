@@ -5,7 +5,7 @@
 // its end, or its person has dismissed it here. So neither a closed dialog, a reload nor a dead node hides an outcome.
 
 import { badge, button, byId, element, showRows } from "./dom.js";
-import { read } from "./node.js";
+import { read, session } from "./node.js";
 import { EXPIRED, isUnsaved, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
 import { LEASE_MS, hasExpired, isOurs, view } from "./view.js";
 import { describe } from "./words.js";
@@ -35,6 +35,8 @@ const seen = new Set();
 let keyInDialog = () => undefined;
 
 function store() {
+  // A look-up can end after its person has signed out, and must leave nothing for the next person.
+  if (!session.token()) return;
   try {
     sessionStorage.setItem("requests", JSON.stringify([...notes]));
   } catch (error) {
