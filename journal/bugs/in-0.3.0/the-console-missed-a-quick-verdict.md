@@ -7,3 +7,8 @@ When the cut healed and the proposal became final between two polls, the console
 
 **The fix.** The console notes the node's position when it sends the request, and searches the order of that turbine from there until it has the id.
 Having the node return an id would be simpler for clients, but it changes an error that bridges act on.
+
+## A request outlasted a sign-out
+
+The next run of CI found a second race in the same file. A sign-out clears the tab's storage as the page hides, and a look-up that ended after that stored the last person's requests again. The next person then saw them.
+The console now stores requests only while it has a token. The case that failed now also notes an outcome as the page unloads, which failed before the fix.
