@@ -92,6 +92,8 @@ def a_roll_call_by_passkey_goes_on_in_a_cut_and_an_expired_lock_off_is_asked_aga
     phone.says("#outcome", "Not saved")
     sign_and_close(phone, "sue", "Saved")
     phone.check("expected the roll call to end", lambda: not phone.text("#roll-call"), "#roll-call")
+    # Until the end has reached p003, that node rightly refuses a second roll call.
+    until("p003 to hear of the end", lambda: not site.get("muster?stale=true", at="p003")["roll_calls"], limit=15)
     site.run("roll-call start @cat", at="p003")
     phone.tab("work")
     phone.says("#roll-call", "Started by cat at p003")
