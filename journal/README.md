@@ -2,7 +2,7 @@
 
 Each entry takes one problem: what we tried, what we measured, what we chose, and where we guessed wrong.
 An entry's figures are from the commit that it names, and its words and file names may be of that time too.
-[docs/](../docs/architecture.md) describes the system as it is now, and [the bugs](bugs/README.md) have a page of their own.
+[docs/](../docs/design/architecture.md) describes the system as it is now, and [the bugs](bugs/README.md) have a page of their own.
 
 ## Ten decisions
 
@@ -125,7 +125,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Three days dark](design/three-days-dark.md)
 - [Coming back without a stir](design/coming-back-without-a-stir.md). *Partly superseded.* For the return as it now is, see [back in ten seconds](design/back-in-ten-seconds.md).
 - [Filling the gap in the order](design/filling-the-gap-in-the-order.md). *Partly superseded.* For whom to ask and how fast, see [one way to fetch](design/one-way-to-fetch.md).
-- [A thin link follows by certificates](design/following-by-certificates.md). *Partly superseded.* For which links follow, see [delivery](../docs/delivery.md#stepping-back).
+- [A thin link follows by certificates](design/following-by-certificates.md). *Partly superseded.* For which links follow, see [delivery](../docs/design/delivery.md#stepping-back).
 - [Whose turn it is](design/whose-turn-it-is.md). *Partly superseded.* For how turns are now taken, see [a cursor, and no queue](design/a-cursor-and-no-queue.md).
 - [A return at a thousand](design/a-return-at-a-thousand.md). *Superseded* by [sums along a grid](design/sums-along-a-grid.md) and [one way to fetch](design/one-way-to-fetch.md).
 - [A ceiling on the downlink](design/a-ceiling-on-the-downlink.md). *Superseded* by [measuring the link](design/measuring-the-link.md).

@@ -8,6 +8,6 @@
 each branch as pages, just as an honest node does for a neighbour that was away. What honest nodes then hold is what they would hold of an honest author who wrote other batches in between, so a rule that convicted here could convict that author.
 To take no snapshot without every batch before it would close this, and would make a return cost all that was written meanwhile, which breaks the two minutes.
 
-**What holds.** One honest node with the batches between, up to 1,024, [has a proof](../../docs/promises.md#which-equivocations-are-proven). States converge either way. The liar gains nothing, since it may write what it likes under its own name.
+**What holds.** One honest node with the batches between, up to 1,024, [has a proof](../../docs/reference/promises.md#which-equivocations-are-proven). States converge either way. The liar gains nothing, since it may write what it likes under its own name.
 
 **Tests.** `a_fork_that_signs_no_place_twice_is_proven_and_the_same_stream_unforked_is_not` shows what can be proven.

@@ -1,7 +1,7 @@
 # An alarm that went back, and the first outside check of lists and interests
 
 The new rounds and the interests were checked on real processes against [the promises](../../tests/outside/PROMISES.md) and
-[interests.md](../../docs/interests.md). The builds were of the dev profile, on 32 cores at a load of 60 to 420. Each seed was fresh and was played once.
+[interests.md](../../docs/how-to/interests.md). The builds were of the dev profile, on 32 cores at a load of 60 to 420. Each seed was fresh and was played once.
 
 ## The runs
 

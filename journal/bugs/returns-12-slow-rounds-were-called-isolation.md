@@ -8,7 +8,7 @@ The review of d77cf73 found it.
 **Fix.** While routes lead to a quorum, a node allows for twice its last round, up to 20 s, before it says `isolated`. Until then it says `catching_up`: it has yet to confirm that it is up to date.
 
 We had written that no sound change could make it `live`. But the proof never needed the head, only the quorum above it, and one has the evidence below it two rounds after it was made
-([Theorem 3′](../../docs/safety.md#8-coming-back)). So once evidence is 15 s old and no head has ordered it, a node looks for such a quorum. That also clears it to vote, and answers a read that waits.
+([Theorem 3′](../../docs/design/safety.md#8-coming-back)). So once evidence is 15 s old and no head has ordered it, a node looks for such a quorum. That also clears it to vote, and answers a read that waits.
 Evidence still lapses 25 s after it was made.
 
 Three things kept markers from coming in time. While rounds take over 3.5 s, they are now drawn every 2 s, are not saved up for every fourth round, and are shown to voters that a slow round has left adrift.

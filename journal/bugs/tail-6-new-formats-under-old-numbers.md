@@ -9,4 +9,4 @@ and advised a start on an empty disk. Done everywhere, that would have thrown th
 
 **Test.** `a_folder_in_disk_format_6_is_refused_untouched`.
 
-**Cost.** [No earlier fleet can be upgraded](../../docs/upgrades.md).
+**Cost.** [No earlier fleet can be upgraded](../../docs/how-to/upgrades.md).

@@ -48,7 +48,7 @@ And if a body's signers have gone, whoever signed one that cites it is asked.
 ## Two that were the simulator's
 
 - **A fleet of two**, seven of the 18. The check wanted a node to call its observed state current though its only peer was dark or mute. It
-  [must not](../../docs/observed-state.md#what-is-promised), since its disk may be old. It is now excused until a neighbour has answered, and fails if it does not wait.
+  [must not](../../docs/reference/observed-state.md#what-is-promised), since its disk may be old. It is now excused until a neighbour has answered, and fails if it does not wait.
 - **A new key that was never handed over.** The simulated steward waited for a proof of the latest roster, whose certificate needed the very
   member that was waiting. It now uses the longest chain that can be proven.
 

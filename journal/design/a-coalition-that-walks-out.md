@@ -49,7 +49,7 @@ the missing one. A held branch's mark is now always kept (`observed/src/replica/
 ## What went wrong
 
 - **The first breach was the checker's.** A thief grafted a member's new pages into a snapshot under its old key, and so doubled a
-  counter. The [threat model](../../docs/threat-model.md) concedes that. Such a member's batches are now checked by a register each,
+  counter. The [threat model](../../docs/design/threat-model.md) concedes that. Such a member's batches are now checked by a register each,
   where the old key has no say. That can't see a batch applied twice.
 - **An honest member was expelled**, because the old fleet's past and one plan had the same seed, and so one start's id was drawn twice.
 - **A search took 105 GB.** We believe that it padded a padded list. Padding is now bounded by a message's size, and it has not recurred.

@@ -11,7 +11,7 @@ All figures are simulated, on geostationary links, unless they are called real. 
 - Nodes that came back on 180 to 300 kbit/s, beside downloads and behind 3 s of queue each way, stayed 20 to 50 rounds behind.
   Two stories of `deadlines` showed it: one or two of eight were not live in two minutes.
 
-A round is now a kilobyte or two, so one neighbour can send it whole. [delivery.md](../../docs/delivery.md#hosts) has the design.
+A round is now a kilobyte or two, so one neighbour can send it whole. [delivery.md](../../docs/design/delivery.md#hosts) has the design.
 It retires `sync/following.rs`, `presence/following.rs` with its hearsay and hails, feeds in one direction, and `Wanted::Hosting`. They are at 36ce1a17.
 
 ## Deep queues

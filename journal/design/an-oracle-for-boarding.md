@@ -4,7 +4,7 @@
 releases, and a perfect bridge of its own.
 
 **The design.** `sim/src/boarding` plays drawn stories on the real node and `crates/bridging`. Its judge sees only what was said, who could hear it, and each request's verdict.
-[The manual](../../docs/simulator.md#stories-of-boarding) says how to run it. `isolations.rs` stays, since only that has liars, wrong clocks and large fleets.
+[The manual](../../docs/contributing/simulator.md#stories-of-boarding) says how to run it. `isolations.rs` stays, since only that has liars, wrong clocks and large fleets.
 
 | Rule | |
 |---|---|

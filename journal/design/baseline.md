@@ -5,7 +5,7 @@ Nothing in it had been tuned at scale. Later versions are measured against it.
 
 The command is `scripts/bench NODES`: real processes on geo, 5,000 updates a second and 200 decisions
 a minute, seed 1. It runs 75 s *steady*, cuts off 150 of every 480 (*cut* is the first 30 s, *apart*
-the next 45), and heals them (*rejoin*, 60 s). [The lab](../../docs/lab.md) defines each figure.
+the next 45), and heals them (*rejoin*, 60 s). [The lab](../../docs/contributing/lab.md) defines each figure.
 
 To measure the baseline with today's lab:
 

@@ -13,7 +13,7 @@ elections one is always close. But only three events in a round hold a proposal.
 
 An event with its author's lockout in it says that it is a *bid*, and only bids and the head are put to the vote.
 The worry was that one node might not know of a bid that another finds elected. It can't happen: a quorum cites a winner, so any
-quorum holds it. The voting rule is untouched, and the [argument](../../docs/safety.md#3-one-order) is one more paragraph.
+quorum holds it. The voting rule is untouched, and the [argument](../../docs/design/safety.md#3-one-order) is one more paragraph.
 The unluckiest proposal now takes T + 3P.
 
 ## The numbers

@@ -1,6 +1,6 @@
 # Both upgrades to 0.3.0
 
-**The question.** Do loaded fleets of 0.1.0 and 0.2.0 reach rules 7 by [the guide](../../docs/upgrades.md), with nothing lost and nothing wrongly safe?
+**The question.** Do loaded fleets of 0.1.0 and 0.2.0 reach rules 7 by [the guide](../../docs/how-to/upgrades.md), with nothing lost and nothing wrongly safe?
 
 An independent tester played these on 29d2cc09. Every figure is **real**, from development builds on one busy machine.
 

@@ -19,5 +19,5 @@ Ten is what a forker can have a node take by itself, and the model's tests pass 
 With an end to the widening, a branch has to be charged to an honest member if one rests on it. Gossip had charged a list only to the beats just above it, and tried only the four sponsors
 with the lowest ids. It now hands sponsors down, and takes the one with most room. No simulated story reaches that limit.
 
-**What is left.** [The bound](../../docs/safety.md#10-forks) is exponential in the number of forkers, and we believe that dozens can come near it. We found nothing short of a reliable broadcast that would end that.
+**What is left.** [The bound](../../docs/design/safety.md#10-forks) is exponential in the number of forkers, and we believe that dozens can come near it. We found nothing short of a reliable broadcast that would end that.
 Nor does the rule prevent a first stall.

@@ -2,7 +2,7 @@
 
 The simulator's audit and the lab's checker were written beside the code, so they may share its blind spots.
 [`tests/outside`](../../tests/outside) was written from the interface and the documents before its author had read
-any of the code, in another language, and shares nothing with it. [docs/promises.md](../../docs/promises.md) lists
+any of the code, in another language, and shares nothing with it. [docs/promises.md](../../docs/reference/promises.md) lists
 what it holds the system to. All figures here are from real processes. Until [full size](#at-full-size) they ran on
 one machine, on links with no delay.
 
@@ -256,7 +256,7 @@ was lost. The simulator showed that, at 15% loss. Ten seconds at half a percent 
 
 The last run, at c82a6f3, failed one probe. After its refused writes, the probe of tokens reads their key and wants it empty. It asked p415
 120 s after the whole fleet's restart had brought that node back, and gave up after 10 s. The node had been live for 74 s, but its status said that
-its observed state had not caught up, and went on saying so until 149 s after its start. [The documents](../../docs/api.md#when-a-node-answers)
+its observed state had not caught up, and went on saying so until 149 s after its start. [The documents](../../docs/reference/api.md#when-a-node-answers)
 say that such a read is held back, for up to five minutes. We did not trace why it took so long here. A liar's claim can cost two minutes.
 
 So the probe was wrong, from when we moved it in among the faults. What it looks for did not happen: a key is never deleted, and that one is in

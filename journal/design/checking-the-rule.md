@@ -5,7 +5,7 @@ one subtle step, an open slot settled by a later head, needs about ten rounds to
 members have five choices of parents for each event, so there are over 10^30 DAGs of twelve rounds
 before anyone forks. We did not try to list them.
 
-**What we did instead.** We cut the rule where [the written argument](../../docs/safety.md) cuts it,
+**What we did instead.** We cut the rule where [the written argument](../../docs/design/safety.md) cuts it,
 and gave each part a Stateright model that keeps only what the next round can observe.
 
 | Model | What it forgets | States | Rounds covered |

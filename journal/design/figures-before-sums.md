@@ -8,7 +8,7 @@ second and 200 decisions a minute unless stated.
 The figures are of **6d2f0a7**. Two small fixes followed it: f0729db lets a node ask a vessel for history that nobody else has, and c82a6f3
 stops healthy rounds from being taken for torn. [The headline, and the cases that they touch, were then measured again](#after-the-last-fixes).
 
-Unless stated, a fleet was [spread over virtual machines](../../docs/lab.md#several-machines) of eight cores, with its clients
+Unless stated, a fleet was [spread over virtual machines](../../docs/contributing/lab.md#several-machines) of eight cores, with its clients
 on one more. Every run was valid, every promise that it tested held, and none was repeated.
 
 **Every limit in the targets is met, with CPU taken as the mean over the nodes.** The busiest node is over that limit.

@@ -6,7 +6,7 @@ The figures are of commit 47d08e0, unless another is named. Many bugs have been 
 processor than the release profile. The nodes were spread over 8-core virtual machines of unequal speed, some 70 to a machine, 43 at 1,000 and 32 on leo.
 Cases have one to three runs, and some are shortened. Unless one is called simulated, it is from real processes behind emulated geostationary links (600 ms round
 trip, 2 Mbit/s, 0.5% loss), under 5,000 updates a second and 200 decisions a minute. No node is told its link's rate. Time runs from a
-proposal's scheduled send until it is final at its proposer. [lab.md](../../docs/lab.md#reading-the-figures) defines the rest.
+proposal's scheduled send until it is final at its proposer. [lab.md](../../docs/contributing/lab.md#reading-the-figures) defines the rest.
 
 ```sh
 cargo build --release --workspace
@@ -15,7 +15,7 @@ target/release/tidewatch-lab run scenarios/steady.toml --nodes 250 --out out/ste
 scripts/figures out/*/report.json                                            # the tables and the plots
 ```
 
-480 nodes need a 32-core machine, and 1,000 need [several](../../docs/lab.md#several-machines). Each run draws a fresh seed, unless its scenario fixes one, and every run is shown.
+480 nodes need a 32-core machine, and 1,000 need [several](../../docs/contributing/lab.md#several-machines). Each run draws a fresh seed, unless its scenario fixes one, and every run is shown.
 A *goal* is what we set out to reach, and a figure that misses it is in bold. The p99 of a phase of 30 s is its worst proposal, or nearly.
 
 ## Decisions
@@ -117,7 +117,7 @@ runs the machine was at its slowest, and our rejoin fell into rough rounds. The 
 
 ## Simulated
 
-[The simulator](../../docs/simulator.md) runs the same node in virtual time, where computing is free. These are of bb6666a, with decisions alone.
+[The simulator](../../docs/contributing/simulator.md) runs the same node in virtual time, where computing is free. These are of bb6666a, with decisions alone.
 
 ```sh
 cargo run --release --bin measure -- --nodes 1000
@@ -134,7 +134,7 @@ The journal compares Tidewatch [with `aleph-bft`](against-aleph-bft.md) on the s
 
 ## What limits it
 
-- **A calm p99** is the wait for the next round, and then three rounds of [two hops each](../../docs/architecture.md#from-a-proposal-to-its-finality). On geo,
+- **A calm p99** is the wait for the next round, and then three rounds of [two hops each](../../docs/design/architecture.md#from-a-proposal-to-its-finality). On geo,
   the six hops alone are 1.8 s. The rest is relays waiting for their lines, and members for lost packets.
 - **The tail** is rough rounds, in which members have seen different things and so sign many bodies. Cuts, fades, liars and a
   short processor all cause them. [The journal](what-keeps-a-round-rough.md) has what they cost.

@@ -1,6 +1,6 @@
 # A thin link follows by certificates
 
-> *Partly superseded.* For which links follow, see [delivery](../../docs/delivery.md#stepping-back).
+> *Partly superseded.* For which links follow, see [delivery](../../docs/design/delivery.md#stepping-back).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **The problem.** A fuzzer that feeds a decoder random bytes tests postcard and serde. Our own mistakes lie
 behind a signature, a hash, or a request that the node must first have made, and a fuzzer can make none of
-those. [docs/fuzzing.md](../../docs/fuzzing.md) lists the targets that came of it.
+those. [docs/fuzzing.md](../../docs/contributing/fuzzing.md) lists the targets that came of it.
 
 **Signatures.** A bypass in `Crypto` would have been in the shipped code, one flag from being on. So the
 fuzzed fleet gives one member a weak key, for which 64 zeros sign anything. No real roster admits one.

@@ -3,7 +3,7 @@
 The fleet agreed quickly on the wrong thing. With T042 locked out, `T42` and `banana` could be too. A lock was a
 node's, so a colleague could take it off and its owner could not from anywhere else. We took the rules from OSHA 1910.147:
 (f)(3), each person's own lock on a group lockout; (f)(4), no gap at a change of shift; and (e)(3), removal by others only after
-making sure that the person is clear. The code is in fc416e1 and 5594ff3. [docs/locks.md](../../docs/locks.md) is the result.
+making sure that the person is clear. The code is in fc416e1 and 5594ff3. [docs/locks.md](../../docs/reference/locks.md) is the result.
 
 Times are the best of thirty on one core of a busy machine, with 480 members, 1,500 turbines, 400 crews and 3,000 people.
 

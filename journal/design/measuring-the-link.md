@@ -2,7 +2,7 @@
 
 **The problem.** A node spent the rate that it was told. On 480 real processes, fading one link in five to 500 kbit/s took the p99 to
 final from 4.3 s to 174 s, and the mean traffic offered from 760 to 1,540 kbit/s. Senders each minded their own uplink, and nothing
-owned a downlink. [delivery.md](../../docs/delivery.md) says what was built.
+owned a downlink. [delivery.md](../../docs/design/delivery.md) says what was built.
 
 ## Where the owner sits
 

@@ -4,7 +4,7 @@
 not shrink that list. They had one cause. An author knew things that readers did not, and rewrote its state to suit: it joined, refolded, carried over
 and copied. Each rewrite could itself be lost or restored, so each fix bred cases.
 
-**The design.** Sign what is known, and let one function read it. [Replication](../../docs/replication.md#entries) lists the entries. When a story fails,
+**The design.** Sign what is known, and let one function read it. [Replication](../../docs/design/replication.md#entries) lists the entries. When a story fails,
 change the reading function or show doubt. Never add a step that rewrites state. It was first written as a model of 300 lines of Python, which held against
 an oracle in 150,000 drawn stories. The oracle now judges the real replicas, in `crates/observed/tests/stories`.
 

@@ -34,7 +34,7 @@ disks could break every promise. The change also removed the ledger's list of fo
 
 ## A deadline for each proposal
 
-After a stall, a winner's votes are [counted again](../../docs/safety.md#4-agreed-time-and-deadlines) by a deadline, lest it grant what has since expired. We had used the
+After a stall, a winner's votes are [counted again](../../docs/design/safety.md#4-agreed-time-and-deadlines) by a deadline, lest it grant what has since expired. We had used the
 earliest expiry that the winner carried, and passed over everything that could expire if it missed that. An election takes two rounds, so
 once they took 2.5 s anyone could make every head miss. The proposal did not even have to be signed.
 

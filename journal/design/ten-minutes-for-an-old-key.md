@@ -27,7 +27,7 @@ It is agreed time, so a stall uses it up. Counting heads instead would put a num
 
 ## Halves that liars kept apart
 
-Reading the table of [what is proven](../../docs/promises.md#which-equivocations-are-proven) as an attacker found two more ways for honest nodes to
+Reading the table of [what is proven](../../docs/reference/promises.md#which-equivocations-are-proven) as an attacker found two more ways for honest nodes to
 hold both halves and never meet.
 
 - A node passed on an uncited event only if it had come by one path, and no body cited it. A liar could send it twice, or cite it in a late event of its own.

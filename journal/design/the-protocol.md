@@ -42,7 +42,7 @@ its gain another way: [candidates carry the proposals](candidates-carry-the-prop
   until a third has spoken. Most members never attest, and a certificate holds no events.
 - **A marker goes only to neighbours**, who carry it. It needs no signature and no gossip.
 - **The floor rises as soon as a certificate is held.** Our first plan kept it one checkpoint back, to
-  serve laggards. Writing [the safety argument](../../docs/safety.md) showed that a liar could then build
+  serve laggards. Writing [the safety argument](../../docs/design/safety.md) showed that a liar could then build
   on a false floor event that only pruned nodes accept, and stall the rest. Old rounds are still
   served, but nothing is checked against them.
 

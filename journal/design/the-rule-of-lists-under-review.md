@@ -1,7 +1,7 @@
 # The rule of lists, read by someone who did not write it
 
 **The problem.** [The new rule](the-rule-of-lists.md) had been checked only by its author, with liars that follow fixed plans. We read
-[its argument](../../docs/safety.md) line by line against the code, and added liars that search. Every figure is from the model or a drawn history.
+[its argument](../../docs/design/safety.md) line by line against the code, and added liars that search. Every figure is from the model or a drawn history.
 
 We found no way to two orders, two verdicts, a stale read or an honest double signature. What we found is about progress and load.
 

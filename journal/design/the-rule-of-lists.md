@@ -7,7 +7,7 @@ in a fade. The cure is that a few members publish a list and all cite one. Its d
 a review found ten flaws around the table, with nine repairs only argued. The design's checker had missed them because its liars acted at random, and
 because it checked a copy of the rule that had no waits, disks or epochs.
 
-**What we built.** The rule is `crates/order/src/lists`, and its argument is [safety.md](../../docs/safety.md). The honest member's choices are pure
+**What we built.** The rule is `crates/order/src/lists`, and its argument is [safety.md](../../docs/design/safety.md). The honest member's choices are pure
 functions there, so `crates/model/src/lists` runs what will ship. Mistakes are planted in that code behind a feature. The design's *link*
 is our *list*, and its *light event* our *beat*. Every figure here is from the model or a benchmark. No node runs this yet.
 

@@ -9,7 +9,7 @@ minutes. That tests neither a long chain of rosters, nor a gap of 864,000 entrie
 
 - *Run the fleet for three days.* Nobody would ever run it again.
 - *Simulate, and copy the disks out.* Seven nodes take half an hour. At 480 the simulator is slower than life.
-- *Write what the three days would have left.* We built this: `past` in [the lab](../../docs/lab.md#an-aged-fleet).
+- *Write what the three days would have left.* We built this: `past` in [the lab](../../docs/contributing/lab.md#an-aged-fleet).
 
 All of it is signed with the members' keys, judged by the real ledger and stored by the real code. Only the
 voting is left out. A log that starts at an ordinary checkpoint needs the rounds around it, so each side's ends

@@ -5,7 +5,7 @@
 One constant versioned the wire, the disk and the ledger. Nodes that differed in it refused each other, so the first
 upgrade would have stopped decisions from when a third of the weight had moved until two thirds had. The three have
 different owners: a link has two, a disk one, and the rules the whole fleet. So each is settled by its own.
-[upgrades.md](../../docs/upgrades.md) says how. Only the chosen options below were built.
+[upgrades.md](../../docs/how-to/upgrades.md) says how. Only the chosen options below were built.
 
 ## The rules
 

@@ -20,7 +20,7 @@ The check also asked too little: no seed demanded that a fork which honest nodes
 
 ## What we built
 
-A coalition that nobody scripts (`crates/sim/src/adversary`, [described here](../../docs/simulator.md#the-adversary)).
+A coalition that nobody scripts (`crates/sim/src/adversary`, [described here](../../docs/contributing/simulator.md#the-adversary)).
 Seeds now also have fades, a shared set and keys written once.
 
 | How to make lies | Verdict |

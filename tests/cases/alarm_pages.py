@@ -366,7 +366,7 @@ def storm_of_three_hundred_alarms_is_posted_whole_and_acknowledged_by_one_comman
 
 
 class Alertmanager:
-    """Debian's, with the route of docs/alarms.md and a quicker pace. It pages its own webhook."""
+    """Debian's, with the route of docs/how-to/alarms.md and a quicker pace. It pages its own webhook."""
 
     def __init__(self, site):
         self.site, self.pager, self.at = site, Receiver(site), (f"{site.block}.206", 9093)

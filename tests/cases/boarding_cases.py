@@ -124,7 +124,7 @@ def with_a_bridge(site, *flags):
 
 
 def plant_answers(site, turbine):
-    """As docs/mqtt.md has a plant do: it reads the retraction, looks at its sensor, and says "isolated"."""
+    """As docs/how-to/mqtt.md has a plant do: it reads the retraction, looks at its sensor, and says "isolated"."""
     lockout = situation(site, turbine, "p001")["lockout"]
     site.say(turbine, lockout["id"], True, after=lockout["retraction"])
 

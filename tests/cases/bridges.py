@@ -255,7 +255,7 @@ def control_sparkplug_rebirth_same_disk(site):
 
 
 def neighbour_story(site, source):
-    """The two examples of docs/mqtt.md and docs/opcua.md, side by side. The OPC UA server is off."""
+    """The two examples of docs/how-to/mqtt.md and docs/how-to/opcua.md, side by side. The OPC UA server is off."""
     site.found(1)
     start_opcua(site, f"[[source]]\nname = '{source}'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=WROT']")
     keys = [f"p001/T042/meter{n}" for n in range(50)]

@@ -1,4 +1,4 @@
-"""People's word on a turbine, their locks, and what the record says of them. docs/locks.md has the promises.
+"""People's word on a turbine, their locks, and what the record says of them. docs/reference/locks.md has the promises.
 
 python3 people.py BIN_DIR [CASE...]
 """

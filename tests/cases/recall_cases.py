@@ -322,7 +322,7 @@ def connect(site, will=()):
 
 
 def cue_story(site, queue_max):
-    """A plant says its 20,000 tags again at each cue, at QoS 1, as docs/mqtt.md asks."""
+    """A plant says its 20,000 tags again at each cue, at QoS 1, as docs/how-to/mqtt.md asks."""
     site.found(1)
     site.start_broker(queue_max)
     site.spawn("cues", ["mosquitto_sub", "-h", site.broker_at[0], "-t", "tidewatch-probe/+", "-t", "ready", "-F", "%t"])
@@ -347,7 +347,7 @@ cases(
 
 
 def backlog_trend_story(site, has_backlog):
-    """A plant follows a backlog with its present reading, as docs/mqtt.md asks."""
+    """A plant follows a backlog with its present reading, as docs/how-to/mqtt.md asks."""
     site.found(1)
     site.start_broker()
     site.start_bridge(*MAP)

@@ -74,7 +74,7 @@ def instant(seconds):
 
 
 class Bridge:
-    """Reports its `sessions` each second, as docs/api.md says that a bridge of one's own does."""
+    """Reports its `sessions` each second, as docs/reference/api.md says that a bridge of one's own does."""
 
     def __init__(self, node, *sessions):
         self.node, self.sessions, self.over = node, list(sessions), threading.Event()

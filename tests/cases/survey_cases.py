@@ -12,7 +12,7 @@ from rosters import holds, poll, until
 CASES = {}
 # A guest that finds its round overdue before it is three rounds behind leaves at once, so it may take many losses.
 LOSSES_MAX, LOSSES_IN_THE_CONTROL = 40, 2
-# Twice the "about five seconds" of docs/delivery.md.
+# Twice the "about five seconds" of docs/design/delivery.md.
 LEAVES_HOST_WITHIN_S = 10
 DECISIONS_A_SECOND = 3
 

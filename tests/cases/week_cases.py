@@ -442,7 +442,7 @@ def a_new_key_is_offered_with_that_key_given(site, trigger):
 
 @pair
 def the_record_has_only_the_fleets_refusals(site, trigger):
-    """week-15. As docs/locks.md says, `log` lacks what a node turns away at once. The control's loses a race."""
+    """week-15. As the manual says, `log` lacks what a node turns away at once. The control's loses a race."""
     found(site)
     aboard(site, "T043", "ada")
     if trigger:
@@ -569,7 +569,7 @@ def plain_http_is_allowed_as_the_page_says(site, trigger):
     config = site.dir / "p001/config.toml"
     before = config.read_text()
     if "\nallow_plain_http = false\n" not in before:
-        return False, "config.toml lacks the line that docs/api.md says to replace"
+        return False, "config.toml lacks the line that docs/reference/api.md says to replace"
     config.write_text(before.replace("allow_plain_http = false\n", "allow_plain_http = true\n" * trigger))
     if not trigger:
         prepend(config, "allow_plain_http = true")

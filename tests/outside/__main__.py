@@ -3,7 +3,7 @@
     python3 tests/outside [--seed S] [--nodes N] [--seconds T]
 
 It starts a fleet of real processes, loads it, breaks it, and records all that clients send and get
-back. Then it holds the record against each promise of docs/promises.md. It was written from the
+back. Then it holds the record against each promise of docs/reference/promises.md. It was written from the
 documents, and shares no code with what it checks. The seed fixes the faults and their victims, but
 not the timing, so the record is the evidence: a failed run keeps it, and `--judge` reads it again.
 """

@@ -1,4 +1,4 @@
-"""Takes a loaded fleet of an earlier release to this one by docs/upgrades.md, and holds the record against every check.
+"""Takes a loaded fleet of an earlier release to this one as the manual says, and holds the record against every check.
 
     scripts/try-upgrade 0.3.0 [--seed S] [--nodes N] [--geo] [--kills none|some|all]
 

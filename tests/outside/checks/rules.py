@@ -1,4 +1,4 @@
-"""The rules of lockouts and personal locks, written again from docs/api.md, and the order replayed through them."""
+"""The rules of lockouts and personal locks, written again from the manual, and the order replayed through them."""
 
 import functools
 import re

@@ -13,7 +13,8 @@ from .common import comes_to, order, save, verdict
 
 SURROUNDERS = "mislead", "bluff", "dribble", "pose", "replay"
 SURROUNDED_S, FLOOD_S = 15, 20
-# docs/threat-model.md: what one liar can add to the order in a round, and the least that a signed proposal can take.
+# docs/design/threat-model.md: what one liar can add to the order in a round,
+# and the least that a signed proposal can take.
 ROUND_BYTES_MAX, PROPOSAL_BYTES_MIN = 8000, 64
 
 

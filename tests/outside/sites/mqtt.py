@@ -21,7 +21,7 @@ from .common import Program, comes_to, is_safe, order, value
 
 BROKER = "user root\nallow_anonymous true\nmax_queued_messages 0\nlistener 1883 127.0.0.1\n"
 WORDS = "tidewatch/isolated/"
-# How soon docs/mqtt.md has a turbine's state turn unknown, with a second more for the broker and for us.
+# How soon docs/how-to/mqtt.md has a turbine's state turn unknown, with a second more for the broker and for us.
 UNKNOWN_WITHIN_S = {"cut": NOTICE_S + 2, "silent node": 5, "killed bridge": 1, "hung bridge": 15}
 WATCHED_S = 4
 

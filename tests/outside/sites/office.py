@@ -16,7 +16,7 @@ from membership import approve, move
 
 from .common import Program, comes_to, lockouts, order, save, value, verdict
 
-# Where docs/observed-state.md says "about four".
+# Where docs/reference/observed-state.md says "about four".
 FLUSHED_ELSEWHERE_S = 5
 LINK_S, DARK_S = 20, 35
 

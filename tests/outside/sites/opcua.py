@@ -25,7 +25,7 @@ nodes = ["nsu=urn:example:wind;s=WROT"]
 isolated = "nsu=urn:example:wind;s=Isolated"
 turbine = "nsu=urn:example:wind;s=Name"
 """
-# The 3 s of docs/opcua.md, the second by which the state trails, and one for the client.
+# The 3 s of docs/how-to/opcua.md, the second by which the state trails, and one for the client.
 BAD_WITHIN_S = 5
 
 

@@ -1,4 +1,4 @@
-//! What this release can speak, read and run. `docs/upgrades.md` says how each version changes.
+//! What this release can speak, read and run. `docs/how-to/upgrades.md` says how each version changes.
 //!
 //! The node knows one form of each message and record, the one that its types give. Every other
 //! version of the wire or the disk is a translation of those bytes, made at the edge, so

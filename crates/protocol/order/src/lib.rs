@@ -3,7 +3,7 @@
 //! In each round every voter signs a [`Beat`], which cites one [`List`] from two rounds below. The
 //! beats that the list names are its parents. So a round has a handful of bodies, whoever is late.
 //! Proposals travel in [`Cargo`], which the next round's beats cite, and overdue ones in lists too.
-//! Nobody sends a vote: what a beat cites *is* its vote. `docs/safety.md` has
+//! Nobody sends a vote: what a beat cites *is* its vote. `docs/design/safety.md` has
 //! the argument, and `tidewatch-model` checks this very code.
 //!
 //! | Part | Job |

@@ -42,7 +42,7 @@ impl<P> View<P> {
         }
     }
 
-    /// For each voter, the most branches of a round that honest events rest on. `docs/safety.md` has the count.
+    /// For each voter, the most branches of a round that honest events rest on. `docs/design/safety.md` has the count.
     fn enough_against(&self, forkers: usize) -> usize {
         let rounds = (self.frontier() - self.floor() + CARGO_REACH) as usize;
         (12 * rounds * forkers).saturating_pow(forkers as u32).saturating_mul(7)

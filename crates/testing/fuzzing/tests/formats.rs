@@ -25,7 +25,11 @@ fn check(
     assert!(lines.len() >= 6, "{name} pins next to nothing");
     for pair in lines.chunks(2) {
         let meaning = mean(hex::decode(pair[0]).unwrap());
-        assert_eq!(meaning.as_deref(), Some(pair[1]), "{name} has changed: see docs/upgrades.md");
+        assert_eq!(
+            meaning.as_deref(),
+            Some(pair[1]),
+            "{name} has changed: see docs/how-to/upgrades.md"
+        );
     }
 }
 

@@ -1,4 +1,4 @@
-//! The checks of `docs/safety.md` at larger bounds than the tests use:
+//! The checks of `docs/design/safety.md` at larger bounds than the tests use:
 //! `cargo run --release -p tidewatch-model --example check -- --from SEED --histories 10000`.
 
 use std::process::ExitCode;

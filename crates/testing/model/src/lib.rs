@@ -1,4 +1,4 @@
-//! Checks of `docs/safety.md`, on the production code of [`tidewatch_order`].
+//! Checks of `docs/design/safety.md`, on the production code of [`tidewatch_order`].
 //!
 //! One election is searched in full. The rest is a search and no proof: whole histories, each a
 //! *storm* with no bound on delay and then a *calm* with one, against liars that choose their moves.

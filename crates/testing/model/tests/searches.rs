@@ -1,4 +1,4 @@
-//! The checks of `docs/safety.md`, at bounds that take seconds. `examples/check.rs` has the rest.
+//! The checks of `docs/design/safety.md`, at bounds that take seconds. `examples/check.rs` has the rest.
 
 use tidewatch_model::{IN_THE_REPAIRS, IN_THE_RULE, Planted, Search, Tally};
 

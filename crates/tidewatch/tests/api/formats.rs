@@ -113,6 +113,9 @@ fn a_folder_in_every_disk_format_that_is_read_gives_the_answers_that_it_did() {
         fleet.start(0);
         let then = fs::read_to_string(fixture.join("answers.json")).unwrap().parse().unwrap();
         let now = answers(&fleet);
-        assert!(says_all_of(&now, &then), "the format has changed: see docs/upgrades.md\n{now:#}");
+        assert!(
+            says_all_of(&now, &then),
+            "the format has changed: see docs/how-to/upgrades.md\n{now:#}"
+        );
     }
 }

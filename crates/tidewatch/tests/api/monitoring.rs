@@ -139,11 +139,11 @@ fn the_openapi_file_is_whole() {
     for reference in references {
         assert!(description.pointer(reference).is_some(), "{reference} is not described");
     }
-    let guide = fs::read_to_string(repository().join("docs/api.md")).unwrap();
+    let guide = fs::read_to_string(repository().join("docs/reference/api.md")).unwrap();
     for (path, methods) in description["paths"].as_object().unwrap() {
         let operations = methods.as_object().unwrap().values();
         let mut responses = operations.flat_map(|it| it["responses"].as_object().unwrap().values());
         assert!(responses.all(|response| response["description"].is_string()), "{path}");
-        assert!(guide.contains(&path.replace("{id}", "ID")), "docs/api.md lacks {path}");
+        assert!(guide.contains(&path.replace("{id}", "ID")), "docs/reference/api.md lacks {path}");
     }
 }

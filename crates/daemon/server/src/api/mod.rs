@@ -1,4 +1,4 @@
-//! The HTTP API. `docs/api.md` describes it for those who call it.
+//! The HTTP API. `docs/reference/api.md` describes it for those who call it.
 //!
 //! Each handler carries its own OpenAPI description, and [`routes`] builds the router and the
 //! description from one list, so that neither can have a route that the other lacks.

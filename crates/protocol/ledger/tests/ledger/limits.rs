@@ -10,7 +10,7 @@ use tidewatch_ledger::{
 use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{founding, person, turbine};
 
-/// docs/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
+/// docs/reference/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
 #[test]
 fn two_names_that_differ_only_by_a_hyphen_get_one_lockout() {
     for (one, other) in [("A11-12", "A1112"), ("A01-02", "A0102")] {
@@ -72,7 +72,7 @@ fn a_word_on_one_turbine_does_not_lift_the_retraction_of_another() {
     assert!(fleet.ledger.is_retracted("A10-1"));
 }
 
-/// docs/api.md: a change of the register touches "nothing that a live lockout relies on".
+/// docs/reference/api.md: a change of the register touches "nothing that a live lockout relies on".
 #[test]
 fn nobody_who_is_on_a_turbine_loses_their_vessel() {
     let crew = |name: &str, vessel: Option<&str>| Crew {
@@ -121,7 +121,7 @@ fn a_zone_in_an_address_gets_into_no_ledger() {
     assert_eq!(codec::decode(&codec::encode(&admit)), Ok(read));
 }
 
-/// docs/promises.md: "A saved proposal ends final or refused, exactly once."
+/// docs/reference/promises.md: "A saved proposal ends final or refused, exactly once."
 #[test]
 #[should_panic(expected = "it has no verdict")] // docs/known-issues.md
 fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() {
@@ -134,7 +134,7 @@ fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() 
     assert_eq!(fleet.order(&[&waiting]).len(), 1, "it has no verdict");
 }
 
-/// docs/locks.md: "A lock or a lockout waits for as long as it takes."
+/// docs/reference/locks.md: "A lock or a lockout waits for as long as it takes."
 #[test]
 fn a_lock_made_in_a_cut_is_granted_though_its_owner_has_worked_on_elsewhere() {
     for jobs in [1, 3] {

@@ -188,7 +188,7 @@ fn drawn_stories_are_judged_as_release_0_2_0_judged_them() {
     for (seed, then) in (0..).zip(include_str!("rules6.txt").lines()) {
         let mut story = Story::of(seed);
         let now = story.play().to_string();
-        assert_eq!(&now[..16], then, "story {seed} has changed: see docs/upgrades.md");
+        assert_eq!(&now[..16], then, "story {seed} has changed: see docs/how-to/upgrades.md");
         verdicts.extend(story.fleet.entries.iter().map(|entry| {
             (entry.proposal.decision().kind(), entry.refusal.as_ref().map(|it| it.code()))
         }));

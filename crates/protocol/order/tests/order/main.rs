@@ -1,4 +1,4 @@
-//! The rule of `docs/safety.md`, on histories that are drawn. `drawing.rs` says how to read them.
+//! The rule of `docs/design/safety.md`, on histories that are drawn. `drawing.rs` says how to read them.
 
 mod bombs;
 mod conduct;

@@ -78,7 +78,7 @@ impl Size {
         };
         Ok(match rule.split_once([' ', '/']) {
             None if rule == "spare" => ((nodes - 1) / 3, all),
-            None => bail!("`{rule}` is no size; docs/lab.md lists them"),
+            None => bail!("`{rule}` is no size; docs/contributing/lab.md lists them"),
             Some(("vessels", count)) => (count.parse()?, (nodes - vessels..nodes).collect()),
             Some(("platforms", count)) => {
                 let platforms = nodes - vessels;

@@ -382,7 +382,9 @@ impl FaultSpec {
                 manner: self.manner.clone().context("`lie` needs `as = \"MANNER\"`")?,
                 provable: self.provable,
             },
-            other => bail!("there is no fault called `{other}`; docs/lab.md lists them"),
+            other => {
+                bail!("there is no fault called `{other}`; docs/contributing/lab.md lists them")
+            }
         })
     }
 
