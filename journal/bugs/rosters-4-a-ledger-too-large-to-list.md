@@ -25,4 +25,4 @@ had fetched them all, so its reads of observed state would wait for the same byt
 
 **A quota was tried, and not kept.** With 4,096 snapshots for each voucher, the open test's ledger stays at 12.2 MB, and the test passes. But with an honest member's quota used up,
 `a_removed_members_last_update_survives_on_the_one_dark_node_that_holds_it` fails: a saved update never leaves that node. Liars can use it up, by handing it eight branches before each retirement of a key that they hold.
-That trades a late return for lost data. Nor would either cure bound the ledger, since each of a liar's own keys adds marks and [forwarded ids](../../crates/ledger/src/once/forwarded.rs), which can't be forgotten without silencing what an honest key left pending.
+That trades a late return for lost data. Nor would either cure bound the ledger, since each of a liar's own keys adds marks and [forwarded ids](../../crates/protocol/ledger/src/once/forwarded.rs), which can't be forgotten without silencing what an honest key left pending.

@@ -7,7 +7,7 @@ from one run. With 200 to 400 decisions in a run, a p99 moves by several seconds
 ## How they are built
 
 A liar that only alters what its node sends cannot choose what to cite: the node's own beat would get out in some sum, and convict it.
-We did not want a hook in the shipped node. So such liars sign [by hand](../../crates/liars/src/hand.rs), with the production `Conduct`
+We did not want a hook in the shipped node. So such liars sign [by hand](../../crates/testing/liars/src/hand.rs), with the production `Conduct`
 over their node's view, while the node waits for a flush that never ends. They know each other by their odd clocks.
 
 ## What they found
