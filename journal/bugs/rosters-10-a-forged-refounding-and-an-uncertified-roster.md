@@ -28,5 +28,5 @@ These were weighed.
 - **Other survivors sign the draft.** There may be none. Where there are, they too catch up by certificates, and the lost keys are still members of the old fleet: the thief need only connect to them first.
 - **Start only from a ledger that the survivor has worked out itself.** That leaves out every decision since, and so drops true lockouts where the forgery would drop one.
 
-What does stop it is to draft at a survivor, as [the guide](../../docs/how-to/membership.md#refounding) says, before the lost keys can reach it.
+What does stop it is to draft at a survivor, as [the guide](../../docs/how-to/refounding.md) says, before the lost keys can reach it.
 `a_third_of_the_present_keys_can_not_forge_a_later_checkpoint` is marked as expected to fail.

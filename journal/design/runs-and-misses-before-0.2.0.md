@@ -31,7 +31,7 @@ unsynced writes. The machines were short of processor at times. The first two bu
 - **The first run broke promise 5.** The forkers were expelled, but a proof with a single in it could not be read back from its file. 6ff84dd mended that.
 - **The follower misses its minute**, mostly while the roster keeps changing. It takes 30 to 50 s over a checkpoint, which is that old when it has it. That is not mended.
 - **The two minutes had no slack** in the first two runs. Every return that took over 100 s was on a faded link, after the split or the restart of everything.
-- **Three nodes each dropped a call** in the second in which they [started themselves again](../../docs/how-to/operating.md#a-lost-disk), having made room on a full disk. That is [mended](../bugs/disks-12-a-port-that-closed-for-a-start.md).
+- **Three nodes each dropped a call** in the second in which they [started themselves again](../../docs/how-to/recovery.md#a-lost-disk), having made room on a full disk. That is [mended](../bugs/disks-12-a-port-that-closed-for-a-start.md).
   The check excuses such a restart only once it has freed the disk itself, and we have left it so.
 
 ## Where one has been missed

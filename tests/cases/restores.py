@@ -867,7 +867,7 @@ def unit_given_two_keys_ago(site, has_second_key):
     author, key = "p004", "p004/power"
 
     def switch_by_the_chain():
-        """As docs/how-to/operating.md has it for a backup."""
+        """As docs/how-to/recovery.md has it for a backup."""
         epoch = site.status("p001")["epoch"]
         chain = site.folder("p001") / "successions.json"
         until("the chain", lambda: len(streams.json.loads(chain.read_text())) == epoch)

@@ -1,4 +1,4 @@
-//! The recoveries in `docs/how-to/operating.md`, step by step.
+//! The recoveries in `docs/how-to/recovery.md`, step by step.
 
 use std::fs;
 
