@@ -29,3 +29,5 @@ The old page was not timed at this size. Its search compared every person with e
 The first map fitted the whole register. With farms in both the North Sea and the Baltic, all the work was a few dots. It now fits the turbines that are locked out.
 
 No row with people is ever left out, so the page holds 32,000 elements at this size. Drawing only the rows in view would cure the 275 ms, and would break the browser's own search and printing.
+
+The 1,497 positions are from Manske, Grosch and Schmiedt (2022), [doi:10.5281/zenodo.6920931](https://doi.org/10.5281/zenodo.6920931), after the Bundesnetzagentur, under [dl-de/by-2-0](https://www.govdata.de/dl-de/by-2-0). We renamed the turbines, and made up the work. The picture of the console showed them until it was replaced with a picture of the demo.
