@@ -4,7 +4,9 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Roster, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{
+    Crypto, Hash, Height, IncarnationId, MemberId, Roster, Timestamp, codec, trial,
+};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Request, Succession,
 };
@@ -39,7 +41,7 @@ fn main() -> Result<()> {
             _ => Decision::Release { lockout: back(3) },
         };
         let request = Request::by("ada", decision);
-        let (start, sequence) = (StartId(u64::MAX), sequences[author]);
+        let (start, sequence) = (IncarnationId(u64::MAX), sequences[author]);
         let origin = Origin { author: MemberId(author as u16), start, sequence };
         sequences[author] += 1;
         let time = Timestamp(genesis.founded.0 + 300 * number as u64);

@@ -336,7 +336,7 @@ pub struct Subject {
     /// A false that is a person's, though no signature on it counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub by_hand: Option<bool>,
-    /// The position of the retraction that a word of "isolated" names.
+    /// The position of the retraction that a report of "isolated" names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<u64>,
     /// When a turbine's having been proved dead lapses.

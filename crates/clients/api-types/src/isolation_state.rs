@@ -8,7 +8,8 @@ use crate::Time;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Isolated {
-    /// The last word is `true` and its source has been heard within a minute, or it is proved dead.
+    /// The last isolation report is `true` and its source has been heard within a minute, or it is
+    /// proved dead.
     Isolated,
     NotIsolated,
     // A bridge may be upgraded before its node, which can still say `not_needed`.
@@ -35,7 +36,8 @@ pub enum WhyUnknown {
     Lapsed,
     PlatformSilent,
     BridgeSilent,
-    /// A bridge reports and does not hear the plant, or there has been no word since a gap.
+    /// A bridge reports and does not hear the plant, or there has been no isolation report since a
+    /// gap.
     PlantSilent,
     /// The platform holds a `false` that is not yet final, or its plant has said one within 30 s.
     Retracting,
@@ -45,8 +47,8 @@ pub enum WhyUnknown {
     NotCurrent,
 }
 
-/// What this node knows now. Unlike the lockout's `isolation`, which is the order's last word, it
-/// differs from node to node.
+/// What this node knows now. Unlike the lockout's `isolation`, which is the order's last isolation
+/// report, it differs from node to node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IsolationState {
     pub state: Isolated,
@@ -55,10 +57,12 @@ pub struct IsolationState {
     pub since: Option<Time>,
     /// The platform, or the person who proved it dead.
     pub rests_on: Option<String>,
-    /// Only for `isolated` on a platform's word. If false, a person gave the word and no plant bears it out.
+    /// Only for `isolated` on a platform's isolation report. If false, a person gave the report and
+    /// no plant bears it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plant_heard: Option<bool>,
-    /// Only for `no_word`, where no word or proving could count until the fleet has this.
+    /// Only for `no_word`, where no isolation report or proving could count until the fleet has
+    /// this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fleet_lacks: Option<FleetLacks>,
     /// For people.

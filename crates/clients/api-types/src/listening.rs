@@ -35,8 +35,9 @@ pub struct Listening {
 pub struct Listened {
     /// Or `*`, for any that the register may yet give the platform.
     pub turbine: String,
-    /// Drawn afresh whenever a word of the plant may have been missed, and after each `false`. Null while
-    /// the bridge would miss a `false`. No word counts then, not even by hand.
+    /// Drawn afresh whenever an isolation report of the plant may have been missed, and after each
+    /// `false`. Null while the bridge would miss a `false`. No report counts then, not even by
+    /// hand.
     pub connection: Option<u32>,
     /// The lockout for which the plant has said "isolated" through this connection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -45,7 +46,7 @@ pub struct Listened {
     /// How long ago the plant was last known to be there. Past 30 it counts as silent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quiet_s: Option<u32>,
-    /// How long ago the plant last said "not isolated", while that is its last word. Under 30, no
+    /// How long ago the plant last said "not isolated", while that is its last report. Under 30, no
     /// proving makes the turbine safe. It does not take the place of posting the `false`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub not_isolated_s: Option<u32>,

@@ -18,7 +18,7 @@ pub struct Lockouts {
     pub position: u64,
     pub lockouts: Vec<Lockout>,
     /// The turbines that have a crew and no obstacle, and that are known to be isolated.
-    /// Empty unless `current`. One whose word is being taken back is left out at once.
+    /// Empty unless `current`. One whose report is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
     /// By turbine, for each lockout.
     #[serde(default)]
@@ -46,7 +46,7 @@ pub struct Lockouts {
     pub for_bridges: Option<ForBridges>,
 }
 
-/// Its next lockout needs a supervisor's word that names the NOT isolated.
+/// Its next lockout needs a supervisor's report that names the NOT isolated.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Barred {
     pub turbine: String,
@@ -80,17 +80,18 @@ pub struct Lockout {
     /// there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holds: Vec<Hold>,
-    /// Always true under rules 8. Whatever it says, no turbine is safe without a word or a proving.
+    /// Always true under rules 8. Whatever it says, no turbine is safe without an isolation report
+    /// or a proving.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
-    /// It may have lapsed. No word of `false` has followed it.
+    /// It may have lapsed. No isolation report of `false` has followed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proved_dead: Option<ProvedDead>,
     /// The person who has said that it is not isolated, until a supervisor has signed that it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reported_by: Option<String>,
-    /// The position of its last word of `false`, which the next `true` must name as `after`.
-    /// A refounding that counts as one adds 10^12 to it, and to all later ones.
+    /// The position of its last isolation report of `false`, which the next `true` must name as
+    /// `after`. A refounding that counts as one adds 10^12 to it, and to all later ones.
     pub retraction: Option<u64>,
 }
 
@@ -136,7 +137,7 @@ pub enum HoldKind {
     Lock,
 }
 
-/// A platform's latest word.
+/// A platform's latest isolation report.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Isolation {
     pub isolated: bool,
@@ -147,7 +148,7 @@ pub struct Isolation {
     pub source: Option<String>,
 }
 
-/// A supervisor's word from the worksite, which a controller has countersigned.
+/// A supervisor's isolation report from the worksite, which a controller has countersigned.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ProvedDead {
     pub by: String,

@@ -12,13 +12,13 @@ pub struct Permit {
     pub crew: String,
     /// Those who had a lock on.
     pub people: Vec<String>,
-    /// Always true: every permit rests on its platform's word or on a proving.
+    /// Always true: every permit rests on its platform's isolation report or on a proving.
     pub isolated: bool,
-    /// Only for a platform's word. If false, a person gave the word and no plant bore it out at `checked`.
-    /// The code does not prove this.
+    /// Only for a platform's isolation report. If false, a person gave the report and no plant bore
+    /// it out at `checked`. The code does not prove this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plant_heard: Option<bool>,
-    /// Their word, if it rests on people's. It is void after that has lapsed.
+    /// Their isolation report, if it rests on people's. It is void after that has lapsed.
     pub proved_dead: Option<lockouts::ProvedDead>,
     /// When the lockout last changed.
     pub time: Time,

@@ -21,7 +21,8 @@ pub struct Turbine {
     /// The member that can say whether it is isolated. In a change, null keeps it and `none` clears it.
     #[serde(default)]
     pub platform: Option<String>,
-    /// It has no effect from rules 8 on, since every turbine needs a word or a proving.
+    /// It has no effect from rules 8 on, since every turbine needs an isolation report or a
+    /// proving.
     #[serde(default)]
     pub needs_isolation: Option<bool>,
     /// Its strings and areas, 8 at most. They need rules 8. In a change, null keeps them and `[]` clears them.

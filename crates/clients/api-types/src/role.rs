@@ -11,9 +11,9 @@ pub enum Role {
     Viewer,
     /// Reads, carries what people sign, and says NOT isolated
     Person,
-    /// Reads, writes observed state, and gives a plant's word
+    /// Reads, writes observed state, and gives a plant's isolation report
     Telemetry,
-    /// Reads, writes observed state, proposes decisions, and gives the platform's word
+    /// Reads, writes observed state, proposes decisions, and gives the platform's isolation report
     Operator,
 }
 

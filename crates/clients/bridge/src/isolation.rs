@@ -28,7 +28,7 @@ const UNSAVED: [&str; 2] = ["disk_failed", "sent_unsaved"];
 type Outcomes = (Answer, Option<ClientError>);
 type Retractions = Result<Vec<Record>, ClientError>;
 
-/// Where a bridge's words go.
+/// Where a bridge's isolation reports go.
 #[derive(Clone)]
 pub struct Outlets {
     pub node: Client,
@@ -38,7 +38,7 @@ pub struct Outlets {
 }
 
 /// Speaks for one turbine.
-pub struct IsolationWord {
+pub struct IsolationReport {
     speaker: Speaker,
     caller: Caller,
     answers: (Sender<Outcomes>, Receiver<Outcomes>),
@@ -59,9 +59,9 @@ struct Caller {
     said_as: String,
 }
 
-impl IsolationWord {
-    pub fn on(turbine: &str, speaker: Speaker, to: &Outlets) -> IsolationWord {
-        IsolationWord {
+impl IsolationReport {
+    pub fn on(turbine: &str, speaker: Speaker, to: &Outlets) -> IsolationReport {
+        IsolationReport {
             speaker,
             caller: Caller { to: to.clone(), turbine: turbine.into(), said_as: turbine.into() },
             answers: mpsc::channel(),
@@ -77,7 +77,7 @@ impl IsolationWord {
         &mut self.speaker
     }
 
-    /// Says whether the plant's word has changed.
+    /// Says whether the plant's isolation report has changed.
     pub fn hear(&mut self, heard: Heard) -> bool {
         self.speaker.hear(uptime(), heard)
     }
@@ -192,10 +192,10 @@ impl Caller {
                 (Answer::Retracted(receipt(&answer)), answer.err())
             }
             Ask::Isolate { lockout, after, connection } => {
-                let word = json!({
+                let report = json!({
                     "isolated": true, "lockout": lockout, "after": after, "connection": connection,
                 });
-                let answer = self.post(&self.turbine, &word);
+                let answer = self.post(&self.turbine, &report);
                 (Answer::Isolated(answer.as_ref().ok().map(|it| it.id)), answer.err())
             }
             Ask::Follow(ids) => {
@@ -208,22 +208,22 @@ impl Caller {
     }
 
     fn retract(&self) -> Result<Record, ClientError> {
-        let word = json!({"isolated": false, "bridge": self.to.reporter.bridge()});
-        match self.post(&self.said_as, &word) {
+        let report = json!({"isolated": false, "bridge": self.to.reporter.bridge()});
+        match self.post(&self.said_as, &report) {
             // The plant's name may be one that no node takes.
             Err(ClientError::Problem(_)) if self.said_as != self.turbine => {
-                self.post(&self.turbine, &word)
+                self.post(&self.turbine, &report)
             }
             answer => answer,
         }
     }
 
     /// A proxy may decode a path, and tidy its slashes and dots. It leaves a query alone.
-    fn post(&self, name: &str, word: &Value) -> Result<Record, ClientError> {
+    fn post(&self, name: &str, report: &Value) -> Result<Record, ClientError> {
         let plain = name.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
         let query =
             if plain == name { String::new() } else { format!("?turbine={}", segment(name)) };
-        self.to.node.post(&format!("/v1/turbines/{plain}/isolation{query}"), word)
+        self.to.node.post(&format!("/v1/turbines/{plain}/isolation{query}"), report)
     }
 
     fn fate(&self, id: Hash) -> Option<Fate> {

@@ -26,7 +26,7 @@ use tidewatch_client::{Client, ClientError};
 
 pub use self::chain::Date;
 pub use self::elements::{Elements, Sets};
-pub use self::isolation::{IsolationWord, Outlets};
+pub use self::isolation::{IsolationReport, Outlets};
 pub use self::notebook::Notebook;
 pub use self::owed::Owed;
 pub use self::reports::Reporter;

@@ -160,7 +160,7 @@ impl Reporter {
         }
     }
 
-    /// The connection through which the node would take a word of this turbine.
+    /// The connection through which the node would take an isolation report of this turbine.
     pub(super) fn told(&self, turbine: &str) -> Option<u32> {
         self.known().told.get(turbine).copied()
     }

@@ -177,7 +177,7 @@ impl View {
         Locked {
             id: live.id,
             retraction: live.retraction,
-            word: live.isolation.as_ref().map(|it| it.isolated),
+            report: live.isolation.as_ref().map(|it| it.isolated),
             is_being_isolated: self.answer.being_isolated.contains(&live.turbine),
             is_proved: live.proved_dead.is_some(),
             has_lapsed: state.is_some_and(|it| it.why == Some(WhyUnknown::Lapsed)),

@@ -1,11 +1,11 @@
-//! The words of `false` that a bridge has heard of one turbine, and is not yet rid of.
+//! The isolation reports of `false` that a bridge has heard of one turbine, and is not yet rid of.
 //!
 //! One retraction that is asked for after them pays for them all. A running plant repeats its `false` for
 //! ever, so a *repeat* is instead dropped once an order that was proved current after it shows the bar: to
 //! order it then would have changed nothing. It falls due if the bar is gone, or if no proof comes.
 //!
 //! But a proving may be on its way, from a node that is cut off. So once the plant falls silent, its last
-//! repeat is ordered after all. No proving from before that word names this retraction.
+//! repeat is ordered after all. No proving from before that isolation report names this retraction.
 
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ pub(crate) struct Debt {
     /// The first and the last that no proof covers.
     repeats: Option<(Duration, Duration)>,
     /// The last repeat, if no retraction and no `true` has followed it.
-    last_word: Option<Duration>,
+    last_report: Option<Duration>,
 }
 
 impl Debt {
@@ -64,23 +64,23 @@ impl Debt {
 
     pub fn repeat(&mut self, now: Duration) {
         self.repeats = Some((self.repeats.map_or(now, |(first, _)| first), now));
-        self.last_word = Some(now);
+        self.last_report = Some(now);
     }
 
     /// The plant has said `true`. If that does not count yet, its next may.
     pub fn hear_true(&mut self, now: Duration, counts: bool) {
-        self.last_word = self.last_word.and(Some(now)).filter(|_| !counts);
+        self.last_report = self.last_report.and(Some(now)).filter(|_| !counts);
     }
 
     /// Nothing was heard after `silent_since`.
     pub fn close(&mut self, now: Duration, silent_since: Duration) {
-        if self.last_word.take_if(|at| *at <= silent_since).is_some() {
+        if self.last_report.take_if(|at| *at <= silent_since).is_some() {
             self.owe(now);
         }
     }
 
     pub fn is_open(&self) -> bool {
-        self.last_word.is_some()
+        self.last_report.is_some()
     }
 
     /// `sight` must have all that the bridge has proposed.
@@ -117,7 +117,7 @@ impl Debt {
         if is_due && self.repeats.take().is_some() {
             self.receipt.take_if(|it| *it != Receipt::Failed);
         }
-        self.last_word.take_if(|_| is_due);
+        self.last_report.take_if(|_| is_due);
         self.is_asking |= is_due;
         is_due
     }
@@ -151,7 +151,7 @@ impl Debt {
         self.receipt == Some(Receipt::Refused)
     }
 
-    /// The node has had every word, if only to refuse it.
+    /// The node has had every isolation report, if only to refuse it.
     pub fn is_with_the_node(&self) -> bool {
         let is_told = self.receipt.is_some_and(|it| it != Receipt::Failed);
         !self.has_repeats() && (self.unsaved_since.is_none() || is_told)

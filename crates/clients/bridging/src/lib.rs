@@ -1,4 +1,4 @@
-//! What a bridge makes of a plant's word on whether a turbine is isolated.
+//! What a bridge makes of a plant's report on whether a turbine is isolated.
 //!
 //! **A `false` is owed** until the node has flushed it, or an order that was proved current after it still
 //! shows the turbine's *bar*: a retraction that nothing has answered. Until then it stays at the broker or
@@ -23,7 +23,8 @@ pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker};
 pub use self::topic::{Memory, Message, Said, Topic, is_recent};
 pub use self::variable::{Reading, Span, Variable};
 
-/// No node counts on a word that is older.
-pub const WORD_LIFE: Duration = Duration::from_secs(30);
-/// A plant repeats its word every ten seconds. One that takes over twice that has been silent.
+/// No node counts on an isolation report that is older.
+pub const REPORT_LIFE: Duration = Duration::from_secs(30);
+/// A plant repeats its isolation report every ten seconds. One that takes over twice that has been
+/// silent.
 const SILENCE: Duration = Duration::from_secs(20);

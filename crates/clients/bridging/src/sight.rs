@@ -22,20 +22,21 @@ pub struct Locked {
     pub id: Hash,
     pub retraction: Option<u64>,
     /// The platform's last.
-    pub word: Option<bool>,
+    pub report: Option<bool>,
     /// The node's own `true` is pending.
     pub is_being_isolated: bool,
     /// It was proved dead, though that may have lapsed.
     pub is_proved: bool,
-    /// That has lapsed, and no word has been ordered since. An earlier one does not count.
+    /// That has lapsed, and no isolation report has been ordered since. An earlier one does not
+    /// count.
     pub has_lapsed: bool,
     /// A person has said that it is not isolated, and no machine can answer that.
     pub is_reported: bool,
 }
 
 impl Locked {
-    pub(crate) fn lacks_word(self) -> bool {
-        self.word != Some(true) || self.has_lapsed
+    pub(crate) fn lacks_report(self) -> bool {
+        self.report != Some(true) || self.has_lapsed
     }
 }
 
@@ -53,10 +54,10 @@ impl Bar {
     /// By whether the ledger holds a retraction for the turbine's next lockout, and by every live one that
     /// its name could mean.
     pub fn of(is_retracted: bool, lockouts: impl IntoIterator<Item = Locked>) -> Bar {
-        let under = |it: Locked| match it.word == Some(true) || it.is_being_isolated {
+        let under = |it: Locked| match it.report == Some(true) || it.is_being_isolated {
             true => Bar::Lifted,
             false if it.is_proved => Bar::Suspended,
-            false if it.word.is_none() && !is_retracted => Bar::Lifted,
+            false if it.report.is_none() && !is_retracted => Bar::Lifted,
             false => Bar::Stands,
         };
         let unlocked = if is_retracted { Bar::Stands } else { Bar::Lifted };

@@ -1,7 +1,7 @@
 //! Bringing what is heard of one turbine's plant to its node.
 //!
 //! Every `false` becomes a [debt](crate::debt), whatever the node knows or the plant says next. It is a mere
-//! repeat only if it follows another with no silence, gap or other word between them.
+//! repeat only if it follows another with no silence, gap or other isolation report between them.
 //!
 //! A `true` is passed on with the retraction that it names, so the order refuses one that was overtaken. It
 //! waits for a current node, and for every earlier `false` to be paid.
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tidewatch_fleet::Hash;
 
 use crate::debt::{Debt, RETRY, Receipt};
-use crate::{Bar, SILENCE, Sight, WORD_LIFE};
+use crate::{Bar, REPORT_LIFE, SILENCE, Sight};
 
 /// A sound node saves a retraction well within this, and then no file need hold it.
 const SAVE_WAIT: Duration = Duration::from_secs(2);
@@ -86,18 +86,18 @@ pub enum Fate {
 /// What the bridge reports of the turbine.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Hearing {
-    /// A span in which no word of the plant was missed, and its word did not change.
+    /// A span in which no isolation report of the plant was missed, and its report did not change.
     pub connection: Option<u32>,
     /// The lockout for which it has said `true` through that connection.
     pub isolated: Option<Hash>,
     /// The plant was there after this.
     pub said_after: Duration,
-    /// When it said `false`, if that is its last word.
+    /// When it said `false`, if that is its last isolation report.
     pub false_at: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Word {
+enum PlantsReport {
     False {
         at: Duration,
         is_repeat: bool,
@@ -124,7 +124,7 @@ struct Awaited {
 pub struct Speaker {
     connection: u32,
     is_connected: bool,
-    word: Option<Word>,
+    report: Option<PlantsReport>,
     said_after: Duration,
     debt: Debt,
     /// How often the node has refused the present retraction, if the turbine is not known to be its own.
@@ -196,10 +196,10 @@ impl Speaker {
     /// Whether its [`hearing`](Speaker::hearing) belongs in the report. A node signs every `false` of a turbine
     /// that is reported, so a stranger is reported only while a `false` that the order has heeded still counts.
     pub fn is_reported(&self, now: Duration) -> bool {
-        self.stranger.is_none() || self.is_heeded && now < self.last_false + WORD_LIFE + SAVE_WAIT
+        self.stranger.is_none() || self.is_heeded && now < self.last_false + REPORT_LIFE + SAVE_WAIT
     }
 
-    /// Says whether the plant's word has changed.
+    /// Says whether the plant's isolation report has changed.
     pub fn hear(&mut self, now: Duration, heard: Heard) -> bool {
         match heard {
             Heard::False => return self.hear_false(now),
@@ -213,23 +213,23 @@ impl Speaker {
                 if self.false_at().is_some() {
                     self.debt.hear_true(now, false);
                 }
-                self.word.take_if(|it| matches!(it, Word::False { .. }));
+                self.report.take_if(|it| matches!(it, PlantsReport::False { .. }));
             }
             Heard::Nothing { until } => {
                 // A variable has turned true with no lockout.
                 if self.false_at().is_some() {
                     self.debt.hear_true(now, true);
                 }
-                (self.word, self.is_connected) = (None, true);
+                (self.report, self.is_connected) = (None, true);
                 self.said_after = self.said_after.max(until);
             }
             Heard::Silence => {
                 self.end_connection();
-                (self.word, self.is_connected) = (None, true);
-                self.said_after = self.said_after.min(now.saturating_sub(WORD_LIFE + RETRY));
+                (self.report, self.is_connected) = (None, true);
+                self.said_after = self.said_after.min(now.saturating_sub(REPORT_LIFE + RETRY));
             }
             Heard::Gap => {
-                self.word = None;
+                self.report = None;
                 self.end_connection();
             }
         }
@@ -245,7 +245,7 @@ impl Speaker {
         } else if self.stranger < Some(REFUSALS_MAX) {
             self.debt.repeat(now);
         }
-        self.word = Some(Word::False { at: now, is_repeat });
+        self.report = Some(PlantsReport::False { at: now, is_repeat });
         (self.said_after, self.last_false, self.is_connected) = (now, now, true);
         !is_repeat
     }
@@ -255,8 +255,8 @@ impl Speaker {
             self.end_connection();
         }
         self.debt.hear_true(said, true);
-        let word = Word::True { lockout, answers };
-        let is_change = self.word.replace(word) != Some(word);
+        let report = PlantsReport::True { lockout, answers };
+        let is_change = self.report.replace(report) != Some(report);
         self.said_after = if is_change { said } else { self.said_after.max(said) };
         self.is_connected = true;
         is_change
@@ -267,12 +267,12 @@ impl Speaker {
     }
 
     fn confirms(&self) -> Option<Hash> {
-        let Word::True { lockout, .. } = self.word? else { return None };
+        let PlantsReport::True { lockout, .. } = self.report? else { return None };
         Some(lockout)
     }
 
     fn false_at(&self) -> Option<Duration> {
-        let Word::False { at, .. } = self.word? else { return None };
+        let PlantsReport::False { at, .. } = self.report? else { return None };
         Some(at)
     }
 
@@ -300,15 +300,15 @@ impl Speaker {
     /// own needs one as soon as it [`is_retracting`](Speaker::is_retracting).
     pub fn needs_note(&self, now: Duration) -> bool {
         let wait = if self.stranger.is_some() { Duration::ZERO } else { SAVE_WAIT };
-        let repeats =
-            matches!(self.word, Some(Word::False { at, is_repeat: true }) if now <= at + SILENCE);
+        let repeats = matches!(self.report, Some(PlantsReport::False { at, is_repeat: true }) if now <= at + SILENCE);
         self.debt.unsaved_since().is_some_and(|since| now >= since + wait)
             || self.debt.has_repeats()
             || self.debt.is_open()
             || repeats && self.stranger < Some(REFUSALS_MAX)
     }
 
-    /// Its note can't be written, so the broker waits, and with it every turbine's next word.
+    /// Its note can't be written, so the broker waits, and with it every turbine's next isolation
+    /// report.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
     }
@@ -344,8 +344,8 @@ impl Speaker {
         if may_be_proved && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
             asks.push(Ask::Prove);
         }
-        let word = level.and_then(|it| self.word_to_give(now, it, told));
-        asks.extend(word.filter(|_| self.isolating.take(now)));
+        let report = level.and_then(|it| self.report_to_give(now, it, told));
+        asks.extend(report.filter(|_| self.isolating.take(now)));
         let pending = self.awaited.iter().filter(|it| it.position.is_none());
         let pending = Vec::from_iter(pending.map(|it| it.id));
         if !pending.is_empty() && self.following.take(now) {
@@ -354,29 +354,31 @@ impl Speaker {
         asks
     }
 
-    /// Someone else says that it is isolated, and the plant's last word is that it is not.
+    /// Someone else says that it is isolated, and the plant's last report is that it is not.
     fn is_contradicted(&self, now: Duration, bar: Bar) -> bool {
         self.false_at().filter(|_| self.stranger.is_none() || self.is_heeded).is_some_and(|at| {
             match bar {
                 Bar::Stands => false,
                 Bar::Lifted if self.stranger.is_none() => true,
                 // It may have said so last before it was switched off, or moved to its new platform's broker.
-                Bar::Suspended | Bar::Lifted => now < at + WORD_LIFE,
+                Bar::Suspended | Bar::Lifted => now < at + REPORT_LIFE,
             }
         })
     }
 
-    fn word_to_give(&self, now: Duration, sight: &Sight, told: Option<u32>) -> Option<Ask> {
-        let Word::True { lockout, answers: Some(after) } = self.word? else { return None };
+    fn report_to_give(&self, now: Duration, sight: &Sight, told: Option<u32>) -> Option<Ask> {
+        let PlantsReport::True { lockout, answers: Some(after) } = self.report? else {
+            return None;
+        };
         let (live, hearing) = (sight.lockout?, self.hearing());
         let is_due = live.id == lockout
             && live.retraction.is_none_or(|last| after == Some(last))
-            && live.lacks_word()
+            && live.lacks_report()
             && !live.is_reported
             && sight.is_current
             && self.stranger.is_none()
             && hearing.isolated.is_some()
-            && now < self.said_after + WORD_LIFE;
+            && now < self.said_after + REPORT_LIFE;
         let connection = told.filter(|_| is_due && told == hearing.connection)?;
         Some(Ask::Isolate { lockout, after, connection })
     }

@@ -7,9 +7,9 @@
 //! A `false` needs no date. A retained `false` may have been said again while the bridge was away, which leaves
 //! the broker as it was, so it counts each time that a subscription brings it.
 //!
-//! A `false` may also come *elsewhere*: under a topic that only mentions the turbine, or that names no turbine.
-//! It stays the plant's last word until that topic says something else, or the turbine's own topic has a will.
-//! A `true` overrules it only once it is no longer repeated.
+//! A `false` may also come *elsewhere*: under a topic that only mentions the turbine, or that names
+//! no turbine. It stays the plant's last isolation report until that topic says something else, or
+//! the turbine's own topic has a will. A `true` overrules it only once it is no longer repeated.
 //!
 //! A bridge that has just subscribed, after its own start or a lost broker, may be between two repeats of a
 //! `false`. So a turbine whose plant was ever heard has no connection until that plant has had time to speak.
@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, Timestamp};
 
-use crate::{Heard, SILENCE, WORD_LIFE};
+use crate::{Heard, REPORT_LIFE, SILENCE};
 
 /// Further topics are not told apart, so only the turbine's own topic ends their `false`.
 const OTHER_TOPICS_MAX: usize = 32;
@@ -80,7 +80,7 @@ pub struct Topic {
 
 /// Whether a plant's timestamp is near enough to the bridge's clock for its `true` to count.
 pub fn is_recent(timestamp: Timestamp, now: Timestamp) -> bool {
-    now.since(timestamp).max(timestamp.since(now)) < WORD_LIFE
+    now.since(timestamp).max(timestamp.since(now)) < REPORT_LIFE
 }
 
 impl Topic {
@@ -110,8 +110,8 @@ impl Topic {
             return None;
         }
         let is_new = !std::mem::replace(&mut self.is_connected, true);
-        // A word by hand that was given beside such messages ends with them.
-        let has_stopped = self.no_value_at.take_if(|at| now >= *at + WORD_LIFE).is_some();
+        // A manual report that was given beside such messages ends with them.
+        let has_stopped = self.no_value_at.take_if(|at| now >= *at + REPORT_LIFE).is_some();
         if has_stopped || has_kept_quiet && is_new {
             return Some(Heard::Silence);
         }
@@ -140,7 +140,7 @@ impl Topic {
         self.is_false = said == Said::False;
         self.false_elsewhere.retain(|_, at| match said {
             Said::Will => false,
-            Said::True { .. } => now.uptime < *at + WORD_LIFE,
+            Said::True { .. } => now.uptime < *at + REPORT_LIFE,
             Said::False | Said::NoValue => true,
         });
         self.false_before_gap.retain(|topic| topic != OWN_TOPIC && said != Said::Will);
@@ -199,6 +199,6 @@ impl Topic {
         (id, named) == (lockout, after)
             && timestamp <= last
             && is_recent(timestamp, now.wall)
-            && now.uptime < at + WORD_LIFE * 2
+            && now.uptime < at + REPORT_LIFE * 2
     }
 }

@@ -1,12 +1,12 @@
 //! What the readings of a turbine's boolean at an OPC UA server amount to.
 //!
 //! A boolean names no lockout. So it is read afresh after the lockout was seen, never taken from a
-//! queue: the word is then that the turbine was isolated while that lockout stood.
+//! queue: the report is then that the turbine was isolated while that lockout stood.
 //!
 //! Nor does it name a retraction, and one that stays true says nothing new. It answers a retraction
 //! only if it was read to be false after that, and has turned true since. That goes for one from
-//! before the lockout too, which only the order shows. One that stays true does confirm a word that stands,
-//! so a gap or a restart clears by itself.
+//! before the lockout too, which only the order shows. One that stays true does confirm an
+//! isolation report that stands, so a gap or a restart clears by itself.
 
 use std::time::Duration;
 
@@ -39,8 +39,9 @@ impl Span {
         }
     }
 
-    /// Whether it has no retraction but the bridge's own, given the position of each that was granted and
-    /// whether it is. One that is no word at all, such as a platform's removal, is not among them.
+    /// Whether it has no retraction but the bridge's own, given the position of each that was
+    /// granted and whether it is. One that is no isolation report at all, such as a platform's
+    /// removal, is not among them.
     pub fn is_own(self, retractions: &[(u64, bool)]) -> bool {
         let are_own = retractions.iter().all(|&(_, is_own)| is_own && self.after().is_some());
         match self {
@@ -120,9 +121,10 @@ impl Variable {
         Heard::Gap
     }
 
-    /// Whether what was just `heard` is a `true` that can never give this lockout its word.
+    /// Whether what was just `heard` is a `true` that can never give this lockout its isolation
+    /// report.
     pub fn is_stuck(&self, heard: Heard, live: Locked) -> bool {
-        live.lacks_word()
+        live.lacks_report()
             && match heard {
                 Heard::True { after, .. } => after != live.retraction,
                 Heard::StillTrue { .. } => self.earlier == Some((live.id, false)),
@@ -130,7 +132,7 @@ impl Variable {
             }
     }
 
-    /// The `after` of its word, if it can give one.
+    /// The `after` of its isolation report, if it can give one.
     fn answers(
         &mut self,
         live: Locked,

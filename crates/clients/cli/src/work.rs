@@ -52,7 +52,8 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Wait for a turbine's word, hang the lock of each key's owner, and print their permit.
+    /// Wait for a turbine's isolation report, hang the lock of each key's owner, and print their
+    /// permit.
     #[command(after_help = board::EXIT_CODES)]
     Board(Board),
     /// Take your own lock off, once you have left.
@@ -157,7 +158,7 @@ pub enum Command {
     ProveDead {
         #[command(flatten)]
         on: OnLockouts,
-        /// For how long people may board on your word: 720 at most.
+        /// For how long people may board on your isolation report: 720 at most.
         #[arg(long = "for", value_name = "MINUTES")]
         minutes: u32,
         /// If it has been said to be NOT isolated: the position of that, as `tidewatch lockouts
@@ -165,14 +166,15 @@ pub enum Command {
         #[arg(long, value_name = "POSITION")]
         after: Option<u64>,
     },
-    /// Give this platform's word that a turbine is isolated under its lockout. A key must be a supervisor's.
+    /// Give this platform's report that a turbine is isolated under its lockout. A key must be a
+    /// supervisor's.
     #[command(after_help = EXIT_CODES)]
     Isolated {
         #[command(flatten)]
         on: OnLockouts,
         /// Say that it is NOT isolated. With your key, any node will do. It need not be current,
         /// nor the turbine locked out.
-        // Off, since the command's own word is "isolated". Give it the moment that this is in
+        // Off, since the command's own report is "isolated". Give it the moment that this is in
         // doubt. It picks what is meant, and has no gain to measure. See
         // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]

@@ -9,6 +9,7 @@ mod copies;
 mod doubts;
 mod enquiry;
 mod inbound;
+pub mod isolation_reports;
 mod laps;
 mod lead;
 mod level;
@@ -24,7 +25,6 @@ mod states;
 mod turbines;
 mod v3;
 mod v5;
-pub mod words;
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -69,7 +69,7 @@ pub struct Args {
     #[arg(long, env = "TIDEWATCH_MQTT_STALE_AFTER", value_name = "SECONDS")]
     stale_after: Option<u32>,
     /// Publish final decisions to this topic, in order, and retain at TOPIC-isolation what stands of
-    /// each word of isolation.
+    /// each isolation report.
     // Off, since it needs a topic and a bookmark of the plant's choosing. Set it for systems that
     // follow decisions and can't call the API. The gain was not measured. See
     // journal/design/a-bridge-that-keeps-no-queue.md.
@@ -90,10 +90,11 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_STATE")]
     state: Option<String>,
-    /// Take the plant's word at TOPIC/TURBINE on whether it is isolated. It must repeat that every 10 s.
+    /// Take the plant's report at TOPIC/TURBINE on whether it is isolated. It must repeat that
+    /// every 10 s.
     // Off, since whoever can publish there then speaks for the platform. It spares a person giving
-    // the word, so set it where the broker lets only the plant do so. The gain was not measured.
-    // See journal/design/what-a-plant-is-told.md.
+    // the isolation report, so set it where the broker lets only the plant do so. The gain was not
+    // measured. See journal/design/what-a-plant-is-told.md.
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_ISOLATION")]
     isolation: Option<String>,

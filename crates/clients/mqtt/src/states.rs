@@ -33,7 +33,7 @@ pub fn publish_turbine(
     retain(broker, &job, &topic, TurbineState::unknown(turbine), || watch.state(turbine))
 }
 
-/// A word of isolation turns unknown with no decision, so whoever follows decisions needs this too.
+/// An isolation report turns unknown with no decision, so whoever follows decisions needs this too.
 pub fn publish_isolation(watch: &Watch, broker: &Broker, topic: &str) -> Result<Infallible> {
     retain(broker, "out-isolation", topic, FleetIsolation::default(), || watch.fleet_isolation())
 }

@@ -11,19 +11,19 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tidewatch_api_types::ANY_TURBINE;
 use tidewatch_bridge::{
-    IsolationWord, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime,
+    IsolationReport, LOOK_EVERY, LOOK_SOON, Notebook, Outlets, View, Writer, uptime,
 };
 use tidewatch_bridging::{
-    self as bridging, Heard, Hearing, Memory, Said, Speaker, Topic, WORD_LIFE, is_recent,
+    self as bridging, Heard, Hearing, Memory, REPORT_LIFE, Said, Speaker, Topic, is_recent,
 };
 use tidewatch_fleet::Now;
 use tidewatch_host::clock;
 use tidewatch_ledger::NameIndex;
 
 use super::broker::{Broker, Message, OnDisconnect, Session};
+use super::isolation_reports;
 use super::ours::{Others, Ours};
 use super::probes::Probes;
-use super::words;
 
 /// What tells this job's connection from the bridge's others.
 pub const PURPOSE: &str = "isolation";
@@ -31,7 +31,7 @@ pub const PURPOSE: &str = "isolation";
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
-const WORDS_MAX: usize = 2000;
+const REPORTS_MAX: usize = 2000;
 /// More than any `--isolation` prefix has.
 const PREFIX_LEVELS_MAX: usize = 16;
 /// A sound disk has flushed a note well within this.
@@ -47,12 +47,13 @@ const STOPPING: &str = "the bridge is stopping";
 
 struct Plant {
     topic: Topic,
-    word: IsolationWord,
+    word: IsolationReport,
     has_said_false: bool,
 }
 
 impl Plant {
-    /// Says whether its word has changed. A `false` is proposed under the `name` that it came under.
+    /// Says whether its isolation report has changed. A `false` is proposed under the `name` that
+    /// it came under.
     fn hear(&mut self, name: &str, heard: Option<Heard>) -> bool {
         if heard == Some(Heard::False) {
             self.word.call_it(name);
@@ -67,8 +68,9 @@ impl Plant {
     }
 }
 
-/// Each turbine's word, by its name. That of a stranger is kept in case the register turns out to give
-/// it to this platform, and its retraction is proposed at once, for the node to judge.
+/// Each turbine's isolation report, by its name. That of a stranger is kept in case the register
+/// turns out to give it to this platform, and its retraction is proposed at once, for the node to
+/// judge.
 pub struct Isolations<'a> {
     plants: BTreeMap<String, Plant>,
     /// The keys of `plants`.
@@ -80,7 +82,7 @@ pub struct Isolations<'a> {
     probes: Probes,
     /// The [`Memory`] of each of its own turbines, for the next start.
     heard: Notebook,
-    /// The turbines whose word has changed in this round.
+    /// The turbines whose isolation report has changed in this round.
     changed: BTreeSet<String>,
     /// Its own turbines that have been looked for in the strangers' topics.
     gained: BTreeSet<String>,
@@ -115,7 +117,7 @@ impl<'a> Isolations<'a> {
     }
 
     fn add_plant(&mut self, turbine: &str) -> String {
-        let word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
+        let word = IsolationReport::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
         let memory = self.heard.get(turbine).map_or(Memory::default(), |note| Memory {
             is_heard: note != FALSE_ELSEWHERE,
             is_false_elsewhere: note != HEARD,
@@ -168,7 +170,8 @@ impl<'a> Isolations<'a> {
                 self.heard.set(turbine, note_of(plant.topic.memory()).as_ref());
             }
         }
-        // After a pause, its retraction or the end of the connection may be right behind a new word.
+        // After a pause, its retraction or the end of the connection may be right behind a new
+        // isolation report.
         let sight = |it: &String| Some(view.as_ref().filter(|_| !changed.contains(it))?.sight(it));
         let words = self.plants.iter_mut().map(|(turbine, it)| (turbine, &mut it.word));
         let (own, mut strangers): (Vec<_>, Vec<_>) = words.partition(|it| self.ours.has(it.0));
@@ -252,7 +255,7 @@ impl<'a> Isolations<'a> {
     /// While probes are held up, so is a `false`. The bridge then does not report that it listens.
     fn follow_probes(&mut self) {
         let Some(probed) = self.probes.published_after else { return };
-        if uptime() < probed + WORD_LIFE {
+        if uptime() < probed + REPORT_LIFE {
             self.broker.connection.get_or_insert_with(rand::random);
             self.broker.said_after = probed;
         } else {
@@ -265,9 +268,9 @@ impl<'a> Isolations<'a> {
         // The broker may still have a subscription that an earlier start made, under another prefix.
         let name = message.topic.strip_prefix(prefix).unwrap_or(&message.topic);
         let now = Now { wall: clock::wall(), uptime: uptime() };
-        let mut said = words::read(message.payload().ok());
+        let mut said = isolation_reports::read(message.payload().ok());
         let is_false = said == Said::False;
-        if self.plants.len() >= WORDS_MAX {
+        if self.plants.len() >= REPORTS_MAX {
             let Isolations { plants, spellings, ours, to, .. } = self;
             plants.retain(|turbine, it| {
                 let is_kept = it.word.speaker().is_reported(now.uptime)
@@ -280,7 +283,7 @@ impl<'a> Isolations<'a> {
                 is_kept
             });
         }
-        let has_room = self.plants.len() < WORDS_MAX;
+        let has_room = self.plants.len() < REPORTS_MAX;
         let (ours, others) = (self.ours, self.ours.others(name, view));
         let barred = others.names().iter().filter(|it| is_false && (has_room || ours.has(it)));
         let barred = BTreeSet::from_iter(barred.map(|it| self.plant_of(it).0));
@@ -351,25 +354,28 @@ fn explain(message: &Message, said: Said, others: &Others, now: Now) -> Result<(
             )
         }
         (_, Others::All(_)) => bail!("it names no turbine of the register"),
-        (Said::False, _) if message.payload().ok().and_then(words::field) == Some(false.into()) => {
+        (Said::False, _)
+            if message.payload().ok().and_then(isolation_reports::field) == Some(false.into()) =>
+        {
             Ok(())
         }
         (Said::False, _) => bail!("it is no exact `true`, so it is taken for a `false`"),
         (Said::True { timestamp: None, .. }, _) => bail!("a `true` needs a `timestamp`"),
         (Said::True { timestamp: Some(it), .. }, _) if !is_recent(it, now.wall) => {
-            bail!("its `timestamp` is not within {} s of the bridge's clock", WORD_LIFE.as_secs())
+            bail!("its `timestamp` is not within {} s of the bridge's clock", REPORT_LIFE.as_secs())
         }
         (Said::True { .. }, _) => Ok(()),
         (Said::Will | Said::NoValue, _) => bail!("its isolation is unknown until it speaks again"),
     }
 }
 
-/// A former prefix that now has other data would retract for ever. While only plants' words come there, the
-/// present prefix may be the slip, so the subscription stays. Call it once the broker's queue is drained.
+/// A former prefix that now has other data would retract for ever. While only plants' isolation
+/// reports come there, the present prefix may be the slip, so the subscription stays. Call it once
+/// the broker's queue is drained.
 fn leave_former_prefix(session: &Session, message: &Message, prefix: &str) -> Result<()> {
     let topic = format!("{}/", message.topic);
     if topic.starts_with(prefix)
-        || message.payload().is_ok_and(|it| it.is_empty() || words::field(it).is_some())
+        || message.payload().is_ok_and(|it| it.is_empty() || isolation_reports::field(it).is_some())
     {
         return Ok(());
     }

@@ -1,4 +1,4 @@
-//! The `false` that came and went between two reads of a turbine's word.
+//! The `false` that came and went between two reads of a turbine's isolation report.
 //!
 //! Reads see only the present, and a bridge can be held up. So the server is also asked to queue each change, and a
 //! `true` counts only while that subscription works. Only a `false` is taken from the queue: a `true` that has waited

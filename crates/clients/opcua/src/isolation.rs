@@ -1,4 +1,4 @@
-//! Reading a turbine's own word on whether it is isolated, for its [`Variable`].
+//! Reading a turbine's own report on whether it is isolated, for its [`Variable`].
 //!
 //! Any value but `true` is a `false`, whatever state its server is in, unless the value is null or Bad: a controller
 //! that is switched off reads so. A `true` counts only if it is plainly good, its server is [sound](crate::health) and
@@ -13,8 +13,8 @@ use anyhow::{Result, ensure};
 use opcua::client::Session;
 use opcua::types::{AttributeId, DataValue, NodeId, Variant};
 use tidewatch_api_types::Quality;
-use tidewatch_bridge::{IsolationWord, LOOK_EVERY, Outlets, uptime};
-use tidewatch_bridging::{Heard, Hearing, Reading, Sight, Speaker, Variable, WORD_LIFE};
+use tidewatch_bridge::{IsolationReport, LOOK_EVERY, Outlets, uptime};
+use tidewatch_bridging::{Heard, Hearing, REPORT_LIFE, Reading, Sight, Speaker, Variable};
 
 use crate::changes::Changes;
 use crate::config::{Address, Source};
@@ -35,7 +35,7 @@ pub struct Follower<'a> {
     variable: Variable,
     changes: Changes,
     naming: Naming<'a>,
-    word: IsolationWord,
+    word: IsolationReport,
     /// A `false` was heard, and the server has yet to be asked whose it is.
     has_unplaced_false: bool,
     /// The last warning, and when it was logged.
@@ -49,7 +49,7 @@ impl<'a> Follower<'a> {
         source: &'a Source,
         naming: Naming<'a>,
     ) -> Self {
-        let word = IsolationWord::on(&source.name, Speaker::new(rand::random()), to);
+        let word = IsolationReport::on(&source.name, Speaker::new(rand::random()), to);
         let (variable, changes, has_unplaced_false, warned) = Default::default();
         let mut follower = Follower {
             to,
@@ -138,11 +138,11 @@ impl<'a> Follower<'a> {
         self.give(sight);
     }
 
-    /// The plant can't tell, but the bridge would hear its `false`. A word by hand rests on that connection, so only the
-    /// start of a silence begins a new one.
+    /// The plant can't tell, but the bridge would hear its `false`. A manual report rests on that
+    /// connection, so only the start of a silence begins a new one.
     fn hear_silence(&mut self, sight: Option<Sight>) {
         let Hearing { connection, said_after, .. } = self.word.speaker().hearing();
-        if connection.is_none() || uptime() <= said_after + WORD_LIFE {
+        if connection.is_none() || uptime() <= said_after + REPORT_LIFE {
             self.word.hear(Heard::Silence);
         }
         self.give(sight);
@@ -250,7 +250,7 @@ pub async fn until_stopping(to: &Outlets) -> Result<Infallible> {
 /// For a turbine that an earlier start owed a retraction, and that is no source's now. If the node refuses
 /// the name, it may have been a slip for any turbine.
 pub fn retract_former(turbine: &str, to: &Outlets, strays: &Strays) {
-    let mut word = IsolationWord::on(turbine, Speaker::for_a_stranger(rand::random()), to);
+    let mut word = IsolationReport::on(turbine, Speaker::for_a_stranger(rand::random()), to);
     word.hear(Heard::False);
     while to.owed.notes.has(turbine) {
         if let Some(error) = word.take_answers() {

@@ -1,8 +1,8 @@
 //! `tidewatch-opcua`: a bridge between a node and a plant that speaks OPC UA.
 //!
-//! It subscribes to turbines' servers, brings their word on isolation, and serves lockout state to
-//! SCADA. Every session is signed and encrypted. Each job has its own thread and session, so none
-//! waits behind another.
+//! It subscribes to turbines' servers, brings their report on isolation, and serves lockout state
+//! to SCADA. Every session is signed and encrypted. Each job has its own thread and session, so
+//! none waits behind another.
 
 mod audit;
 mod browse;

@@ -1,9 +1,10 @@
 //! Which turbine a server speaks for.
 //!
-//! A boolean names no turbine, and one slip in a `url`, an address or a `name` would give its word to another. So the
-//! server must name its turbine in a string beside the boolean, and that string must agree with the source's `name`.
-//! No other source's string may be beside that boolean too, nor any string that holds another turbine's name.
-//! A source is in doubt until its server has named its turbine once, since its `name` may be a neighbour's.
+//! A boolean names no turbine, and one slip in a `url`, an address or a `name` would give its
+//! isolation report to another. So the server must name its turbine in a string beside the boolean,
+//! and that string must agree with the source's `name`. No other source's string may be beside that
+//! boolean too, nor any string that holds another turbine's name. A source is in doubt until its
+//! server has named its turbine once, since its `name` may be a neighbour's.
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;

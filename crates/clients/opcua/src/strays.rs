@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewatch_api_types::{ANY_TURBINE, Register};
-use tidewatch_bridge::{IsolationWord, LOOK_EVERY, Outlets, uptime};
+use tidewatch_bridge::{IsolationReport, LOOK_EVERY, Outlets, uptime};
 use tidewatch_bridging::{Heard, Hearing, Speaker};
 use tidewatch_client::ClientError;
 
@@ -56,7 +56,7 @@ impl<'a> Strays<'a> {
     }
 
     pub fn retract_for_ever(&self, platform: &str) -> ! {
-        let mut words = BTreeMap::<String, IsolationWord>::new();
+        let mut words = BTreeMap::<String, IsolationReport>::new();
         let (mut connection, mut heard_at) = (rand::random::<u32>(), Duration::ZERO);
         loop {
             let has_false = self.known().has_false;
@@ -65,7 +65,7 @@ impl<'a> Strays<'a> {
                 words.retain(|turbine, _| turbines.contains(turbine));
                 for turbine in turbines {
                     let speaker = Speaker::new(rand::random());
-                    let new = |name: &String| IsolationWord::on(name, speaker, self.to);
+                    let new = |name: &String| IsolationReport::on(name, speaker, self.to);
                     words.entry(turbine).or_insert_with_key(new).hear(Heard::False);
                 }
             }

@@ -5,7 +5,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use tidewatch_fleet::{
-    Crypto, Hash, Height, MemberId, Purpose, Round, SecretKey, Statement, Sum, trial,
+    Aggregate, Crypto, Hash, Height, MemberId, Purpose, Round, SecretKey, Statement, trial,
 };
 
 const TRIES: Round = 30;
@@ -19,22 +19,28 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn sign(&self, crypto: &Crypto, subject: (Purpose, Round), member: usize, body: usize) -> Sum {
+    fn sign(
+        &self,
+        crypto: &Crypto,
+        subject: (Purpose, Round),
+        member: usize,
+        body: usize,
+    ) -> Aggregate {
         let (height, body) = (Height { epoch: 0, round: subject.1 }, Hash::of("bench", &body));
         crypto
-            .sign_sum(&self.keys[member], MemberId(member as u16), subject.0, height, body)
+            .sign_aggregate(&self.keys[member], MemberId(member as u16), subject.0, height, body)
             .into_inner()
     }
 
     /// Of the first `members`, who are spread over `bodies` in no order.
-    fn singles(&self, subject: (Purpose, Round), members: usize, bodies: usize) -> Vec<Sum> {
+    fn singles(&self, subject: (Purpose, Round), members: usize, bodies: usize) -> Vec<Aggregate> {
         let body =
             |member| (member + usize::from(Hash::of("body", &(subject.1, member)).0[0])) % bodies;
         (0..members).map(|member| self.sign(&self.crypto, subject, member, body(member))).collect()
     }
 
-    fn add(&self, terms: &[Sum]) -> Sum {
-        self.crypto.add_unchecked_sums(&Vec::from_iter(terms)).unwrap()
+    fn add(&self, terms: &[Aggregate]) -> Aggregate {
+        self.crypto.add_unchecked_aggregates(&Vec::from_iter(terms)).unwrap()
     }
 }
 
@@ -44,14 +50,14 @@ fn main() {
     time("check a proof of possession", |_| (), |()| roster.members[0].keys().are_possessed());
     let keys = (0..SIDE * SIDE).map(trial::member_key).collect();
     let (fleet, node) = (Fleet { keys, crypto: Crypto::new(Hash::ZERO) }, Crypto::new(Hash::ZERO));
-    let check = |total: Sum| node.check_sums(&roster, &[&total]).unwrap();
+    let check = |total: Aggregate| node.check_aggregates(&roster, &[&total]).unwrap();
     for purpose in [Purpose::Attestation, Purpose::Event] {
         time(&format!("sign an {purpose:?}"), |it| it, |it| fleet.sign(&node, (purpose, it), 0, 0));
         let alone = |round| fleet.sign(&fleet.crypto, (purpose, TRIES + round), 0, 0);
         time(&format!("check an {purpose:?}"), alone, check);
     }
     let line = |round| fleet.singles((Purpose::Event, round), SIDE, 1);
-    time("add a line of 22", line, |line| node.add_unchecked_sums(&Vec::from_iter(&line)));
+    time("add a line of 22", line, |line| node.add_unchecked_aggregates(&Vec::from_iter(&line)));
     for (signers, bodies) in [(330, 1), (330, 2), (330, 3), (330, 5), (330, 20), (330, 160)] {
         let total = |round| fleet.add(&fleet.singles((Purpose::Event, round), signers, bodies));
         time(&format!("check {signers} under {bodies} bodies"), total, check);

@@ -23,14 +23,15 @@ use blst::min_sig::{AggregateSignature, PublicKey as Point, Signature};
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine};
 
 use crate::recent::Recent;
-use crate::{Hash, MemberId, PublicKey, SecretKey, SumKey, SumSignature, curve};
+use crate::{BlsKey, BlsSignature, Hash, MemberId, PublicKey, SecretKey, curve};
 
 const SIGNING_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// Of a message's hash, as a number. Each bit costs the same, and a collision takes half as many.
 const FACTOR_BYTES: usize = 24;
-/// Hashes on the curve: the bases and the usual bodies of the rounds whose sums are still being checked.
+/// Hashes on the curve: the bases and the usual bodies of the rounds whose aggregates are still
+/// being checked.
 pub(crate) const POINTS_KEPT: usize = 28;
 /// Unpacked signatures: those of a round among 2,000 members. To unpack one costs as much as thirty additions.
 pub(crate) const SIGNATURES_KEPT: usize = 224;
@@ -49,8 +50,9 @@ static MINUS_GENERATOR: LazyLock<Point> = LazyLock::new(|| {
     Point::uncompress(&packed).expect("a point's negative is a point")
 });
 
-/// Whoever signs two messages on the same bases can be forged there by anyone. No sum on them may
-/// list a member under two: the messages could be chosen to average to the one that it did sign.
+/// Whoever signs two messages on the same bases can be forged there by anyone. No aggregate on them
+/// may list a member under two: the messages could be chosen to average to the one that it did
+/// sign.
 pub(crate) type Bases = [Hash; 2];
 
 #[derive(Clone)]
@@ -63,15 +65,15 @@ impl Secret {
     }
 
     /// The public half, and the proof that whoever holds this secret wants it to go with `owner`.
-    pub fn public(&self, owner: &PublicKey) -> (SumKey, SumSignature) {
-        let key = SumKey(self.0.sk_to_pk().compress());
+    pub fn public(&self, owner: &PublicKey) -> (BlsKey, BlsSignature) {
+        let key = BlsKey(self.0.sk_to_pk().compress());
         let proof = self.0.sign(&possession_message(&key, owner), POSSESSION_SUITE, &[]);
-        (key, SumSignature(proof.compress()))
+        (key, BlsSignature(proof.compress()))
     }
 }
 
-/// It also checks that `key` is in the group and not zero, which no sum checks again.
-pub(crate) fn is_possessed(key: &SumKey, owner: &PublicKey, proof: &SumSignature) -> bool {
+/// It also checks that `key` is in the group and not zero, which no aggregate checks again.
+pub(crate) fn is_possessed(key: &BlsKey, owner: &PublicKey, proof: &BlsSignature) -> bool {
     let (Ok(point), Ok(proof)) = (Point::uncompress(&key.0), Signature::uncompress(&proof.0))
     else {
         return false;
@@ -80,16 +82,16 @@ pub(crate) fn is_possessed(key: &SumKey, owner: &PublicKey, proof: &SumSignature
     proof.verify(true, &message, POSSESSION_SUITE, &[], &point, true) == BLST_SUCCESS
 }
 
-fn possession_message(key: &SumKey, owner: &PublicKey) -> Vec<u8> {
+fn possession_message(key: &BlsKey, owner: &PublicKey) -> Vec<u8> {
     [key.0.as_slice(), &owner.0].concat()
 }
 
 /// A message, and the key of each signer, once for each time that it counts.
-pub(crate) type Signed<'a> = (Hash, Vec<(MemberId, &'a SumKey)>);
+pub(crate) type Signed<'a> = (Hash, Vec<(MemberId, &'a BlsKey)>);
 
-/// That `signature` is the sum of all that is `signed`.
+/// That `signature` is the total of all that is `signed`.
 pub(crate) struct Total<'a> {
-    pub signature: SumSignature,
+    pub signature: BlsSignature,
     pub bases: Option<Bases>,
     pub signed: Vec<Signed<'a>>,
 }
@@ -103,7 +105,7 @@ pub(crate) enum Scheme {
 }
 
 impl Scheme {
-    pub fn sign(&self, key: &SecretKey, bases: Option<Bases>, message: Hash) -> SumSignature {
+    pub fn sign(&self, key: &SecretKey, bases: Option<Bases>, message: Hash) -> BlsSignature {
         match self {
             Scheme::Bls(keyring) => {
                 let mut keyring = lock(keyring);
@@ -115,7 +117,7 @@ impl Scheme {
     }
 
     /// None if a term is malformed, or there is none.
-    pub fn add<'a>(&self, terms: impl Iterator<Item = &'a SumSignature>) -> Option<SumSignature> {
+    pub fn add<'a>(&self, terms: impl Iterator<Item = &'a BlsSignature>) -> Option<BlsSignature> {
         match self {
             Scheme::Bls(keyring) => {
                 let terms = Vec::from_iter(terms);
@@ -185,7 +187,7 @@ pub(crate) struct Keyring {
 
 /// The keys of [`BLOCK`] members as last used. Unpacking one costs as much as fifty additions.
 struct Block {
-    packed: [Option<SumKey>; BLOCK],
+    packed: [Option<BlsKey>; BLOCK],
     /// By bitmap, the total of each subset that has been needed.
     totals: Box<[Option<Point>]>,
 }
@@ -201,15 +203,15 @@ fn lock(keyring: &Mutex<Keyring>) -> MutexGuard<'_, Keyring> {
 }
 
 impl Keyring {
-    fn unpack(&mut self, SumSignature(packed): &SumSignature) -> Option<Signature> {
+    fn unpack(&mut self, BlsSignature(packed): &BlsSignature) -> Option<Signature> {
         let known = self.unpacked.get(packed);
         known.or_else(|| Some(self.unpacked.insert(*packed, Signature::uncompress(packed).ok()?)))
     }
 
-    fn pack(&mut self, signature: Signature) -> SumSignature {
+    fn pack(&mut self, signature: Signature) -> BlsSignature {
         let packed = signature.compress();
         self.unpacked.insert(packed, signature);
-        SumSignature(packed)
+        BlsSignature(packed)
     }
 
     /// What a signer multiplies by its key: a message's hash, or else the first base plus the message times the second.
@@ -232,7 +234,7 @@ impl Keyring {
     fn pairs_of(&mut self, Total { bases, signed, .. }: &Total) -> Option<Vec<(Signature, Point)>> {
         let pairs = signed.iter().map(|(message, signers)| Some((*message, self.add(signers)?)));
         // The library refuses a key of zero. But liars whose keys cancel could then have an honest
-        // member add two sums that hold, and be blamed for a total that does not.
+        // member add two aggregates that hold, and be blamed for a total that does not.
         let is_nonzero = |(_, key): &(Hash, Point)| *key != Point::default();
         let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
         pairs.retain(is_nonzero);
@@ -248,7 +250,7 @@ impl Keyring {
         Some(bases.map(|it| self.point_of(None, it)).into_iter().zip(keys).collect())
     }
 
-    fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
+    fn add(&mut self, signers: &[(MemberId, &BlsKey)]) -> Option<Point> {
         let block_of = |id: MemberId| id.index() / BLOCK;
         let runs =
             signers.chunk_by(|one, next| one.0 < next.0 && block_of(one.0) == block_of(next.0));
@@ -267,7 +269,7 @@ impl Block {
     }
 
     /// They are all of this block, and none is given twice.
-    fn add(&mut self, signers: &[(MemberId, &SumKey)]) -> Option<Point> {
+    fn add(&mut self, signers: &[(MemberId, &BlsKey)]) -> Option<Point> {
         let mut subset = 0;
         for &(id, key) in signers {
             let at = id.index() % BLOCK;
@@ -298,18 +300,18 @@ fn total_of(points: impl Iterator<Item = Option<Point>>) -> Option<Point> {
 }
 
 mod stand_in {
-    use crate::{Hash, SumKey, SumSignature};
+    use crate::{BlsKey, BlsSignature, Hash};
 
-    pub fn sign(key: &SumKey, message: Hash) -> u128 {
+    pub fn sign(key: &BlsKey, message: Hash) -> u128 {
         number(&key.0).wrapping_mul(number(&message.0))
     }
 
-    pub fn write(value: u128) -> SumSignature {
-        SumSignature(std::array::from_fn(|at| value.to_le_bytes()[at % 16]))
+    pub fn write(value: u128) -> BlsSignature {
+        BlsSignature(std::array::from_fn(|at| value.to_le_bytes()[at % 16]))
     }
 
     /// As on the curve, most byte strings are no signature at all.
-    pub fn read(signature: &SumSignature) -> Option<u128> {
+    pub fn read(signature: &BlsSignature) -> Option<u128> {
         Some(number(&signature.0)).filter(|&value| write(value) == *signature)
     }
 
@@ -321,10 +323,10 @@ mod stand_in {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Crypto, Height, Member, Purpose, Sum, trial};
+    use crate::{Aggregate, Crypto, Height, Member, Purpose, trial};
 
     impl Scheme {
-        fn holds(&self, signature: &SumSignature, bases: Option<Bases>, signed: &[Signed]) -> bool {
+        fn holds(&self, signature: &BlsSignature, bases: Option<Bases>, signed: &[Signed]) -> bool {
             self.hold(&[Total { signature: *signature, bases, signed: signed.to_vec() }])
         }
     }
@@ -337,16 +339,17 @@ mod tests {
         negate(&mut roster.members[1].sum_key.0);
         let sign = |key, id, content| {
             let (key, content) = (trial::member_key(key), Hash([content; 32]));
-            crypto.sign_sum(&key, MemberId(id), Purpose::Event, Height::default(), content)
+            crypto.sign_aggregate(&key, MemberId(id), Purpose::Event, Height::default(), content)
         };
         let (liar, honest) = (sign(0, 0, 1), sign(2, 2, 2));
         let mut mirror = sign(0, 1, 1).into_inner();
         negate(&mut mirror.signature.0);
-        let holds = |sums: &[&Sum]| crypto.check_sums(&roster, sums).is_some();
+        let holds =
+            |aggregates: &[&Aggregate]| crypto.check_aggregates(&roster, aggregates).is_some();
         assert!(holds(&[&mirror]) && holds(&[&liar, &mirror]) && holds(&[&liar, &mirror, &honest]));
 
-        let mut framing = crypto.check_sums(&roster, &[&liar, &mirror]).unwrap().into_inner();
-        assert!(!holds(&[&Sum { signature: honest.signature, ..framing.clone() }]));
+        let mut framing = crypto.check_aggregates(&roster, &[&liar, &mirror]).unwrap().into_inner();
+        assert!(!holds(&[&Aggregate { signature: honest.signature, ..framing.clone() }]));
         framing.parts[0].1.insert(MemberId(2));
         assert!(!holds(&[&framing]));
     }
@@ -395,7 +398,7 @@ mod tests {
         hex::decode(big_endian).unwrap().into_iter().rev().collect()
     }
 
-    fn proof_of(member: usize) -> SumSignature {
+    fn proof_of(member: usize) -> BlsSignature {
         let key = trial::member_key(member);
         key.bls.public(&key.public()).1
     }
@@ -409,15 +412,15 @@ mod tests {
         let (own, victim) = (liar.publics(), trial::member_key(1).publics());
         let terms =
             [own.sum_key.0, negated(victim.sum_key.0)].map(|it| Point::uncompress(&it).ok());
-        let rogue = SumKey(total_of(terms.into_iter()).unwrap().compress());
+        let rogue = BlsKey(total_of(terms.into_iter()).unwrap().compress());
         for bases in BASES {
             let both = [(MESSAGE, vec![(MemberId(0), &rogue), (MemberId(1), &victim.sum_key)])];
             assert!(scheme.holds(&scheme.sign(&liar, bases, MESSAGE), bases, &both));
         }
         let signed = liar.bls.0.sign(&possession_message(&rogue, &own.key), POSSESSION_SUITE, &[]);
-        let (signed, theirs) = (SumSignature(signed.compress()), proof_of(1));
+        let (signed, theirs) = (BlsSignature(signed.compress()), proof_of(1));
         let less_theirs =
-            |proof| scheme.add([proof, SumSignature(negated(theirs.0))].iter()).unwrap();
+            |proof| scheme.add([proof, BlsSignature(negated(theirs.0))].iter()).unwrap();
         for proof in [signed, theirs, less_theirs(signed), less_theirs(proof_of(0))] {
             assert!(!is_possessed(&rogue, &own.key, &proof));
         }
@@ -426,11 +429,11 @@ mod tests {
     #[test]
     fn the_identity_is_no_key_and_nobodys_signature() {
         let (scheme, keys) = (Scheme::Bls(Arc::default()), trial::member_key(0).publics());
-        assert!(!is_possessed(&SumKey(identity()), &keys.key, &SumSignature(identity())));
-        assert!(!is_possessed(&keys.sum_key, &keys.key, &SumSignature(identity())));
+        assert!(!is_possessed(&BlsKey(identity()), &keys.key, &BlsSignature(identity())));
+        assert!(!is_possessed(&keys.sum_key, &keys.key, &BlsSignature(identity())));
         for bases in BASES {
             let signed = [(MESSAGE, vec![(MemberId(0), &keys.sum_key)])];
-            assert!(!scheme.holds(&SumSignature(identity()), bases, &signed));
+            assert!(!scheme.holds(&BlsSignature(identity()), bases, &signed));
         }
     }
 
@@ -438,7 +441,7 @@ mod tests {
     fn a_signature_outside_the_group_is_refused_though_its_pairings_agree() {
         let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
         let stray = small::<48>().find_map(|it| Signature::uncompress(&it).ok()).unwrap();
-        let unseen = SumSignature([stray].mult(&order(), 255).to_signature().compress());
+        let unseen = BlsSignature([stray].mult(&order(), 255).to_signature().compress());
         let (keys, spoilt) = (key.publics(), |sound| scheme.add([sound, unseen].iter()).unwrap());
         for bases in BASES {
             let signed = [(MESSAGE, vec![(MemberId(0), &keys.sum_key)])];
@@ -455,21 +458,21 @@ mod tests {
         let stray = small::<96>().find_map(|it| Point::uncompress(&it).ok()).unwrap();
         let unseen = [stray].mult(&order(), 255).to_public_key();
         let spoilt = total_of([Point::uncompress(&keys.sum_key.0).ok(), Some(unseen)].into_iter());
-        let spoilt = SumKey(spoilt.unwrap().compress());
+        let spoilt = BlsKey(spoilt.unwrap().compress());
         let proof = key.bls.0.sign(&possession_message(&spoilt, &keys.key), POSSESSION_SUITE, &[]);
-        assert!(!is_possessed(&spoilt, &keys.key, &SumSignature(proof.compress())));
+        assert!(!is_possessed(&spoilt, &keys.key, &BlsSignature(proof.compress())));
     }
 
     /// The library multiplies few points and many by different methods.
     #[test]
     fn keys_that_are_equal_or_opposite_under_different_messages_spoil_no_total() {
         let (scheme, key, bases) = (Scheme::Bls(Arc::default()), trial::member_key(0), BASES[1]);
-        let keys = [key.publics().sum_key, SumKey(negated(key.publics().sum_key.0))];
+        let keys = [key.publics().sum_key, BlsKey(negated(key.publics().sum_key.0))];
         for members in [2, 3, 4, 31, 32, 70] {
             let message = |id: u16| Hash::of("message", &id);
             let terms = Vec::from_iter((0..members).map(|id| {
                 let term = scheme.sign(&key, bases, message(id));
-                if id % 2 == 0 { term } else { SumSignature(negated(term.0)) }
+                if id % 2 == 0 { term } else { BlsSignature(negated(term.0)) }
             }));
             let part = |id| (message(id), vec![(MemberId(id), &keys[usize::from(id % 2)])]);
             let (total, signed) =
@@ -492,7 +495,8 @@ mod tests {
 
     /// The scheme as its paper has it, from the library's own signing: the signature on A, plus m times that on B.
     #[test]
-    fn a_beats_signature_is_that_on_the_first_base_plus_the_message_times_that_on_the_second() {
+    fn a_round_blocks_signature_is_that_on_the_first_base_plus_the_message_times_that_on_the_second()
+     {
         let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
         for bases in [[1, 2], [2, 1], [1, 2]].map(|it| it.map(|byte| Hash([byte; 32]))) {
             let [first, second] = bases.map(|it| key.bls.0.sign(&it.0, SIGNING_SUITE, &[]));
@@ -509,9 +513,9 @@ mod tests {
     fn totals_that_are_checked_together_must_each_hold_though_their_faults_cancel() {
         let (scheme, key) = (Scheme::Bls(Arc::default()), trial::member_key(0));
         let stray = small::<48>().find_map(|it| Signature::uncompress(&it).ok()).unwrap();
-        let outside = SumSignature([stray].mult(&order(), 255).to_signature().compress());
+        let outside = BlsSignature([stray].mult(&order(), 255).to_signature().compress());
         let (keys, inside) = (key.publics(), proof_of(1));
-        let hold = |faults: [Option<SumSignature>; 3]| {
+        let hold = |faults: [Option<BlsSignature>; 3]| {
             let totals =
                 [BASES[1], BASES[0], BASES[1]].into_iter().zip(faults).map(|(bases, fault)| {
                     let terms = Vec::from_iter(
@@ -524,7 +528,7 @@ mod tests {
         };
         assert!(hold([None; 3]));
         for fault in [inside, outside] {
-            let (plus, minus) = (Some(fault), Some(SumSignature(negated(fault.0))));
+            let (plus, minus) = (Some(fault), Some(BlsSignature(negated(fault.0))));
             for faults in [[plus, minus, None], [None, plus, minus], [None, None, plus]] {
                 assert!(!hold(faults));
             }

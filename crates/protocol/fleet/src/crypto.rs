@@ -27,11 +27,15 @@ pub enum Purpose {
     Proposal,
     Attestation,
     Approval,
-    Word,
+    /// Heartbeats, flooded nonces and roll-call messages.
+    #[serde(rename = "word")]
+    Notice,
     Consent,
     List,
-    Bid,
-    Candidacy,
+    #[serde(rename = "bid")]
+    ProposalBlock,
+    #[serde(rename = "candidacy")]
+    CandidateBlock,
     Addresses,
 }
 
@@ -69,9 +73,9 @@ impl Crypto {
         }
     }
 
-    /// For a fleet simulated in one process, and never for a real one: its sums can be forged, and
-    /// hold for no real fleet. Its clones share all that they have verified, so that each
-    /// Ed25519 signature is checked once and not once for each node.
+    /// For a fleet simulated in one process, and never for a real one: its aggregates can be
+    /// forged, and hold for no real fleet. Its clones share all that they have verified, so that
+    /// each Ed25519 signature is checked once and not once for each node.
     pub fn simulated(fleet: Hash) -> Crypto {
         Crypto { scheme: Scheme::StandIn, ..Crypto::new(fleet) }
     }

@@ -1,6 +1,6 @@
 //! What convicts a member, whichever of its two keys it cheated with.
 //!
-//! An honest member signs one content for each purpose and height. So sums that hold convict
+//! An honest member signs one content for each purpose and height. So aggregates that hold convict
 //! everyone whom they list under two. A third of the fleet forking at once then takes one proof,
 //! of some 70 bytes for each of them.
 
@@ -8,21 +8,22 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::sum::{Contents, common_subject};
+use crate::aggregate::{Contents, common_subject};
 use crate::{
-    ChainFork, CheckedSum, Crypto, Equivocation, EquivocationError, Hash, MemberId, MemberSet,
-    PublicKey, Roster, Sum, codec,
+    Aggregate, ChainFork, CheckedAggregate, Crypto, Equivocation, EquivocationError, Hash,
+    MemberId, MemberSet, PublicKey, Roster, codec,
 };
 
 /// Each takes a check of its own. Two are enough unless members have signed more than two contents.
-const SUMS_MAX: usize = 16;
+const AGGREGATES_MAX: usize = 16;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
     Claims(Box<Equivocation>),
     /// Of one purpose and height.
-    Sums(Vec<Sum>),
+    #[serde(rename = "sums")]
+    Aggregates(Vec<Aggregate>),
     Chain(Box<ChainFork>),
 }
 
@@ -33,46 +34,47 @@ impl From<Equivocation> for Evidence {
 }
 
 impl Evidence {
-    /// Room for two sums of a fleet of 1,000 in which all sign different contents.
+    /// Room for two aggregates of a fleet of 1,000 in which all sign different contents.
     pub const BYTES_MAX: usize = 78 * 1024;
 
-    /// Against those whom `sums` list under two contents, or as many of them as fit. It adds up
-    /// only the sums that it needs, and takes no pairing.
+    /// Against those whom `aggregates` list under two contents, or as many of them as fit. It adds
+    /// up only the aggregates that it needs, and takes no pairing.
     ///
     /// # Panics
-    /// If the sums differ in purpose or height.
-    pub fn of_sums(crypto: &Crypto, sums: &[&CheckedSum]) -> Option<Evidence> {
-        Evidence::against(crypto, sums, |_| true)
+    /// If the aggregates differ in purpose or height.
+    pub fn of_aggregates(crypto: &Crypto, aggregates: &[&CheckedAggregate]) -> Option<Evidence> {
+        Evidence::against(crypto, aggregates, |_| true)
     }
 
-    /// As `of_sums`, with its room spent on those whom it `is_for`.
+    /// As `of_aggregates`, with its room spent on those whom it `is_for`.
     pub fn against(
         crypto: &Crypto,
-        sums: &[&CheckedSum],
+        aggregates: &[&CheckedAggregate],
         is_for: impl Fn(MemberId) -> bool,
     ) -> Option<Evidence> {
-        let mut sums = sums.to_vec();
-        sums.sort_by_key(|sum| sum.parts.len());
-        let mut pairs = conflicts(sums.iter().map(|sum| &sum.parts[..]));
+        let mut aggregates = aggregates.to_vec();
+        aggregates.sort_by_key(|aggregate| aggregate.parts.len());
+        let mut pairs = conflicts(aggregates.iter().map(|aggregate| &aggregate.parts[..]));
         pairs.retain(|&(id, _)| is_for(id));
         while !pairs.is_empty() {
             let mut needed: Vec<_> = pairs.iter().flat_map(|&(_, pair)| pair).collect();
             needed.sort_unstable();
             needed.dedup();
-            let needed: Vec<_> = needed.into_iter().map(|at| sums[at]).collect();
+            let needed: Vec<_> = needed.into_iter().map(|at| aggregates[at]).collect();
             let add = |group: Vec<usize>| {
                 crypto
-                    .add_sums(&Vec::from_iter(group.into_iter().map(|at| needed[at])))
+                    .add_aggregates(&Vec::from_iter(group.into_iter().map(|at| needed[at])))
                     .into_inner()
             };
-            let groups = Sum::agreeing(&Vec::from_iter(needed.iter().map(|sum| &***sum)));
+            let groups =
+                Aggregate::agreeing(&Vec::from_iter(needed.iter().map(|aggregate| &***aggregate)));
             let totals: Vec<_> = groups.into_iter().map(add).collect();
             if totals.iter().all(|total| Contents::of(&[total]).is_within_limits())
-                && totals.iter().all(|total| codec::encoded_len(total) <= Sum::BYTES_MAX)
-                && totals.len() <= SUMS_MAX
+                && totals.iter().all(|total| codec::encoded_len(total) <= Aggregate::BYTES_MAX)
+                && totals.len() <= AGGREGATES_MAX
                 && codec::encoded_len(&totals) < Evidence::BYTES_MAX
             {
-                return Some(Evidence::Sums(totals));
+                return Some(Evidence::Aggregates(totals));
             }
             pairs.truncate(pairs.len() / 2);
         }
@@ -84,8 +86,11 @@ impl Evidence {
         match self {
             Evidence::Claims(claims) => MemberSet::from_iter([claims.member()]),
             Evidence::Chain(fork) => MemberSet::from_iter([fork.member()]),
-            Evidence::Sums(sums) => {
-                conflicts(sums.iter().map(|sum| &sum.parts[..])).iter().map(|&(id, _)| id).collect()
+            Evidence::Aggregates(aggregates) => {
+                conflicts(aggregates.iter().map(|aggregate| &aggregate.parts[..]))
+                    .iter()
+                    .map(|&(id, _)| id)
+                    .collect()
             }
         }
     }
@@ -99,8 +104,9 @@ impl Evidence {
             Evidence::Chain(fork) => {
                 roster.get(fork.member()).is_some_and(|member| member.has_held(&fork.key))
             }
-            Evidence::Sums(sums) => sums.iter().all(|sum| {
-                sum.height.epoch <= roster.epoch && sum.signers().span() <= roster.members.len()
+            Evidence::Aggregates(aggregates) => aggregates.iter().all(|aggregate| {
+                aggregate.height.epoch <= roster.epoch
+                    && aggregate.signers().span() <= roster.members.len()
             }),
         }
     }
@@ -110,7 +116,9 @@ impl Evidence {
         match self {
             Evidence::Claims(claims) => Some(claims.key),
             Evidence::Chain(fork) => Some(fork.key),
-            Evidence::Sums(sums) => roster.get(accused)?.key_in(sums.first()?.height.epoch),
+            Evidence::Aggregates(aggregates) => {
+                roster.get(accused)?.key_in(aggregates.first()?.height.epoch)
+            }
         }
     }
 
@@ -122,11 +130,15 @@ impl Evidence {
         match self {
             Evidence::Claims(claims) => claims.verify(crypto),
             Evidence::Chain(fork) => fork.verify(crypto),
-            Evidence::Sums(_) if self.accused().is_empty() => Err(EquivocationError::SameContent),
-            Evidence::Sums(sums) => {
-                let holds = sums.len() <= SUMS_MAX
-                    && common_subject(&Vec::from_iter(sums)).is_some()
-                    && sums.iter().all(|sum| crypto.check_sums(roster, &[sum]).is_some());
+            Evidence::Aggregates(_) if self.accused().is_empty() => {
+                Err(EquivocationError::SameContent)
+            }
+            Evidence::Aggregates(aggregates) => {
+                let holds = aggregates.len() <= AGGREGATES_MAX
+                    && common_subject(&Vec::from_iter(aggregates)).is_some()
+                    && aggregates
+                        .iter()
+                        .all(|aggregate| crypto.check_aggregates(roster, &[aggregate]).is_some());
                 holds.then_some(()).ok_or(EquivocationError::BadSignature)
             }
         }

@@ -7,7 +7,8 @@ use serde::Serialize;
 use crate::bytes::byte_string;
 use crate::codec;
 
-/// Up to this, a value is encoded on the stack. A beat with every bid is within it.
+/// Up to this, a value is encoded on the stack. A round block with every proposal block is within
+/// it.
 const SHORT_BYTES_MAX: usize = 768;
 
 byte_string!(

@@ -1,7 +1,7 @@
 //! Keys and signatures as plain bytes. [`Crypto`](crate::Crypto) signs and verifies.
 //!
 //! A member has two keys, from one seed. Its Ed25519 key names it, and signs what travels alone.
-//! Its BLS key signs what is added to others' signatures, in a [`Sum`](crate::Sum).
+//! Its BLS key signs what is added to others' signatures, in an [`Aggregate`](crate::Aggregate).
 
 use std::fmt;
 use std::str::FromStr;
@@ -11,7 +11,7 @@ use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{self, byte_string};
-use crate::{SumSignature, bls, codec};
+use crate::{BlsSignature, bls, codec};
 
 byte_string!(
     /// An Ed25519 public key.
@@ -25,7 +25,7 @@ byte_string!(
 
 byte_string!(
     /// A BLS public key.
-    SumKey, 96
+    BlsKey, 96
 );
 
 impl PublicKey {
@@ -51,7 +51,7 @@ impl PublicKey {
 #[serde(deny_unknown_fields)]
 pub struct Possession {
     /// Without it, a liar could join with a key that cancels others', and sign in their names.
-    by_sum_key: SumSignature,
+    by_sum_key: BlsSignature,
     /// Without it, whoever carries a card could put a BLS key of their own under its name.
     by_key: Signature,
 }
@@ -62,7 +62,7 @@ pub struct Possession {
 #[serde(deny_unknown_fields)]
 pub struct PublicKeys {
     pub key: PublicKey,
-    pub sum_key: SumKey,
+    pub sum_key: BlsKey,
     pub possession: Possession,
 }
 
@@ -77,7 +77,7 @@ impl PublicKeys {
     }
 }
 
-fn owning(sum_key: &SumKey) -> Vec<u8> {
+fn owning(sum_key: &BlsKey) -> Vec<u8> {
     [b"tidewatch sum key".as_slice(), &sum_key.0].concat()
 }
 

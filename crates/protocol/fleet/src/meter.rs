@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::bls::{Bases, PAIRED_BODIES_MAX, POINTS_KEPT, SIGNATURES_KEPT, Total};
 use crate::crypto::REMEMBERED_MAX;
 use crate::recent::Recent;
-use crate::{Hash, Statement, SumSignature};
+use crate::{BlsSignature, Hash, Statement};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Work {
@@ -64,7 +64,7 @@ impl Counts {
         }
     }
 
-    fn unpack(&mut self, signature: &SumSignature) {
+    fn unpack(&mut self, signature: &BlsSignature) {
         self.work.signatures_unpacked += usize::from(self.unpacked.note(mark(&signature.0)));
     }
 }
@@ -84,24 +84,24 @@ impl Meter {
         }
     }
 
-    pub fn sum_signed(&self, bases: Option<Bases>, message: Hash, signature: SumSignature) {
+    pub fn aggregate_signed(&self, bases: Option<Bases>, message: Hash, signature: BlsSignature) {
         let Some(mut counts) = self.counts() else { return };
         counts.point_of(bases, message);
         counts.work.multiplications += 1;
         counts.unpacked.note(mark(&signature.0));
     }
 
-    pub fn sums_added<'a>(
+    pub fn aggregates_added<'a>(
         &self,
-        terms: impl ExactSizeIterator<Item = &'a SumSignature>,
-        total: SumSignature,
+        terms: impl ExactSizeIterator<Item = &'a BlsSignature>,
+        total: BlsSignature,
     ) {
         let Some(mut counts) = self.counts().filter(|_| terms.len() > 1) else { return };
         terms.for_each(|term| counts.unpack(term));
         counts.unpacked.note(mark(&total.0));
     }
 
-    pub fn sums_checked(&self, totals: &[Total]) {
+    pub fn aggregates_checked(&self, totals: &[Total]) {
         let Some(mut counts) = self.counts() else { return };
         counts.work.bls_checks += 1;
         for (at, Total { signature, bases, signed }) in totals.iter().enumerate() {
@@ -151,15 +151,21 @@ mod tests {
 
     fn work(crypto: &Crypto) -> Work {
         let roster = trial::genesis(&[1; 3]).roster();
-        let sums = [0, 1, 2].map(|id| {
+        let aggregates = [0, 1, 2].map(|id| {
             let (key, body) = (trial::member_key(id.into()), Hash([id / 2; 32]));
-            crypto.sign_sum(&key, MemberId(id.into()), Purpose::Event, Height::default(), body)
+            crypto.sign_aggregate(
+                &key,
+                MemberId(id.into()),
+                Purpose::Event,
+                Height::default(),
+                body,
+            )
         });
-        assert!(crypto.check_sums(&roster, &sums.each_ref().map(|it| &**it)).is_some());
+        assert!(crypto.check_aggregates(&roster, &aggregates.each_ref().map(|it| &**it)).is_some());
         let (key, purpose, digest) = (trial::member_key(0), Purpose::Proposal, Hash::ZERO);
         let signature = crypto.sign(&key, purpose, digest);
         let sound = Statement { key: key.public(), purpose, digest, signature };
-        let forged = Statement { purpose: Purpose::Word, ..sound };
+        let forged = Statement { purpose: Purpose::Notice, ..sound };
         assert!(crypto.verify(&sound) && crypto.verify(&sound) && !crypto.verify(&forged));
         assert_eq!(crypto.verify_each(&[sound, forged]), [true, false]);
         crypto.take_work()

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Epoch, MemberSet, Possession, PublicKey, PublicKeys, SumKey};
+use crate::{BlsKey, Epoch, MemberSet, Possession, PublicKey, PublicKeys};
 
 /// Room for a fleet of 1,000 to turn over several times. It bounds every decoded set of members.
 pub const MEMBERS_MAX: usize = 4096;
@@ -52,7 +52,7 @@ pub enum Standing {
 pub struct Member {
     pub name: String,
     pub key: PublicKey,
-    pub sum_key: SumKey,
+    pub sum_key: BlsKey,
     pub possession: Possession,
     /// Zero unless the member is active.
     pub weight: u32,
@@ -64,9 +64,9 @@ pub struct Member {
     /// What it had written with these is still its own, but they can no longer convict it.
     #[serde(default)]
     pub former_keys: Vec<PublicKey>,
-    /// Each with its last epoch, so that a sum can be checked long after it was signed.
+    /// Each with its last epoch, so that an aggregate can be checked long after it was signed.
     #[serde(default)]
-    pub former_sum_keys: Vec<(Epoch, SumKey)>,
+    pub former_sum_keys: Vec<(Epoch, BlsKey)>,
 }
 
 /// An IPv6 address as every node has it. A zone means something on one machine only, and the binary
@@ -110,7 +110,7 @@ impl Member {
         PublicKeys { key: self.key, sum_key: self.sum_key, possession: self.possession } = keys;
     }
 
-    pub fn sum_key_in(&self, epoch: Epoch) -> &SumKey {
+    pub fn sum_key_in(&self, epoch: Epoch) -> &BlsKey {
         let former = self.former_sum_keys.iter().find(|&&(last, _)| epoch <= last);
         former.map_or(&self.sum_key, |(_, key)| key)
     }

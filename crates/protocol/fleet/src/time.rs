@@ -52,4 +52,4 @@ pub struct Height {
 /// Drawn at random each time a node starts. What it numbers under this id can't collide with
 /// what it numbered before, whatever its disk has forgotten.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StartId(#[serde(with = "crate::wide")] pub u64);
+pub struct IncarnationId(#[serde(with = "crate::wide")] pub u64);

@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Epoch, Hash, Height, MemberId, MemberSet, Purpose, Roster, SecretKey, Sum,
-    SumSignature, Timestamp, Weight, codec,
+    Aggregate, BlsSignature, CheckedAggregate, Crypto, Epoch, Hash, Height, MemberId, MemberSet,
+    Purpose, Roster, SecretKey, Timestamp, Weight, codec,
 };
 
 use crate::Ledger;
@@ -86,8 +86,8 @@ impl Checkpoint {
         Hash::of("checkpoint", self)
     }
 
-    pub fn attest(&self, crypto: &Crypto, me: MemberId, key: &SecretKey) -> CheckedSum {
-        crypto.sign_sum(key, me, Purpose::Attestation, self.height, self.hash())
+    pub fn attest(&self, crypto: &Crypto, me: MemberId, key: &SecretKey) -> CheckedAggregate {
+        crypto.sign_aggregate(key, me, Purpose::Attestation, self.height, self.hash())
     }
 
     /// A ledger that came from a peer must pass this before anything else is asked of it.
@@ -191,9 +191,9 @@ fn roster_hash(roster: &Roster) -> Hash {
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
     pub checkpoint: Checkpoint,
-    /// Who counts in the signature, then who counts twice where sums overlapped, and so on.
+    /// Who counts in the signature, then who counts twice where aggregates overlapped, and so on.
     attesters: Vec<MemberSet>,
-    pub signature: SumSignature,
+    pub signature: BlsSignature,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -209,9 +209,9 @@ pub enum CertificateError {
 }
 
 impl Certificate {
-    /// From a sum of attestations to `checkpoint` alone.
-    pub fn of(checkpoint: Checkpoint, attestations: CheckedSum) -> Certificate {
-        let Sum { parts, signature, .. } = attestations.into_inner();
+    /// From an aggregate of attestations to `checkpoint` alone.
+    pub fn of(checkpoint: Checkpoint, attestations: CheckedAggregate) -> Certificate {
+        let Aggregate { parts, signature, .. } = attestations.into_inner();
         let attesters = parts.into_iter().map(|(_, attesters)| attesters).collect();
         Certificate { checkpoint, attesters, signature }
     }
@@ -224,7 +224,7 @@ impl Certificate {
     ) -> Certificate {
         let attest = |(id, key)| checkpoint.attest(crypto, id, &key);
         let attestations: Vec<_> = attesters.into_iter().map(attest).collect();
-        Certificate::of(checkpoint, crypto.add_sums(&Vec::from_iter(&attestations)))
+        Certificate::of(checkpoint, crypto.add_aggregates(&Vec::from_iter(&attestations)))
     }
 
     pub fn attesters(&self) -> MemberSet {
@@ -242,9 +242,11 @@ impl Certificate {
         }
         let (height, digest) = (self.checkpoint.height, self.checkpoint.hash());
         let parts = self.attesters.iter().map(|attesters| (digest, attesters.clone())).collect();
-        let sum = Sum { purpose: Purpose::Attestation, height, parts, signature: self.signature };
+        let aggregate =
+            Aggregate { purpose: Purpose::Attestation, height, parts, signature: self.signature };
         // A padded list of attesters would hold too, and then be kept and passed on.
-        let checked = crypto.check_sums(roster, &[&sum]).filter(|checked| **checked == sum);
+        let checked =
+            crypto.check_aggregates(roster, &[&aggregate]).filter(|checked| **checked == aggregate);
         checked.map(drop).ok_or(CertificateError::BadSignature)
     }
 }

@@ -58,7 +58,7 @@ pub enum Decision {
         to: String,
     },
     Override(Box<Override>),
-    /// A platform's word that the turbine is isolated.
+    /// A platform's report that the turbine is isolated.
     #[serde(with = "crate::grown::word")]
     Isolation {
         lockout: Hash,
@@ -82,7 +82,8 @@ pub enum Decision {
         person: String,
     },
     Register(Box<Amendment>),
-    /// A platform's or a person's word that a turbine is not isolated. It never expires, and can't be withdrawn.
+    /// A platform's or a person's report that a turbine is not isolated. It never expires, and
+    /// can't be withdrawn.
     Retraction(Retracted),
     /// Another member's proposal, whose key was replaced while it was pending.
     Forward(Box<Forward>),
@@ -103,7 +104,7 @@ pub enum Decision {
     /// A supervisor at the worksite has proved the turbine dead, and a controller countersigns.
     ProveDead {
         lockout: Hash,
-        /// As for a platform's word.
+        /// As for a platform's isolation report.
         after: Option<u64>,
         person: String,
         /// From when it was drafted.
@@ -200,7 +201,7 @@ impl Enclosed {
 }
 
 impl Decision {
-    /// The word that commands, records and screens use for it.
+    /// The isolation report that commands, records and screens use for it.
     pub fn kind(&self) -> &'static str {
         match self {
             Decision::Lockout { .. } => "lockout",

@@ -1,16 +1,17 @@
-//! Whose word it is that a turbine is isolated.
+//! Whose report it is that a turbine is isolated.
 //!
 //! Its platform gives one. But isolating a turbine often switches off its platform's node, so people
 //! may give one too: a supervisor who has proved it dead, and a controller. Nobody watches over
 //! theirs as a plant does over its own, so it lasts only for as long as they say.
 //!
-//! Words may be ordered the wrong way round, and no clock can say which came last. So a retraction
-//! always stands and ends both kinds, and either counts only if it names the last retraction by its
-//! position. Nobody knows that before the retraction is final, so whoever names it spoke after it.
+//! Isolation reports may be ordered the wrong way round, and no clock can say which came last. So a
+//! retraction always stands and ends both kinds, and either counts only if it names the last
+//! retraction by its position. Nobody knows that before the retraction is final, so whoever names
+//! it spoke after it.
 //!
 //! A plant may answer every retraction by itself, from the very sensor that a person has found to
-//! be wrong. So a person's retraction is answered only by a word that a supervisor has signed or,
-//! where there is no register, by one that is given by hand.
+//! be wrong. So a person's retraction is answered only by an isolation report that a supervisor has
+//! signed or, where there is no register, by one that is given by hand.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use crate::Lockout;
 /// An offshore shift. The next one proves it dead for itself.
 pub const PROVED_DEAD_MAX: Duration = Duration::from_secs(12 * 3600);
 
-/// A platform's latest word, or anyone's retraction.
+/// A platform's latest isolation report, or anyone's retraction.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Isolation {
     pub isolated: bool,
@@ -33,7 +34,7 @@ pub struct Isolation {
     pub source: Option<String>,
 }
 
-/// Two people's word.
+/// Two people's isolation report.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ProvedDead {
@@ -47,7 +48,8 @@ pub struct ProvedDead {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Basis {
-    /// Only in entries of rules 6 and 7, which let some turbines be boarded with no word. It is no permit.
+    /// Only in entries of rules 6 and 7, which let some turbines be boarded with no isolation
+    /// report. It is no permit.
     Unasked,
     /// The order does not show whether that platform is still heard.
     Platform,
@@ -67,22 +69,25 @@ impl Lockout {
     /// A retraction stands under it, or a person's from before it, and no proving has followed.
     pub fn is_barred(&self) -> bool {
         let is_inherited = self.reported_by.is_some() && self.proved_dead.is_none();
-        self.isolation.as_ref().map_or(is_inherited, |word| !word.isolated)
+        self.isolation.as_ref().map_or(is_inherited, |report| !report.isolated)
     }
 
-    /// People's word comes first, since it holds while the platform is silent. So every permit names
-    /// a proving for as long as that lasts, and none outlasts it. Only a later word gives another.
+    /// People's isolation report comes first, since it holds while the platform is silent. So every
+    /// permit names a proving for as long as that lasts, and none outlasts it. Only a later report
+    /// gives another.
     pub fn basis(&self, now: Timestamp) -> Option<Basis> {
         match (&self.proved_dead, &self.isolation) {
             (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
-            (_, Some(word)) if word.isolated && !self.rests_on_a_proving() => Some(Basis::Platform),
+            (_, Some(report)) if report.isolated && !self.rests_on_a_proving() => {
+                Some(Basis::Platform)
+            }
             _ => None,
         }
     }
 
-    /// It has been proved dead, and has had no word since that lapsed.
+    /// It has been proved dead, and has had no isolation report since that lapsed.
     pub(crate) fn rests_on_a_proving(&self) -> bool {
-        let said = self.isolation.as_ref().map(|word| word.said);
+        let said = self.isolation.as_ref().map(|report| report.said);
         self.proved_dead.as_ref().is_some_and(|it| said <= Some(it.until))
     }
 

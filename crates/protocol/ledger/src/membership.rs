@@ -46,8 +46,8 @@ pub(crate) struct Membership {
     pub roster: Arc<Roster>,
     pub readiness: Readiness,
     pub expulsions: Vec<Expulsion>,
-    /// They have proposed evidence that did not hold, under their present keys. A sum takes far
-    /// longer to check than to make up, so theirs is not checked again.
+    /// They have proposed evidence that did not hold, under their present keys. An aggregate takes
+    /// far longer to check than to make up, so theirs is not checked again.
     pub discredited: MemberSet,
     /// The motions that were judged and have not yet lapsed, and the last few that have.
     used: BTreeMap<Hash, Used>,

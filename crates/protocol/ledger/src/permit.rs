@@ -23,7 +23,7 @@ impl Permit {
         Permit { leaf: entry.leaf(), inclusion, certificate, successions }
     }
 
-    /// It can't outlast the word that it rests on.
+    /// It can't outlast the isolation report that it rests on.
     pub fn has_lapsed(&self, now: Timestamp) -> bool {
         self.leaf
             .boarding

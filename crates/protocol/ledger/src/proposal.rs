@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Claim, Crypto, Evidence, Hash, MemberId, PublicKey, Purpose, Roster, SecretKey, Signature,
-    SignedClaim, StartId, Timestamp, codec,
+    Claim, Crypto, Evidence, Hash, IncarnationId, MemberId, PublicKey, Purpose, Roster, SecretKey,
+    Signature, SignedClaim, Timestamp, codec,
 };
 
 use crate::consent::SIGNATURES_MAX;
@@ -286,7 +286,7 @@ pub(crate) fn check_reason(reason: Option<&str>) -> Result<(), Invalid> {
 #[serde(deny_unknown_fields)]
 pub struct Origin {
     pub author: MemberId,
-    pub start: StartId,
+    pub start: IncarnationId,
     /// From 0 in each start.
     pub sequence: u64,
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Evidence, Roster, SignedClaim, Sum, Timestamp};
+use tidewatch_fleet::{Aggregate, Crypto, Evidence, Roster, SignedClaim, Timestamp};
 
 use crate::edition::Edition;
 use crate::{Decision, Origin, Proposal};
@@ -48,13 +48,13 @@ impl UnverifiedProposal {
     }
 
     /// Those in its evidence, if it has any. They can take far more to hold than to send.
-    pub fn claimed_sums(&self) -> impl Iterator<Item = &Sum> {
+    pub fn claimed_aggregates(&self) -> impl Iterator<Item = &Aggregate> {
         let evidence = match self.0.decision() {
             Decision::Expel(evidence) => evidence.as_slice(),
             _ => &[],
         };
         evidence.iter().flat_map(|evidence| match evidence {
-            Evidence::Sums(sums) => sums.as_slice(),
+            Evidence::Aggregates(aggregates) => aggregates.as_slice(),
             _ => &[],
         })
     }
@@ -72,8 +72,8 @@ impl UnverifiedProposal {
         self.0.decision().acts_while_pending()
     }
 
-    /// Whether a bid may order it: if it holds at all, it can't change the roster.
-    pub fn fits_a_bid(&self) -> bool {
+    /// Whether a proposal block may order it: if it holds at all, it can't change the roster.
+    pub fn fits_a_proposal_block(&self) -> bool {
         self.0.decision().is_crew_work()
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 const NEIGHBOUR_BITS_S: u64 = 16_000;
 /// Fewer would leave a node one or two failures from being alone.
 const LEAN_DEGREE_MIN: usize = 4;
-/// What a partner's sums and proposals take of the downlink,
+/// What a partner's aggregates and proposals take of the downlink,
 const PARTNER_BITS_S: u64 = 4_400;
 /// and the least that all take, since a small fleet makes as many proposals and more rounds.
 const ROUNDS_BITS_S_MIN: u64 = 160_000;
@@ -59,7 +59,7 @@ impl Capacity {
         self.up_bits_s.min(self.down_bits_s)
     }
 
-    /// Whether it is too little to trade sums with this many partners in every round.
+    /// Whether it is too little to trade aggregates with this many partners in every round.
     pub(crate) fn is_lean(self, partners: usize) -> bool {
         self != self.widened_for(partners)
     }

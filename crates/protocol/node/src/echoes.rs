@@ -2,7 +2,7 @@
 //!
 //! Evidence that the rounds carry is two or three rounds old when it comes, so in slow rounds it has
 //! lapsed by then. A node whose neighbours make a quorum can *ping* them instead. Each *echoes* the
-//! ping with the lowest round in which it may still sign a beat. If a quorum says K or less, round K
+//! ping with the lowest round in which it may still sign a round block. If a quorum says K or less, round K
 //! had no quorum when the ping left: any quorum of K has an honest member among them, which had not signed.
 //!
 //! An echo is no vote, and says nothing of any event. It needs no signature, since it is not passed on
@@ -44,7 +44,8 @@ impl Echoes {
         })
     }
 
-    /// `peer` has signed no beat from `fence` up. It is linked under its key in the roster of `epoch`.
+    /// `peer` has signed no round block from `fence` up. It is linked under its key in the roster
+    /// of `epoch`.
     pub fn hear(&mut self, (peer, epoch): (MemberId, Epoch), nonce: u64, fence: Height) {
         if let Some(ping) = self.0.iter_mut().find(|it| (it.nonce, it.epoch) == (nonce, epoch))
             && fence.epoch <= epoch

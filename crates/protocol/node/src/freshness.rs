@@ -1,9 +1,10 @@
 //! Whether this node's order is current.
 //!
-//! Traffic proves nothing, since old traffic can be replayed, and nor do other members' clocks. A quorum
-//! of beats that rests on something made *here* at time t shows that its round had no quorum at t. So a
-//! node that has ordered the round four below has all that was final anywhere then. A voter's own beats
-//! serve, when lists name them. Any other node has the fleet carry a random marker.
+//! Traffic proves nothing, since old traffic can be replayed, and nor do other members' clocks. A
+//! quorum of round blocks that rests on something made *here* at time t shows that its round had no
+//! quorum at t. So a node that has ordered the round four below has all that was final anywhere
+//! then. A voter's own round blocks serve, when lists name them. Any other node has the fleet carry
+//! a random nonce.
 //!
 //! Such evidence lapses slowly, since it takes several rounds to renew. So a node that sees the
 //! signs of a cut gives up its evidence early. Signs may deny that it is current, never show it.
@@ -20,14 +21,14 @@ use tidewatch_fleet::{Height, MemberId, Round};
 use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_order::{Order, View};
 
-use crate::agreement::payload::{Marker, Payload};
+use crate::agreement::payload::{FreshnessNonce, Payload};
 use crate::echoes::Echoes;
 use crate::neighbours::leads;
 use crate::rounds::DIRECT_MEMBERS_MAX;
 
 /// Under the promised 30 s, and over the four or so idle rounds that evidence takes to come back.
 const CURRENT_FOR: Duration = Duration::from_secs(25);
-/// Between two markers of a busy fleet, evidence gets no older than this.
+/// Between two nonces of a busy fleet, evidence gets no older than this.
 const AT_EASE_FOR: Duration = Duration::from_secs(15);
 /// Echoes renew evidence up to this age. They show nothing of the fleet's time, nor that it makes rounds.
 const RENEWED_FOR: Duration = Duration::from_secs(120);
@@ -35,24 +36,24 @@ const RENEWED_FOR: Duration = Duration::from_secs(120);
 const STARVED_AFTER: Duration = Duration::from_secs(45);
 /// A longer gap between steps is a pause, after which all earlier evidence is void.
 const PAUSE: Duration = Duration::from_secs(3);
-/// Every marker goes to the whole fleet. At this rate, one may be lost and the node stay current.
-const MARKER_INTERVAL: Duration = Duration::from_secs(7);
+/// Every nonce goes to the whole fleet. At this rate, one may be lost and the node stay current.
+const NONCE_INTERVAL: Duration = Duration::from_secs(7);
 /// But loads have room for only so many, so for each member of a large fleet the wait is at least this.
-const MARKER_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
-const MARKER_INTERVAL_MAX: Duration = Duration::from_secs(10);
+const NONCE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+const NONCE_INTERVAL_MAX: Duration = Duration::from_secs(10);
 /// A node that trails by so many rounds sees each carried late, and has none to spare. It draws this often.
 const TRAILING: (Round, Duration) = (6, Duration::from_secs(3));
-/// Where rounds are slow all need markers, and the newest when a list is signed. They draw this often,
-const SLOW_MARKER_INTERVAL: Duration = Duration::from_secs(2);
-/// but no more than one in this long between them, or markers would keep a large fleet slow.
-const SLOW_MARKER_GAP: Duration = Duration::from_millis(50);
-/// A voter of whose beats so many in a row have proved nothing is too slow to rely on them.
-const BEATS_MISSED_MAX: usize = 2;
-/// A beat is listed in its own round, and that list is cited two rounds up.
+/// Where rounds are slow all need nonces, and the newest when a list is signed. They draw this often,
+const SLOW_NONCE_INTERVAL: Duration = Duration::from_secs(2);
+/// but no more than one in this long between them, or nonces would keep a large fleet slow.
+const SLOW_NONCE_GAP: Duration = Duration::from_millis(50);
+/// A voter of whose round blocks so many in a row have proved nothing is too slow to rely on them.
+const ROUND_BLOCKS_MISSED_MAX: usize = 2;
+/// A round block is listed in its own round, and that list is cited two rounds up.
 const ROUNDS_TO_PROOF: Round = 2;
 /// How long a read waits for its proof.
 pub const PROOF_WAIT: Duration = Duration::from_secs(25);
-/// Reads that come within this of the last marker share the next.
+/// Reads that come within this of the last nonce share the next.
 const PROMPT_GAP: Duration = Duration::from_millis(500);
 /// For how many reads a node has the fleet hurry.
 const HURRIES: Pace = Pace { burst: 4, every: Duration::from_secs(20) };
@@ -63,9 +64,9 @@ const LOOK_BACK_ROUNDS: Round = 4;
 
 pub(crate) struct Freshness {
     /// Both newest first, with when each was made.
-    beats: VecDeque<(Height, Duration)>,
-    /// Each as it is pushed, and as it is pleaded.
-    markers: VecDeque<([Marker; 2], Duration)>,
+    round_blocks: VecDeque<(Height, Duration)>,
+    /// Each as it is pushed, and as it is flooded.
+    nonces: VecDeque<([FreshnessNonce; 2], Duration)>,
     /// The order is proven no older than this.
     proven: Option<Duration>,
     pub echoes: Echoes,
@@ -77,7 +78,7 @@ pub(crate) struct Freshness {
     cut_at: Duration,
     /// Since when the routes have led to no quorum.
     unrouted_since: Option<Duration>,
-    /// When the last marker was drawn, and where the fleet was then, unless it may have been missed.
+    /// When the last nonce was drawn, and where the fleet was then, unless it may have been missed.
     marked: Option<(Duration, Height)>,
     /// When the latest read came that waits for a proof.
     asked_at: Option<Duration>,
@@ -93,11 +94,12 @@ pub(crate) struct Footing {
     pub frontier: Height,
     /// The same, or that of most neighbours if it is higher.
     pub fleet: Height,
-    /// It signs beats, and is level with the fleet.
+    /// It signs round blocks, and is level with the fleet.
     pub signs: bool,
     /// Rounds come as slowly as they do when nobody waits for them.
     pub is_idle: bool,
-    /// They take so long that a marker, which is a round quicker than a beat, is worth its bytes.
+    /// They take so long that a nonce, which is a round quicker than a round block, is worth its
+    /// bytes.
     pub is_slow: bool,
     pub members: usize,
 }
@@ -109,8 +111,8 @@ pub(crate) struct Proofs(pub Vec<(Round, Duration)>);
 impl Freshness {
     pub fn new(now: Duration) -> Freshness {
         Freshness {
-            beats: VecDeque::new(),
-            markers: VecDeque::new(),
+            round_blocks: VecDeque::new(),
+            nonces: VecDeque::new(),
             proven: None,
             echoes: Echoes::default(),
             echoed: None,
@@ -191,7 +193,7 @@ impl Freshness {
         self.asked_at.filter(|&at| self.proven <= Some(at) && now < self.awaited_until)
     }
 
-    /// No read hurries, and a marker would come back in time at the pace of an idle fleet. If such markers
+    /// No read hurries, and a nonce would come back in time at the pace of an idle fleet. If such nonces
     /// woke it, the nodes that sign only in an idle fleet would keep it busy for ever.
     pub fn is_at_ease(&self, now: Duration, members: usize) -> bool {
         // A small fleet's rounds are cheap and quick, so its reads would lose much and save little.
@@ -201,28 +203,34 @@ impl Freshness {
             && self.proven.is_some_and(|it| now < it + AT_EASE_FOR)
     }
 
-    pub fn signed(&mut self, now: Duration, beat: Height) {
-        self.beats.push_front((beat, now));
-        self.beats.truncate(EVIDENCE_MAX);
+    pub fn signed(&mut self, now: Duration, round_block: Height) {
+        self.round_blocks.push_front((round_block, now));
+        self.round_blocks.truncate(EVIDENCE_MAX);
     }
 
-    /// The marker that the fleet should carry, if this node needs one. That also makes an idle fleet hurry.
-    pub fn marker(&mut self, now: Duration, it: Footing, rng: &mut impl Rng) -> Option<Marker> {
-        let missed = self.beats_missed(it.frontier);
-        let has_no_beat = !it.signs || it.is_idle || missed > 0;
+    /// The nonce that the fleet should carry, if this node needs one. That also makes an idle fleet hurry.
+    pub fn nonce(
+        &mut self,
+        now: Duration,
+        it: Footing,
+        rng: &mut impl Rng,
+    ) -> Option<FreshnessNonce> {
+        let missed = self.round_blocks_missed(it.frontier);
+        let has_no_round_block = !it.signs || it.is_idle || missed > 0;
         // The lists of a large fleet name only the first quorum, which differs from round to round.
-        let read =
-            self.waiting_read(now).filter(|_| has_no_beat || it.members > DIRECT_MEMBERS_MAX);
-        let prompt_gap = if has_no_beat { PROMPT_GAP } else { SLOW_MARKER_INTERVAL };
-        let usual = (MARKER_INTERVAL_PER_MEMBER * it.members as u32)
-            .clamp(MARKER_INTERVAL, MARKER_INTERVAL_MAX);
+        let read = self
+            .waiting_read(now)
+            .filter(|_| has_no_round_block || it.members > DIRECT_MEMBERS_MAX);
+        let prompt_gap = if has_no_round_block { PROMPT_GAP } else { SLOW_NONCE_INTERVAL };
+        let usual = (NONCE_INTERVAL_PER_MEMBER * it.members as u32)
+            .clamp(NONCE_INTERVAL, NONCE_INTERVAL_MAX);
         let is_ageing = self.proven.is_none_or(|proven| now >= proven + usual);
-        let is_needed = !it.signs || missed >= BEATS_MISSED_MAX && is_ageing;
+        let is_needed = !it.signs || missed >= ROUND_BLOCKS_MISSED_MAX && is_ageing;
         // A fleet that has made no round yet is calling the roll.
         if read.is_none() && (!is_needed && !it.is_slow || it.fleet == Height::default()) {
             return None;
         }
-        let slow_interval = SLOW_MARKER_INTERVAL.max(SLOW_MARKER_GAP * it.members as u32);
+        let slow_interval = SLOW_NONCE_INTERVAL.max(SLOW_NONCE_GAP * it.members as u32);
         let is_trailing = leads(it.fleet, it.frontier, TRAILING.0) && self.is_current(now);
         let interval = if is_trailing { TRAILING.1 } else { usual };
         let is_due = self.marked.is_none_or(|(at, fleet)| {
@@ -234,47 +242,48 @@ impl Freshness {
         // One that is drawn at the very moment of a read proves nothing to it.
         if is_due && read < Some(now) {
             self.marked = Some((now, it.fleet));
-            let marker = Marker(rng.random());
-            self.markers.push_front(([marker, marker.pleaded()], now));
-            self.markers.truncate(EVIDENCE_MAX);
+            let nonce = FreshnessNonce(rng.random());
+            self.nonces.push_front(([nonce, nonce.flooded()], now));
+            self.nonces.truncate(EVIDENCE_MAX);
         }
-        self.markers.front().map(|&([marker, _], _)| marker)
+        self.nonces.front().map(|&([nonce, _], _)| nonce)
     }
 
     /// Those since the last proof that have had their time.
-    fn beats_missed(&self, frontier: Height) -> usize {
-        let unproven = self.beats.iter().take_while(|(_, at)| Some(*at) > self.proven);
+    fn round_blocks_missed(&self, frontier: Height) -> usize {
+        let unproven = self.round_blocks.iter().take_while(|(_, at)| Some(*at) > self.proven);
         let is_past =
             |it: Height| it.epoch == frontier.epoch && it.round + ROUNDS_TO_PROOF < frontier.round;
-        unproven.filter(|(beat, _)| is_past(*beat)).count()
+        unproven.filter(|(round_block, _)| is_past(*round_block)).count()
     }
 
-    /// For when another has signed with this node's key. Markers drawn before that must not restore its
-    /// clearance, and a list that names this member may mean the other's beat.
+    /// For when another has signed with this node's key. Nonces drawn before that must not restore its
+    /// clearance, and a list that names this member may mean the other's round block.
     pub fn discard_evidence(&mut self) {
-        (self.beats, self.markers, self.marked) = Default::default();
+        (self.round_blocks, self.nonces, self.marked) = Default::default();
     }
 
-    /// For when the rounds that carried the last marker may have been skipped.
-    pub fn renew_marker(&mut self) {
+    /// For when the rounds that carried the last nonce may have been skipped.
+    pub fn renew_nonce(&mut self) {
         self.marked = None;
     }
 
     /// What the view shows that is newer than the last proof.
     pub fn look(&self, me: MemberId, view: &View<Payload>, order: &Order) -> Proofs {
-        let signed = |round| made_at(&self.beats, self.proven, |it| *it == view.at(round));
+        let signed = |round| made_at(&self.round_blocks, self.proven, |it| *it == view.at(round));
         let marked = |load: &Payload| self.marked_at(load, self.proven);
         Proofs(view.freshness((me, lowest(order)), marked, signed))
     }
 
-    /// The lowest round that had no quorum when a marker was drawn. A beat of its own can't clear a node.
-    pub fn after_marker(&self, me: MemberId, view: &View<Payload>, order: &Order) -> Option<Round> {
+    /// The lowest round that had no quorum when a nonce was drawn. A round block of its own can't
+    /// clear a node.
+    pub fn after_nonce(&self, me: MemberId, view: &View<Payload>, order: &Order) -> Option<Round> {
         let marked = |load: &Payload| self.marked_at(load, None);
         view.freshness((me, lowest(order)), marked, |_| None).first().map(|&(round, _)| round)
     }
 
     fn marked_at(&self, load: &Payload, after: Option<Duration>) -> Option<Duration> {
-        made_at(&self.markers, after, |ours| ours.iter().any(|it| load.markers.contains(it)))
+        made_at(&self.nonces, after, |ours| ours.iter().any(|it| load.nonces.contains(it)))
     }
 
     pub fn prove(&mut self, as_of: Duration) {
@@ -308,7 +317,7 @@ mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
     use tidewatch_fleet::{Crypto, Hash, Purpose, Timestamp, trial};
-    use tidewatch_order::{Beat, Checked, Leave, List};
+    use tidewatch_order::{Checked, Leave, List, RoundBlock};
 
     use super::*;
 
@@ -320,22 +329,29 @@ mod tests {
         Footing { frontier, fleet: frontier, signs, is_idle: false, is_slow: false, members: 4 }
     }
 
-    /// So many rounds by members 0 to 2, whose list carries the marker once.
-    fn view(rounds: Round, marker: Option<Marker>) -> View<Payload> {
+    /// So many rounds by members 0 to 2, whose list carries the nonce once.
+    fn view(rounds: Round, nonce: Option<FreshnessNonce>) -> View<Payload> {
         let crypto = Crypto::simulated(Hash::ZERO);
         let mut view = View::new(trial::genesis(&[1; 4]).roster().into(), 0);
         for round in 0..rounds {
             let below = round.checked_sub(2).and_then(|below| view.lists(below).next());
             let (height, list) = (view.at(round), below.map(Checked::citation));
-            let beat = Beat { height, time: Timestamp(0), list, cargo: [].into() };
+            let round_block =
+                RoundBlock { height, time: Timestamp(0), list, payload_blocks: [].into() };
             for id in 0..3 {
                 let key = trial::member_key(id.into());
-                let sum = crypto.sign_sum(&key, MemberId(id), Purpose::Event, height, beat.hash());
-                view.take_beats(&beat, &sum).unwrap();
+                let aggregate = crypto.sign_aggregate(
+                    &key,
+                    MemberId(id),
+                    Purpose::Event,
+                    height,
+                    round_block.hash(),
+                );
+                view.take_round_blocks(&round_block, &aggregate).unwrap();
             }
-            let (named, markers) =
-                (view.listable(round).unwrap(), marker.filter(|_| round == CARRIED_IN));
-            let load = Payload { markers: Vec::from_iter(markers), ..Payload::default() };
+            let (named, nonces) =
+                (view.listable(round).unwrap(), nonce.filter(|_| round == CARRIED_IN));
+            let load = Payload { nonces: Vec::from_iter(nonces), ..Payload::default() };
             let (members, digest) = (named.members().unwrap(), named.digest());
             let list = List { height, author: MemberId(0), members, digest, load };
             let list = Checked::sign(list, &crypto, &trial::member_key(0));
@@ -348,40 +364,40 @@ mod tests {
     fn look(rounds: Round, head: Round) -> (Option<Round>, Option<Duration>) {
         let (mut it, rng) = (Freshness::new(MADE_AT), &mut ChaCha8Rng::seed_from_u64(0));
         let (view, order) =
-            (view(rounds, it.marker(MADE_AT, footing(1, false), rng)), Order::after(head));
+            (view(rounds, it.nonce(MADE_AT, footing(1, false), rng)), Order::after(head));
         (
-            it.after_marker(MemberId(3), &view, &order),
+            it.after_nonce(MemberId(3), &view, &order),
             it.look(MemberId(3), &view, &order).reached_by(&order),
         )
     }
 
     #[test]
-    fn a_marker_proves_nothing_until_a_quorum_has_it_below_them() {
+    fn a_nonce_proves_nothing_until_a_quorum_has_it_below_them() {
         assert_eq!(look(CARRIED_IN + 2, CARRIED_IN - 2), (None, None));
         assert_eq!(look(CARRIED_IN + 3, CARRIED_IN - 2), (Some(CARRIED_IN + 2), Some(MADE_AT)));
     }
 
-    /// Another node may have decided that round before the marker was drawn.
+    /// Another node may have decided that round before the nonce was drawn.
     #[test]
     fn nor_until_the_round_four_below_that_quorum_is_decided() {
         assert_eq!(look(CARRIED_IN + 9, CARRIED_IN - 3).1, None);
     }
 
     #[test]
-    fn a_beat_that_is_listed_proves_its_signer_current_and_does_not_clear_it() {
+    fn a_round_block_that_is_listed_proves_its_signer_current_and_does_not_clear_it() {
         let (view, order) = (view(CARRIED_IN + 3, None), Order::after(CARRIED_IN - 2));
         let mut it = Freshness::new(MADE_AT);
         it.signed(MADE_AT, view.at(CARRIED_IN));
         let proven = [1, 3].map(|me| it.look(MemberId(me), &view, &order).reached_by(&order));
         assert_eq!(proven, [Some(MADE_AT), None]);
-        assert_eq!(it.after_marker(MemberId(1), &view, &order), None);
+        assert_eq!(it.after_nonce(MemberId(1), &view, &order), None);
     }
 
     #[test]
-    fn a_voter_sends_a_marker_only_once_its_beats_have_failed_it() {
+    fn a_voter_sends_a_nonce_only_once_its_round_blocks_have_failed_it() {
         let (mut it, rng) = (Freshness::new(MADE_AT), &mut ChaCha8Rng::seed_from_u64(0));
         (5..9).for_each(|round| it.signed(MADE_AT, Height { epoch: 0, round }));
-        let sends = [8, 9].map(|round| it.marker(MADE_AT, footing(round, true), rng).is_some());
+        let sends = [8, 9].map(|round| it.nonce(MADE_AT, footing(round, true), rng).is_some());
         assert_eq!(sends, [false, true]);
     }
 }

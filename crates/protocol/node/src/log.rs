@@ -56,7 +56,7 @@ pub enum Record {
     /// Which disk this is, and how far it is trusted. With none, it is its member's first.
     Provenance(Provenance),
     /// The evidence on which this node stands by its turbines. With none, it stands by none.
-    Watches(Changes),
+    Coverages(Changes),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -174,8 +174,9 @@ pub(crate) struct Log {
     /// The last epoch that this start has entered in the log, and the flush that followed.
     entered: (Epoch, Ticket),
     flush_due: Option<Duration>,
-    /// The flushes that save the last change of the watches, and the last that brought a doubt.
-    watches_at: Ticket,
+    /// The flushes that save the last change of the coverage records, and the last that brought a
+    /// doubt.
+    coverages_at: Ticket,
     doubts_at: Ticket,
     /// The last position that a flush was asked for, or that the log began with.
     pub position: u64,
@@ -231,15 +232,16 @@ impl Log {
         }
     }
 
-    /// Appends changes of the watches. They go with the next flush, or [`Log::flush_watches`].
-    pub fn watch(&mut self, changes: Changes, has_doubt: bool, out: &mut Vec<Effect>) {
-        self.append(&Record::Watches(changes), out);
-        self.watches_at = Ticket(self.issued.0 + 1);
-        self.doubts_at = if has_doubt { self.watches_at } else { self.doubts_at };
+    /// Appends changes of the coverage records. They go with the next flush, or
+    /// [`Log::flush_coverages`].
+    pub fn coverage(&mut self, changes: Changes, has_doubt: bool, out: &mut Vec<Effect>) {
+        self.append(&Record::Coverages(changes), out);
+        self.coverages_at = Ticket(self.issued.0 + 1);
+        self.doubts_at = if has_doubt { self.coverages_at } else { self.doubts_at };
     }
 
-    pub fn flush_watches(&mut self, out: &mut Vec<Effect>) {
-        if self.issued < self.watches_at && self.failure.is_none() {
+    pub fn flush_coverages(&mut self, out: &mut Vec<Effect>) {
+        if self.issued < self.coverages_at && self.failure.is_none() {
             self.flush(out);
         }
     }

@@ -1,8 +1,8 @@
 //! What each neighbour has said of its progress. It only steers whom we ask for what.
 //!
-//! A node that takes the fleet to be ahead holds back its beats. So while it is current, neighbours
-//! have a say in that by their weight. And one has none once it is known for a *bluffer*: it claimed
-//! a round that, as the node has proved since, nobody had reached by then.
+//! A node that takes the fleet to be ahead holds back its round blocks. So while it is current,
+//! neighbours have a say in that by their weight. And one has none once it is known for a
+//! *bluffer*: it claimed a round that, as the node has proved since, nobody had reached by then.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(crate) struct Neighbours {
     links: BTreeMap<MemberId, Link>,
     members: MemberSet,
     /// Those whose last summary said so.
-    guests: MemberSet,
+    light_peers: MemberSet,
     /// Those whose latest link spoke wire format 10.
     on_wire_10: MemberSet,
     typical: Typical,
@@ -80,13 +80,13 @@ impl Neighbours {
 
     pub fn insert(&mut self, peer: MemberId) {
         self.members.insert(peer);
-        self.guests.remove(peer);
+        self.light_peers.remove(peer);
         self.links.insert(peer, Link::default());
     }
 
     pub fn remove(&mut self, peer: MemberId) {
         self.members.remove(peer);
-        self.guests.remove(peer);
+        self.light_peers.remove(peer);
         self.links.remove(&peer);
     }
 
@@ -105,9 +105,9 @@ impl Neighbours {
     pub fn heard(&mut self, peer: MemberId, summary: Summary) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.summary = Some(summary);
-        match summary.is_guest {
-            true => self.guests.insert(peer),
-            false => self.guests.remove(peer),
+        match summary.is_light_peer {
+            true => self.light_peers.insert(peer),
+            false => self.light_peers.remove(peer),
         };
     }
 
@@ -123,9 +123,10 @@ impl Neighbours {
         links.filter_map(|(&peer, link)| Some((peer, link.summary?)))
     }
 
-    /// Those that have a use for pushes. A guest has all from its host, unless the fleet `is_stalled`.
+    /// Those that have a use for pushes. A light peer has all from its host, unless the fleet
+    /// `is_stalled`.
     pub fn listeners(&self, is_stalled: bool) -> MemberSet {
-        if is_stalled { self.members.clone() } else { self.members.difference(&self.guests) }
+        if is_stalled { self.members.clone() } else { self.members.difference(&self.light_peers) }
     }
 
     pub fn typical(&self) -> Typical {

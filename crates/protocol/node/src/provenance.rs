@@ -1,4 +1,4 @@
-//! The one verdict on a node's disk, which its votes, words and proposals all go by.
+//! The one verdict on a node's disk, which its votes, roll-call messages and proposals all go by.
 //!
 //! "I never did that" holds only for a stretch that this disk can show it has witnessed. The log's own
 //! file shows a copy or damage. It can't show that the node ran on another disk meanwhile, as when a
@@ -24,7 +24,7 @@ pub enum Verdict {
     /// A copy of a disk that had never been used. It may help a fleet to begin. Once that has begun
     /// without it, the original may have taken part, and this is `Unknown`.
     UnusedCopy,
-    /// It is empty, old or damaged. It is `Same` once a marker has cleared it.
+    /// It is empty, old or damaged. It is `Same` once a nonce has cleared it.
     Unknown,
 }
 

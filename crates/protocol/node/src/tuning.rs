@@ -16,21 +16,23 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_secs(3);
 #[derive(Debug, Clone)]
 pub struct Tuning {
     pub mesh: tidewatch_mesh::Tuning,
-    /// Whether a member bids for its own proposals. Without that they take about a round longer.
-    pub bids: bool,
-    /// How early a bid aims to be everywhere, as a share of the time that it takes to get there.
-    pub bid_margin: f32,
-    /// The same for a candidacy, whose readers may have to fetch what it mentions.
-    pub candidacy_margin: f32,
+    /// Whether a member proposes for its own proposals. Without that they take about a round
+    /// longer.
+    pub proposal_blocks: bool,
+    /// How early a proposal block aims to be everywhere, as a share of the time that it takes to
+    /// get there.
+    pub proposal_block_margin: f32,
+    /// The same for a candidate block, whose readers may have to fetch what it mentions.
+    pub candidate_block_margin: f32,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             mesh: tidewatch_mesh::Tuning::default(),
-            bids: true,
-            bid_margin: 0.05,
-            candidacy_margin: 0.85,
+            proposal_blocks: true,
+            proposal_block_margin: 0.05,
+            candidate_block_margin: 0.85,
         }
     }
 }

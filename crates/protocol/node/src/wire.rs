@@ -1,32 +1,33 @@
 //! What neighbours say to each other.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, Now, Sum, codec};
+use tidewatch_fleet::{Aggregate, Epoch, Height, MemberId, MemberSet, Now, codec};
 use tidewatch_ledger::{Certificate, UnverifiedProposal};
 use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
-pub use crate::agreement::payload::Marker;
+pub use crate::agreement::payload::FreshnessNonce;
 pub use crate::pool::{Entrusted, Hop, Mention, Note, NoteId};
 pub use crate::presence::message as presence;
-pub use crate::rounds::forks::Exhibit;
+pub use crate::rounds::forks::EvidenceItem;
 pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
 pub use crate::rounds::message::{
-    Abridged, Beats, Carried, Parcel, Place, Solo, Unread, Want, Wanted,
+    Abridged, Carried, Parcel, Place, RoundBlocks, Solo, Unread, Want, Wanted,
 };
-pub use crate::rounds::{Mark, Plea};
-pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
+pub use crate::rounds::{FloodedNonce, Mark};
+pub use crate::voting::roll_call::{Answer, Call, Crowd, RollCallMessage};
 use crate::{Effect, Events, Lane, MESSAGE_BYTES_MAX, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender's own beat, a line's sum or a total. Each holds as it is, unless it is on trust.
-    Beats(Beats),
+    /// The sender's own round block, a line's aggregate or a total. Each holds as it is, unless it
+    /// is on trust.
+    RoundBlocks(RoundBlocks),
     Want(Want),
-    /// The answer to a want. Each sum in it holds as it is.
+    /// The answer to a want. Each aggregate in it holds as it is.
     Events(Events),
     /// The sender's own, those of a line, or some to a checkpoint that differs from the sender's.
-    Attestations(Sum),
+    Attestations(Aggregate),
     Summary(Summary),
     Note(Note),
     /// Notes that are overdue, in case the neighbour missed them.
@@ -36,7 +37,7 @@ pub enum Message {
     Mesh(tidewatch_mesh::Message),
     Observed(Envelope),
     /// The signatures of the last rounds that the sender held before an absence.
-    LastRounds(Vec<Exhibit>),
+    LastRounds(Vec<EvidenceItem>),
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
@@ -45,12 +46,12 @@ pub enum Message {
     Round(Events),
     Presence(presence::Message),
     Parcel(Box<Parcel>),
-    Marker(Mark),
+    FreshnessNonce(Mark),
     Entrusted(Entrusted),
     /// Signatures on events, which the sender has checked, without the events.
-    Exhibits(Vec<Exhibit>),
+    EvidenceItems(Vec<EvidenceItem>),
     Carried(Hop, Carried),
-    /// The latest, from a host to its guest.
+    /// The latest, from a host to its light peer.
     Certificate(Box<Certificate>),
     Unrouted(Unrouted),
 }
@@ -58,16 +59,18 @@ pub enum Message {
 /// What travels only where the grid has failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unrouted {
-    /// Pushes bring the sender no quorum, so it asks for a lifeline.
+    /// Pushes bring the sender no quorum, so it asks for a fallback link.
     Unfed,
-    /// What has entered the view at the other end of a lifeline. Each sum in it holds as it is.
+    /// What has entered the view at the other end of a fallback link. Each aggregate in it holds as
+    /// it is.
     Passed(Events),
-    /// Overdue markers, signed by their authors.
-    Pleas(Vec<Plea>),
-    Signs(presence::Tip),
+    /// Overdue nonces, signed by their authors.
+    FloodedNonces(Vec<FloodedNonce>),
+    Heartbeats(presence::Tip),
     /// The sender's rounds are too slow to prove it current, so it asks for an echo.
     Ping(u64),
-    /// Since it had that ping, the sender has found that it has signed no beat from this height up.
+    /// Since it had that ping, the sender has found that it has signed no round block from this
+    /// height up.
     Echo(u64, Height),
 }
 
@@ -77,7 +80,7 @@ pub struct Summary {
     pub frontier: Height,
     pub certified: Height,
     /// It wants no pushes but from its host, which is the neighbour whose `lines` it takes.
-    pub is_guest: bool,
+    pub is_light_peer: bool,
     /// It is keeping up, and has the link to pass on its lines.
     pub relays: bool,
     /// Whether it takes the receiver's row, and its column.
@@ -90,20 +93,20 @@ pub struct Summary {
 
 impl Message {
     /// As few as hold them all.
-    pub(crate) fn exhibits(exhibits: Vec<Exhibit>) -> Vec<Message> {
-        let (mut pieces, mut room) = (Vec::<Vec<Exhibit>>::new(), 0);
-        for exhibit in exhibits {
-            let bytes = codec::encoded_len(&exhibit);
+    pub(crate) fn evidence_items(evidence_items: Vec<EvidenceItem>) -> Vec<Message> {
+        let (mut pieces, mut room) = (Vec::<Vec<EvidenceItem>>::new(), 0);
+        for evidence_item in evidence_items {
+            let bytes = codec::encoded_len(&evidence_item);
             match pieces.last_mut().filter(|_| bytes <= room) {
-                Some(last) => last.push(exhibit),
+                Some(last) => last.push(evidence_item),
                 None => {
-                    pieces.push(vec![exhibit]);
+                    pieces.push(vec![evidence_item]);
                     room = MESSAGE_BYTES_MAX / 2;
                 }
             }
             room = room.saturating_sub(bytes);
         }
-        pieces.into_iter().map(Message::Exhibits).collect()
+        pieces.into_iter().map(Message::EvidenceItems).collect()
     }
 
     /// Whether its receiver would pass it on.
@@ -111,15 +114,15 @@ impl Message {
         matches!(
             self,
             Message::Events(_)
-                | Message::Beats(_)
+                | Message::RoundBlocks(_)
                 | Message::Parcel(_)
                 | Message::Carried(..)
                 | Message::Note(_)
                 | Message::Entrusted(_)
-                | Message::Marker(_)
-                | Message::Unrouted(Unrouted::Passed(_) | Unrouted::Pleas(_))
+                | Message::FreshnessNonce(_)
+                | Message::Unrouted(Unrouted::Passed(_) | Unrouted::FloodedNonces(_))
                 | Message::Backlog(_)
-                | Message::Presence(presence::Message::Sign(_))
+                | Message::Presence(presence::Message::Heartbeat(_))
                 | Message::Round(_)
         )
     }
@@ -128,13 +131,13 @@ impl Message {
     pub(crate) fn is_push(&self) -> bool {
         matches!(
             self,
-            Message::Beats(_)
+            Message::RoundBlocks(_)
                 | Message::Parcel(_)
                 | Message::Carried(..)
                 | Message::Note(_)
                 | Message::Entrusted(_)
-                | Message::Marker(_)
-                | Message::Presence(presence::Message::Sign(_))
+                | Message::FreshnessNonce(_)
+                | Message::Presence(presence::Message::Heartbeat(_))
         )
     }
 }

@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
-    Crypto, Genesis, Hash, Height, MemberId, Now, RULES_NEWEST, SecretKey, StartId, Timestamp,
-    codec, trial,
+    Crypto, Genesis, Hash, Height, IncarnationId, MemberId, Now, RULES_NEWEST, SecretKey,
+    Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
     Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Origin,
@@ -118,7 +118,7 @@ impl Fleet {
     }
 
     fn propose(&mut self, author: MemberId, request: Request) -> Option<Hash> {
-        let start = StartId(self.ledger.former_fleets().len() as u64);
+        let start = IncarnationId(self.ledger.former_fleets().len() as u64);
         let origin = Origin { author, start, sequence: self.signed };
         let (crypto, key) = (Crypto::new(self.genesis.fleet()), trial::member_key(author.index()));
         let proposal = Proposal::sign(&crypto, &key, origin, self.time, request);
@@ -335,7 +335,7 @@ fn play(seed: u64) -> usize {
         let is_late = history[*seen].0.position() > kept.position();
         let mut records = Vec::from_iter(log[1..].iter().map(|it| codec::decode(it).unwrap()));
         records.retain(|it| {
-            !matches!(it, Record::Watches(_) | Record::Provenance(_) | Record::Opening { .. })
+            !matches!(it, Record::Coverages(_) | Record::Provenance(_) | Record::Opening { .. })
         });
         assert!(is_late || records.is_empty(), "one that knows no more brings something");
         brought.extend(records.into_iter().map(|it| (member, it)));

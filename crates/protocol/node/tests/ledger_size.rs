@@ -1,7 +1,8 @@
 //! How large liars can make the ledger that a returning node must fetch.
 
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
+    Crypto, Evidence, Hash, Height, IncarnationId, MemberId, Purpose, SecretKey, Timestamp, codec,
+    trial,
 };
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Enclosed, Ledger, Memory, Motion, Origin, Proposal,
@@ -24,7 +25,7 @@ struct Order {
 
 impl Order {
     /// Each under the start and the sequence that it is given.
-    fn take(&mut self, liar: u16, all: impl IntoIterator<Item = ((StartId, u64), Decision)>) {
+    fn take(&mut self, liar: u16, all: impl IntoIterator<Item = ((IncarnationId, u64), Decision)>) {
         self.take_dated(liar, self.time, all);
     }
 
@@ -32,7 +33,7 @@ impl Order {
         &mut self,
         liar: u16,
         made: Timestamp,
-        all: impl IntoIterator<Item = ((StartId, u64), Decision)>,
+        all: impl IntoIterator<Item = ((IncarnationId, u64), Decision)>,
     ) {
         let (key, author) = (trial::member_key(liar.into()), MemberId(liar));
         let sign = |((start, sequence), decision)| {
@@ -58,9 +59,11 @@ fn padding(of: (u16, u16, u64)) -> Hash {
 /// The two ways to take the most room with marks of starts.
 #[derive(Clone, Copy)]
 enum Marks {
-    /// The few passing starts that are always kept, with every word, and all the lasting ones.
+    /// The few passing starts that are always kept, with every isolation report, and all the
+    /// lasting ones.
     Widest,
-    /// As many of each kind as there may be room for, each with the longest word and this date.
+    /// As many of each kind as there may be room for, each with the longest isolation report and
+    /// this date.
     Longest(Timestamp),
 }
 
@@ -70,7 +73,7 @@ fn the_ledger_can_be_offered_after(liars: u16, marks: Marks) {
     let (crypto, ledger) = (Crypto::simulated(genesis.fleet()), Ledger::found(&genesis));
     let mut order = Order { crypto, ledger, time: genesis.founded, proposal_bytes: 0 };
     let size = |order: &Order| codec::encoded_len(&order.ledger) / 1000;
-    let start = |memory: Memory, number: u64| memory.start(StartId(u64::MAX - number));
+    let start = |memory: Memory, number: u64| memory.start(IncarnationId(u64::MAX - number));
 
     let own = start(Memory::Lasting, 5000);
     for liar in 0..liars {
@@ -98,15 +101,15 @@ fn the_ledger_can_be_offered_after(liars: u16, marks: Marks) {
         let (key, height) = (trial::member_key(liar.into()), Height { epoch: 0, round: 1 });
         let attest = |it| {
             let content = padding((liar, liar, it));
-            order.crypto.sign_sum(&key, MemberId(liar), Purpose::Attestation, height, content)
+            order.crypto.sign_aggregate(&key, MemberId(liar), Purpose::Attestation, height, content)
         };
         let terms: Vec<_> = (0..CONTENTS).map(attest).collect();
-        // No one sum may take over half of it.
-        let add = |half| order.crypto.add_sums(&Vec::from_iter(half)).into_inner();
-        let sums = terms.chunks(terms.len() / 2).map(add).collect();
+        // No one aggregate may take over half of it.
+        let add = |half| order.crypto.add_aggregates(&Vec::from_iter(half)).into_inner();
+        let aggregates = terms.chunks(terms.len() / 2).map(add).collect();
         order.take(
             MEMBERS as u16 - 1,
-            [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(sums)]))],
+            [((own, liar.into()), Decision::Expel(vec![Evidence::Aggregates(aggregates)]))],
         );
         for voucher in liar + 1..liars {
             let snapshots = (0..8).map(|it| padding((liar, voucher, it))).collect();
@@ -122,8 +125,9 @@ fn the_ledger_can_be_offered_after(liars: u16, marks: Marks) {
         proposal_bytes / 1000
     );
 
-    // For each liar: 20 bytes for each word of its lasting marks, where these take 17, the longest
-    // numbers in its wide ones, its older keys, and its offers where there is a register.
+    // For each liar: 20 bytes for each isolation report of its lasting marks, where these take 17,
+    // the longest numbers in its wide ones, its older keys, and its offers where there is a
+    // register.
     let slack = usize::from(liars) * (1024 * 20 - 970 * 17 + 32 * 12 + 16 * 20 + 12 * 160) / 1000;
     assert!(size(&order) + slack < 12_000, "no link of 2 Mbit/s brings that in a minute");
 
@@ -181,11 +185,11 @@ fn the_ledger_comes_in_two_minutes_after_new_keys(times: usize) {
         let act = Act::Rotate { member: name(honest), keys, stolen: true };
         let motion = Motion { act, via: name(last), reason: None, lapses: order.time };
         let approved = Approved::by(&order.crypto, motion, &[0, 1].map(trial::steward_key));
-        order.take(last, [((StartId(1), sequence), Decision::Motion(approved.into()))]);
+        order.take(last, [((IncarnationId(1), sequence), Decision::Motion(approved.into()))]);
         for liar in 0..liars {
             let snapshots = (0..8).map(|it| Hash::of("made up", &(sequence, liar, it))).collect();
             let vouch = Vouch { member: MemberId(honest), retired_keys, snapshots };
-            order.take(liar, [((StartId(1), sequence), Decision::Vouch(vouch))]);
+            order.take(liar, [((IncarnationId(1), sequence), Decision::Vouch(vouch))]);
         }
     }
     let bytes = codec::encoded_len(&order.ledger);

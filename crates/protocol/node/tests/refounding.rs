@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{Crypto, Height, MemberId, StartId, trial};
+use tidewatch_fleet::{Crypto, Height, IncarnationId, MemberId, trial};
 use tidewatch_ledger::{Certificate, Decision, Ledger, Origin, Proposal, Refounding, Request};
 use tidewatch_node::archive::Archive;
 
@@ -11,7 +11,7 @@ use tidewatch_node::archive::Archive;
 fn a_decision_of_the_old_fleet_gets_no_second_verdict_in_the_new() {
     let (genesis, key) = (trial::genesis(&[1; 7]), trial::member_key(0));
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
-    let origin = Origin { author: MemberId(0), start: StartId(1), sequence: 0 };
+    let origin = Origin { author: MemberId(0), start: IncarnationId(1), sequence: 0 };
     let request = Request::by("ada", Decision::Lockout { turbine: "T1".into() });
     let lockout = Proposal::sign(&crypto, &key, origin, genesis.founded, request);
     let first = ledger.apply(&crypto, genesis.founded, [&lockout]);

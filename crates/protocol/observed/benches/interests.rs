@@ -149,9 +149,9 @@ fn main() {
             group.clone().map(|it: usize| grown(it, at)).sum::<f64>()
                 / (group.len() * seconds) as f64
         };
-        let [received, sent, bulletins, disk] = [0, 1, 2, 3].map(|it| mean(it) * GB_A_MONTH);
+        let [received, sent, urgent_deltas, disk] = [0, 1, 2, 3].map(|it| mean(it) * GB_A_MONTH);
         let [signatures, busy, bursts, packets_in] = [4, 5, 6, 7].map(mean);
-        print!("{name:<10}{received:>13.1}{sent:>6.1}{bulletins:>10.1}");
+        print!("{name:<10}{received:>13.1}{sent:>6.1}{urgent_deltas:>10.1}");
         println!(
             "{packets_in:>14.1}{bursts:>12.1}{:>17.2}{signatures:>14.0}{busy:>7.2}",
             disk / 30.0
@@ -189,12 +189,13 @@ fn route(network: &mut Network, platforms: usize) {
 fn totals(node: &Node) -> [f64; 8] {
     let it = node.replica.progress();
     let [received, sent, signatures] =
-        [it.received_bytes, it.sent_bytes, it.runs + it.patches + it.bulletins].map(|it| it as f64);
-    let [bulletins, disk, bursts, packets_in] =
-        [node.bulletin_bytes, node.disk.written_bytes, node.bursts_sent, node.packets_received]
+        [it.received_bytes, it.sent_bytes, it.runs + it.patches + it.urgent_deltas]
+            .map(|it| it as f64);
+    let [urgent_deltas, disk, bursts, packets_in] =
+        [node.urgent_delta_bytes, node.disk.written_bytes, node.bursts_sent, node.packets_received]
             .map(|it| it as f64);
     let busy_ms = node.busy.as_secs_f64() * 1e3;
-    [received, sent, bulletins, disk, signatures, busy_ms, bursts, packets_in]
+    [received, sent, urgent_deltas, disk, signatures, busy_ms, bursts, packets_in]
 }
 
 /// Raises five alarms a second, and gives the times that those took to reach some platforms and some vessels, in order.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 
 use crate::state::dictionary::FLOORS;
 use crate::state::facts;
@@ -20,7 +20,7 @@ const LINGER: Duration = Duration::from_secs(120);
 /// A position among one start's changes. It means nothing on another node, or after a restart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Cursor {
-    pub start: StartId,
+    pub start: IncarnationId,
     pub changes: u64,
 }
 
@@ -38,7 +38,7 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub fn new(start: StartId) -> Changes {
+    pub fn new(start: IncarnationId) -> Changes {
         let end = Cursor { start, changes: 0 };
         Changes { end, keys: VecDeque::new(), watched_until: Duration::ZERO }
     }
@@ -90,14 +90,14 @@ mod tests {
 
     #[test]
     fn a_subscriber_resumes_where_it_was_or_is_told_that_it_lagged() {
-        let (mut changes, now) = (Changes::new(StartId(1)), Duration::ZERO);
+        let (mut changes, now) = (Changes::new(IncarnationId(1)), Duration::ZERO);
         let (_, begun) = changes.after(now, None, "a/", 9).unwrap();
         changes.note(now, || vec!["a/1", "b/1", "a/2"]);
         let (first, cursor) = changes.after(now, Some(begun), "a/", 1).unwrap();
         let (second, end) = changes.after(now, Some(cursor), "a/", 9).unwrap();
         assert_eq!([&*first[0].1, &*second[0].1], ["a/1", "a/2"]);
 
-        let of_another_start = Cursor { start: StartId(2), ..end };
+        let of_another_start = Cursor { start: IncarnationId(2), ..end };
         assert!(changes.after(now, Some(of_another_start), "", 9).is_err());
         changes.note(now, || vec!["a/3"; KEYS_MAX]);
         assert!(changes.after(now, Some(end), "", 9).is_ok());

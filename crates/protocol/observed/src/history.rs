@@ -34,7 +34,7 @@ mod updates;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, MemberId, Roster, Timestamp};
 
 pub use self::carried::{CARRIED_BYTES_MAX, Carried, carried};
 pub use self::forks::OldSeal;
@@ -356,7 +356,7 @@ impl Query {
     }
 
     /// What it wants of a stream's batches that come `after` one sequence and go `through` another.
-    fn within(&self, start: StartId, after: u64, through: u64) -> Option<(u64, u64)> {
+    fn within(&self, start: IncarnationId, after: u64, through: u64) -> Option<(u64, u64)> {
         let end = |ends: &Vec<Place>| {
             ends.iter().find(|place| place.start == start).map_or(0, |place| place.sequence)
         };

@@ -12,7 +12,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp};
 
 use crate::state::facts::Request;
 use crate::state::vector::{self, KeyId, Place};
@@ -119,7 +119,7 @@ impl Entry {
 pub struct Head {
     ticket: Ticket,
     /// The last on this disk.
-    start: StartId,
+    start: IncarnationId,
     /// When this member was last found to have had another disk.
     lost_at: Option<Timestamp>,
     /// The last number that each client has lost, and that any may have.
@@ -138,7 +138,7 @@ impl Head {
 pub struct Memory {
     head: Head,
     /// The start that was listed last before this one, if it had this memory.
-    listed: Option<StartId>,
+    listed: Option<IncarnationId>,
     /// Each with its number, or with zero if it is from before this memory began.
     entries: BTreeMap<IdempotencyKey, (Entry, u64)>,
     oldest_first: BTreeMap<Client, VecDeque<IdempotencyKey>>,
@@ -150,9 +150,9 @@ impl Memory {
     /// It goes on from the last of the log's `heads` only if that memory had the start which was `listed` last
     /// beside the key. Otherwise another disk may have been used since. Later starts may have found no room to be listed.
     pub fn recover(
-        (heads, listed): (&[Head], Option<StartId>),
+        (heads, listed): (&[Head], Option<IncarnationId>),
         entries: Vec<(Entry, u64)>,
-        (start, random): (StartId, u64),
+        (start, random): (IncarnationId, u64),
     ) -> Memory {
         let lost_at = heads.last().and_then(|it| it.lost_at);
         let had_it = |last: &Head| {
@@ -194,7 +194,7 @@ impl Memory {
         self.head.ticket
     }
 
-    pub fn start(&self) -> StartId {
+    pub fn start(&self) -> IncarnationId {
         self.head.start
     }
 
@@ -300,11 +300,11 @@ fn prefix<const N: usize>(hash: Hash) -> [u8; N] {
 mod tests {
     use super::*;
 
-    const PLACE: Place = Place { start: StartId(0), sequence: 1 };
+    const PLACE: Place = Place { start: IncarnationId(0), sequence: 1 };
 
     #[test]
     fn a_busy_client_loses_only_its_own_keys_and_tickets() {
-        let mut memory = Memory::recover((&[], None), Vec::new(), (StartId(0), 7));
+        let mut memory = Memory::recover((&[], None), Vec::new(), (IncarnationId(0), 7));
         let (modest, busy) =
             (IdempotencyKey::new("plant", "1"), IdempotencyKey::new("bridge", "0"));
         let first = memory.ticket();
@@ -323,12 +323,13 @@ mod tests {
     #[test]
     fn a_ticket_outlasts_a_restart_but_not_another_disk() {
         let key = IdempotencyKey::new("plant", "1");
-        let memory = Memory::recover((&[], None), Vec::new(), (StartId(5), 7));
+        let memory = Memory::recover((&[], None), Vec::new(), (IncarnationId(5), 7));
         let ticket: Ticket = memory.ticket().to_string().parse().unwrap();
         let after = |listed| {
             let head = [memory.head().clone()];
-            Memory::recover((&head, Some(listed)), Vec::new(), (StartId(3), 8)).reaches(ticket, key)
+            Memory::recover((&head, Some(listed)), Vec::new(), (IncarnationId(3), 8))
+                .reaches(ticket, key)
         };
-        assert_eq!([memory.start(), StartId(2)].map(after), [true, false]);
+        assert_eq!([memory.start(), IncarnationId(2)].map(after), [true, false]);
     }
 }

@@ -29,6 +29,7 @@ pub use changes::{Cursor, Lagged};
 pub use idempotency::{BadTicket, IdempotencyKey, Ticket};
 pub use port::{Briefing, Envelope, FleetTime, Notice, Port, Report, Routes, Vouched, turn};
 pub use replica::absences::Coverage;
+pub use replica::compact_deltas::{CompactDeltas, Signatures};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::errands::{Done, Errand};
@@ -37,15 +38,14 @@ pub use replica::heads::PROOF_WAIT;
 pub use replica::interests::{Interests, Restraint};
 pub use replica::message::{Message, Pace, Reply, Request, Span};
 pub use replica::recall::Missed;
-pub use replica::sequels::{Sequels, Signatures};
 pub use replica::showing::{Showing, Unkept};
 pub use replica::{
     Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,
 };
 pub use shares::Shares;
 pub use state::entry::Kind;
-pub use state::excerpt::is_urgent;
 pub use state::source::{Quality, Source};
+pub use state::urgent_snapshot::is_urgent;
 pub use state::value::Value;
 pub use update::{Action, BATCH_UPDATES_MAX, Update, WriteError, compose};
 pub use view::{Content, Delay, Reading, STALE_AFTER, View};

@@ -74,7 +74,7 @@ pub enum Record {
     Patch(Arc<Patch>, Vec<Place>, Check),
     /// One that readers have been shown. It is followed by those of its pages that its author's last did not have. It is
     /// no part of history, and so is framed as nobody's.
-    Excerpt(Box<Manifest>),
+    UrgentSnapshot(Box<Manifest>),
     /// One that a later key's took in at that time, and which is kept in case a refounding leaves that key out. It is
     /// followed by its pages, and framed as nobody's too.
     Forebear(Box<Manifest>, Timestamp),
@@ -133,8 +133,12 @@ pub fn snapshot(snapshot: &Snapshot, held: &BTreeMap<PageId, Page>) -> Vec<u8> {
     with_pages(record, snapshot, held)
 }
 
-pub(crate) fn excerpt(excerpt: &Snapshot, last: Option<&Snapshot>) -> Vec<u8> {
-    with_pages(frame(None, &Record::Excerpt(excerpt.manifest().into())), excerpt, &pages_of(last))
+pub(crate) fn urgent_snapshot(urgent_snapshot: &Snapshot, last: Option<&Snapshot>) -> Vec<u8> {
+    with_pages(
+        frame(None, &Record::UrgentSnapshot(urgent_snapshot.manifest().into())),
+        urgent_snapshot,
+        &pages_of(last),
+    )
 }
 
 pub(crate) fn forebear((snapshot, since): &(Arc<Snapshot>, Timestamp)) -> Vec<u8> {
@@ -142,8 +146,8 @@ pub(crate) fn forebear((snapshot, since): &(Arc<Snapshot>, Timestamp)) -> Vec<u8
     with_pages(record, snapshot, &BTreeMap::new())
 }
 
-/// The excerpt that was logged after its author's `last`, or a forebear.
-pub(crate) fn replay_excerpt(
+/// The urgent snapshot that was logged after its author's `last`, or a forebear.
+pub(crate) fn replay_urgent_snapshot(
     manifest: &Manifest,
     pages: Unpack,
     last: Option<&Snapshot>,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, MemberSet, StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, MemberId, MemberSet, Timestamp};
 
 use self::context::Context;
 pub(crate) use self::context::TOMBSTONE_AGE_MIN;
@@ -189,7 +189,7 @@ pub fn compose<'a>(
 /// What an author goes by as it writes.
 pub(crate) struct Author<'a> {
     pub me: MemberId,
-    pub start: Option<StartId>,
+    pub start: Option<IncarnationId>,
     pub tip: &'a Contribution,
     /// Its branches that the tip has not absorbed.
     pub apart: Vec<&'a Contribution>,

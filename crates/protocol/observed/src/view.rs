@@ -23,11 +23,11 @@ use self::tallies::Suspects;
 use crate::state::cell;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::SHARED;
-use crate::state::excerpt::is_urgent;
 use crate::state::facts::{self, Facts};
 use crate::state::holding::Holding;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Quality;
+use crate::state::urgent_snapshot::is_urgent;
 use crate::state::vector::{KeyId, Place};
 
 #[derive(Debug, Clone)]
@@ -37,8 +37,8 @@ pub struct View {
     snapshots: Vec<Arc<Snapshot>>,
     /// Beside each snapshot, its author and that one's facts.
     authors: Vec<(MemberId, Arc<OnceLock<Facts>>)>,
-    /// By author, what its urgent keys are read from, if an excerpt is among that.
-    excerpts: BTreeMap<MemberId, Vec<Arc<Snapshot>>>,
+    /// By author, what its urgent keys are read from, if an urgent snapshot is among that.
+    urgent_snapshots: BTreeMap<MemberId, Vec<Arc<Snapshot>>>,
     /// The authors whose urgent keys may be as old as their others.
     set_back: MemberSet,
     /// The authors that are known to have written more, and perhaps to urgent keys.
@@ -46,7 +46,8 @@ pub struct View {
     /// The authors whose other keys are taken only once in each `period`, or are behind.
     pub delayed: MemberSet,
     period: Duration,
-    /// The authors whose excerpts are shown though their snapshots have not come when asked for.
+    /// The authors whose urgent snapshots are shown though their snapshots have not come when asked
+    /// for.
     pub overdue: MemberSet,
     /// By writer, the removers whose floors it has yet to reach here. They are worked out when first needed.
     unmet_floors: OnceLock<BTreeMap<MemberId, MemberSet>>,
@@ -61,13 +62,13 @@ impl View {
             it.branches().iter().map(|b| (b.clone(), (b.author, it.facts.clone())))
         };
         let (snapshots, authors) = holdings.into_iter().flat_map(branches).unzip();
-        let (excerpts, set_back, delayed, period) = Default::default();
+        let (urgent_snapshots, set_back, delayed, period) = Default::default();
         let (behind, overdue, unmet_floors, listers) = Default::default();
         View {
             roster,
             snapshots,
             authors,
-            excerpts,
+            urgent_snapshots,
             set_back,
             behind,
             delayed,
@@ -86,11 +87,15 @@ impl View {
         self.review_lister(author);
     }
 
-    pub(crate) fn set_excerpts(&mut self, author: MemberId, shown: Option<Vec<Arc<Snapshot>>>) {
+    pub(crate) fn set_urgent_snapshots(
+        &mut self,
+        author: MemberId,
+        shown: Option<Vec<Arc<Snapshot>>>,
+    ) {
         self.unmet_floors.take();
         match shown {
-            Some(shown) => self.excerpts.insert(author, shown),
-            None => self.excerpts.remove(&author),
+            Some(shown) => self.urgent_snapshots.insert(author, shown),
+            None => self.urgent_snapshots.remove(&author),
         };
         self.review_lister(author);
     }
@@ -109,7 +114,8 @@ impl View {
 
     fn has_a_list(&self, author: MemberId) -> bool {
         let wholes = self.snapshots_of(author);
-        let mut shown = wholes.iter().chain(self.excerpts.get(&author).into_iter().flatten());
+        let mut shown =
+            wholes.iter().chain(self.urgent_snapshots.get(&author).into_iter().flatten());
         !wholes.is_empty() && shown.any(|it| it.contribution.keys.has_a_list)
     }
 
@@ -195,21 +201,23 @@ impl View {
     /// With `only` these of some authors' snapshots.
     fn read_with(&self, key: &str, only: &BTreeMap<MemberId, &[Arc<Snapshot>]>) -> Option<Reading> {
         let authors = self.snapshots_under(key).chunk_by(|a, b| a.author == b.author);
-        let excerpts = Some(&self.excerpts).filter(|it| !it.is_empty() && is_urgent(key));
-        let authors = authors
-            .map(|own| excerpts.and_then(|it| it.get(&own[0].author)).map_or(own, Vec::as_slice));
+        let urgent_snapshots =
+            Some(&self.urgent_snapshots).filter(|it| !it.is_empty() && is_urgent(key));
+        let authors = authors.map(|own| {
+            urgent_snapshots.and_then(|it| it.get(&own[0].author)).map_or(own, Vec::as_slice)
+        });
         let authors = authors.map(|own| only.get(&own[0].author).copied().unwrap_or(own));
         let entries = authors.map(|own| (own[0].author, cell::join(&contributions(own), key)));
         let members =
             Vec::from_iter(entries.filter(|it| !it.1.is_empty() && !facts::is_hidden(key)));
         let cells = |author| {
             let own = self.snapshots_of(author);
-            (own.len() > 1 || excerpts.is_some_and(|it| it.contains_key(&author)))
+            (own.len() > 1 || urgent_snapshots.is_some_and(|it| it.contains_key(&author)))
                 .then(|| own.iter().map(|it| it.contribution.entries_of(key)).collect())
         };
         let graves = Graves::of(&members).with_wholes(&members, cells);
         let holds = |author, place| {
-            let ahead = excerpts.and_then(|it| it.get(&author)).into_iter().flatten();
+            let ahead = urgent_snapshots.and_then(|it| it.get(&author)).into_iter().flatten();
             ahead.chain(self.snapshots_of(author)).any(|it| it.vector().covers(place))
         };
         let unmet = if key.starts_with(SHARED) { self.unmet_floors() } else { &BTreeMap::new() };
@@ -219,7 +227,8 @@ impl View {
     }
 
     fn unmet_floors(&self) -> &BTreeMap<MemberId, MemberSet> {
-        let shown = |it| self.excerpts.get(&it).map_or(self.snapshots_of(it), Vec::as_slice);
+        let shown =
+            |it| self.urgent_snapshots.get(&it).map_or(self.snapshots_of(it), Vec::as_slice);
         self.unmet_floors.get_or_init(|| {
             let mut unmet = BTreeMap::<_, MemberSet>::new();
             for remover in self.roster.iter().flat_map(|it| shown(it.0)) {
@@ -238,7 +247,7 @@ impl View {
     ///
     /// A removed member may have saved more than reached anyone, or a thief of its key may have signed the last of it.
     /// Shared keys are left out of that, since they are hearsay anyway, and a counter's doubt would never end. And
-    /// what only an excerpt holds can't be passed on, so it is lost if its author and every relay are.
+    /// what only an urgent snapshot holds can't be passed on, so it is lost if its author and every relay are.
     fn is_unproven(&self, key: &str, author: MemberId, place: Place) -> bool {
         self.roster.active(author).is_none() && !key.starts_with(SHARED)
             || self.overdue.contains(author)
@@ -260,7 +269,7 @@ impl View {
         let whole = self.snapshots_under(prefix);
         for snapshot in whole
             .iter()
-            .chain(whole.iter().filter_map(|it| self.excerpts.get(&it.author)).flatten())
+            .chain(whole.iter().filter_map(|it| self.urgent_snapshots.get(&it.author)).flatten())
         {
             let candidates = snapshot.contribution.keys.keys_from(prefix.max(after));
             let candidates = candidates.filter(|key| !facts::is_hidden(key));

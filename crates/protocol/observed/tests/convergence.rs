@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidewatch_fleet::{Crypto, Hash, MemberId, StartId, Timestamp, trial};
+use tidewatch_fleet::{Crypto, Hash, IncarnationId, MemberId, Timestamp, trial};
 use tidewatch_observed::state::batch::Batch;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
@@ -110,7 +110,7 @@ fn sign_all(acts: &[Act], lying: bool) -> Vec<Signed> {
             _ => earlier.last().unwrap().clone(),
         };
         starts[act.author] += u64::from(matches!(act.turn, Turn::Restart | Turn::Restore(_)));
-        let start = StartId(starts[act.author]);
+        let start = IncarnationId(starts[act.author]);
         let before =
             base.as_ref().map_or_else(Contribution::default, |it| it.contribution().clone());
 

@@ -3,10 +3,10 @@
 //! While it runs it signs only upwards, in each [`Lane`]. But it can't tell an old disk from a current
 //! one, so after every start it signs nothing until it is *cleared*, in one of two ways.
 //!
-//! - A marker that it drew after starting shows that round K had no quorum then. A list of round K
-//!   takes such a quorum, a beat of K+1 does too, and cargo of K+4 takes a list of K or above. So it
-//!   signed none of those. It must also have ordered all that was final then, or that might have
-//!   closed the epoch and let it sign in the next.
+//! - A nonce that it drew after starting shows that round K had no quorum then. A list of round K
+//!   takes such a quorum, a round block of K+1 does too, and a payload block of K+4 takes a list of
+//!   K or above. So it signed none of those. It must also have ordered all that was final then, or
+//!   that might have closed the epoch and let it sign in the next.
 //! - The fleet is stalled, perhaps for want of this member, and a roll call shows nothing of its own
 //!   that the disk lacks. A disk that is known to be empty, copied or damaged is *suspect*, and may
 //!   not take this way.
@@ -15,39 +15,44 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Epoch, Height, MemberId, Purpose, Round};
 
 use crate::flaws::{Flaw, one_if, planted};
-use crate::{CARGO_REACH, Order, Role, View};
+use crate::{Order, PAYLOAD_BLOCK_REACH, Role, View};
 
 /// Odd and even lists go apart, since a round may need its list after the next has one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    Beat,
+    RoundBlock,
     EvenList,
     OddList,
-    Bid,
-    Candidacy,
+    ProposalBlock,
+    CandidateBlock,
 }
 
 impl Lane {
-    pub const ALL: [Lane; 5] =
-        [Lane::Beat, Lane::EvenList, Lane::OddList, Lane::Bid, Lane::Candidacy];
+    pub const ALL: [Lane; 5] = [
+        Lane::RoundBlock,
+        Lane::EvenList,
+        Lane::OddList,
+        Lane::ProposalBlock,
+        Lane::CandidateBlock,
+    ];
 
     pub fn of_list(round: Round) -> Lane {
         let is_even = round.is_multiple_of(2) || planted(Flaw::OneFenceForLists);
         if is_even { Lane::EvenList } else { Lane::OddList }
     }
 
-    pub fn of_cargo(role: Role) -> Lane {
+    pub fn of_payload_block(role: Role) -> Lane {
         match role {
-            Role::Bid => Lane::Bid,
-            Role::Candidacy => Lane::Candidacy,
+            Role::ProposalBlock => Lane::ProposalBlock,
+            Role::CandidateBlock => Lane::CandidateBlock,
         }
     }
 
     pub fn of_claim(purpose: Purpose, round: Round) -> Option<Lane> {
         match purpose {
             Purpose::List => Some(Lane::of_list(round)),
-            Purpose::Bid => Some(Lane::Bid),
-            Purpose::Candidacy => Some(Lane::Candidacy),
+            Purpose::ProposalBlock => Some(Lane::ProposalBlock),
+            Purpose::CandidateBlock => Some(Lane::CandidateBlock),
             _ => None,
         }
     }
@@ -58,8 +63,9 @@ impl Lane {
 pub struct Fences([Height; Lane::ALL.len()]);
 
 impl Fences {
-    /// A member's first fences, where this rule begins in `epoch`. The sums of its earlier events look
-    /// just like those of beats, and anyone can replay them to [`Clearance::note_own`].
+    /// A member's first fences, where this rule begins in `epoch`. The aggregates of its earlier
+    /// events look just like those of round blocks, and anyone can replay them to
+    /// [`Clearance::note_own`].
     pub fn before(epoch: Epoch) -> Fences {
         Fences([Height { epoch, round: 0 }; Lane::ALL.len()])
     }
@@ -84,7 +90,7 @@ impl<P> View<P> {
         let mut fences = Fences::default();
         for (&round, layer) in &self.layers {
             let has_signed = |lane: &Lane| match lane {
-                Lane::Beat => layer.authors.contains(member),
+                Lane::RoundBlock => layer.authors.contains(member),
                 _ => layer.headers.contains_key(&(member, *lane)),
             };
             Lane::ALL.into_iter().filter(has_signed).for_each(|it| fences.pass(it, self.at(round)));
@@ -130,19 +136,21 @@ impl Clearance {
     }
 
     /// Clears the member, if `order` has come far enough. [`View::freshness`] must have given this
-    /// round for a marker that was drawn since the start, and `order` be of the same epoch.
+    /// round for a nonce that was drawn since the start, and `order` be of the same epoch.
     ///
     /// The whole log must then be flushed, and the clearance saved. Unsaved, a crash makes the member
     /// suspect again. Saved without the log, a power cut can leave it fenced above the last quorum.
-    pub fn clear_by_marker(&mut self, fresh: Height, order: &Order) -> bool {
+    pub fn clear_by_nonce(&mut self, fresh: Height, order: &Order) -> bool {
         if !self.is_cleared
             && (order.has_all_before(fresh.round) || planted(Flaw::ClearedWithoutOrder))
         {
             for lane in Lane::ALL {
                 let round = match lane {
                     Lane::EvenList | Lane::OddList => fresh.round - one_if(Flaw::ResumesListsEarly),
-                    Lane::Beat => fresh.round + 1 - one_if(Flaw::ResumesBeatsEarly),
-                    _ => fresh.round + CARGO_REACH - one_if(Flaw::ResumesCargoEarly),
+                    Lane::RoundBlock => fresh.round + 1 - one_if(Flaw::ResumesRoundBlocksEarly),
+                    _ => {
+                        fresh.round + PAYLOAD_BLOCK_REACH - one_if(Flaw::ResumesPayloadBlocksEarly)
+                    }
                 };
                 self.fences.raise(lane, Height { round, ..fresh });
             }
@@ -157,7 +165,11 @@ impl Clearance {
 
     /// Whether an answer to its roll call shows nothing that the disk lacks.
     pub fn agrees_with(&self, answer: &Fences) -> bool {
-        let lanes = if planted(Flaw::RollCallOfBeatsOnly) { &[Lane::Beat][..] } else { &Lane::ALL };
+        let lanes = if planted(Flaw::RollCallOfRoundBlocksOnly) {
+            &[Lane::RoundBlock][..]
+        } else {
+            &Lane::ALL
+        };
         lanes.iter().all(|&lane| answer.of(lane) <= self.fences.of(lane))
     }
 
@@ -175,7 +187,7 @@ impl Clearance {
     }
 
     /// Notes an event that bears this member's signature. If the disk did not know of it, the disk is
-    /// old or the key is in use elsewhere: the clearance is void, a new marker is due, and this says so.
+    /// old or the key is in use elsewhere: the clearance is void, a new nonce is due, and this says so.
     pub fn note_own(&mut self, lane: Lane, height: Height) -> bool {
         let is_unknown = height >= self.fences.of(lane);
         if is_unknown {

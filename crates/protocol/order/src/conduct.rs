@@ -5,7 +5,7 @@
 //! or by making a quorum before a slow member has signed. So a member that is *stuck* goes by rank
 //! alone, jumps no round, and is patient. With W for its patience:
 //!
-//! - a lister waits W for the beats that its quorum lacks;
+//! - a lister waits W for the round blocks that its quorum lacks;
 //! - a member waits 2W for the first-ranked list, so it outlasts that lister;
 //! - but only W/2 once the round has a quorum without it, so the next lister outlasts it in turn.
 //!
@@ -19,7 +19,8 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Round, Timestamp};
 
 use crate::flaws::{Flaw, planted};
 use crate::{
-    BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Clearance, Lane, List, Order, Role, Slot, View,
+    Citation, Clearance, Lane, List, Order, PAYLOAD_BLOCK_REACH, PROPOSAL_BLOCKS_MAX, PayloadBlock,
+    Role, RoundBlock, Slot, View,
 };
 
 /// The least that two rounds take, and far less than any satellite link allows. Without it, liars and
@@ -46,7 +47,7 @@ const HOLDS_OUT: Duration = Duration::from_millis(3200);
 /// A second covers for a first that has just gone dark.
 const STANDING: usize = 2;
 
-/// So many close candidacies, within so many rounds, are no accident.
+/// So many close candidate blocks, within so many rounds, are no accident.
 const CLOSE_ROUNDS_MIN: usize = 3;
 const CONTEST_ROUNDS: Round = 6;
 
@@ -60,7 +61,7 @@ pub struct Quorums {
 }
 
 impl Quorums {
-    /// To be called after the view has taken beats or lists. Each epoch needs a new one.
+    /// To be called after the view has taken round blocks or lists. Each epoch needs a new one.
     pub fn note<P>(&mut self, view: &View<P>, uptime: Duration) {
         let lowest = view.frontier().saturating_sub(UNJUMPED_ROUNDS + 1);
         self.since.retain(|&round, _| round >= lowest);
@@ -73,13 +74,14 @@ impl Quorums {
                 self.since.insert(round, uptime);
                 let recent = round.saturating_sub(CONTEST_ROUNDS)..round;
                 self.is_contested =
-                    recent.filter(|&it| has_close_candidacy(view, it)).count() >= CLOSE_ROUNDS_MIN;
+                    recent.filter(|&it| has_close_candidate_block(view, it)).count()
+                        >= CLOSE_ROUNDS_MIN;
             }
         }
     }
 
-    /// Whether candidacies keep being cited by hardly more than a quorum, though more than that sign.
-    /// A list then elects one only if it names the latecomers too.
+    /// Whether candidate blocks keep being cited by hardly more than a quorum, though more than
+    /// that sign. A list then elects one only if it names the latecomers too.
     pub fn is_contested(&self) -> bool {
         self.is_contested
     }
@@ -94,13 +96,15 @@ impl Quorums {
 }
 
 /// Whether most of the next round cite one, but over a fifth do not.
-fn has_close_candidacy<P>(view: &View<P>, round: Round) -> bool {
+fn has_close_candidate_block<P>(view: &View<P>, round: Round) -> bool {
     let signing = view.weights.weigh(view.authors(round + 1));
-    view.all_cargo(round).filter(|it| it.slot.role == Role::Candidacy).any(|cargo| {
-        let others = view.layers.get(&(round + 1)).map(|it| it.not_citing(cargo.slot));
-        let against = view.weights.weigh(&others.unwrap_or_default());
-        against * 2 < signing && against * 5 > signing
-    })
+    view.payload_blocks(round).filter(|it| it.slot.role == Role::CandidateBlock).any(
+        |payload_block| {
+            let others = view.layers.get(&(round + 1)).map(|it| it.not_citing(payload_block.slot));
+            let against = view.weights.weigh(&others.unwrap_or_default());
+            against * 2 < signing && against * 5 > signing
+        },
+    )
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -120,16 +124,18 @@ pub struct Conduct<'a, P> {
     pub order: &'a Order,
     pub clearance: &'a Clearance,
     pub quorums: &'a Quorums,
-    /// For how many rounds one pending proposal or marker has been the oldest that this member holds,
+    /// For how many rounds one pending proposal or nonce has been the oldest that this member holds,
     /// of those that a head could take now. Its age would not do: under a backlog every proposal is
     /// old, and longer waits would make the backlog worse.
     pub oldest_pending_rounds: Round,
-    /// False while bidding is closed.
-    pub cites_bids: bool,
-    /// Whether a candidacy of the round below the frontier has come, but not all that it mentions.
-    pub is_cargo_coming: bool,
-    /// Members whose beats keep differing from the rest. They may send their cargo to only some, which
-    /// makes its election close. So they are passed over as forkers are, unless this member is stuck.
+    /// False while the proposal window is closed.
+    pub cites_proposal_blocks: bool,
+    /// Whether a candidate block of the round below the frontier has come, but not all that it
+    /// mentions.
+    pub is_payload_block_coming: bool,
+    /// Members whose round blocks keep differing from the rest. They may send their payload blocks
+    /// to only some, which makes its election close. So they are passed over as forkers are, unless
+    /// this member is stuck.
     pub loners: &'a MemberSet,
 }
 
@@ -146,21 +152,21 @@ impl<P> Conduct<'_, P> {
         (PATIENCE * (1 << (age / DOUBLING_ROUNDS).min(16))).min(PATIENCE_MAX)
     }
 
-    pub fn next_beat(&self) -> Due<Beat> {
+    pub fn next_round_block(&self) -> Due<RoundBlock> {
         let may_jump = !self.is_stuck() || planted(Flaw::JumpsWhenStuck);
         let frontier = self.view.frontier();
         let lowest = if may_jump { frontier } else { frontier.saturating_sub(UNJUMPED_ROUNDS) };
         for round in lowest.max(self.view.floor())..=frontier {
-            if !self.may_sign(Lane::Beat, round) {
+            if !self.may_sign(Lane::RoundBlock, round) {
                 continue;
             }
             let overtaken = self.quorums.of_any_from(round).map(|at| at + self.patience() / 2);
-            let beat = self.beat(round);
-            let wanted = beat.as_ref().map(|beat| self.waits_until(beat));
+            let round_block = self.round_block(round);
+            let wanted = round_block.as_ref().map(|round_block| self.waits_until(round_block));
             let until = wanted.into_iter().chain(overtaken).min();
-            match (until.map(|it| it.max(self.paced_until(round))), beat) {
+            match (until.map(|it| it.max(self.paced_until(round))), round_block) {
                 (Some(until), _) if until > self.now.uptime => return Due::At(until),
-                (_, Some(beat)) => return Due::Now(beat),
+                (_, Some(round_block)) => return Due::Now(round_block),
                 (_, None) => {}
             }
         }
@@ -185,13 +191,14 @@ impl<P> Conduct<'_, P> {
         Some(List { height, author: self.me, members, digest, load })
     }
 
-    /// Whether it is due to stand for head, even with nothing to carry.
-    /// It must do so no later than it signs its beat of that round, since stuck members wait for it.
+    /// Whether it is due to stand for head, even with nothing to carry. It must do so no later than
+    /// it signs its round block of that round, since stuck members wait for it.
     pub fn stands_in(&self, round: Round) -> bool {
         self.rank_as_candidate(round).is_some_and(|rank| rank < STANDING)
     }
 
-    /// Whether it is the next after those who are due. No election waits for its candidacy, so that may come late.
+    /// Whether it is the next after those who are due. No election waits for its candidate block,
+    /// so that may come late.
     pub fn is_spare_candidate(&self, round: Round) -> bool {
         self.rank_as_candidate(round) == Some(STANDING)
     }
@@ -199,16 +206,18 @@ impl<P> Conduct<'_, P> {
     fn rank_as_candidate(&self, round: Round) -> Option<usize> {
         let heard = self.heard(self.view.frontier().saturating_sub(1));
         let mut due = self.view.candidates(round).into_iter().filter(|&it| heard.contains(it));
-        due.position(|it| it == self.me).filter(|_| self.may_sign(Lane::Candidacy, round))
+        due.position(|it| it == self.me).filter(|_| self.may_sign(Lane::CandidateBlock, round))
     }
 
-    /// A bid or a candidacy, on the newest list in reach. Nothing if there is none.
-    pub fn cargo(&self, round: Round, role: Role, load: P) -> Option<Cargo<P>> {
-        let mut reach = (round.saturating_sub(CARGO_REACH).max(self.view.floor())..round).rev();
+    /// A proposal block or a candidate block, on the newest list in reach. Nothing if there is
+    /// none.
+    pub fn payload_block(&self, round: Round, role: Role, load: P) -> Option<PayloadBlock<P>> {
+        let mut reach =
+            (round.saturating_sub(PAYLOAD_BLOCK_REACH).max(self.view.floor())..round).rev();
         let on = |round| Some((round, self.best_ranked(round, self.citable(round))?));
         let (list_round, list) = reach.find_map(on)?;
         let (height, slot) = (self.view.at(round), Slot { role, author: self.me });
-        Some(Cargo { height, slot, time: self.now.wall, list_round, list, load })
+        Some(PayloadBlock { height, slot, time: self.now.wall, list_round, list, load })
     }
 
     fn open_rounds(&self) -> Round {
@@ -248,7 +257,8 @@ impl<P> Conduct<'_, P> {
         !self.view.forkers().contains(member) && (!self.loners.contains(member) || self.is_stuck())
     }
 
-    /// Itself, and those with a beat in this round or the last, but for those that it does not trust.
+    /// Itself, and those with a round block in this round or the last, but for those that it does
+    /// not trust.
     fn heard(&self, round: Round) -> MemberSet {
         let heard = self.view.authors(round).union(self.view.authors(round.saturating_sub(1)));
         let heard = heard.difference(self.view.forkers());
@@ -258,27 +268,36 @@ impl<P> Conduct<'_, P> {
     }
 
     /// The best that it could sign now.
-    fn beat(&self, round: Round) -> Option<Beat> {
+    fn round_block(&self, round: Round) -> Option<RoundBlock> {
         if !self.view.holds_round_below(round) {
             return None;
         }
-        let (list, cargo) = match round.checked_sub(2) {
-            Some(below) => (Some(self.best_list(below)?), self.citable_cargo(round - 1)),
+        let (list, payload_blocks) = match round.checked_sub(2) {
+            Some(below) => (Some(self.best_list(below)?), self.citable_payload_blocks(round - 1)),
             None => (None, Vec::new()),
         };
         // Whole seconds, so that most members sign one body. Rounded down, it could meet a deadline that has passed.
         let time = Timestamp(self.now.wall.0.checked_next_multiple_of(1000).unwrap_or(u64::MAX));
-        Some(Beat { height: self.view.at(round), time, list, cargo: cargo.into() })
+        Some(RoundBlock {
+            height: self.view.at(round),
+            time,
+            list,
+            payload_blocks: payload_blocks.into(),
+        })
     }
 
     /// A view that holds two variants knows their author for a forker, so these are one for each slot.
-    fn citable_cargo(&self, round: Round) -> Vec<(Slot, Hash)> {
-        let cargo = |role| {
-            let held = self.view.all_cargo(round).map(|cargo| (cargo.slot, cargo.hash()));
+    fn citable_payload_blocks(&self, round: Round) -> Vec<(Slot, Hash)> {
+        let payload_blocks = |role| {
+            let held = self
+                .view
+                .payload_blocks(round)
+                .map(|payload_block| (payload_block.slot, payload_block.hash()));
             held.filter(move |(slot, _)| slot.role == role && self.is_trusted(slot.author))
         };
-        let bids = cargo(Role::Bid).take(if self.cites_bids { BIDS_MAX } else { 0 });
-        bids.chain(cargo(Role::Candidacy)).collect()
+        let proposal_blocks = payload_blocks(Role::ProposalBlock)
+            .take(if self.cites_proposal_blocks { PROPOSAL_BLOCKS_MAX } else { 0 });
+        proposal_blocks.chain(payload_blocks(Role::CandidateBlock)).collect()
     }
 
     /// A forker's or a loner's lists only if there are no others.
@@ -315,20 +334,28 @@ impl<P> Conduct<'_, P> {
         since.filter(|_| !planted(Flaw::NoPace)).map_or(Duration::ZERO, |since| since + PACE)
     }
 
-    /// Until when it holds out for a better beat than this.
-    fn waits_until(&self, beat: &Beat) -> Duration {
-        let (Some(list), round) = (beat.list, beat.height.round) else { return Duration::ZERO };
+    /// Until when it holds out for a better round block than this.
+    fn waits_until(&self, round_block: &RoundBlock) -> Duration {
+        let (Some(list), round) = (round_block.list, round_block.height.round) else {
+            return Duration::ZERO;
+        };
         let wait = if self.is_stuck() {
             let lister = self.view.listers(round - 2).find(|&it| self.is_trusted(it));
             let candidate =
                 self.view.candidates(round - 1).into_iter().find(|&it| self.is_trusted(it));
-            let slot = candidate.map(|author| Slot { role: Role::Candidacy, author });
-            let lacks_candidacy = slot.is_some_and(|slot| beat.cargo.iter().all(|it| it.0 != slot));
-            let lacks = lister != Some(list.author) || self.is_stuck_on_a_head() && lacks_candidacy;
+            let slot = candidate.map(|author| Slot { role: Role::CandidateBlock, author });
+            let lacks_candidate_block =
+                slot.is_some_and(|slot| round_block.payload_blocks.iter().all(|it| it.0 != slot));
+            let lacks =
+                lister != Some(list.author) || self.is_stuck_on_a_head() && lacks_candidate_block;
             let times = if planted(Flaw::WaitsNoLongerThanListers) { 1 } else { 2 };
             lacks.then(|| self.patience() * times)
-        } else if round == 2 && beat.height.epoch > 0 && !self.cites_first_candidacy(beat) {
-            // A whole change of roster has waited for the first candidacies, which come just behind the first lists.
+        } else if round == 2
+            && round_block.height.epoch > 0
+            && !self.cites_first_candidate_block(round_block)
+        {
+            // A whole change of roster has waited for the first candidate blocks, which come just
+            // behind the first lists.
             Some(2 * PATIENCE)
         } else {
             // Its own would be no better than one that names all who are here.
@@ -337,19 +364,21 @@ impl<P> Conduct<'_, P> {
             let own = has_more.then(|| self.view.listable(round - 2)).flatten();
             let own = own.map(|own| self.view.hardness_of((round - 2, &own), self.weighed_from()));
             let is_bettered = own > self.hardness(round - 2, list);
-            match is_bettered || self.quorums.is_contested && self.awaits_beats(round - 2) {
+            match is_bettered || self.quorums.is_contested && self.awaits_round_blocks(round - 2) {
                 true => Some(3 * PATIENCE),
-                false => self.is_cargo_coming.then_some(PATIENCE),
+                false => self.is_payload_block_coming.then_some(PATIENCE),
             }
         };
         self.quorums.of(round - 1).zip(wait).map_or(Duration::ZERO, |(since, wait)| since + wait)
     }
 
-    fn cites_first_candidacy(&self, beat: &Beat) -> bool {
-        let (below, role) = (beat.height.round - 1, Role::Candidacy);
+    fn cites_first_candidate_block(&self, round_block: &RoundBlock) -> bool {
+        let (below, role) = (round_block.height.round - 1, Role::CandidateBlock);
         let heard = self.heard(below);
         let first = self.view.candidates(below).into_iter().find(|&it| heard.contains(it));
-        first.is_none_or(|author| beat.cargo.iter().any(|it| it.0 == Slot { role, author }))
+        first.is_none_or(|author| {
+            round_block.payload_blocks.iter().any(|it| it.0 == Slot { role, author })
+        })
     }
 
     /// When it is to list a round, or to think again whether it must.
@@ -368,7 +397,9 @@ impl<P> Conduct<'_, P> {
         let calls_from = needed_at
             + match () {
                 () if self.is_stuck() => self.patience(),
-                () if !has_list && over_at.is_some() && self.awaits_beats(round) => 2 * PATIENCE,
+                () if !has_list && over_at.is_some() && self.awaits_round_blocks(round) => {
+                    2 * PATIENCE
+                }
                 () => Duration::ZERO,
             };
         let waited = self.now.uptime.saturating_sub(calls_from);
@@ -385,14 +416,14 @@ impl<P> Conduct<'_, P> {
         let is_contested = self.quorums.is_contested && !self.is_stuck();
         let patience = if is_contested { 2 * PATIENCE } else { self.patience() };
         Some(match () {
-            () if !self.awaits_beats(round) => since,
+            () if !self.awaits_round_blocks(round) => since,
             () if self.is_stuck() => since + patience,
             // A soft list holds up the order for two rounds or four, and a late one only for its crossing.
             () => over_at.unwrap_or(since + HOLDS_OUT).max(since + patience),
         })
     }
 
-    fn awaits_beats(&self, round: Round) -> bool {
+    fn awaits_round_blocks(&self, round: Round) -> bool {
         let expected = if self.is_stuck() { self.view.voters() } else { &self.heard(round) };
         let to_come = expected.difference(self.view.authors(round)).difference(self.view.forkers());
         let could_harden =

@@ -1,8 +1,9 @@
 //! The three kinds of event, as they are hashed and signed.
 //!
-//! Beats are signed with BLS for [`Purpose::Event`], so those with one body add up to one sum. Lists
-//! and cargo are signed with Ed25519 as a [`Claim`] on their epoch and round. That claim is the
-//! event's *header*: two headers for one place convict their author without either event.
+//! Round blocks are signed with BLS for [`Purpose::Event`], so those with one body add up to one
+//! aggregate. Lists and payload blocks are signed with Ed25519 as a [`Claim`] on their epoch and
+//! round. That claim is the event's *header*: two headers for one place convict their author
+//! without either event.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -17,15 +18,18 @@ use crate::flaws::{Flaw, planted};
 
 /// How many of a round's ranking may stand for head.
 pub const CANDIDATES: usize = 8;
-/// How many bids one beat may cite. It bounds a body, and so what a round can elect.
-pub const BIDS_MAX: usize = 12;
-/// Cargo cites a list at most so many rounds below it, which lets it leave before its round.
-pub const CARGO_REACH: Round = 4;
+/// How many proposal blocks one round block may cite. It bounds a body, and so what a round can
+/// elect.
+pub const PROPOSAL_BLOCKS_MAX: usize = 12;
+/// A payload block cites a list at most so many rounds below it, which lets it leave before its
+/// round.
+pub const PAYLOAD_BLOCK_REACH: Round = 4;
 
-/// The load of a bid or a list: any one proposal but the largest withdrawals and expulsions. No list
-/// may carry more, since a forker can have every node fetch one variant of it for each liar.
+/// The load of a proposal block or a list: any one proposal but the largest withdrawals and
+/// expulsions. No list may carry more, since a forker can have every node fetch one variant of it
+/// for each liar.
 pub const LIGHT_BYTES_MAX: usize = 2560;
-/// The load of a candidacy: some 60 proposals. Of its variants only a winner need be fetched.
+/// The load of a candidate block: some 60 proposals. Of its variants only a winner need be fetched.
 pub const HEAVY_BYTES_MAX: usize = 8 * 1024;
 /// What the [`HEAVY_RANKS`] may add to that: the largest evidence, in its proposal.
 pub const BULK_BYTES_MAX: usize = Evidence::BYTES_MAX + 2048;
@@ -35,12 +39,12 @@ pub const HEAVY_RANKS: usize = 4;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// Asks to be elected for its own proposals.
-    Bid,
+    ProposalBlock,
     /// Asks to be the round's head.
-    Candidacy,
+    CandidateBlock,
 }
 
-/// One author's place among a round's cargo. Each has an election.
+/// One author's place among a round's payload blocks. Each has an election.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slot {
     pub role: Role,
@@ -56,16 +60,16 @@ pub struct Citation {
 
 /// The body of what every voter signs in each round. It names no author, so that many can share it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct RoundBlock {
     pub height: Height,
     pub time: Timestamp,
     /// Of two rounds below, so there is none in rounds 0 and 1.
     pub list: Option<Citation>,
     /// Of the round below, in ascending order, with one variant for each slot.
-    pub cargo: Arc<[(Slot, Hash)]>,
+    pub payload_blocks: Arc<[(Slot, Hash)]>,
 }
 
-/// A quorum of the beats of its own round, one for each of `members`.
+/// A quorum of the round blocks of its own round, one for each of `members`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct List<P> {
     pub height: Height,
@@ -76,13 +80,13 @@ pub struct List<P> {
     pub load: P,
 }
 
-/// A list spelt out: each body that it names, in order of hash, with whose beats those are.
+/// A list spelt out: each body that it names, in order of hash, with whose round blocks those are.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parents(pub Vec<(Hash, MemberSet)>);
 
-/// A bid or a candidacy.
+/// A proposal block or a candidate block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cargo<P> {
+pub struct PayloadBlock<P> {
     pub height: Height,
     pub slot: Slot,
     /// Its author's own clock, which never becomes agreed time.
@@ -95,13 +99,13 @@ pub struct Cargo<P> {
 impl Role {
     pub fn purpose(self) -> Purpose {
         match self {
-            Role::Bid => Purpose::Bid,
-            Role::Candidacy => Purpose::Candidacy,
+            Role::ProposalBlock => Purpose::ProposalBlock,
+            Role::CandidateBlock => Purpose::CandidateBlock,
         }
     }
 }
 
-impl Beat {
+impl RoundBlock {
     pub fn hash(&self) -> Hash {
         Hash::of("beat", self)
     }
@@ -140,7 +144,7 @@ impl<P: Serialize> Claimed for List<P> {
     }
 }
 
-impl<P: Serialize> Claimed for Cargo<P> {
+impl<P: Serialize> Claimed for PayloadBlock<P> {
     fn claim(&self) -> Claim {
         let (place, content) = ((self.height.epoch, self.height.round), Hash::of("cargo", self));
         Claim { purpose: self.slot.role.purpose(), author: self.slot.author, place, content }
@@ -153,7 +157,7 @@ impl Claimed for Claim {
     }
 }
 
-/// A list, cargo or a bare header, with a signature that is as yet unchecked.
+/// A list, payload block or a bare header, with a signature that is as yet unchecked.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed<T> {
     pub event: T,

@@ -1,18 +1,19 @@
-//! Proving forks of lists and cargo, which take two headers. Forks of beats take two sums, and are
-//! proven from [`Signatures`](crate::Signatures).
+//! Proving forks of lists and payload blocks, which take two headers. Forks of round blocks take
+//! two aggregates, and are proven from [`Signatures`](crate::Signatures).
 //!
-//! Nobody needs cargo that loses its election, so two variants that were shown to two halves of the
-//! fleet might never meet. But the beats that cite them do meet, and that is a [`Dispute`].
+//! Nobody needs a payload block that loses its election, so two variants that were shown to two
+//! halves of the fleet might never meet. But the round blocks that cite them do meet, and that is a
+//! [`Dispute`].
 
 use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Claim, Equivocation, Hash, MemberId, MemberSet, Round, SignedClaim};
 
-use crate::{CARGO_REACH, Checked, Lane, Slot, View};
+use crate::{Checked, Lane, PAYLOAD_BLOCK_REACH, Slot, View};
 
-/// A header to ask for, because beats cite two variants of its slot. A liar may cite a hash that
-/// nobody signed, but an honest citer holds the header. So ask first for those with most citers, and
-/// spend only so much on any one.
+/// A header to ask for, because round blocks cite two variants of its slot. A liar may cite a hash
+/// that nobody signed, but an honest citer holds the header. So ask first for those with most
+/// citers, and spend only so much on any one.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Dispute {
     pub claim: Claim,
@@ -20,7 +21,8 @@ pub struct Dispute {
 }
 
 impl<P> View<P> {
-    /// Those of whom two beats, lists, bids or candidacies of one round have been seen.
+    /// Those of whom two round blocks, lists, proposal blocks or candidate blocks of one round have
+    /// been seen.
     pub fn forkers(&self) -> &MemberSet {
         &self.forkers
     }
@@ -44,11 +46,12 @@ impl<P> View<P> {
         self.note(header.header());
     }
 
-    /// Of the cargo of `round`, where the author is not yet known to fork.
+    /// Of the payload blocks of `round`, where the author is not yet known to fork.
     pub fn disputes(&self, round: Round) -> Vec<Dispute> {
         let mut cited = BTreeMap::<Slot, BTreeMap<Hash, MemberSet>>::new();
-        for (_, beat, signers) in self.beats(round + 1) {
-            for &(slot, hash) in beat.cargo.iter().filter(|it| !self.forkers.contains(it.0.author))
+        for (_, round_block, signers) in self.round_blocks(round + 1) {
+            for &(slot, hash) in
+                round_block.payload_blocks.iter().filter(|it| !self.forkers.contains(it.0.author))
             {
                 let citers = cited.entry(slot).or_default().entry(hash).or_default();
                 *citers = citers.union(signers);
@@ -57,7 +60,7 @@ impl<P> View<P> {
         let (mut disputes, place) = (Vec::new(), (self.roster().epoch, round));
         for (Slot { role, author }, mut variants) in cited {
             let headers = self.layers.get(&round).map(|layer| &layer.headers);
-            match headers.and_then(|it| it.get(&(author, Lane::of_cargo(role)))) {
+            match headers.and_then(|it| it.get(&(author, Lane::of_payload_block(role)))) {
                 Some(held) => _ = variants.remove(&held.claim.content),
                 None if variants.len() < 2 => continue,
                 None => {}
@@ -73,7 +76,7 @@ impl<P> View<P> {
     /// The signature must have been checked.
     pub(crate) fn note(&mut self, second: SignedClaim) {
         let Claim { purpose, author, place: (epoch, round), content } = second.claim;
-        let is_in_reach = (self.floor()..=self.frontier() + CARGO_REACH).contains(&round);
+        let is_in_reach = (self.floor()..=self.frontier() + PAYLOAD_BLOCK_REACH).contains(&round);
         let is_voter = epoch == self.roster().epoch && self.voters().contains(author);
         let Some(lane) = Lane::of_claim(purpose, round).filter(|_| is_in_reach && is_voter) else {
             return;

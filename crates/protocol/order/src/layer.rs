@@ -1,5 +1,5 @@
-//! The events of one round. Beats are held by body, as sets of members, so that neither time nor
-//! memory is spent on each member.
+//! The events of one round. Round blocks are held by body, as sets of members, so that neither time
+//! nor memory is spent on each member.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,7 +9,9 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, SignedClaim, Tim
 use crate::ranking::{CANDIDATE, ranking, shuffle};
 use crate::room::Bombs;
 use crate::votes::Ballot;
-use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
+use crate::{
+    CANDIDATES, Checked, Citation, Count, Lane, List, Parents, PayloadBlock, RoundBlock, Slot,
+};
 
 /// With a third dark, the first twelve who are heard are nearly always among these. Any more take a new shuffle.
 pub const LISTERS_KEPT: usize = 28;
@@ -18,14 +20,14 @@ pub const LISTERS_KEPT: usize = 28;
 pub(crate) struct Layer<P> {
     pub bodies: BTreeMap<Hash, Body>,
     pub authors: MemberSet,
-    /// Those with two beats or more here.
+    /// Those with two round blocks or more here.
     pub forked: MemberSet,
     /// Who cites each list, and any variant of each slot. With these a count need not go through the
     /// bodies, of which liars can make hundreds.
     pub list_citers: BTreeMap<Citation, MemberSet>,
     pub slot_citers: BTreeMap<Slot, MemberSet>,
     pub lists: BTreeMap<Citation, Listed<P>>,
-    pub cargo: BTreeMap<(Slot, Hash), Checked<Cargo<P>>>,
+    pub payload_blocks: BTreeMap<(Slot, Hash), Checked<PayloadBlock<P>>>,
     /// The first to come for each place, whether or not its event was taken.
     pub headers: BTreeMap<(MemberId, Lane), SignedClaim>,
     /// How many branches beyond the cap have been taken, in all and on each member's account.
@@ -37,9 +39,9 @@ pub(crate) struct Layer<P> {
 
 #[derive(Clone)]
 pub(crate) struct Body {
-    pub beat: Beat,
+    pub round_block: RoundBlock,
     pub signers: MemberSet,
-    /// The signers of whom this was the first beat to come.
+    /// The signers of whom this was the first round block to come.
     pub firsts: MemberSet,
 }
 
@@ -50,7 +52,7 @@ pub(crate) struct Listed<P> {
     /// The weighted median of their clocks.
     pub time: Timestamp,
     pub bombs: Bombs,
-    /// How the beats that cite it vote, in each count that has been asked for.
+    /// How the round blocks that cite it vote, in each count that has been asked for.
     pub ballots: RefCell<BTreeMap<Count, Ballot>>,
 }
 
@@ -76,7 +78,7 @@ impl<P> Layer<P> {
             list_citers: BTreeMap::new(),
             slot_citers: BTreeMap::new(),
             lists: BTreeMap::new(),
-            cargo: BTreeMap::new(),
+            payload_blocks: BTreeMap::new(),
             headers: BTreeMap::new(),
             beyond: 0,
             sponsored: BTreeMap::new(),
@@ -86,34 +88,37 @@ impl<P> Layer<P> {
     }
 
     /// None of `signers` may have this body here yet.
-    pub fn add(&mut self, hash: Hash, beat: &Beat, signers: &MemberSet) {
+    pub fn add(&mut self, hash: Hash, round_block: &RoundBlock, signers: &MemberSet) {
         let (signed, firsts) = (MemberSet::new(), MemberSet::new());
-        let new = || Body { beat: beat.clone(), signers: signed, firsts };
+        let new = || Body { round_block: round_block.clone(), signers: signed, firsts };
         let body = self.bodies.entry(hash).or_insert_with(new);
         body.signers = body.signers.union(signers);
         body.firsts = body.firsts.union(&signers.difference(&self.authors));
         self.forked = self.forked.union(&signers.intersection(&self.authors));
         self.authors = self.authors.union(signers);
-        if let Some(list) = beat.list {
+        if let Some(list) = round_block.list {
             self.list_citers.entry(list).or_default().insert_all(signers);
         }
-        for &(slot, _) in beat.cargo.iter() {
+        for &(slot, _) in round_block.payload_blocks.iter() {
             let citers = self.slot_citers.entry(slot).or_default();
             *citers = citers.union(signers);
         }
     }
 
-    /// Those with a beat here that cites no variant of the slot.
+    /// Those with a round block here that cites no variant of the slot.
     pub fn not_citing(&self, slot: Slot) -> MemberSet {
         let Some(citers) = self.slot_citers.get(&slot) else { return self.authors.clone() };
         if citers.overlap(&self.forked) == 0 {
             return self.authors.difference(citers);
         }
-        let others = self.bodies.values().filter(|it| it.beat.cargo.iter().all(|it| it.0 != slot));
+        let others = self
+            .bodies
+            .values()
+            .filter(|it| it.round_block.payload_blocks.iter().all(|it| it.0 != slot));
         others.fold(MemberSet::new(), |all, body| all.union(&body.signers))
     }
 
-    /// The first beat to come from each of `members`.
+    /// The first round block to come from each of `members`.
     pub fn firsts_of(&self, members: &MemberSet) -> Parents {
         let parts = self.bodies.iter().map(|(&hash, it)| (hash, it.firsts.intersection(members)));
         Parents(parts.filter(|(_, signers)| !signers.is_empty()).collect())
@@ -129,11 +134,11 @@ impl<P> Layer<P> {
     }
 
     /// All of `parents` must be here.
-    pub fn beats<'a>(
+    pub fn round_blocks<'a>(
         &'a self,
         parents: &'a Parents,
-    ) -> impl Iterator<Item = (&'a Beat, &'a MemberSet)> {
-        parents.0.iter().map(|(hash, named)| (&self.bodies[hash].beat, named))
+    ) -> impl Iterator<Item = (&'a RoundBlock, &'a MemberSet)> {
+        parents.0.iter().map(|(hash, named)| (&self.bodies[hash].round_block, named))
     }
 
     pub fn lists_by(&self, author: MemberId) -> impl Iterator<Item = &Listed<P>> {
@@ -141,8 +146,8 @@ impl<P> Layer<P> {
         from.take_while(move |(it, _)| it.author == author).map(|(_, listed)| listed)
     }
 
-    pub fn cargo_in(&self, slot: Slot) -> impl Iterator<Item = &Checked<Cargo<P>>> {
-        let from = self.cargo.range((slot, Hash::ZERO)..);
-        from.take_while(move |((it, _), _)| *it == slot).map(|(_, cargo)| cargo)
+    pub fn payload_blocks_in(&self, slot: Slot) -> impl Iterator<Item = &Checked<PayloadBlock<P>>> {
+        let from = self.payload_blocks.range((slot, Hash::ZERO)..);
+        from.take_while(move |((it, _), _)| *it == slot).map(|(_, payload_block)| payload_block)
     }
 }

@@ -1,9 +1,10 @@
-//! From verdicts to one order: a round's elected bids by author, then its head, then the next round.
+//! From verdicts to one order: a round's elected proposal blocks by author, then its head, then the
+//! next round.
 //!
-//! The *head* is the best-ranked elected candidacy, once all above it are passed over. No winner is
-//! overlooked: a quorum of the next round cites it, so one beat of any quorum there does. All that a
-//! winner brings is fixed by hashes and by the round of the last head, so a node that starts from a
-//! certificate gets the same.
+//! The *head* is the best-ranked elected candidate block, once all above it are passed over. No
+//! winner is overlooked: a quorum of the next round cites it, so one round block of any quorum
+//! there does. All that a winner brings is fixed by hashes and by the round of the last head, so a
+//! node that starts from a certificate gets the same.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -13,22 +14,25 @@ use tidewatch_fleet::{Hash, Round, Timestamp};
 
 use crate::flaws::{Flaw, one_if, planted};
 use crate::layer::Listed;
-use crate::{CARGO_REACH, Cargo, Checked, Citation, Count, List, Role, Slot, Timing, View};
+use crate::{
+    Checked, Citation, Count, List, PAYLOAD_BLOCK_REACH, PayloadBlock, Role, Slot, Timing, View,
+};
 
 /// How far past the time of its list a winner's author is believed, in choosing what a recount asks.
 const AUTHOR_LEAD_MAX: Duration = Duration::from_secs(120);
 
 /// The lowest round that matters to the heads after this one.
 ///
-/// This head's own list may be [`CARGO_REACH`] rounds down, and those that it leads to two more. The
-/// next head reaches to just above that, so liars can't choose their lists to leave a gap.
+/// This head's own list may be [`PAYLOAD_BLOCK_REACH`] rounds down, and those that it leads to two
+/// more. The next head reaches to just above that, so liars can't choose their lists to leave a
+/// gap.
 pub fn floor_below(head: Round) -> Round {
-    head.saturating_sub(CARGO_REACH + 1)
+    head.saturating_sub(PAYLOAD_BLOCK_REACH + 1)
 }
 
 #[derive(Debug, Clone)]
 pub struct Winner<P> {
-    pub cargo: Checked<Cargo<P>>,
+    pub payload_block: Checked<PayloadBlock<P>>,
     /// The weighted median of the clocks that its list names, so between two honest ones. It may be
     /// earlier than that of the winner before.
     pub time: Timestamp,
@@ -42,12 +46,12 @@ pub struct Winner<P> {
 impl<P> Winner<P> {
     /// Only a head may change the roster.
     pub fn is_head(&self) -> bool {
-        self.cargo.slot.role == Role::Candidacy
+        self.payload_block.slot.role == Role::CandidateBlock
     }
 
     /// What it hands the ledger, in order.
     pub fn loads(&self) -> impl Iterator<Item = &P> {
-        self.lists.iter().map(|list| &list.load).chain([&self.cargo.load])
+        self.lists.iter().map(|list| &list.load).chain([&self.payload_block.load])
     }
 }
 
@@ -56,7 +60,7 @@ pub enum Next<P> {
     Winner(Winner<P>),
     /// This is elected, and must be fetched. Those who cite it in the next round hold it.
     Lacks(Round, Slot, Hash),
-    /// More beats must come, or the epoch is closed.
+    /// More round blocks must come, or the epoch is closed.
     Open,
     /// The view's floor is from a later head than this order has taken. Start again from that head.
     Behind,
@@ -67,8 +71,8 @@ pub struct Order {
     last_head: Round,
     /// The lowest round that may still have winners.
     round: Round,
-    /// Of that round, the last bid that is done with.
-    last_bid: Option<Slot>,
+    /// Of that round, the last proposal block that is done with.
+    last_proposal_block: Option<Slot>,
     /// Those of the next winner, ascending, while it is being recounted.
     deadlines: Option<Vec<Timestamp>>,
     /// A quorum of row 2 is against that winner in a recount, which therefore ends no sooner than row 3.
@@ -77,13 +81,14 @@ pub struct Order {
 }
 
 impl Order {
-    /// Carries on after the head of this round. An epoch starts after 0, which can have no cargo.
+    /// Carries on after the head of this round. An epoch starts after 0, which can have no payload
+    /// blocks.
     pub fn after(last_head: Round) -> Order {
         let round = last_head + 1;
         Order {
             last_head,
             round,
-            last_bid: None,
+            last_proposal_block: None,
             deadlines: None,
             is_put_off: false,
             is_closed: false,
@@ -128,16 +133,16 @@ impl Order {
             return Next::Behind;
         }
         let Some((slot, hash)) = self.elected(view) else { return Next::Open };
-        let Some(cargo) = view.cargo(self.round, slot, hash) else {
+        let Some(payload_block) = view.payload_block(self.round, slot, hash) else {
             return Next::Lacks(self.round, slot, hash);
         };
-        let mut winner = self.describe(view, cargo);
+        let mut winner = self.describe(view, payload_block);
         let deadlines = self.deadlines.get_or_insert_with(|| {
             let mut ascending = deadlines(&winner);
             ascending.sort_unstable();
             ascending
         });
-        match last_missed(view, (cargo, winner.time), deadlines) {
+        match last_missed(view, (payload_block, winner.time), deadlines) {
             Ok(missed) => winner.missed = missed,
             Err(recount) => {
                 self.is_put_off =
@@ -146,8 +151,8 @@ impl Order {
             }
         }
         match slot.role {
-            Role::Bid => (self.last_bid, self.deadlines) = (Some(slot), None),
-            Role::Candidacy => *self = Order::after(self.round),
+            Role::ProposalBlock => (self.last_proposal_block, self.deadlines) = (Some(slot), None),
+            Role::CandidateBlock => *self = Order::after(self.round),
         }
         Next::Winner(winner)
     }
@@ -156,15 +161,15 @@ impl Order {
     fn elected<P>(&mut self, view: &View<P>) -> Option<(Slot, Hash)> {
         while !self.is_closed && view.has_quorum(self.round + 1) {
             let count = Count::first(self.round);
-            while let Some(slot) = self.next_bid(view) {
+            while let Some(slot) = self.next_proposal_block(view) {
                 match view.verdict(count, slot) {
                     Some(Some(hash)) => return Some((slot, hash)),
-                    None if !planted(Flaw::StepsOverOpenBid) => return None,
-                    _ => self.last_bid = Some(slot),
+                    None if !planted(Flaw::StepsOverOpenProposalBlock) => return None,
+                    _ => self.last_proposal_block = Some(slot),
                 }
             }
             for author in view.candidates(self.round) {
-                let slot = Slot { role: Role::Candidacy, author };
+                let slot = Slot { role: Role::CandidateBlock, author };
                 if let Some(hash) = view.verdict(count, slot)? {
                     return Some((slot, hash));
                 }
@@ -174,24 +179,27 @@ impl Order {
         None
     }
 
-    /// A bid that no beat here cites is passed over by those very beats, which are a quorum.
-    fn next_bid<P>(&self, view: &View<P>) -> Option<Slot> {
-        let from = self.last_bid.map_or(Bound::Unbounded, Bound::Excluded);
+    /// A proposal block that no round block here cites is passed over by those very round blocks,
+    /// which are a quorum.
+    fn next_proposal_block<P>(&self, view: &View<P>) -> Option<Slot> {
+        let from = self.last_proposal_block.map_or(Bound::Unbounded, Bound::Excluded);
         let mut cited =
             view.layers.get(&(self.round + 1))?.slot_citers.range((from, Bound::Unbounded));
-        cited.next().map(|(&slot, _)| slot).filter(|slot| slot.role == Role::Bid)
+        cited.next().map(|(&slot, _)| slot).filter(|slot| slot.role == Role::ProposalBlock)
     }
 
-    fn describe<P>(&self, view: &View<P>, cargo: &Checked<Cargo<P>>) -> Winner<P> {
-        let round = cargo.list_round;
-        let own = view.listed(round, cargo.list).expect("a view holds the list of its cargo");
+    fn describe<P>(&self, view: &View<P>, payload_block: &Checked<PayloadBlock<P>>) -> Winner<P> {
+        let round = payload_block.list_round;
+        let own = view
+            .listed(round, payload_block.list)
+            .expect("a view holds the list of its payload block");
         let from_view = || view.time_of(round, &view.listable(round)?);
         let time = planted(Flaw::TimeFromView).then(from_view).flatten().unwrap_or(own.time);
-        let lists = match cargo.slot.role {
-            Role::Bid => Vec::new(),
-            Role::Candidacy => view.lists_down_from(own, self.last_head),
+        let lists = match payload_block.slot.role {
+            Role::ProposalBlock => Vec::new(),
+            Role::CandidateBlock => view.lists_down_from(own, self.last_head),
         };
-        Winner { cargo: cargo.clone(), time, lists, missed: None }
+        Winner { payload_block: payload_block.clone(), time, lists, missed: None }
     }
 }
 
@@ -219,8 +227,10 @@ impl<P> View<P> {
             found.extend(self.listed_in(top).map(|it| (key(it), it)));
         }
         while let Some(listed) = unread.pop() {
-            let beats = self.parents(listed).filter(|(beat, _)| beat.height.round >= lowest + 2);
-            for below in beats.filter_map(|(beat, _)| self.list_of(beat)) {
+            let round_blocks = self
+                .parents(listed)
+                .filter(|(round_block, _)| round_block.height.round >= lowest + 2);
+            for below in round_blocks.filter_map(|(round_block, _)| self.list_of(round_block)) {
                 if found.insert(key(below), below).is_none() {
                     unread.push(below);
                 }
@@ -238,17 +248,17 @@ impl<P> View<P> {
 /// later ones have the same votes, and a liar can't pick the date at which the search ends.
 fn last_missed<P>(
     view: &View<P>,
-    (winner, time): (&Checked<Cargo<P>>, Timestamp),
+    (winner, time): (&Checked<PayloadBlock<P>>, Timestamp),
     mut open: &[Timestamp],
 ) -> Result<Option<Timestamp>, Count> {
     let (round, mut missed) = (winner.height.round, None);
-    let cargo = (winner.slot, winner.hash());
+    let payload_block = (winner.slot, winner.hash());
     while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
         let expects_miss = middle < winner.time.min(time.after(AUTHOR_LEAD_MAX));
         let timing = if expects_miss { Timing::After(middle) } else { Timing::By(middle) };
         let recount = Count { round, timing: Some(timing) };
         // If every list here agrees, a recount would only repeat the first count.
-        let is_so = view.listed_in(round + 1).all(|it| view.is_cited(it, cargo, timing))
+        let is_so = view.listed_in(round + 1).all(|it| view.is_cited(it, payload_block, timing))
             || planted(Flaw::BelievesAuthorsClock) && expects_miss
             || view.verdict(recount, winner.slot).ok_or(recount)?.is_some();
         match is_so == expects_miss {

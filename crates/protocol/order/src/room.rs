@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Round};
 
 use crate::layer::{Layer, Listed};
-use crate::{CARGO_REACH, Parents, View};
+use crate::{PAYLOAD_BLOCK_REACH, Parents, View};
 
 /// Of one author, kind and round, unasked. Two prove the fork, and more show nothing new.
 pub const BRANCHES_MAX: usize = 2;
@@ -44,7 +44,7 @@ impl<P> View<P> {
 
     /// For each voter, the most branches of a round that honest events rest on. `docs/design/safety.md` has the count.
     fn enough_against(&self, forkers: usize) -> usize {
-        let rounds = (self.frontier() - self.floor() + CARGO_REACH) as usize;
+        let rounds = (self.frontier() - self.floor() + PAYLOAD_BLOCK_REACH) as usize;
         (12 * rounds * forkers).saturating_pow(forkers as u32).saturating_mul(7)
     }
 
@@ -92,7 +92,7 @@ impl<P> View<P> {
         held.fold(MemberSet::new(), |all, (_, bombers)| all.union(bombers))
     }
 
-    /// Among these beats, which must be here, and all that they rest on.
+    /// Among these round blocks, which must be here, and all that they rest on.
     pub(crate) fn bombs_under(&self, mut round: Round, parents: &Parents) -> Bombs {
         let mut bombs = Bombs::new();
         let mut held = self.layers.range(self.floor()..);
@@ -100,21 +100,22 @@ impl<P> View<P> {
         else {
             return bombs;
         };
-        let mut beats = BTreeMap::<Hash, MemberSet>::from_iter(parents.0.iter().cloned());
-        while round >= lowest + 2 && !beats.is_empty() {
+        let mut round_blocks = BTreeMap::<Hash, MemberSet>::from_iter(parents.0.iter().cloned());
+        while round >= lowest + 2 && !round_blocks.is_empty() {
             let bodies = &self.layers[&round].bodies;
-            let cited =
-                std::mem::take(&mut beats).into_keys().filter_map(|it| bodies[&it].beat.list);
+            let cited = std::mem::take(&mut round_blocks)
+                .into_keys()
+                .filter_map(|it| bodies[&it].round_block.list);
             let lists = BTreeSet::from_iter(cited);
             round -= 2;
             for listed in lists.iter().filter_map(|&it| self.listed(round, it)) {
                 for (hash, named) in &listed.parents.0 {
-                    let signers = beats.entry(*hash).or_default();
+                    let signers = round_blocks.entry(*hash).or_default();
                     *signers = signers.union(named);
                 }
             }
             let listers = lists.iter().map(|it| MemberSet::from_iter([it.author]));
-            let bombers = in_too_many(beats.values().cloned()).union(&in_too_many(listers));
+            let bombers = in_too_many(round_blocks.values().cloned()).union(&in_too_many(listers));
             bombs.extend((!bombers.is_empty()).then_some((round, bombers)));
         }
         bombs

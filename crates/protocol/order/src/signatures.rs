@@ -1,4 +1,4 @@
-//! Who has signed what in one round, with the sums that prove it.
+//! Who has signed what in one round, with the aggregates that prove it.
 //!
 //! This is kept apart from the view because a signature convicts its author whether or not the body
 //! can be read, and because it is small enough to keep long after the round is pruned.
@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewatch_fleet::{CheckedSum, Hash, MemberSet, NOBODY, Sum};
+use tidewatch_fleet::{Aggregate, CheckedAggregate, Hash, MemberSet, NOBODY};
 
 #[derive(Debug, Clone, Default)]
 pub struct Signatures {
-    sums: Vec<Arc<CheckedSum>>,
+    aggregates: Vec<Arc<CheckedAggregate>>,
     by_body: BTreeMap<Hash, MemberSet>,
     authors: MemberSet,
     forkers: MemberSet,
@@ -18,9 +18,9 @@ pub struct Signatures {
 
 impl Signatures {
     /// Gives the members whose fork it is the first to show.
-    pub fn add(&mut self, sum: Arc<CheckedSum>) -> MemberSet {
+    pub fn add(&mut self, aggregate: Arc<CheckedAggregate>) -> MemberSet {
         let mut caught = MemberSet::new();
-        for (hash, signers) in &sum.parts {
+        for (hash, signers) in &aggregate.parts {
             let held = self.by_body.entry(*hash).or_default();
             caught = caught.union(&signers.difference(held).intersection(&self.authors));
             *held = held.union(signers);
@@ -28,7 +28,7 @@ impl Signatures {
         }
         caught = caught.difference(&self.forkers);
         self.forkers = self.forkers.union(&caught);
-        self.sums.push(sum);
+        self.aggregates.push(aggregate);
         caught
     }
 
@@ -36,8 +36,8 @@ impl Signatures {
         &self.forkers
     }
 
-    pub fn sums(&self) -> &[Arc<CheckedSum>] {
-        &self.sums
+    pub fn aggregates(&self) -> &[Arc<CheckedAggregate>] {
+        &self.aggregates
     }
 
     pub fn authors(&self) -> &MemberSet {
@@ -53,10 +53,13 @@ impl Signatures {
         self.by_body.get(body).unwrap_or(&NOBODY)
     }
 
-    /// The members that `sum` lists under a body which they are not yet known to have signed.
-    pub fn news_in(&self, sum: &Sum) -> MemberSet {
+    /// The members that `aggregate` lists under a body which they are not yet known to have signed.
+    pub fn news_in(&self, aggregate: &Aggregate) -> MemberSet {
         let mut news = MemberSet::new();
-        sum.parts.iter().for_each(|(hash, it)| news.insert_difference(it, self.signers_of(hash)));
+        aggregate
+            .parts
+            .iter()
+            .for_each(|(hash, it)| news.insert_difference(it, self.signers_of(hash)));
         news
     }
 }

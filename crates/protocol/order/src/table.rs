@@ -1,6 +1,7 @@
-//! The voting rule. A slot of round r has *rows*: the beats of rounds r+1, r+3, r+5 and so on.
+//! The voting rule. A slot of round r has *rows*: the round blocks of rounds r+1, r+3, r+5 and so
+//! on.
 //!
-//! | A beat in | votes | and a quorum of that row voting |
+//! | A round block in | votes | and a quorum of that row voting |
 //! |---|---|---|
 //! | row 1 | for the variant that it cites, or else for nothing | for nothing: **passed over** |
 //! | an even row | for a variant if a quorum of its parents do, or else for nothing | for it: **elected** |
@@ -33,8 +34,9 @@ impl Table {
         row.is_multiple_of(2)
     }
 
-    /// The vote of a beat in row 2 or above, of whose parents so much weight votes for `nothing` and
-    /// for each of the `variants`. It `is_untimely` if their time is not what a recount asks for.
+    /// The vote of a round block in row 2 or above, of whose parents so much weight votes for
+    /// `nothing` and for each of the `variants`. It `is_untimely` if their time is not what a
+    /// recount asks for.
     pub fn vote<V: Copy>(
         self,
         row: u64,

@@ -1,38 +1,42 @@
-//! Adding up a round's sums for a peer.
+//! Adding up a round's aggregates for a peer.
 //!
-//! A liar's valid sum may count it as often as any sum may, or list it under a second body. Added to
-//! the rest, that would make a total which every peer refuses. So a total may be several sums.
+//! A liar's valid aggregate may count it as often as any aggregate may, or list it under a second
+//! body. Added to the rest, that would make a total which every peer refuses. So a total may be
+//! several aggregates.
 
-use tidewatch_fleet::{CheckedSum, Crypto, Sum, codec};
+use tidewatch_fleet::{Aggregate, CheckedAggregate, Crypto, codec};
 
 use crate::flaws::{Flaw, planted};
 
-/// Sums that list all that `sums` do, and that a peer will take: just one, unless liars interfere.
+/// Aggregates that list all that `aggregates` do, and that a peer will take: just one, unless liars
+/// interfere.
 ///
 /// # Panics
-/// If the sums differ in purpose or height.
-pub fn totals(crypto: &Crypto, sums: &[&CheckedSum]) -> Vec<CheckedSum> {
+/// If the aggregates differ in purpose or height.
+pub fn totals(crypto: &Crypto, aggregates: &[&CheckedAggregate]) -> Vec<CheckedAggregate> {
     let mut totals = Vec::new();
-    for group in Sum::agreeing(&Vec::from_iter(sums.iter().map(|sum| &***sum))) {
-        add(crypto, &Vec::from_iter(group.into_iter().map(|at| sums[at])), &mut totals);
+    for group in
+        Aggregate::agreeing(&Vec::from_iter(aggregates.iter().map(|aggregate| &***aggregate)))
+    {
+        add(crypto, &Vec::from_iter(group.into_iter().map(|at| aggregates[at])), &mut totals);
     }
     totals
 }
 
 /// Halving finds one spoiler among a thousand in ten steps.
-fn add(crypto: &Crypto, sums: &[&CheckedSum], totals: &mut Vec<CheckedSum>) {
-    let total = crypto.add_sums(sums);
-    if sums.len() == 1 || is_within_limits(&total) || planted(Flaw::OneTotal) {
+fn add(crypto: &Crypto, aggregates: &[&CheckedAggregate], totals: &mut Vec<CheckedAggregate>) {
+    let total = crypto.add_aggregates(aggregates);
+    if aggregates.len() == 1 || is_within_limits(&total) || planted(Flaw::OneTotal) {
         return totals.push(total);
     }
-    let (first, second) = sums.split_at(sums.len() / 2);
+    let (first, second) = aggregates.split_at(aggregates.len() / 2);
     add(crypto, first, totals);
     add(crypto, second, totals);
 }
 
-fn is_within_limits(total: &Sum) -> bool {
+fn is_within_limits(total: &Aggregate) -> bool {
     let mut by_content = total.parts.chunk_by(|a, b| a.0 == b.0);
-    by_content.all(|times| times.len() <= Sum::MULTIPLICITY_MAX)
-        && total.parts.len() <= Sum::PARTS_MAX
-        && codec::encoded_len(total) <= Sum::BYTES_MAX
+    by_content.all(|times| times.len() <= Aggregate::MULTIPLICITY_MAX)
+        && total.parts.len() <= Aggregate::PARTS_MAX
+        && codec::encoded_len(total) <= Aggregate::BYTES_MAX
 }

@@ -1,9 +1,10 @@
 //! The valid events of one epoch that a node holds, from its floor up.
 //!
-//! An event is valid if it has the right form, and the lists and beats that it cites are valid. That
-//! depends on no clock and on nothing else that is held. A beat is valid whether or not anyone holds
-//! the cargo that it cites, so forked cargo can't stall a round. The beats of the floor's two rounds
-//! are taken without their lists, and no vote on a slot above the floor looks at those.
+//! An event is valid if it has the right form, and the lists and round blocks that it cites are
+//! valid. That depends on no clock and on nothing else that is held. A round block is valid whether
+//! or not anyone holds the payload blocks that it cites, so forked payload blocks can't stall a
+//! round. The round blocks of the floor's two rounds are taken without their lists, and no vote on
+//! a slot above the floor looks at those.
 //!
 //! Memory is bounded. Nothing is valid far above the last quorum. Forks have only so much
 //! [`room`](crate::room).
@@ -13,8 +14,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewatch_fleet::{
-    CheckedSum, Equivocation, Hash, Height, MemberId, MemberSet, NOBODY, Purpose, Roster, Round,
-    Timestamp, Weight,
+    CheckedAggregate, Equivocation, Hash, Height, MemberId, MemberSet, NOBODY, Purpose, Roster,
+    Round, Timestamp, Weight,
 };
 
 use crate::clocks::median;
@@ -24,8 +25,9 @@ use crate::layer::{self, Layer, Listed};
 use crate::room::FORKERS_ACCOUNT;
 use crate::weights::WeightTable;
 use crate::{
-    BIDS_MAX, BRANCHES_MAX, BULK_BYTES_MAX, Beat, CARGO_REACH, Cargo, Checked, Citation,
-    HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave, List, Parents, Role, Slot, Table,
+    BRANCHES_MAX, BULK_BYTES_MAX, Checked, Citation, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX,
+    Leave, List, PAYLOAD_BLOCK_REACH, PROPOSAL_BLOCKS_MAX, Parents, PayloadBlock, Role, RoundBlock,
+    Slot, Table,
 };
 
 /// Kept under the floor for a peer that began from an older checkpoint. On a bad link that peer is
@@ -60,43 +62,49 @@ pub enum Unfit {
     Crowded,
     #[error("the list that it cites, in round {0}, is not here yet")]
     NeedsList(Round, Citation),
-    #[error("the list names members of whom no beat is here yet")]
-    NeedsBeats(MemberSet),
-    #[error("the list has another digest than the beats here give, so it must be spelt out")]
+    #[error("the list names members of whom no round block is here yet")]
+    NeedsRoundBlocks(MemberSet),
+    #[error("the list has another digest than the round blocks here give, so it must be spelt out")]
     NeedsSpelling,
-    #[error("the list names beats that are not here yet")]
+    #[error("the list names round blocks that are not here yet")]
     NeedsBranches(Parents),
 }
 
 impl<P: Serialize> View<P> {
-    /// Takes a beat for each voter that `sum` lists under this body, and gives the new ones.
-    pub fn take_beats(&mut self, beat: &Beat, sum: &CheckedSum) -> Result<MemberSet, Unfit> {
-        self.take_beats_of(&self.voters.clone(), beat, sum, Leave::Unasked)
+    /// Takes a round block for each voter that `aggregate` lists under this body, and gives the new
+    /// ones.
+    pub fn take_round_blocks(
+        &mut self,
+        round_block: &RoundBlock,
+        aggregate: &CheckedAggregate,
+    ) -> Result<MemberSet, Unfit> {
+        self.take_round_blocks_of(&self.voters.clone(), round_block, aggregate, Leave::Unasked)
     }
 
-    /// As `take_beats`, for only the members that a list has `named` under this body.
-    pub fn take_beats_of(
+    /// As `take_round_blocks`, for only the members that a list has `named` under this body.
+    pub fn take_round_blocks_of(
         &mut self,
         named: &MemberSet,
-        beat: &Beat,
-        sum: &CheckedSum,
+        round_block: &RoundBlock,
+        aggregate: &CheckedAggregate,
         leave: Leave,
     ) -> Result<MemberSet, Unfit> {
-        let (round, hash) = (self.round_of(beat.height)?, beat.hash());
+        let (round, hash) = (self.round_of(round_block.height)?, round_block.hash());
         let layer = self.layers.get(&round);
         let held = layer.and_then(|layer| layer.bodies.get(&hash));
-        let is_its_sum = (sum.purpose, sum.height) == (Purpose::Event, beat.height);
-        if !is_its_sum || held.is_none() && !self.has_form(beat) {
+        let is_its_aggregate =
+            (aggregate.purpose, aggregate.height) == (Purpose::Event, round_block.height);
+        if !is_its_aggregate || held.is_none() && !self.has_form(round_block) {
             return Err(Unfit::Malformed);
         }
-        let listed = sum.parts.iter().filter(|part| part.0 == hash);
+        let listed = aggregate.parts.iter().filter(|part| part.0 == hash);
         let listed = listed.fold(MemberSet::new(), |all, part| all.union(&part.1));
         let mut new = listed.intersection(named).intersection(&self.voters);
         new = held.map_or(new.clone(), |body| new.difference(&body.signers));
         if new.is_empty() {
             return Ok(new);
         }
-        if let Some(listed) = self.list_of(beat) {
+        if let Some(listed) = self.list_of(round_block) {
             new = new.difference(&self.bombers_under(listed, leave));
         }
         let mut beyond = layer.map(|it| it.forked.intersection(&new)).unwrap_or_default();
@@ -108,11 +116,13 @@ impl<P: Serialize> View<P> {
         }
         let checked_from = self.floor + if planted(Flaw::FloorTooHigh) { 12 } else { 2 };
         let is_excused = self.floor > 0 && round < checked_from;
-        if let Some(list) = beat.list.filter(|_| !is_excused && self.list_of(beat).is_none()) {
+        if let Some(list) =
+            round_block.list.filter(|_| !is_excused && self.list_of(round_block).is_none())
+        {
             return Err(Unfit::NeedsList(round - 2, list));
         }
         let layer = self.charged(round, leave, beyond.len());
-        layer.add(hash, beat, &new);
+        layer.add(hash, round_block, &new);
         let forked = layer.forked.clone();
         self.forkers = self.forkers.union(&forked);
         if round >= self.frontier && self.has_quorum(round) {
@@ -160,33 +170,39 @@ impl<P: Serialize> View<P> {
     }
 
     /// Says whether it is new.
-    pub fn take_cargo(&mut self, cargo: &Checked<Cargo<P>>, leave: Leave) -> Result<bool, Unfit> {
-        let (round, slot) = (self.round_of(cargo.height)?, cargo.slot);
-        if self.cargo(round, slot, cargo.hash()).is_some() {
+    pub fn take_payload_block(
+        &mut self,
+        payload_block: &Checked<PayloadBlock<P>>,
+        leave: Leave,
+    ) -> Result<bool, Unfit> {
+        let (round, slot) = (self.round_of(payload_block.height)?, payload_block.slot);
+        if self.payload_block(round, slot, payload_block.hash()).is_some() {
             return Ok(false);
         }
-        self.note(cargo.header());
-        let reach = round.checked_sub(cargo.list_round);
-        if !reach.is_some_and(|it| (1..=CARGO_REACH).contains(&it))
+        self.note(payload_block.header());
+        let reach = round.checked_sub(payload_block.list_round);
+        if !reach.is_some_and(|it| (1..=PAYLOAD_BLOCK_REACH).contains(&it))
             || !self.are_slots(round, [slot].into_iter())
         {
             return Err(Unfit::Malformed);
         }
-        if !fits(&cargo.load, self.load_bytes_max(round, slot)) {
+        if !fits(&payload_block.load, self.load_bytes_max(round, slot)) {
             return Err(Unfit::TooLarge);
         }
-        if cargo.list_round < self.floor {
+        if payload_block.list_round < self.floor {
             return Err(Unfit::OutOfReach);
         }
         let layer = self.layers.get(&round);
-        let beyond = layer.is_some_and(|it| it.cargo_in(slot).count() >= BRANCHES_MAX);
+        let beyond = layer.is_some_and(|it| it.payload_blocks_in(slot).count() >= BRANCHES_MAX);
         if !self.has_room(round, leave, beyond.into()) {
             return Err(Unfit::Crowded);
         }
-        if self.list(cargo.list_round, cargo.list).is_none() {
-            return Err(Unfit::NeedsList(cargo.list_round, cargo.list));
+        if self.list(payload_block.list_round, payload_block.list).is_none() {
+            return Err(Unfit::NeedsList(payload_block.list_round, payload_block.list));
         }
-        self.charged(round, leave, beyond.into()).cargo.insert((slot, cargo.hash()), cargo.clone());
+        self.charged(round, leave, beyond.into())
+            .payload_blocks
+            .insert((slot, payload_block.hash()), payload_block.clone());
         Ok(true)
     }
 }
@@ -233,7 +249,7 @@ impl<P> View<P> {
         self.floor
     }
 
-    /// The round above the highest that has a quorum of beats here.
+    /// The round above the highest that has a quorum of round blocks here.
     pub fn frontier(&self) -> Round {
         self.frontier
     }
@@ -259,23 +275,27 @@ impl<P> View<P> {
         self.is_quorum(self.authors(round))
     }
 
-    /// Those with a beat here.
+    /// Those with a round block here.
     pub fn authors(&self, round: Round) -> &MemberSet {
         self.layers.get(&round).map_or(&NOBODY, |layer| &layer.authors)
     }
 
-    /// Each body, by hash, with all who have a beat of it here.
-    pub fn beats(&self, round: Round) -> impl Iterator<Item = (Hash, &Beat, &MemberSet)> {
+    /// Each body, by hash, with all who have a round block of it here.
+    pub fn round_blocks(
+        &self,
+        round: Round,
+    ) -> impl Iterator<Item = (Hash, &RoundBlock, &MemberSet)> {
         let bodies = self.layers.get(&round).into_iter().flat_map(|layer| &layer.bodies);
-        bodies.map(|(&hash, body)| (hash, &body.beat, &body.signers))
+        bodies.map(|(&hash, body)| (hash, &body.round_block, &body.signers))
     }
 
-    /// Those whose beats at `height` leave out a candidacy that over half of all weight cites.
+    /// Those whose round blocks at `height` leave out a candidate block that over half of all
+    /// weight cites.
     pub fn shunners(&self, height: Height) -> MemberSet {
         let layer = self.layers.get(&height.round).filter(|_| height.epoch == self.roster.epoch);
         let Some(layer) = layer else { return MemberSet::new() };
         let is_cited = |(slot, citers): &(&Slot, &MemberSet)| {
-            slot.role == Role::Candidacy
+            slot.role == Role::CandidateBlock
                 && self.weight_of(citers) * 2 > self.weight_of(&self.voters)
         };
         let cited = layer.slot_citers.iter().filter(is_cited);
@@ -292,12 +312,17 @@ impl<P> View<P> {
     }
 
     /// By slot, and then by hash.
-    pub fn all_cargo(&self, round: Round) -> impl Iterator<Item = &Checked<Cargo<P>>> {
-        self.layers.get(&round).into_iter().flat_map(|layer| layer.cargo.values())
+    pub fn payload_blocks(&self, round: Round) -> impl Iterator<Item = &Checked<PayloadBlock<P>>> {
+        self.layers.get(&round).into_iter().flat_map(|layer| layer.payload_blocks.values())
     }
 
-    pub fn cargo(&self, round: Round, slot: Slot, hash: Hash) -> Option<&Checked<Cargo<P>>> {
-        self.layers.get(&round)?.cargo.get(&(slot, hash))
+    pub fn payload_block(
+        &self,
+        round: Round,
+        slot: Slot,
+        hash: Hash,
+    ) -> Option<&Checked<PayloadBlock<P>>> {
+        self.layers.get(&round)?.payload_blocks.get(&(slot, hash))
     }
 
     /// Those who may stand for head, best first.
@@ -310,9 +335,9 @@ impl<P> View<P> {
         let is_heavy =
             || self.candidates(round).iter().take(HEAVY_RANKS).any(|&it| it == slot.author);
         match slot.role {
-            Role::Bid => LIGHT_BYTES_MAX,
-            Role::Candidacy if is_heavy() => HEAVY_BYTES_MAX + BULK_BYTES_MAX,
-            Role::Candidacy => HEAVY_BYTES_MAX,
+            Role::ProposalBlock => LIGHT_BYTES_MAX,
+            Role::CandidateBlock if is_heavy() => HEAVY_BYTES_MAX + BULK_BYTES_MAX,
+            Role::CandidateBlock => HEAVY_BYTES_MAX,
         }
     }
 
@@ -323,7 +348,8 @@ impl<P> View<P> {
         kept.iter().copied().chain(std::iter::once_with(rest).flatten())
     }
 
-    /// Whether an honest member that holds this may sign a beat in `round`. Freshness rests on it.
+    /// Whether an honest member that holds this may sign a round block in `round`. Freshness rests
+    /// on it.
     pub fn holds_round_below(&self, round: Round) -> bool {
         round == 0 || self.has_quorum(round - 1) || planted(Flaw::SignsWithoutRoundBelow)
     }
@@ -341,10 +367,14 @@ impl<P> View<P> {
         Some(layer.firsts_of(&members))
     }
 
-    /// The weighted median of the clocks of beats that are here.
+    /// The weighted median of the clocks of round blocks that are here.
     pub(crate) fn time_of(&self, round: Round, parents: &Parents) -> Option<Timestamp> {
-        let beats = self.layers.get(&round)?.beats(parents);
-        self.median_of(beats.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+        let round_blocks = self.layers.get(&round)?.round_blocks(parents);
+        self.median_of(
+            round_blocks
+                .map(|(round_block, named)| (round_block.time, self.weights.weigh(named)))
+                .collect(),
+        )
     }
 
     pub(crate) fn median_of(&self, clocks: Vec<(Timestamp, Weight)>) -> Option<Timestamp> {
@@ -359,9 +389,9 @@ impl<P> View<P> {
         self.layers.get(&round).into_iter().flat_map(|layer| layer.lists.values())
     }
 
-    /// It is here for every beat that is held above the floor's two rounds.
-    pub(crate) fn list_of(&self, beat: &Beat) -> Option<&Listed<P>> {
-        self.cited_from(beat.height.round, beat.list?)
+    /// It is here for every round block that is held above the floor's two rounds.
+    pub(crate) fn list_of(&self, round_block: &RoundBlock) -> Option<&Listed<P>> {
+        self.cited_from(round_block.height.round, round_block.list?)
     }
 
     pub(crate) fn cited_from(&self, round: Round, list: Citation) -> Option<&Listed<P>> {
@@ -371,12 +401,12 @@ impl<P> View<P> {
         self.listed(round.checked_sub(2)?, list)
     }
 
-    /// The beats that a list names.
+    /// The round blocks that a list names.
     pub(crate) fn parents<'a>(
         &'a self,
         listed: &'a Listed<P>,
-    ) -> impl Iterator<Item = (&'a Beat, &'a MemberSet)> {
-        self.layers[&listed.list.height.round].beats(&listed.parents)
+    ) -> impl Iterator<Item = (&'a RoundBlock, &'a MemberSet)> {
+        self.layers[&listed.list.height.round].round_blocks(&listed.parents)
     }
 
     pub(crate) fn layer_mut(&mut self, round: Round) -> &mut Layer<P> {
@@ -388,24 +418,26 @@ impl<P> View<P> {
         is_in_reach.then_some(height.round).ok_or(Unfit::OutOfReach)
     }
 
-    /// Whether these are slots of the round. Round 0 has none, since cargo needs a list below it.
+    /// Whether these are slots of the round. Round 0 has none, since a payload block needs a list
+    /// below it.
     fn are_slots(&self, round: Round, mut slots: impl Iterator<Item = Slot>) -> bool {
         let candidates = std::cell::LazyCell::new(|| self.candidates(round));
         slots.all(|slot| match slot.role {
             _ if round == 0 => false,
-            Role::Bid => self.voters.contains(slot.author),
-            Role::Candidacy => candidates.contains(&slot.author),
+            Role::ProposalBlock => self.voters.contains(slot.author),
+            Role::CandidateBlock => candidates.contains(&slot.author),
         })
     }
 
-    fn has_form(&self, Beat { height, list, cargo, .. }: &Beat) -> bool {
+    fn has_form(&self, RoundBlock { height, list, payload_blocks, .. }: &RoundBlock) -> bool {
         list.is_some() == (height.round >= 2)
-            && (cargo.is_sorted_by(|a, b| a.0 < b.0) || planted(Flaw::CitesBothVariants))
-            && cargo.iter().filter(|(slot, _)| slot.role == Role::Bid).count() <= BIDS_MAX
-            && self.are_slots(height.round.saturating_sub(1), cargo.iter().map(|it| it.0))
+            && (payload_blocks.is_sorted_by(|a, b| a.0 < b.0) || planted(Flaw::CitesBothVariants))
+            && payload_blocks.iter().filter(|(slot, _)| slot.role == Role::ProposalBlock).count()
+                <= PROPOSAL_BLOCKS_MAX
+            && self.are_slots(height.round.saturating_sub(1), payload_blocks.iter().map(|it| it.0))
     }
 
-    /// Finds the beats that give a list its digest.
+    /// Finds the round blocks that give a list its digest.
     fn read(&self, list: &List<P>, spelt: Option<&Parents>) -> Result<Parents, Unfit> {
         let layer = self.layers.get(&list.height.round);
         if let Some(spelt) = spelt.filter(|spelt| spelt.digest() == list.digest) {
@@ -420,7 +452,7 @@ impl<P> View<P> {
                 .ok_or(Unfit::NeedsBranches(lacking));
         }
         let unheard = list.members.difference(self.authors(list.height.round));
-        let layer = layer.filter(|_| unheard.is_empty()).ok_or(Unfit::NeedsBeats(unheard))?;
+        let layer = layer.filter(|_| unheard.is_empty()).ok_or(Unfit::NeedsRoundBlocks(unheard))?;
         let guess = layer.firsts_of(&list.members);
         (guess.digest() == list.digest).then_some(guess).ok_or(Unfit::NeedsSpelling)
     }

@@ -1,8 +1,8 @@
 //! Reading votes and verdicts off a view.
 //!
-//! From row 2 up a beat's votes depend only on its list, so they are worked out once for each list,
-//! for all the slots of a round together. Nearly every slot gets no vote, so a *ballot* holds only
-//! those that do. In row 1 the ballot is just what the beat cites.
+//! From row 2 up a round block's votes depend only on its list, so they are worked out once for
+//! each list, for all the slots of a round together. Nearly every slot gets no vote, so a *ballot*
+//! holds only those that do. In row 1 the ballot is just what the round block cites.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tidewatch_fleet::{Hash, MemberSet, Round, Timestamp, Weight};
 
 use crate::flaws::{Flaw, one_if, planted};
 use crate::layer::Listed;
-use crate::{Beat, Citation, Parents, Slot, Table, View};
+use crate::{Citation, Parents, RoundBlock, Slot, Table, View};
 
 /// For a variant of a slot, or for nothing.
 pub type Vote = Option<Hash>;
@@ -25,7 +25,8 @@ pub(crate) type Ballot = Arc<[(Slot, Hash)]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Count {
     pub round: Round,
-    /// A beat of row 2 votes for nothing unless the time of the parents that cite the cargo is so.
+    /// A round block of row 2 votes for nothing unless the time of the parents that cite the
+    /// payload block is so.
     pub timing: Option<Timing>,
 }
 
@@ -49,13 +50,13 @@ impl Count {
         Count { round, timing: None }
     }
 
-    /// The row that the beats of a higher round are in.
+    /// The row that the round blocks of a higher round are in.
     fn row(self, round: Round) -> u64 {
         (round - self.round).div_ceil(2)
     }
 }
 
-/// How beats of one row vote, when no member has two of them.
+/// How round blocks of one row vote, when no member has two of them.
 #[derive(Default)]
 struct Tally {
     total: Weight,
@@ -117,7 +118,8 @@ impl<P> View<P> {
         sides.any(|(vote, weight)| vote.is_none() && weight >= needed)
     }
 
-    /// How a beat votes if it cites this list. Nothing unless the list is here, in a row of the count.
+    /// How a round block votes if it cites this list. Nothing unless the list is here, in a row of
+    /// the count.
     pub fn vote_under(
         &self,
         round: Round,
@@ -147,7 +149,7 @@ impl<P> View<P> {
         counts_in(round, open).map(of_count).sum()
     }
 
-    /// Whether the beats of `others` could make a vote hard that `parents` leave soft.
+    /// Whether the round blocks of `others` could make a vote hard that `parents` leave soft.
     pub(crate) fn could_harden(
         &self,
         (round, parents): (Round, &Parents),
@@ -185,11 +187,11 @@ impl<P> View<P> {
         sides.into_iter().map(|(vote, (_, weight))| (vote, weight)).collect()
     }
 
-    fn ballot(&self, beat: &Beat, count: Count) -> Ballot {
-        if beat.height.round <= count.round + 1 {
-            return beat.cargo.clone();
+    fn ballot(&self, round_block: &RoundBlock, count: Count) -> Ballot {
+        if round_block.height.round <= count.round + 1 {
+            return round_block.payload_blocks.clone();
         }
-        self.list_of(beat).map(|listed| self.ballot_of(listed, count)).unwrap_or_default()
+        self.list_of(round_block).map(|listed| self.ballot_of(listed, count)).unwrap_or_default()
     }
 
     fn ballot_of(&self, listed: &Listed<P>, count: Count) -> Ballot {
@@ -205,19 +207,30 @@ impl<P> View<P> {
         ballot
     }
 
-    /// It goes by the weighted median of the clocks of those on the list who cite the cargo. The others
-    /// may have signed before it was made, and with the liars they could be half of the list.
-    pub(crate) fn is_cited(&self, listed: &Listed<P>, cargo: (Slot, Hash), timing: Timing) -> bool {
-        let cites = |beat: &Beat| beat.cargo.contains(&cargo) || planted(Flaw::LateByAllParents);
-        let citers = self.parents(listed).filter(|(beat, _)| cites(beat));
-        self.median_of(citers.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
-            .is_none_or(|time| timing.allows(time))
+    /// It goes by the weighted median of the clocks of those on the list who cite the payload block. The others may have signed before it was made, and with the liars they could be half
+    /// of the list.
+    pub(crate) fn is_cited(
+        &self,
+        listed: &Listed<P>,
+        payload_block: (Slot, Hash),
+        timing: Timing,
+    ) -> bool {
+        let cites = |round_block: &RoundBlock| {
+            round_block.payload_blocks.contains(&payload_block) || planted(Flaw::LateByAllParents)
+        };
+        let citers = self.parents(listed).filter(|(round_block, _)| cites(round_block));
+        self.median_of(
+            citers
+                .map(|(round_block, named)| (round_block.time, self.weights.weigh(named)))
+                .collect(),
+        )
+        .is_none_or(|time| timing.allows(time))
     }
 
     fn tally(&self, round: Round, parents: &Parents, count: Count) -> Tally {
         let mut tally = Tally::default();
-        for (beat, named) in self.layers[&round].beats(parents) {
-            tally.add(&self.ballot(beat, count), self.weights.weigh(named));
+        for (round_block, named) in self.layers[&round].round_blocks(parents) {
+            tally.add(&self.ballot(round_block, count), self.weights.weigh(named));
         }
         tally
     }

@@ -99,7 +99,7 @@ pub struct Lockout<Id, Who> {
 
 /// What a permit says that a turbine's isolation rests on.
 #[derive(Debug, Clone)]
-pub enum Word<Who> {
+pub enum Grounds<Who> {
     None,
     Platform,
     People(Vec<Who>, u64),
@@ -138,17 +138,24 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
         self.live.values().find(|lockout| lockout.turbine == turbine)
     }
 
-    /// Whether a permit may say this at `now`. Whether the turbine needs a word is for the caller to say.
-    pub fn permits(&self, turbine: &str, people: &[Who], word: &Word<Who>, now: u64) -> Verdict {
+    /// Whether a permit may say this at `now`. Whether the turbine needs an isolation report is for
+    /// the caller to say.
+    pub fn permits(
+        &self,
+        turbine: &str,
+        people: &[Who],
+        report: &Grounds<Who>,
+        now: u64,
+    ) -> Verdict {
         let live = self.on(turbine).ok_or("a permit needs a lockout")?;
         let crew = &live.dispatch.as_ref().ok_or("a permit needs a crew")?.crew;
         let locked_on = live.locks.iter().map(|(_, person)| person);
         let sent = locked_on.filter(|it| self.is_of(it, crew));
         require(sent.eq(people), "a permit lists its crew's locks, and no others")?;
-        let stands = match word {
-            Word::None => live.retraction.is_none(),
-            Word::Platform => live.is_isolated,
-            Word::People(by, until) => {
+        let stands = match report {
+            Grounds::None => live.retraction.is_none(),
+            Grounds::Platform => live.is_isolated,
+            Grounds::People(by, until) => {
                 now <= *until && live.proved_dead == Some((by.clone(), *until))
             }
         };

@@ -1,5 +1,5 @@
 use super::Step::*;
-use super::{Lockouts, Verdict, Word};
+use super::{Grounds, Lockouts, Verdict};
 
 type Step = super::Step<u8, &'static str>;
 
@@ -77,7 +77,7 @@ fn a_stray_lock_keeps_its_crew_from_being_sent_and_is_on_no_permit() {
     lockouts.grant(7, LockOn { lockout: 1, person: "dag" }, &["dag"]).unwrap();
     let sent = lockouts.grant(8, Dispatch { lockout: 6, crew: "C3".into() }, &["ann"]);
     assert_eq!(sent, Err("a crew is not sent away from its locks"));
-    let lists = |people| lockouts.permits("T1", people, &Word::None, 0).is_ok();
+    let lists = |people| lockouts.permits("T1", people, &Grounds::None, 0).is_ok();
     assert_eq!([lists(&["bob"]), lists(&["bob", "dag"]), lists(&[])], [true, false, false]);
 }
 
@@ -93,10 +93,10 @@ fn a_persons_retraction_is_answered_only_by_people_who_name_it() {
     assert!(lockouts.grant(8, proving(Some(7)), &["ann", "ann"]).is_err());
     lockouts.grant(8, proving(Some(7)), &["ann", "cy"]).unwrap();
 
-    let theirs = Word::People(vec!["ann", "cy"], 100);
-    let holds = |word, now| lockouts.permits("T1", &["bob"], word, now).is_ok();
+    let theirs = Grounds::People(vec!["ann", "cy"], 100);
+    let holds = |report, now| lockouts.permits("T1", &["bob"], report, now).is_ok();
     assert!(holds(&theirs, 100) && !holds(&theirs, 101));
-    assert!(!holds(&Word::Platform, 0) && !holds(&Word::None, 0));
+    assert!(!holds(&Grounds::Platform, 0) && !holds(&Grounds::None, 0));
     lockouts.grant(9, retraction(9), &["dag"]).unwrap();
     assert!(lockouts.permits("T1", &["bob"], &theirs, 0).is_err());
 }

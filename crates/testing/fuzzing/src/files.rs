@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use tidewatch_cli::membership::founding::{member_keys, read_card};
 use tidewatch_cli::membership::motion::in_words;
-use tidewatch_fleet::{Crypto, Genesis, MemberId, StartId, Timestamp, trial};
+use tidewatch_fleet::{Crypto, Genesis, IncarnationId, MemberId, Timestamp, trial};
 use tidewatch_host::files;
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding, Request,
@@ -61,10 +61,10 @@ fn lockout() -> Decision {
     Decision::Lockout { turbine: "T1".into() }
 }
 
-/// Whatever is decided, the roster stays sound and the ledger can be summed up.
+/// Whatever is decided, the roster stays sound and the ledger can be aggregated up.
 fn decide(genesis: &Genesis, decision: Decision) -> Ledger {
     let (mut ledger, crypto) = (Ledger::found(genesis), Crypto::new(genesis.fleet()));
-    let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
+    let origin = Origin { author: MemberId(0), start: IncarnationId(0), sequence: 0 };
     let key = trial::member_key(0);
     let proposal =
         Proposal::sign(&crypto, &key, origin, Timestamp(1), Request::by("crew", decision));

@@ -21,11 +21,13 @@ pub fn messages() -> Vec<Vec<u8>> {
     let seeds = messages::seeds();
     let mut all: Vec<_> = seeds.iter().flat_map(|seed| split(&seed[1..])).collect();
     all.sort_by_key(|bytes| (std::cmp::Reverse(bytes.len().abs_diff(SAMPLE_BYTES)), *bytes));
-    let is_name =
-        |word: &&str| word.starts_with(char::is_uppercase) && !word.contains(char::is_numeric);
+    let is_name = |roll_call_message: &&str| {
+        roll_call_message.starts_with(char::is_uppercase)
+            && !roll_call_message.contains(char::is_numeric)
+    };
     let shape = |meaning: String| {
-        let words = meaning.split(|c: char| !c.is_alphanumeric());
-        let mut names: Vec<_> = words.filter(is_name).collect();
+        let roll_call_messages = meaning.split(|c: char| !c.is_alphanumeric());
+        let mut names: Vec<_> = roll_call_messages.filter(is_name).collect();
         names.sort_unstable();
         names.dedup();
         names.join(" ")

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, StartId, Timestamp, codec};
+use tidewatch_fleet::{Crypto, Genesis, Hash, IncarnationId, MemberId, Timestamp, codec};
 use tidewatch_ledger::trial::{self, Phone};
 use tidewatch_ledger::{
     Aboard, Approved, Consent, Decision, Enclosed, Ledger, Origin, Override, Proposal, Register,
@@ -50,7 +50,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut propose = |decision| {
         let sequence = sequences.next().expect("they never end");
         liars_proposal(
-            Origin { author: LIAR, start: StartId(1), sequence },
+            Origin { author: LIAR, start: IncarnationId(1), sequence },
             time,
             &Request::by("crew", decision),
         )
@@ -96,7 +96,7 @@ fn working_day() -> Vec<Proposal> {
         request.consent =
             Some(Consent { signatures: people.iter().map(sign).collect(), ..unsigned }.into());
         day.push(liars_proposal(
-            Origin { author: LIAR, start: StartId(2), sequence },
+            Origin { author: LIAR, start: IncarnationId(2), sequence },
             at,
             &request,
         ));

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial};
+use tidewatch_fleet::{Aggregate, MemberId, MemberSet, Purpose, Timestamp, codec, trial};
 use tidewatch_node::archive::{Excerpt, Packed, Stretch};
 use tidewatch_node::sync::{Answer, BOOTSTRAP, Want};
-use tidewatch_node::wire::{Beats, Exhibit, Mark, Marker, Message, Note, Plea, Solo, Unrouted};
+use tidewatch_node::wire::{
+    EvidenceItem, FloodedNonce, FreshnessNonce, Mark, Message, Note, RoundBlocks, Solo, Unrouted,
+};
 use tidewatch_node::{Effect, Input, Payload, Recovered};
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::delta::Delta;
 use tidewatch_observed::state::patch::Patch;
 use tidewatch_observed::{Message as Observed, Question, Reply, Span};
-use tidewatch_order::{Beat, Cargo, List, Signed};
+use tidewatch_order::{List, PayloadBlock, RoundBlock, Signed};
 
 use crate::rehearsal::{BLANK, LIAR, REHEARSAL, clock, liars_proposal};
 use crate::{join, snapshots, split};
@@ -162,13 +164,16 @@ fn questions() -> Vec<u8> {
 
 /// The rehearsal is linked all to all, and sends none of these.
 fn unrouted() -> Vec<u8> {
-    let mark = Mark { author: LIAR, is_remote: true, is_routine: false, marker: Marker([7; 12]) };
+    let mark =
+        Mark { author: LIAR, is_remote: true, is_routine: false, nonce: FreshnessNonce([7; 12]) };
     let (height, signature) = (Default::default(), tidewatch_fleet::Signature([0; 64]));
-    let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
+    let round_block =
+        RoundBlock { height, time: Timestamp(0), list: None, payload_blocks: [].into() };
     let mut passed = tidewatch_node::Events::at(height);
-    (passed.sums, passed.beats) = (vec![liars_sum(&beat)], vec![beat]);
-    let pleas = Unrouted::Pleas(vec![Plea { mark, height, signature }]);
-    let all = [Unrouted::Unfed, Unrouted::Passed(passed), pleas];
+    (passed.aggregates, passed.round_blocks) =
+        (vec![liars_aggregate(&round_block)], vec![round_block]);
+    let flooded_nonces = Unrouted::FloodedNonces(vec![FloodedNonce { mark, height, signature }]);
+    let all = [Unrouted::Unfed, Unrouted::Passed(passed), flooded_nonces];
     [vec![0], join(&all.map(|it| codec::encode(&Message::Unrouted(it))))].concat()
 }
 
@@ -188,30 +193,33 @@ pub fn seeds() -> Vec<Vec<u8>> {
 fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
     let mut message = codec::decode(bytes).expect("honest nodes sent it");
     match &mut message {
-        Message::Beats(beats) => {
-            let cited = REHEARSAL.bodies.iter().filter(|it| it.height == beats.height);
-            let fork = |beat: &Beat| Beats::spelt(&liars_sum(beat), std::slice::from_ref(beat));
-            *beats = cited.filter_map(fork).next_back().unwrap_or_else(|| beats.clone());
+        Message::RoundBlocks(round_blocks) => {
+            let cited = REHEARSAL.bodies.iter().filter(|it| it.height == round_blocks.height);
+            let fork = |round_block: &RoundBlock| {
+                RoundBlocks::spelt(&liars_aggregate(round_block), std::slice::from_ref(round_block))
+            };
+            *round_blocks =
+                cited.filter_map(fork).next_back().unwrap_or_else(|| round_blocks.clone());
         }
         Message::Parcel(parcel) => match &mut parcel.event {
             Solo::List(list) => take_list(list),
-            Solo::Cargo(cargo) => take_cargo(cargo),
+            Solo::PayloadBlock(payload_block) => take_payload_block(payload_block),
         },
         Message::Events(events) | Message::Round(events) => {
-            events.sums = events.beats.iter().map(liars_sum).collect();
+            events.aggregates = events.round_blocks.iter().map(liars_aggregate).collect();
             events.lists.iter_mut().for_each(|(list, _)| take_list(list));
-            events.cargo.iter_mut().for_each(take_cargo);
+            events.payload_blocks.iter_mut().for_each(take_payload_block);
         }
-        Message::Exhibits(exhibits) => {
-            for exhibit in exhibits {
-                if let Exhibit::Header(header) = exhibit {
+        Message::EvidenceItems(evidence_items) => {
+            for evidence_item in evidence_items {
+                if let EvidenceItem::Header(header) = evidence_item {
                     (header.claim.author, header.signature) = (LIAR, BLANK);
                 }
             }
         }
-        Message::Note(Note::Word(word)) => {
-            let word = Arc::make_mut(word);
-            (word.author, word.signature) = (LIAR, BLANK);
+        Message::Note(Note::RollCallMessage(roll_call_message)) => {
+            let roll_call_message = Arc::make_mut(roll_call_message);
+            (roll_call_message.author, roll_call_message.signature) = (LIAR, BLANK);
         }
         Message::Note(Note::Proposal(proposal)) | Message::Backlog(proposal) => {
             let claimed: tidewatch_ledger::Proposal =
@@ -253,17 +261,20 @@ fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
     vec![codec::encode(&message)]
 }
 
-fn liars_sum(beat: &Beat) -> Sum {
+fn liars_aggregate(round_block: &RoundBlock) -> Aggregate {
     let key = trial::member_key(LIAR.index());
-    REHEARSAL.crypto.sign_sum(&key, LIAR, Purpose::Event, beat.height, beat.hash()).into_inner()
+    REHEARSAL
+        .crypto
+        .sign_aggregate(&key, LIAR, Purpose::Event, round_block.height, round_block.hash())
+        .into_inner()
 }
 
 fn take_list(list: &mut Signed<List<Payload>>) {
     (list.event.author, list.signature) = (LIAR, BLANK);
 }
 
-fn take_cargo(cargo: &mut Signed<Cargo<Payload>>) {
-    (cargo.event.slot.author, cargo.signature) = (LIAR, BLANK);
+fn take_payload_block(payload_block: &mut Signed<PayloadBlock<Payload>>) {
+    (payload_block.event.slot.author, payload_block.signature) = (LIAR, BLANK);
 }
 
 #[cfg(test)]

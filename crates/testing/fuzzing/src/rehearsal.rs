@@ -15,13 +15,13 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::{Decision, Entry, KeyHash, Origin, Proof, Proposal, Refounding, Request};
 use tidewatch_node::archive::Archive;
-use tidewatch_node::wire::{Beats, Message, Parcel, Solo};
+use tidewatch_node::wire::{Message, Parcel, RoundBlocks, Solo};
 use tidewatch_node::{
     Config, Effect, Events, Input, Node, ProposeError, Record, Recovered, StartError, Tuning,
     first_record,
 };
 use tidewatch_observed::{Action, Chore, Output, Replica, Update, Value};
-use tidewatch_order::Beat;
+use tidewatch_order::RoundBlock;
 
 pub const LIAR: MemberId = MemberId(3);
 pub const BLANK: Signature = Signature([0; 64]);
@@ -51,8 +51,8 @@ pub struct Rehearsal {
     pub hello: Vec<u8>,
     pub sequel: Vec<Vec<u8>>,
     ordered_by_copy: usize,
-    /// Of the beats in `log`, which has each only once.
-    pub bodies: Vec<Beat>,
+    /// Of the round blocks in `log`, which has each only once.
+    pub bodies: Vec<RoundBlock>,
     /// By sender and receiver.
     pub talks: BTreeMap<(usize, usize), Vec<Vec<u8>>>,
     pub order: Vec<Entry>,
@@ -209,7 +209,7 @@ impl Rehearsal {
             Effect::Flush(ticket) => inboxes[from].push(Input::Flushed(ticket)),
             Effect::Append(record) if from == 0 => {
                 if let Ok(Record::Events(events)) = codec::decode(&record) {
-                    self.bodies.extend(events.beats);
+                    self.bodies.extend(events.round_blocks);
                 }
                 if is_copied {
                     self.disk.records.push(record.clone());
@@ -226,15 +226,20 @@ impl Rehearsal {
 }
 
 /// The events of a record as pushes with nothing left out, so that a node needs to ask for nothing more.
-fn as_messages(record: &[u8], bodies: &[Beat]) -> Vec<Vec<u8>> {
-    let Ok(Record::Events(Events { sums, lists, cargo, .. })) = codec::decode(record) else {
+fn as_messages(record: &[u8], bodies: &[RoundBlock]) -> Vec<Vec<u8>> {
+    let Ok(Record::Events(Events { aggregates, lists, payload_blocks, .. })) =
+        codec::decode(record)
+    else {
         return Vec::new();
     };
-    let beats = sums.iter().filter_map(|sum| Beats::spelt(sum, bodies)).map(Message::Beats);
+    let round_blocks = aggregates
+        .iter()
+        .filter_map(|aggregate| RoundBlocks::spelt(aggregate, bodies))
+        .map(Message::RoundBlocks);
     let lists = lists.into_iter().map(|(list, _)| Solo::List(list));
-    let solos = lists.chain(cargo.into_iter().map(Solo::Cargo));
+    let solos = lists.chain(payload_blocks.into_iter().map(Solo::PayloadBlock));
     let parcels = solos.map(|event| Message::Parcel(Parcel::whole(event).into()));
-    beats.chain(parcels).map(|message| codec::encode(&message)).collect()
+    round_blocks.chain(parcels).map(|message| codec::encode(&message)).collect()
 }
 
 fn connected(peer: u16) -> Input {

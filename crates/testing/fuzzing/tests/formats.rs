@@ -6,6 +6,40 @@ use std::{env, fs};
 use tidewatch_fuzzing::formats;
 use tidewatch_host::release::{Item, THIS};
 
+/// Meanings are pinned as `Debug` text, and pinned files are never rewritten. So a name that the
+/// code has changed since is listed here, as it was pinned and as it is now.
+const RENAMED: [(&str, &str); 19] = [
+    ("Beat", "RoundBlock"),
+    ("Beats", "RoundBlocks"),
+    ("Bid", "ProposalBlock"),
+    ("Candidacy", "CandidateBlock"),
+    ("Cargo", "PayloadBlock"),
+    ("Exhibits", "EvidenceItems"),
+    ("Marker", "FreshnessNonce"),
+    ("Plea", "FloodedNonce"),
+    ("Pleas", "FloodedNonces"),
+    ("StartId", "IncarnationId"),
+    ("Sum", "Aggregate"),
+    ("Word", "RollCallMessage"),
+    ("beats", "round_blocks"),
+    ("cargo", "payload_blocks"),
+    ("closes_bidding", "closes_proposal_window"),
+    ("is_guest", "is_light_peer"),
+    ("marker", "nonce"),
+    ("markers", "nonces"),
+    ("sums", "aggregates"),
+];
+
+fn with_current_names(pinned: &str) -> String {
+    let is_separator = |it: char| !it.is_alphanumeric() && it != '_';
+    let rename = |piece: &str| {
+        let name = piece.trim_end_matches(is_separator);
+        let renamed = RENAMED.iter().find(|it| it.0 == name);
+        renamed.map_or(piece.into(), |it| piece.replacen(name, it.1, 1))
+    };
+    pinned.split_inclusive(is_separator).map(rename).collect()
+}
+
 /// A transcript has a line of hex for each input, and under it a line for what that means.
 fn check(
     name: &str,
@@ -26,8 +60,8 @@ fn check(
     for pair in lines.chunks(2) {
         let meaning = mean(hex::decode(pair[0]).unwrap());
         assert_eq!(
-            meaning.as_deref(),
-            Some(pair[1]),
+            meaning,
+            Some(with_current_names(pair[1])),
             "{name} has changed: see docs/how-to/upgrades.md"
         );
     }

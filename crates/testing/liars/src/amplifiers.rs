@@ -6,9 +6,11 @@ use rand::Rng;
 use tidewatch_fleet::{
     Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Round, Signature, Timestamp, codec,
 };
-use tidewatch_node::wire::{Answer, Beats, Call, Crowd, Message, Note, Parcel, Solo, Word};
+use tidewatch_node::wire::{
+    Answer, Call, Crowd, Message, Note, Parcel, RollCallMessage, RoundBlocks, Solo,
+};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::{Beat, Role};
+use tidewatch_order::{Role, RoundBlock};
 
 use crate::Step;
 use crate::hand::{Style, unsigning};
@@ -20,19 +22,19 @@ const PADDING_BYTES: [usize; 3] = [1000, 8000, 55_000];
 const PADDING_BYTES_S: f64 = 125_000.0;
 /// More than a relay has ever had room for, and within what a node takes.
 const EARLY_ROUNDS: Round = 24;
-/// As often as a member's words are taken.
-const WORD_EVERY: Duration = Duration::from_millis(1500);
+/// As often as a member's roll-call messages are taken.
+const ROLL_CALL_MESSAGE_EVERY: Duration = Duration::from_millis(1500);
 
-/// It bids in every round, and pads the totals that go with its parcels, which nobody signs: on as many
-/// copies as its link can carry.
+/// It proposes in every round, and pads the totals that go with its parcels, which nobody signs: on
+/// as many copies as its link can carry.
 #[derive(Default)]
 pub(crate) struct Padder {
     spent_until: Duration,
 }
 
 impl Style for Padder {
-    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
-        stage.sign_cargo(round, role, Payload::default())
+    fn payload_block(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        stage.sign_payload_block(round, role, Payload::default())
     }
 
     fn publish(&mut self, stage: &mut Stage, event: Message) {
@@ -52,15 +54,15 @@ impl Style for Padder {
     }
 }
 
-fn padding(stage: &Stage, height: Height, bytes: usize) -> Beats {
-    let mut total = stage.sign_beat(blank(height));
+fn padding(stage: &Stage, height: Height, bytes: usize) -> RoundBlocks {
+    let mut total = stage.sign_round_block(blank(height));
     let part = (0, (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect());
     total.parts = vec![part.clone(); bytes / codec::encoded_len(&part)];
     total
 }
 
-fn blank(height: Height) -> Beat {
-    Beat { height, time: Timestamp(0), list: None, cargo: [].into() }
+fn blank(height: Height) -> RoundBlock {
+    RoundBlock { height, time: Timestamp(0), list: None, payload_blocks: [].into() }
 }
 
 /// It signs each round once, long before its time, with a body that cites nothing.
@@ -81,7 +83,7 @@ impl Lie for Forerunner {
         self.signed = self.signed.max(ahead(1));
         if self.signed < ahead(EARLY_ROUNDS) {
             self.signed.round += 1;
-            let event = Message::Beats(stage.sign_beat(blank(self.signed)));
+            let event = Message::RoundBlocks(stage.sign_round_block(blank(self.signed)));
             let mesh = stage.node.mesh();
             for relay in mesh.partners().intersection(mesh.neighbours()).iter() {
                 stage.send(relay, Lane::Control, &event);
@@ -90,7 +92,7 @@ impl Lie for Forerunner {
     }
 }
 
-/// It says the longest words of a roll call that hold, each with a call for everyone to answer.
+/// It says the longest roll-call messages that hold, each with a call for everyone to answer.
 #[derive(Default)]
 pub(crate) struct Chatterer {
     spent_until: Duration,
@@ -101,12 +103,12 @@ impl Lie for Chatterer {
         if stage.now.uptime < self.spent_until {
             return;
         }
-        self.spent_until = stage.now.uptime + WORD_EVERY;
+        self.spent_until = stage.now.uptime + ROLL_CALL_MESSAGE_EVERY;
         let members = stage.node.ledger().roster().members.len();
         let wide: MemberSet = (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
         let heard = wide.difference(&stage.node.ledger().roster().voters());
         let answer = Answer { caller: stage.me(), tag: [0; 4], rounds: [Round::MAX; _] };
-        let mut word = Word {
+        let mut roll_call_message = RollCallMessage {
             author: stage.me(),
             serial: stage.rng.random(),
             call: Some(Call { tag: stage.rng.random(), is_repeat: true, heard }),
@@ -116,8 +118,12 @@ impl Lie for Chatterer {
             attestation: None,
             signature: Signature([0; 64]),
         };
-        word.signature = stage.config.crypto.sign(&stage.config.key, Purpose::Word, word.digest());
-        let note = Message::Note(Note::Word(word.into()));
+        roll_call_message.signature = stage.config.crypto.sign(
+            &stage.config.key,
+            Purpose::Notice,
+            roll_call_message.digest(),
+        );
+        let note = Message::Note(Note::RollCallMessage(roll_call_message.into()));
         for peer in stage.node.mesh().neighbours().clone().iter() {
             stage.send(peer, Lane::Control, &note);
         }

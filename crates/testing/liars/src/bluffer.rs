@@ -8,7 +8,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
 use tidewatch_ledger::Certificate;
 use tidewatch_node::Lane;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Mark, Marker, Message, Summary};
+use tidewatch_node::wire::{FreshnessNonce, Mark, Message, Summary};
 
 use crate::stage::{Lie, Stage};
 
@@ -32,13 +32,13 @@ impl Lie for Bluffer {
                     0 => Height { round: frontier.round + 1000, ..frontier },
                     _ => Height { epoch: u64::MAX, round: u64::MAX },
                 };
-                let marker = Marker(stage.rng.random());
-                let mark = Mark { author: stage.me(), is_remote: false, is_routine: false, marker };
-                stage.send(peer, lane, &Message::Marker(mark));
+                let nonce = FreshnessNonce(stage.rng.random());
+                let mark = Mark { author: stage.me(), is_remote: false, is_routine: false, nonce };
+                stage.send(peer, lane, &Message::FreshnessNonce(mark));
                 Message::Summary(Summary {
                     frontier: far,
                     certified: far,
-                    is_guest: false,
+                    is_light_peer: false,
                     ..summary
                 })
             }

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Height, StartId};
+use tidewatch_fleet::{Height, IncarnationId};
 use tidewatch_ledger::{Decision, Origin, Request};
 use tidewatch_node::sync;
 use tidewatch_node::wire::{Message, Note, NoteId, Summary, Want, Wanted};
@@ -57,7 +57,7 @@ impl Lie for Requests {
             let author = voters.iter().choose(stage.rng).unwrap_or(peer);
             let message = match stage.rng.random_range(0..32) {
                 0 => {
-                    let start = StartId(stage.rng.random());
+                    let start = IncarnationId(stage.rng.random());
                     let id = |sequence| NoteId::Proposal(Origin { author, start, sequence });
                     Message::OfferNotes((0..128).map(id).collect())
                 }
@@ -65,10 +65,12 @@ impl Lie for Requests {
                     Message::Request(vec![sync::Want::Certificate { above: Height::default() }])
                 }
                 8..12 => Message::Want(Want { height, wanted: Wanted::Round }),
-                12..15 => Message::Want(Want { height, wanted: Wanted::Beats(voters.clone()) }),
+                12..15 => {
+                    Message::Want(Want { height, wanted: Wanted::RoundBlocks(voters.clone()) })
+                }
                 15 => Message::Summary(Summary {
                     frontier: height,
-                    is_guest: true,
+                    is_light_peer: true,
                     lines: [true; 2],
                     ..Summary::default()
                 }),
@@ -76,7 +78,7 @@ impl Lie for Requests {
                     let authors = voters.iter().choose_multiple(stage.rng, 24);
                     Message::Want(Want {
                         height,
-                        wanted: Wanted::Beats(authors.into_iter().collect()),
+                        wanted: Wanted::RoundBlocks(authors.into_iter().collect()),
                     })
                 }
             };

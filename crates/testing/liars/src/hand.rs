@@ -1,7 +1,7 @@
 //! A liar that signs every event by its own hand, and none twice, so that nothing convicts it.
 //!
 //! Its node signs nothing, and goes on relaying. A [`Style`] says how its events differ from an honest
-//! member's. Such liars know each other by their clocks: an honest beat has a whole second.
+//! member's. Such liars know each other by their clocks: an honest round block has a whole second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,19 +9,21 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, MemberId, MemberSet, NOBODY, Round, codec};
 use tidewatch_node::wire::{Message, Place, Solo, Want, Wanted};
 use tidewatch_node::{Config, Effect, Events, Input, Lane, Payload, Record};
-use tidewatch_order::{self as order, Beat, Clearance, Conduct, Due, Order, Quorums, Role, View};
+use tidewatch_order::{
+    self as order, Clearance, Conduct, Due, Order, Quorums, Role, RoundBlock, View,
+};
 
 use crate::Step;
 use crate::signing::parcel;
 use crate::stage::{Lie, Stage, staged};
 
-/// Of its lists and cargo, which is some twenty rounds of them.
+/// Of its lists and payload blocks, which is some twenty rounds of them.
 const KEPT_MAX: usize = 64;
 
 /// Left alone, each method is honest, but that it carries nothing.
 pub(crate) trait Style: Send + 'static {
-    /// Alters the beat that an honest member would sign.
-    fn beat(&mut self, _: &mut Stage, _: &Kept, _: &mut Beat) {}
+    /// Alters the round block that an honest member would sign.
+    fn round_block(&mut self, _: &mut Stage, _: &Kept, _: &mut RoundBlock) {}
 
     /// Asked once for each round, when it is due to list that, or at once if it [`Style::lists_always`].
     fn list(&mut self, stage: &mut Stage, round: Round) -> Option<Solo> {
@@ -33,9 +35,11 @@ pub(crate) trait Style: Send + 'static {
         false
     }
 
-    /// Asked once in each round for a bid, and for a candidacy if it is due to stand.
-    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
-        (role == Role::Candidacy).then(|| stage.sign_cargo(round, role, Payload::default()))?
+    /// Asked once in each round for a proposal block, and for a candidate block if it is due to
+    /// stand.
+    fn payload_block(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        (role == Role::CandidateBlock)
+            .then(|| stage.sign_payload_block(round, role, Payload::default()))?
     }
 
     fn publish(&mut self, stage: &mut Stage, event: Message) {
@@ -48,7 +52,7 @@ pub(crate) trait Style: Send + 'static {
     }
 }
 
-/// Its own latest lists and cargo.
+/// Its own latest lists and payload blocks.
 pub(crate) type Kept = BTreeMap<(Height, Place), Solo>;
 
 pub(crate) fn by_hand(style: impl Style, config: &Config, seed: u64) -> Step {
@@ -69,11 +73,13 @@ pub(crate) fn unsigning(mut step: Step) -> Step {
     })
 }
 
-/// Itself, and those whose recent beats were signed by hand.
+/// Itself, and those whose recent round blocks were signed by hand.
 pub(crate) fn accomplices(stage: &Stage) -> MemberSet {
     let view = stage.node.view();
     let recent = view.frontier().saturating_sub(4)..view.frontier();
-    let odd = recent.flat_map(|it| view.beats(it)).filter(|(_, beat, _)| beat.time.0 % 1000 > 0);
+    let odd = recent
+        .flat_map(|it| view.round_blocks(it))
+        .filter(|(_, round_block, _)| round_block.time.0 % 1000 > 0);
     odd.flat_map(|(.., signers)| signers.iter()).chain([stage.me()]).collect()
 }
 
@@ -97,8 +103,8 @@ impl Signing {
         Signing { start: view.at(0), clearance, quorums: Quorums::default() }
     }
 
-    /// The beat and the list that are due, and whether it is to stand. It is never stuck.
-    fn due(&mut self, stage: &Stage) -> (Due<Beat>, Due<Round>, bool) {
+    /// The round block and the list that are due, and whether it is to stand. It is never stuck.
+    fn due(&mut self, stage: &Stage) -> (Due<RoundBlock>, Due<Round>, bool) {
         let view = stage.node.view();
         self.quorums.note(view, stage.now.uptime);
         let conduct = Conduct {
@@ -109,11 +115,11 @@ impl Signing {
             clearance: &self.clearance,
             quorums: &self.quorums,
             oldest_pending_rounds: 0,
-            cites_bids: true,
-            is_cargo_coming: false,
+            cites_proposal_blocks: true,
+            is_payload_block_coming: false,
             loners: &NOBODY,
         };
-        (conduct.next_beat(), conduct.next_list(), conduct.stands_in(view.frontier()))
+        (conduct.next_round_block(), conduct.next_list(), conduct.stands_in(view.frontier()))
     }
 }
 
@@ -122,7 +128,7 @@ impl<S: Style> Lie for Hand<S> {
         let (view, frontier) = (stage.node.view(), stage.frontier());
         let kept = self.epoch.take().filter(|it| it.start == view.at(0));
         let mut signing = kept.unwrap_or_else(|| Signing::begin(view, stage.me()));
-        let (beat, mut list, stands) = signing.due(stage);
+        let (round_block, mut list, stands) = signing.due(stage);
         if self.style.lists_always() && frontier.round > view.floor() {
             list = Due::Now(frontier.round - 1);
         }
@@ -137,20 +143,21 @@ impl<S: Style> Lie for Hand<S> {
             let list = self.style.list(stage, round);
             self.release(stage, list);
         }
-        for role in [Role::Bid].into_iter().chain(stands.then_some(Role::Candidacy)) {
-            if may_sign(order::Lane::of_cargo(role), frontier.round) {
-                let cargo = self.style.cargo(stage, frontier.round, role);
-                self.release(stage, cargo);
+        for role in [Role::ProposalBlock].into_iter().chain(stands.then_some(Role::CandidateBlock))
+        {
+            if may_sign(order::Lane::of_payload_block(role), frontier.round) {
+                let payload_block = self.style.payload_block(stage, frontier.round, role);
+                self.release(stage, payload_block);
             }
         }
-        if let Due::Now(mut beat) = beat
-            && may_sign(order::Lane::Beat, beat.height.round)
+        if let Due::Now(mut round_block) = round_block
+            && may_sign(order::Lane::RoundBlock, round_block.height.round)
         {
-            beat.time.0 += 1 + u64::from(stage.me().0) % 999;
-            self.style.beat(stage, &self.kept, &mut beat);
-            let beat = Message::Beats(stage.sign_beat_briefly(&beat));
-            stage.tell_node(&beat);
-            self.style.publish(stage, beat);
+            round_block.time.0 += 1 + u64::from(stage.me().0) % 999;
+            self.style.round_block(stage, &self.kept, &mut round_block);
+            let round_block = Message::RoundBlocks(stage.sign_round_block_briefly(&round_block));
+            stage.tell_node(&round_block);
+            self.style.publish(stage, round_block);
         }
         self.epoch = Some(signing);
     }
@@ -172,7 +179,7 @@ impl<S: Style> Lie for Hand<S> {
                 let mut answer = Events::at(height);
                 match self.kept[&(height, place)].clone() {
                     Solo::List(list) => answer.lists.push((list, None)),
-                    Solo::Cargo(cargo) => answer.cargo.push(cargo),
+                    Solo::PayloadBlock(payload_block) => answer.payload_blocks.push(payload_block),
                 }
                 stage.send(peer, Lane::Express, &Message::Events(answer));
             }

@@ -32,7 +32,7 @@ use tidewatch_node::wire::Place;
 use tidewatch_node::{Config, Effect, Input, Node};
 
 use crate::hand::by_hand;
-pub use crate::signing::{first_in, read_beats};
+pub use crate::signing::{first_in, read_round_blocks};
 use crate::stage::staged;
 
 /// Stands in for [`Node::step`].
@@ -41,13 +41,13 @@ pub type Step = Box<dyn FnMut(&mut Node, Now, Input, &mut Vec<Effect>) + Send>;
 // Under what each does is what stops it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Character {
-    /// Shows each half of its neighbours a different beat in every round.
+    /// Shows each half of its neighbours a different round block in every round.
     // Both branches are kept, and the proof takes its vote.
     Fork,
     /// Runs two whole nodes on one key, each with half of the neighbours.
     // A node that sees an event of its own which it did not sign stops voting.
     Twin,
-    /// Shows every neighbour hundreds of beats of its own in every round.
+    /// Shows every neighbour hundreds of round blocks of its own in every round.
     // Past two branches, one is taken only on the account of a member whose event rests on it.
     ForkBomb,
     /// Shows each half of its neighbours a different stream of observed state.
@@ -69,7 +69,7 @@ pub enum Character {
     // What a feed fails to bring is asked for elsewhere, and the feed is dropped.
     Delay,
     /// Claims the best route to everyone, and passes on forgeries.
-    // After one false sum it is distrusted, and is asked last.
+    // After one false aggregate it is distrusted, and is asked last.
     Forge,
     /// Relays and carries no proposals, and avoids citing the events that do.
     // Every list carries the overdue proposals, and any head orders those lists.
@@ -101,13 +101,15 @@ pub enum Character {
     /// Follows each message with damaged copies, and with noise.
     // Every decoder refuses with an error.
     Garbage,
-    /// Bids in every round, so late that the election is close, and the order must wait for it.
-    // Bidding then closes.
+    /// Proposal blocks in every round, so late that the election is close, and the order must wait
+    /// for it.
+    // The proposal window then closes.
     Heckle,
     /// Falsifies, withholds or dribbles its answers to those who are catching up.
     // Each answer is checked on its own, and whoever fails is asked last.
     Mislead,
-    /// Sends each event and sum to half of those who should have it, so that no two hold the same.
+    /// Sends each event and aggregate to half of those who should have it, so that no two hold the
+    /// same.
     // A list comes with a total that proves it, or is answered with one.
     Scatter,
     /// Tries to free every turbine: by token, by forgery, and with signatures that it has seen.
@@ -119,15 +121,17 @@ pub enum Character {
     /// Forks once, passes on that round's lists with false totals and spellings, and falls silent.
     // In the end every neighbour is asked, and the whole round is fetched on a stream.
     FalseHint,
-    /// Pads the unsigned totals that go with its lists and cargo, for its relays to multiply.
+    /// Pads the unsigned totals that go with its lists and payload blocks, for its relays to
+    /// multiply.
     // A relay passes on no parcel that is too large.
     PadHints,
     /// Signs each round long before its time, to take up its relays' places.
     // A relay gathers nothing far above its frontier.
     SignEarly,
-    /// Says the longest words of a roll call, as often as they are taken.
+    /// Says the longest roll-call messages, as often as they are taken.
     // None is passed on while rounds go on, and in a stall members have even shares.
-    WordFlood,
+    #[value(name = "word-flood")]
+    RollCallFlood,
     /// Gives the rounds that it is asked for in part, or late.
     // A round is then asked of another neighbour.
     Dribble,
@@ -140,29 +144,33 @@ pub enum Character {
     /// Shows each half of its neighbours a different list, when its turn comes.
     // The signed headers meet, cited or not, and are a proof.
     ForkList,
-    /// Shows each half of its neighbours a different bid in every round.
+    /// Shows each half of its neighbours a different proposal block in every round.
     // The signed headers meet, cited or not, and are a proof.
-    ForkBid,
-    /// Shows each half of its neighbours a different candidacy, when its turn comes.
+    #[value(name = "fork-bid")]
+    ForkProposalBlock,
+    /// Shows each half of its neighbours a different candidate block, when its turn comes.
     // The signed headers meet, cited or not, and are a proof.
-    ForkCandidacy,
-    /// Signs every beat, and never takes its turn to list or to stand.
+    #[value(name = "fork-candidacy")]
+    ForkCandidateBlock,
+    /// Signs every round block, and never takes its turn to list or to stand.
     // If the three listers are silent, the next three list.
     Truant,
     /// Cites nothing honest that it need not, and carries nothing.
     // While elections are close, listers ask for latecomers and wait for them.
     Shun,
-    /// Shuns, and lists a bare quorum of the beats that cite least.
+    /// Shuns, and lists a bare quorum of the round blocks that cite least.
     // Members cite the list that elects most.
     SpoilList,
-    /// Passes on sums that nothing can be added to, and lists with false totals.
-    // A total may be several sums, and each is checked.
+    /// Passes on aggregates that nothing can be added to, and lists with false totals.
+    // A total may be several aggregates, and each is checked.
     SpoilTotal,
-    /// Bids in every round, sends each of its events to half of the fleet, and answers nobody.
-    // No bid is taken unasked while bidding is closed, and rare bodies are checked last.
+    /// Proposal blocks in every round, sends each of its events to half of the fleet, and answers
+    /// nobody.
+    // No proposal block is taken unasked while the proposal window is closed, and rare bodies are
+    // checked last.
     Halve,
-    /// Cites lists and cargo by hashes that nobody signed.
-    // A beat that cites over two unknown hashes is not relayed.
+    /// Cites lists and payload blocks by hashes that nobody signed.
+    // A round block that cites over two unknown hashes is not relayed.
     FalseCitation,
     /// Lists every round out of turn, with a full load, and cites its own lists.
     // A list out of turn is fetched only if something rests on it, or its round is overdue.
@@ -189,8 +197,8 @@ impl Character {
                 | ForkAttestation
                 | ProposalFlood
                 | ForkList
-                | ForkBid
-                | ForkCandidacy
+                | ForkProposalBlock
+                | ForkCandidateBlock
         )
     }
 
@@ -224,14 +232,14 @@ impl Character {
             Character::FalseHint => staged(short_cuts::Hinter::default(), config, seed),
             Character::PadHints => by_hand(amplifiers::Padder::default(), config, seed),
             Character::SignEarly => amplifiers::sign_early(config, seed),
-            Character::WordFlood => staged(amplifiers::Chatterer::default(), config, seed),
+            Character::RollCallFlood => staged(amplifiers::Chatterer::default(), config, seed),
             Character::Dribble => staged(stragglers::Dribbler, config, seed),
             Character::Pose => staged(stragglers::Poser::default(), config, seed),
             Character::Replay => staged(stragglers::Replayer::default(), config, seed),
             Character::ForkList => staged(forkers::TurnForker::of(Place::List), config, seed),
-            Character::ForkBid => staged(forkers::BidForker, config, seed),
-            Character::ForkCandidacy => {
-                staged(forkers::TurnForker::of(Place::Candidacy), config, seed)
+            Character::ForkProposalBlock => staged(forkers::ProposalBlockForker, config, seed),
+            Character::ForkCandidateBlock => {
+                staged(forkers::TurnForker::of(Place::CandidateBlock), config, seed)
             }
             Character::Truant => by_hand(styles::Truant, config, seed),
             Character::Shun => by_hand(styles::Shunner, config, seed),

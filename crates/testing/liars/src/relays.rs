@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{CheckedSum, Hash, MemberId, MemberSet, Purpose, Sum, codec};
-use tidewatch_node::wire::{Beats, Message};
+use tidewatch_fleet::{Aggregate, CheckedAggregate, Hash, MemberId, MemberSet, Purpose, codec};
+use tidewatch_node::wire::{Message, RoundBlocks};
 use tidewatch_node::{Events, Lane};
 
-use crate::read_beats;
+use crate::read_round_blocks;
 use crate::stage::{Lie, Stage};
 
 const LATE: Duration = Duration::from_secs(3);
@@ -52,22 +52,24 @@ impl Lie for Relay {
     /// A forger also gets in first, with forgeries of events that nobody has signed yet.
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
         if *self == Relay::Forges
-            && let Message::Beats(beats) = &message
+            && let Message::RoundBlocks(round_blocks) = &message
             && stage.rng.random_bool(FORGE_CHANCE)
-            && let Some(mut beat) =
-                read_beats(stage.node.view(), beats).and_then(|(_, mut bodies)| bodies.pop())
+            && let Some(mut round_block) = read_round_blocks(stage.node.view(), round_blocks)
+                .and_then(|(_, mut bodies)| bodies.pop())
             && let Some(victim) = stage.any_neighbour()
         {
-            beat.height.round = beat.height.round.wrapping_add(stage.rng.random_range(0..3));
-            let parts = vec![(beat.hash(), stage.node.view().voters().clone())];
-            let sum = Sum {
+            round_block.height.round =
+                round_block.height.round.wrapping_add(stage.rng.random_range(0..3));
+            let parts = vec![(round_block.hash(), stage.node.view().voters().clone())];
+            let aggregate = Aggregate {
                 purpose: Purpose::Event,
-                height: beat.height,
+                height: round_block.height,
                 parts,
-                signature: beats.signature,
+                signature: round_blocks.signature,
             };
-            let forgery = Beats::spelt(&sum, &[beat]).expect("that is the sum's body");
-            stage.send(victim, Lane::Express, &Message::Beats(forgery));
+            let forgery =
+                RoundBlocks::spelt(&aggregate, &[round_block]).expect("that is the sum's body");
+            stage.send(victim, Lane::Express, &Message::RoundBlocks(forgery));
         }
         stage.hear_after(Duration::ZERO, peer, &message);
     }
@@ -76,54 +78,61 @@ impl Lie for Relay {
 /// Nothing for a message that has no event in it.
 fn forge(stage: &mut Stage, mut message: Message) -> Option<Message> {
     match &mut message {
-        Message::Beats(beats) => forge_beats(stage, beats),
-        Message::Parcel(parcel) => parcel.event.load_mut().closes_bidding ^= true,
+        Message::RoundBlocks(round_blocks) => forge_round_blocks(stage, round_blocks),
+        Message::Parcel(parcel) => parcel.event.load_mut().closes_proposal_window ^= true,
         Message::Events(events) | Message::Round(events) => forge_answer(stage, events),
         _ => return None,
     }
     Some(message)
 }
 
-/// Either the sum lists members that did not sign, or the bodies are false.
-fn forge_beats(stage: &mut Stage, beats: &mut Beats) {
-    match read_beats(stage.node.view(), beats).filter(|_| stage.rng.random()) {
-        Some((sum, mut bodies)) => {
+/// Either the aggregate lists members that did not sign, or the bodies are false.
+fn forge_round_blocks(stage: &mut Stage, round_blocks: &mut RoundBlocks) {
+    match read_round_blocks(stage.node.view(), round_blocks).filter(|_| stage.rng.random()) {
+        Some((aggregate, mut bodies)) => {
             bodies[0].time.0 ^= 1;
-            *beats = Beats::pack(&sum, |_| bodies.first(), |_, _| true).expect("each has a body");
+            *round_blocks = RoundBlocks::pack(&aggregate, |_| bodies.first(), |_, _| true)
+                .expect("each has a body");
         }
-        None => pad_with_voters(stage, beats),
+        None => pad_with_voters(stage, round_blocks),
     }
 }
 
-fn pad_with_voters(stage: &Stage, beats: &mut Beats) {
-    let absent = stage.node.view().voters().difference(&beats.signers());
-    beats.parts[0].1 = if absent.is_empty() {
+fn pad_with_voters(stage: &Stage, round_blocks: &mut RoundBlocks) {
+    let absent = stage.node.view().voters().difference(&round_blocks.signers());
+    round_blocks.parts[0].1 = if absent.is_empty() {
         MemberSet::from_iter([stage.me()])
     } else {
-        beats.parts[0].1.union(&absent)
+        round_blocks.parts[0].1.union(&absent)
     };
 }
 
-fn forge_answer(stage: &mut Stage, Events { sums, beats, lists, cargo, .. }: &mut Events) {
+fn forge_answer(
+    stage: &mut Stage,
+    Events { aggregates, round_blocks, lists, payload_blocks, .. }: &mut Events,
+) {
     if stage.rng.random() {
-        beats.iter_mut().for_each(|beat| beat.time.0 ^= 1);
+        round_blocks.iter_mut().for_each(|round_block| round_block.time.0 ^= 1);
     } else {
         let part = (Hash(stage.rng.random()), MemberSet::from_iter([stage.me()]));
-        sums.iter_mut().for_each(|sum| sum.parts.push(part.clone()));
+        aggregates.iter_mut().for_each(|aggregate| aggregate.parts.push(part.clone()));
     }
-    lists.iter_mut().for_each(|(list, _)| list.event.load.closes_bidding ^= true);
-    cargo.iter_mut().for_each(|cargo| cargo.event.load.closes_bidding ^= true);
+    lists.iter_mut().for_each(|(list, _)| list.event.load.closes_proposal_window ^= true);
+    payload_blocks
+        .iter_mut()
+        .for_each(|payload_block| payload_block.event.load.closes_proposal_window ^= true);
 }
 
-/// The sums that it passes on hold, and count it so often that nothing which lists it can be added to
-/// them. The totals that it passes on with lists are false, since nobody answers for those.
+/// The aggregates that it passes on hold, and count it so often that nothing which lists it can be
+/// added to them. The totals that it passes on with lists are false, since nobody answers for
+/// those.
 pub(crate) struct TotalSpoiler;
 
 impl Lie for TotalSpoiler {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, mut message: Message) {
         match &mut message {
-            Message::Beats(beats) if !beats.is_only_by(stage.me()) => {
-                saturated(stage, beats).into_iter().for_each(|it| *beats = it);
+            Message::RoundBlocks(round_blocks) if !round_blocks.is_only_by(stage.me()) => {
+                saturated(stage, round_blocks).into_iter().for_each(|it| *round_blocks = it);
             }
             Message::Parcel(parcel) => {
                 parcel.total.iter_mut().for_each(|it| pad_with_voters(stage, it))
@@ -134,14 +143,14 @@ impl Lie for TotalSpoiler {
     }
 }
 
-fn saturated(stage: &Stage, beats: &Beats) -> Option<Beats> {
-    let (sum, bodies) = read_beats(stage.node.view(), beats)?;
-    let counted = Vec::from_iter(sum.contents_of(stage.me()));
+fn saturated(stage: &Stage, round_blocks: &RoundBlocks) -> Option<RoundBlocks> {
+    let (aggregate, bodies) = read_round_blocks(stage.node.view(), round_blocks)?;
+    let counted = Vec::from_iter(aggregate.contents_of(stage.me()));
     let own = stage.signature_on(bodies.iter().find(|it| counted.contains(&it.hash()))?);
-    let sum = CheckedSum::from_own_disk(sum);
-    let mut terms = vec![&own; Sum::MULTIPLICITY_MAX.saturating_sub(counted.len())];
-    terms.push(&sum);
-    Beats::spelt(&stage.config.crypto.add_sums(&terms), &bodies)
+    let aggregate = CheckedAggregate::from_own_disk(aggregate);
+    let mut terms = vec![&own; Aggregate::MULTIPLICITY_MAX.saturating_sub(counted.len())];
+    terms.push(&aggregate);
+    RoundBlocks::spelt(&stage.config.crypto.add_aggregates(&terms), &bodies)
 }
 
 /// The mesh has no way to say this, so it is spelt out as its bytes: no terms, a reach, no remarks.

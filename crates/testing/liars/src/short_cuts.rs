@@ -11,9 +11,9 @@ use tidewatch_fleet::{
     SignedClaim, Timestamp,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Beats, Message, Note, Parcel, Solo, Want};
+use tidewatch_node::wire::{Message, Note, Parcel, RoundBlocks, Solo, Want};
 use tidewatch_node::{Events, Lane, Payload, State};
-use tidewatch_order::{Beat, Parents, Role};
+use tidewatch_order::{Parents, Role, RoundBlock};
 
 use crate::forkers::later;
 use crate::stage::{Lie, Stage};
@@ -29,10 +29,10 @@ struct Ambush {
 
 impl Ambush {
     /// Whether this is the round to strike in.
-    fn springs(&mut self, stage: &Stage, beat: &Beat) -> bool {
+    fn springs(&mut self, stage: &Stage, round_block: &RoundBlock) -> bool {
         self.signed += usize::from(stage.node.status(stage.now).state == State::Live);
         let springs = self.struck_at.is_none() && self.signed > HONEST_EVENTS;
-        self.struck_at = self.struck_at.or(springs.then_some(beat.height));
+        self.struck_at = self.struck_at.or(springs.then_some(round_block.height));
         springs
     }
 
@@ -50,17 +50,17 @@ fn show_to_halves(stage: &mut Stage, events: [Message; 2]) {
     }
 }
 
-/// Its bid carries a bulky forgery under the origin of a true proposal. Half of the fleet is sent
-/// only a mention, and fills in the true one.
+/// Its proposal block carries a bulky forgery under the origin of a true proposal. Half of the
+/// fleet is sent only a mention, and fills in the true one.
 #[derive(Default)]
 pub(crate) struct Mentioner(Ambush);
 
 impl Lie for Mentioner {
-    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
-        if !self.0.springs(stage, &beat) {
+    fn sign_round_block(&mut self, stage: &mut Stage, round_block: RoundBlock) {
+        if !self.0.springs(stage, &round_block) {
             return;
         }
-        tracing::info!(round = beat.height.round, "mentioning a forgery");
+        tracing::info!(round = round_block.height.round, "mentioning a forgery");
         let turbine = format!("mention-{}", stage.me().0);
         let decoy = stage.propose(stage.now.wall.0, 0, Decision::Lockout { turbine });
         let proposals = vec![(&bulky_forgery(stage, decoy.origin())).into()];
@@ -69,8 +69,13 @@ impl Lie for Mentioner {
             stage.send(peer, Lane::Control, &note);
         }
         let load = Payload { proposals, ..Payload::default() };
-        if let Some(bid) = stage.sign_cargo(beat.height.round, Role::Bid, load) {
-            let parcels = [Parcel::whole(bid.clone()), Parcel::mentioning(bid, |_| true)];
+        if let Some(proposal_block) =
+            stage.sign_payload_block(round_block.height.round, Role::ProposalBlock, load)
+        {
+            let parcels = [
+                Parcel::whole(proposal_block.clone()),
+                Parcel::mentioning(proposal_block, |_| true),
+            ];
             show_to_halves(stage, parcels.map(|it| Message::Parcel(it.into())));
         }
     }
@@ -91,23 +96,23 @@ fn bulky_forgery(stage: &Stage, origin: Origin) -> Proposal {
     Proposal::sign(crypto, &stranger, origin, Timestamp(0), request)
 }
 
-/// It forks one beat, so that each half reads the other's lists of that round wrongly. Then it passes
-/// those on with a false total, and gives a false spelling to whoever asks.
+/// It forks one round block, so that each half reads the other's lists of that round wrongly. Then
+/// it passes those on with a false total, and gives a false spelling to whoever asks.
 #[derive(Default)]
 pub(crate) struct Hinter {
     ambush: Ambush,
-    false_total: Option<Beats>,
+    false_total: Option<RoundBlocks>,
     lists: BTreeMap<Hash, Solo>,
 }
 
 impl Lie for Hinter {
-    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
-        if self.ambush.springs(stage, &beat) {
-            tracing::info!(round = beat.height.round, "forking");
-            let branches = [1, 2].map(|by| stage.sign_beat(later(&beat, by)));
+    fn sign_round_block(&mut self, stage: &mut Stage, round_block: RoundBlock) {
+        if self.ambush.springs(stage, &round_block) {
+            tracing::info!(round = round_block.height.round, "forking");
+            let branches = [1, 2].map(|by| stage.sign_round_block(later(&round_block, by)));
             let total = self.false_total.insert(branches[0].clone());
             total.parts[0].1 = stage.node.view().voters().clone();
-            show_to_halves(stage, branches.map(Message::Beats));
+            show_to_halves(stage, branches.map(Message::RoundBlocks));
         }
     }
 
@@ -127,7 +132,7 @@ impl Lie for Hinter {
                     Solo::List(list) => {
                         Some((list.clone(), Some(misspelling(&list.event.members))))
                     }
-                    Solo::Cargo(_) => None,
+                    Solo::PayloadBlock(_) => None,
                 };
                 let lists = self.lists.values().filter_map(misspelt).collect();
                 stage.send(

@@ -1,9 +1,13 @@
 //! Events that a liar signs with its node's key, and the paths that they take from it.
 
-use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Purpose, Round, Sum};
-use tidewatch_node::wire::{Beats, Message, Parcel, Place, Solo};
+use tidewatch_fleet::{
+    Aggregate, CheckedAggregate, Hash, Height, MemberId, MemberSet, Purpose, Round,
+};
+use tidewatch_node::wire::{Message, Parcel, Place, RoundBlocks, Solo};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
+use tidewatch_order::{
+    Checked, List, PAYLOAD_BLOCK_REACH, Parents, PayloadBlock, Role, RoundBlock, Slot, View,
+};
 
 use crate::stage::Stage;
 
@@ -11,19 +15,28 @@ use crate::stage::Stage;
 const SMALL_FLEET: usize = 25;
 
 impl Stage<'_> {
-    pub fn signature_on(&self, beat: &Beat) -> CheckedSum {
+    pub fn signature_on(&self, round_block: &RoundBlock) -> CheckedAggregate {
         let Config { crypto, key, .. } = self.config;
-        crypto.sign_sum(key, self.me(), Purpose::Event, beat.height, beat.hash())
+        crypto.sign_aggregate(
+            key,
+            self.me(),
+            Purpose::Event,
+            round_block.height,
+            round_block.hash(),
+        )
     }
 
-    pub fn sign_beat(&self, beat: Beat) -> Beats {
-        Beats::spelt(&self.signature_on(&beat), &[beat]).expect("that is the sum's body")
+    pub fn sign_round_block(&self, round_block: RoundBlock) -> RoundBlocks {
+        RoundBlocks::spelt(&self.signature_on(&round_block), &[round_block])
+            .expect("that is the sum's body")
     }
 
     /// As an honest member would send it, without the hashes of what its node holds.
-    pub fn sign_beat_briefly(&self, beat: &Beat) -> Beats {
-        let is_known = |place, hash| first_in(self.node.view(), place, beat.height) == Some(hash);
-        Beats::pack(&self.signature_on(beat), |_| Some(beat), is_known).expect("it has a body")
+    pub fn sign_round_block_briefly(&self, round_block: &RoundBlock) -> RoundBlocks {
+        let is_known =
+            |place, hash| first_in(self.node.view(), place, round_block.height) == Some(hash);
+        RoundBlocks::pack(&self.signature_on(round_block), |_| Some(round_block), is_known)
+            .expect("it has a body")
     }
 
     pub fn sign_list(&self, height: Height, parents: &Parents, load: Payload) -> Solo {
@@ -33,15 +46,16 @@ impl Stage<'_> {
     }
 
     /// On the newest list in reach, if there is one.
-    pub fn sign_cargo(&self, round: Round, role: Role, load: Payload) -> Option<Solo> {
+    pub fn sign_payload_block(&self, round: Round, role: Role, load: Payload) -> Option<Solo> {
         let view = self.node.view();
-        let mut reach = (round.saturating_sub(CARGO_REACH)..round).rev();
+        let mut reach = (round.saturating_sub(PAYLOAD_BLOCK_REACH)..round).rev();
         let on = reach.find_map(|below| view.lists(below).next())?;
         let (height, slot) = (view.at(round), Slot { role, author: self.me() });
         let (list_round, list) = (on.height.round, on.citation());
-        let cargo = Cargo { height, slot, time: self.now.wall, list_round, list, load };
-        Some(Solo::Cargo(
-            Checked::sign(cargo, &self.config.crypto, &self.config.key).signed().clone(),
+        let payload_block =
+            PayloadBlock { height, slot, time: self.now.wall, list_round, list, load };
+        Some(Solo::PayloadBlock(
+            Checked::sign(payload_block, &self.config.crypto, &self.config.key).signed().clone(),
         ))
     }
 
@@ -50,16 +64,18 @@ impl Stage<'_> {
         let Config { crypto, key, .. } = self.config;
         match event {
             Solo::List(it) => Solo::List(Checked::sign(it.event, crypto, key).signed().clone()),
-            Solo::Cargo(it) => Solo::Cargo(Checked::sign(it.event, crypto, key).signed().clone()),
+            Solo::PayloadBlock(it) => {
+                Solo::PayloadBlock(Checked::sign(it.event, crypto, key).signed().clone())
+            }
         }
     }
 
     /// Whether this is an event of its own, and nothing more.
     pub fn is_own(&self, message: &Message) -> bool {
         match message {
-            Message::Beats(beats) => beats.is_only_by(self.me()),
+            Message::RoundBlocks(round_blocks) => round_blocks.is_only_by(self.me()),
             Message::Parcel(parcel) => parcel.event.place().author() == self.me(),
-            Message::Marker(mark) => mark.author == self.me(),
+            Message::FreshnessNonce(mark) => mark.author == self.me(),
             _ => false,
         }
     }
@@ -92,17 +108,22 @@ impl Stage<'_> {
     }
 }
 
-/// A pushed sum with its bodies. Nothing if it leaves out a hash that this view can't fill in.
-pub fn read_beats(view: &View<Payload>, beats: &Beats) -> Option<(Sum, Vec<Beat>)> {
-    let (sum, bodies) = beats.read(|place| first_in(view, place, beats.height)).ok()?;
-    Some((sum, bodies.into_iter().map(|(_, beat)| beat).collect()))
+/// A pushed aggregate with its bodies. Nothing if it leaves out a hash that this view can't fill
+/// in.
+pub fn read_round_blocks(
+    view: &View<Payload>,
+    round_blocks: &RoundBlocks,
+) -> Option<(Aggregate, Vec<RoundBlock>)> {
+    let (aggregate, bodies) =
+        round_blocks.read(|place| first_in(view, place, round_blocks.height)).ok()?;
+    Some((aggregate, bodies.into_iter().map(|(_, round_block)| round_block).collect()))
 }
 
-/// The hash of what this view has in a place that a beat at `citing` cites.
+/// The hash of what this view has in a place that a round block at `citing` cites.
 pub fn first_in(view: &View<Payload>, place: Place, citing: Height) -> Option<Hash> {
     let round = place.below(citing)?.round;
     match place.slot() {
-        Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
+        Some(slot) => Some(view.payload_blocks(round).find(|it| it.slot == slot)?.hash()),
         None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
     }
 }
@@ -111,12 +132,12 @@ pub(crate) fn parcel(event: Solo) -> Message {
     Message::Parcel(Parcel::whole(event).into())
 }
 
-/// Whether a message has a beat of this member in it.
-pub(crate) fn has_beat_of(message: &Message, member: MemberId) -> bool {
+/// Whether a message has a round block of this member in it.
+pub(crate) fn has_round_block_of(message: &Message, member: MemberId) -> bool {
     match message {
-        Message::Beats(beats) => beats.signers().contains(member),
+        Message::RoundBlocks(round_blocks) => round_blocks.signers().contains(member),
         Message::Events(events) | Message::Round(events) => {
-            events.sums.iter().any(|sum| sum.signers().contains(member))
+            events.aggregates.iter().any(|aggregate| aggregate.signers().contains(member))
         }
         _ => false,
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, Now, StartId, codec};
+use tidewatch_fleet::{Height, IncarnationId, MemberId, Now, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Message, Solo};
 use tidewatch_node::{Config, Effect, Input, Lane, Node, TICK};
-use tidewatch_order::{self as order, Beat, Fences};
+use tidewatch_order::{self as order, Fences, RoundBlock};
 
-use crate::{Step, read_beats};
+use crate::{Step, read_round_blocks};
 
 /// Fifty a second, which sets the pace of every flood.
 const ACTS_A_TICK: u128 = TICK.as_millis() / 20;
@@ -30,9 +30,9 @@ pub(crate) trait Lie: Send + 'static {
     }
 
     /// The node has signed this, and is about to send it.
-    fn sign_beat(&mut self, _: &mut Stage, _: Beat) {}
+    fn sign_round_block(&mut self, _: &mut Stage, _: RoundBlock) {}
 
-    /// The same, for a list or cargo.
+    /// The same, for a list or payload block.
     fn sign_solo(&mut self, _: &mut Stage, _: Solo) {}
 
     /// The node has had a tick.
@@ -116,7 +116,7 @@ impl Stage<'_> {
 
     /// A proposal that the node itself knows nothing of.
     pub fn propose(&self, start: u64, sequence: u64, decision: Decision) -> Arc<Proposal> {
-        let origin = Origin { author: self.me(), start: StartId(start), sequence };
+        let origin = Origin { author: self.me(), start: IncarnationId(start), sequence };
         let Config { crypto, key, .. } = self.config;
         Arc::new(Proposal::sign(crypto, key, origin, self.now.wall, Request::by("liar", decision)))
     }
@@ -144,20 +144,21 @@ impl Stage<'_> {
             |lane, height| (height >= sent.of(lane)).then(|| sent.pass(lane, height)).is_some();
         match message {
             _ if !self.is_own(message) => {}
-            Message::Beats(own) if is_new(order::Lane::Beat, own.height) => {
-                if let Some(beat) =
-                    read_beats(self.node.view(), own).and_then(|(_, mut beats)| beats.pop())
+            Message::RoundBlocks(own) if is_new(order::Lane::RoundBlock, own.height) => {
+                if let Some(round_block) = read_round_blocks(self.node.view(), own)
+                    .and_then(|(_, mut round_blocks)| round_blocks.pop())
                 {
-                    lie.sign_beat(self, beat);
+                    lie.sign_round_block(self, round_block);
                 }
             }
             Message::Parcel(own) => {
                 let (view, height, slot) =
                     (self.node.view(), own.event.height(), own.event.place().slot());
                 let whole = match slot {
-                    Some(slot) if is_new(order::Lane::of_cargo(slot.role), height) => {
-                        let cargo = view.all_cargo(height.round).find(|it| it.slot == slot);
-                        cargo.map(|it| Solo::Cargo(it.signed().clone()))
+                    Some(slot) if is_new(order::Lane::of_payload_block(slot.role), height) => {
+                        let payload_block =
+                            view.payload_blocks(height.round).find(|it| it.slot == slot);
+                        payload_block.map(|it| Solo::PayloadBlock(it.signed().clone()))
                     }
                     None if is_new(order::Lane::of_list(height.round), height) => {
                         let list = view.lists(height.round).find(|it| it.author == self.me());

@@ -22,7 +22,8 @@ const HOARDED_MAX: usize = 16;
 const REPLAY_ONE_IN: u32 = 5;
 
 /// It gives the rounds that it is asked for as slowly as still counts: one of two such liars gives
-/// the beats of each just in time, without its lists and cargo, and the other the whole of it long after.
+/// the round blocks of each just in time, without its lists and payload blocks, and the other the
+/// whole of it long after.
 pub(crate) struct Dribbler;
 
 impl Lie for Dribbler {
@@ -32,7 +33,7 @@ impl Lie for Dribbler {
             Message::Events(_) | Message::Round(_) if is_tardy => TARDY,
             Message::Events(_) => PROMPT,
             Message::Round(round) => {
-                (round.lists, round.cargo) = Default::default();
+                (round.lists, round.payload_blocks) = Default::default();
                 PROMPT
             }
             _ => Duration::ZERO,

@@ -6,13 +6,13 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_ledger::Decision;
-use tidewatch_node::wire::{Beats, Message, Note, Solo};
+use tidewatch_node::wire::{Message, Note, RoundBlocks, Solo};
 use tidewatch_node::{Events, Lane, Payload};
-use tidewatch_order::{Beat, Role, Slot};
+use tidewatch_order::{Role, RoundBlock, Slot};
 
 use crate::Step;
 use crate::hand::Style;
-use crate::signing::has_beat_of;
+use crate::signing::has_round_block_of;
 use crate::stage::{Lie, Stage};
 
 const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -56,25 +56,26 @@ fn carries_proposals(message: &Message) -> bool {
     let is_laden = |load: &Payload| !load.proposals.is_empty();
     match message {
         Message::Parcel(parcel) => parcel.abridged.is_some() || is_laden(parcel.event.load()),
-        Message::Events(Events { lists, cargo, .. })
-        | Message::Round(Events { lists, cargo, .. }) => {
+        Message::Events(Events { lists, payload_blocks, .. })
+        | Message::Round(Events { lists, payload_blocks, .. }) => {
             lists.iter().any(|it| is_laden(&it.0.event.load))
-                || cargo.iter().any(|it| is_laden(&it.event.load))
+                || payload_blocks.iter().any(|it| is_laden(&it.event.load))
         }
         _ => false,
     }
 }
 
-/// A slot is decided soonest when all cite it, or none. So this is how long to hold cargo back, which
-/// is steered by how many cited the last, towards the edge between the two.
+/// A slot is decided soonest when all cite it, or none. So this is how long to hold payload blocks
+/// back, which is steered by how many cited the last, towards the edge between the two.
 #[derive(Default)]
 struct Hold(Duration);
 
 impl Hold {
     fn steer(&mut self, stage: &Stage, height: Height, slot: Slot) {
         let view = stage.node.view();
-        let citing =
-            view.beats(height.round + 1).filter(|it| it.1.cargo.iter().any(|it| it.0 == slot));
+        let citing = view
+            .round_blocks(height.round + 1)
+            .filter(|it| it.1.payload_blocks.iter().any(|it| it.0 == slot));
         let citers = citing.fold(MemberSet::new(), |all, (.., signers)| all.union(signers));
         self.nudge(citers.len() * 2 > view.voters().len());
     }
@@ -85,18 +86,18 @@ impl Hold {
     }
 }
 
-/// It holds all of its events back, so long that only some of a round's lists name its beat, and only
-/// some beats cite its lists and candidacies.
+/// It holds all of its events back, so long that only some of a round's lists name its round block,
+/// and only some round blocks cite its lists and candidate blocks.
 #[derive(Default)]
 pub(crate) struct Straddler {
     hold: Hold,
-    /// When each recent beat may go.
+    /// When each recent round block may go.
     due: BTreeMap<Height, Duration>,
 }
 
 impl Lie for Straddler {
-    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
-        self.due.insert(beat.height, stage.now.uptime + self.hold.0);
+    fn sign_round_block(&mut self, stage: &mut Stage, round_block: RoundBlock) {
+        self.due.insert(round_block.height, stage.now.uptime + self.hold.0);
         if self.due.len() > 2
             && let Some((height, _)) = self.due.pop_first()
         {
@@ -108,10 +109,10 @@ impl Lie for Straddler {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         let delay = match &message {
             Message::Parcel(_) if stage.is_own(&message) => self.hold.0,
-            Message::Beats(Beats { height, .. })
+            Message::RoundBlocks(RoundBlocks { height, .. })
             | Message::Events(Events { height, .. })
             | Message::Round(Events { height, .. })
-                if has_beat_of(&message, stage.me()) =>
+                if has_round_block_of(&message, stage.me()) =>
             {
                 self.due
                     .get(height)
@@ -123,16 +124,16 @@ impl Lie for Straddler {
     }
 }
 
-/// It gives each neighbour an event or a sum, or not, as a coin falls, and now and then late. So no two
-/// hold the same, and lists name beats that their readers lack.
+/// It gives each neighbour an event or an aggregate, or not, as a coin falls, and now and then
+/// late. So no two hold the same, and lists name round blocks that their readers lack.
 pub(crate) struct Scatterer;
 
 impl Lie for Scatterer {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match &message {
             Message::Events(_) | Message::Round(_) => {}
-            Message::Beats(_) | Message::Parcel(_) if stage.rng.random() => {}
-            Message::Beats(_) | Message::Parcel(_) => {
+            Message::RoundBlocks(_) | Message::Parcel(_) if stage.rng.random() => {}
+            Message::RoundBlocks(_) | Message::Parcel(_) => {
                 let delay = SCATTER_MAX.mul_f32(stage.rng.random());
                 stage.send_after(delay, peer, lane, &message);
             }
@@ -141,7 +142,8 @@ impl Lie for Scatterer {
     }
 }
 
-/// It bids for a lockout or a release in every round, just so late that half cite the bid. The order must wait for each.
+/// It proposes a lockout or a release in every round, just so late that half cite the proposal
+/// block. The order must wait for each.
 #[derive(Default)]
 pub(crate) struct Heckler {
     hold: Hold,
@@ -150,8 +152,8 @@ pub(crate) struct Heckler {
 }
 
 impl Style for Heckler {
-    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
-        if role == Role::Bid
+    fn payload_block(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        if role == Role::ProposalBlock
             && let Some(last) = round.checked_sub(2)
         {
             self.hold.steer(stage, stage.node.view().at(last), Slot { role, author: stage.me() });
@@ -161,13 +163,13 @@ impl Style for Heckler {
         let release = held.map(|lockout| Decision::Release { lockout: lockout.id });
         // No origin may serve twice, in any start or epoch.
         let start = *self.start.get_or_insert_with(|| stage.rng.random());
-        let proposal = (role == Role::Bid).then(|| {
+        let proposal = (role == Role::ProposalBlock).then(|| {
             self.proposed += 1;
             stage
                 .propose(start, self.proposed, release.unwrap_or(Decision::Lockout { turbine }))
                 .into()
         });
-        stage.sign_cargo(
+        stage.sign_payload_block(
             round,
             role,
             Payload { proposals: Vec::from_iter(proposal), ..Payload::default() },
@@ -175,8 +177,9 @@ impl Style for Heckler {
     }
 
     fn publish(&mut self, stage: &mut Stage, event: Message) {
-        let is_cargo = matches!(&event, Message::Parcel(it) if it.event.place().slot().is_some());
-        let delay = if is_cargo { self.hold.0 } else { Duration::ZERO };
+        let is_payload_block =
+            matches!(&event, Message::Parcel(it) if it.event.place().slot().is_some());
+        let delay = if is_payload_block { self.hold.0 } else { Duration::ZERO };
         stage
             .first_hop()
             .iter()

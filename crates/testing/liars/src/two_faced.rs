@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Signature};
 use tidewatch_ledger::Decision;
-use tidewatch_node::wire::{Message, Note, Word};
+use tidewatch_node::wire::{Message, Note, RollCallMessage};
 use tidewatch_node::{Config, Lane, State};
 
 use crate::stage::{Lie, Stage, side};
@@ -45,7 +45,7 @@ impl Lie for Attester {
         {
             self.lied_of = summary.certified;
             for checkpoint in [1, 2].map(|byte| Hash([byte; 32])) {
-                let note = Note::Word(attest(stage, self.lied_of, checkpoint).into());
+                let note = Note::RollCallMessage(attest(stage, self.lied_of, checkpoint).into());
                 stage.send(peer, Lane::Control, &Message::Note(note));
             }
         }
@@ -53,10 +53,10 @@ impl Lie for Attester {
     }
 }
 
-fn attest(stage: &mut Stage, height: Height, checkpoint: Hash) -> Word {
+fn attest(stage: &mut Stage, height: Height, checkpoint: Hash) -> RollCallMessage {
     let (Config { crypto, key, .. }, author) = (stage.config, stage.me());
-    let attestation = crypto.sign_sum(key, author, Purpose::Attestation, height, checkpoint);
-    let mut word = Word {
+    let attestation = crypto.sign_aggregate(key, author, Purpose::Attestation, height, checkpoint);
+    let mut roll_call_message = RollCallMessage {
         author,
         serial: rand::Rng::random(stage.rng),
         call: None,
@@ -66,6 +66,6 @@ fn attest(stage: &mut Stage, height: Height, checkpoint: Hash) -> Word {
         attestation: Some((&*attestation).into()),
         signature: Signature([0; 64]),
     };
-    word.signature = crypto.sign(key, Purpose::Word, word.digest());
-    word
+    roll_call_message.signature = crypto.sign(key, Purpose::Notice, roll_call_message.digest());
+    roll_call_message
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 use tidewatch_ledger::trial::Phone;
 use tidewatch_ledger::{Consent, Decision, Enclosed, Lockout, Origin, Override, Proposal, Request};
 use tidewatch_node::Lane;
@@ -51,7 +51,8 @@ impl Lie for Usurper {
                 .map(|it| freeing(stage, &it)),
         };
         let Some(request) = request else { return };
-        let first = Origin { author: stage.me(), start: StartId(stage.rng.random()), sequence: 0 };
+        let first =
+            Origin { author: stage.me(), start: IncarnationId(stage.rng.random()), sequence: 0 };
         let origin = self.origin.get_or_insert(first);
         origin.sequence += 1;
         let (crypto, key) = (&stage.config.crypto, &stage.config.key);

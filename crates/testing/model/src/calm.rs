@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberSet, NOBODY, Now, Round};
-use tidewatch_order::{CARGO_REACH, Conduct, Due, Lane, Leave, Role};
+use tidewatch_order::{Conduct, Due, Lane, Leave, PAYLOAD_BLOCK_REACH, Role};
 
 use crate::plots::Liars;
 use crate::world::{Freight, Id, Item, Kind, World, checked, member};
@@ -107,7 +107,7 @@ impl Calm {
         let heads =
             self.world.entries[..reached].iter().skip(self.first).filter(|it| it.is_head()).count();
         match self.up.iter().all(|&at| self.has_ordered(at, Item::Proposal)) {
-            true if self.world.markers().next().is_some() => Violation::NeverCleared,
+            true if self.world.nonces().next().is_some() => Violation::NeverCleared,
             false if heads >= CENSORING_HEADS => Violation::Censored,
             _ => Violation::Halt,
         }
@@ -115,9 +115,9 @@ impl Calm {
 
     /// Nothing is on its way, so the fleet is stalled.
     fn call_rolls(&mut self) -> Result<(), Violation> {
-        let waiting = self.world.markers().count();
+        let waiting = self.world.nonces().count();
         self.up.clone().into_iter().try_for_each(|at| self.world.call_roll(at))?;
-        if self.world.markers().count() < waiting { self.wake_all() } else { Ok(()) }
+        if self.world.nonces().count() < waiting { self.wake_all() } else { Ok(()) }
     }
 
     fn wake_all(&mut self) -> Result<(), Violation> {
@@ -150,9 +150,12 @@ impl Calm {
             for index in unsent {
                 let id = self.world.nodes[from].log[index];
                 self.tasks.insert((self.world.uptime, from, Task::Wake));
-                // Nobody is sure to pass on a liar's cargo, or to ask for it unless it wins.
+                // Nobody is sure to pass on a liar's payload block, or to ask for it unless it
+                // wins.
                 let event = &self.world.events[id];
-                if matches!(event.kind, Kind::Cargo(_)) && !self.world.is_honest(event.author) {
+                if matches!(event.kind, Kind::PayloadBlock(_))
+                    && !self.world.is_honest(event.author)
+                {
                     continue;
                 }
                 for &to in self.up.iter().filter(|&&to| to != from) {
@@ -189,25 +192,26 @@ impl Calm {
             clearance: &node.clearance,
             quorums: &node.quorums,
             oldest_pending_rounds: if is_pending { self.rounds - PROPOSED_AFTER_ROUNDS } else { 0 },
-            cites_bids: true,
-            is_cargo_coming: false,
+            cites_proposal_blocks: true,
+            is_payload_block_coming: false,
             loners: &NOBODY,
         }
     }
 
-    /// What a member has held for at least so many rounds. A marker stays until its owner is cleared.
+    /// What a member has held for at least so many rounds. A nonce stays until its owner is cleared.
     fn pending(&self, at: usize, rounds: Round) -> Vec<Item> {
         let proposal = Some(Item::Proposal)
             .filter(|&it| !self.liars.is_fleet_idle() && !self.has_ordered(at, it));
-        let markers = self.world.markers().filter(|_| !self.world.has(Slip::MarkersOnlyInBids));
-        markers.chain(proposal).filter(|_| self.rounds >= PROPOSED_AFTER_ROUNDS + rounds).collect()
+        let nonces =
+            self.world.nonces().filter(|_| !self.world.has(Slip::NoncesOnlyInProposalBlocks));
+        nonces.chain(proposal).filter(|_| self.rounds >= PROPOSED_AFTER_ROUNDS + rounds).collect()
     }
 
     /// Takes in what a member holds, and signs one event if one is due. Says whether to go on.
     fn step(&mut self, at: usize) -> Result<bool, Violation> {
         let servers = (!self.liars.are_helpful()).then_some(&self.up[..]);
         self.world.advance(at, servers)?;
-        self.world.try_marker(at)?;
+        self.world.try_nonce(at)?;
         let node = &mut self.world.nodes[at];
         node.quorums.note(&node.view, self.world.uptime);
         if self.world.has_stopped(at) {
@@ -218,12 +222,17 @@ impl Calm {
             Due::At(when) => _ = self.tasks.insert((when, at, Task::Wake)),
             Due::Idle => {}
         }
-        match self.conduct(at).next_beat() {
-            Due::Now(beat) => {
-                if !self.liars.slip_in(&mut self.world, at, Lane::Beat, beat.height.round) {
-                    self.stand(at, beat.height.round)?;
-                    assert!(self.world.reserve(at, Lane::Beat, beat.height));
-                    self.world.add_beat(member(at), beat)?;
+        match self.conduct(at).next_round_block() {
+            Due::Now(round_block) => {
+                if !self.liars.slip_in(
+                    &mut self.world,
+                    at,
+                    Lane::RoundBlock,
+                    round_block.height.round,
+                ) {
+                    self.stand(at, round_block.height.round)?;
+                    assert!(self.world.reserve(at, Lane::RoundBlock, round_block.height));
+                    self.world.add_round_block(member(at), round_block)?;
                 }
                 return Ok(true);
             }
@@ -251,21 +260,23 @@ impl Calm {
     /// As late as it may.
     fn stand(&mut self, at: usize, round: Round) -> Result<(), Violation> {
         let (conduct, load) = (self.conduct(at), self.world.freight(self.pending(at, 0)));
-        if let Some(cargo) =
-            conduct.cargo(round, Role::Candidacy, load).filter(|_| conduct.stands_in(round))
+        if let Some(payload_block) = conduct
+            .payload_block(round, Role::CandidateBlock, load)
+            .filter(|_| conduct.stands_in(round))
         {
-            assert!(self.world.reserve(at, Lane::Candidacy, cargo.height));
-            self.world.add_cargo(cargo)?;
+            assert!(self.world.reserve(at, Lane::CandidateBlock, payload_block.height));
+            self.world.add_payload_block(payload_block)?;
         }
         Ok(())
     }
 
-    /// Once disputes are followed up, a member that holds honest beats for two variants has the proof.
+    /// Once disputes are followed up, a member that holds honest round blocks for two variants has
+    /// the proof.
     fn check_forks(&mut self) -> Result<(), Violation> {
         for &at in self.up.iter().filter(|_| !self.world.has_lost_a_disk) {
             let view = &self.world.nodes[at].view;
-            // A start from a certificate drops cargo whose list is below the floor.
-            let lowest = if view.floor() == 0 { 0 } else { view.floor() + CARGO_REACH };
+            // A start from a certificate drops a payload block whose list is below the floor.
+            let lowest = if view.floor() == 0 { 0 } else { view.floor() + PAYLOAD_BLOCK_REACH };
             for round in lowest..view.frontier() {
                 let disputes = self.world.nodes[at].view.disputes(round);
                 for dispute in
@@ -287,10 +298,11 @@ impl Calm {
                 }
                 let view = &self.world.nodes[at].view;
                 let honest = view
-                    .beats(round + 1)
+                    .round_blocks(round + 1)
                     .filter(|it| it.2.iter().any(|it| self.world.is_honest(it)));
-                let cited =
-                    Vec::from_iter(BTreeSet::from_iter(honest.flat_map(|it| it.1.cargo.iter())));
+                let cited = Vec::from_iter(BTreeSet::from_iter(
+                    honest.flat_map(|it| it.1.payload_blocks.iter()),
+                ));
                 if cited
                     .windows(2)
                     .any(|it| it[0].0 == it[1].0 && !view.forkers().contains(it[0].0.author))

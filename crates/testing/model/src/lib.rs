@@ -43,7 +43,7 @@ pub enum Violation {
     StaleWinner,
     /// A node thinks itself current as of a moment at which more was final.
     StaleRead,
-    /// One node takes a winner without the quorum that another counts on its needing. A marker drawn
+    /// One node takes a winner without the quorum that another counts on its needing. A nonce drawn
     /// between the two would give a stale read.
     FinalTooSoon,
     SignsTwice,
@@ -68,7 +68,7 @@ pub enum Search {
     Restarts,
     /// Every honest member loses power at once, and the liars are gone.
     PowerCut,
-    /// The same, just as a marker has cleared one of them.
+    /// The same, just as a nonce has cleared one of them.
     PowerCutOnReturn,
     /// The liars crowd everyone with branches as one member sees the epoch close, and are gone.
     EpochEnd,
@@ -104,13 +104,14 @@ pub struct Tally {
     /// Times that a node counted on a recount to hold up its next winner everywhere.
     pub put_off: u64,
     pub restarts: u64,
-    pub markers_cleared: u64,
+    pub nonces_cleared: u64,
     pub roll_calls: u64,
     pub epochs_closed: u64,
     pub disputes: u64,
     /// In rounds.
     pub longest_calm: u64,
-    /// The most that a search with no history came to: ways to cast a row, winners, bytes, or sums.
+    /// The most that a search with no history came to: ways to cast a row, winners, bytes, or
+    /// aggregates.
     pub most: u64,
 }
 
@@ -126,7 +127,7 @@ impl Tally {
             proofs_of_freshness: self.proofs_of_freshness + other.proofs_of_freshness,
             put_off: self.put_off + other.put_off,
             restarts: self.restarts + other.restarts,
-            markers_cleared: self.markers_cleared + other.markers_cleared,
+            nonces_cleared: self.nonces_cleared + other.nonces_cleared,
             roll_calls: self.roll_calls + other.roll_calls,
             epochs_closed: self.epochs_closed + other.epochs_closed,
             disputes: self.disputes + other.disputes,

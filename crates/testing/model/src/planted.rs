@@ -24,17 +24,18 @@ pub enum Slip {
     OrdersPastTheClose,
     /// One member counts the votes of the next epoch by the weights of the last.
     KeepsOldWeights,
-    /// With a beat it flushes the cargo that it cites, but not what that would order.
-    FlushesCargoAlone,
+    /// With a round block it flushes the payload blocks that it cites, but not what that would
+    /// order.
+    FlushesPayloadBlocksAlone,
     FlushesNoRoundBelow,
-    /// It saves the fences that a marker gave it, but not the quorum that they are above.
+    /// It saves the fences that a nonce gave it, but not the quorum that they are above.
     SavesClearanceAlone,
 
     IgnoresDisputes,
     /// A proposal that is too large for a list does not make a member stuck.
     IgnoresOutsize,
-    /// And bidding is closed.
-    MarkersOnlyInBids,
+    /// And the proposal window is closed.
+    NoncesOnlyInProposalBlocks,
 }
 
 pub type Planted = (Mistake, Search, Violation);
@@ -56,8 +57,8 @@ pub const IN_THE_RULE: &[Planted] = {
         (Rule(CitesBothVariants), Search::Forks, TwoVerdicts),
         (Rule(CitesListOfAnyRound), Search::Forks, TwoVerdicts),
         (Rule(FloorTooHigh), Search::Forks, TwoOrders),
-        (Rule(StepsOverOpenBid), Search::Forks, TwoOrders),
-        (Rule(StepsOverOpenBid), Search::Hunt(100), TwoOrders),
+        (Rule(StepsOverOpenProposalBlock), Search::Forks, TwoOrders),
+        (Rule(StepsOverOpenProposalBlock), Search::Hunt(100), TwoOrders),
         (Rule(TimeFromView), Search::Forks, TwoOrders),
         (Rule(OrdersEveryListHeld), Search::Forks, TwoOrders),
         (Rule(OrdersOnlyItsOwnList), Search::Censor, Censored),
@@ -66,9 +67,9 @@ pub const IN_THE_RULE: &[Planted] = {
         (Mistake::Node(Slip::OrdersPastTheClose), Search::Reweighed, TwoOrders),
         (Mistake::Node(Slip::KeepsOldWeights), Search::Reweighed, TwoOrders),
         (Rule(OneFenceForLists), Search::Forks, Halt),
-        (Rule(ResumesBeatsEarly), Search::Restarts, SignsTwice),
+        (Rule(ResumesRoundBlocksEarly), Search::Restarts, SignsTwice),
         (Rule(ResumesListsEarly), Search::Restarts, SignsTwice),
-        (Rule(ResumesCargoEarly), Search::Restarts, SignsTwice),
+        (Rule(ResumesPayloadBlocksEarly), Search::Restarts, SignsTwice),
     ]
 };
 
@@ -86,11 +87,11 @@ pub const IN_THE_REPAIRS: &[Planted] = {
         (Node(ListsCarryInOneChain), Search::Censor, Censored),
         (Node(StopsAtClosingHead), Search::EpochEnd, Halt),
         (Rule(ClearedWithoutOrder), Search::Restarts, SignsTwice),
-        (Node(FlushesCargoAlone), Search::PowerCut, Halt),
+        (Node(FlushesPayloadBlocksAlone), Search::PowerCut, Halt),
         (Node(FlushesNoRoundBelow), Search::PowerCut, Halt),
         (Node(SavesClearanceAlone), Search::PowerCutOnReturn, Halt),
         (Node(IgnoresDisputes), Search::TwoFaced, UnprovenFork),
-        (Node(MarkersOnlyInBids), Search::Restarts, NeverCleared),
+        (Node(NoncesOnlyInProposalBlocks), Search::Restarts, NeverCleared),
         (Rule(NoSizeLimit), Search::HeavyLists, Flood),
         (Rule(HeavyFirstList), Search::HeavyLists, Flood),
         (Node(IgnoresOutsize), Search::Usurper, Censored),
@@ -102,7 +103,7 @@ pub const IN_THE_REPAIRS: &[Planted] = {
         (Rule(AnyRecountPutsOff), Search::Forks, FinalTooSoon),
         (Rule(FewerPutOff), Search::Forks, FinalTooSoon),
         (Rule(PutOffTooLong), Search::Forks, FinalTooSoon),
-        (Rule(RollCallOfBeatsOnly), Search::Restarts, SignsTwice),
+        (Rule(RollCallOfRoundBlocksOnly), Search::Restarts, SignsTwice),
         (Rule(SuspectCallsRoll), Search::Restarts, SignsTwice),
         (Rule(NoPace), Search::Restarts, Halt),
         (Rule(PatienceNeverGrows), Search::Splitter, Halt),

@@ -7,7 +7,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
 use tidewatch_order::{
-    Beat, CARGO_REACH, Cargo, Citation, Count, Lane, Leave, Role, Slot, Table, Vote,
+    Citation, Count, Lane, Leave, PAYLOAD_BLOCK_REACH, PayloadBlock, Role, RoundBlock, Slot, Table,
+    Vote,
 };
 
 use crate::Violation;
@@ -34,21 +35,22 @@ pub enum Plot {
     /// They keep an election open by making each row's quorum before one honest member has signed,
     /// so that it jumps the row. In its place they sign both votes.
     Rusher,
-    /// One honest member is dark, so no candidacy is elected without them, and they cite only their
-    /// own. They stand on whichever list in reach leads to no honest proposal.
+    /// One honest member is dark, so no candidate block is elected without them, and they cite only
+    /// their own. They stand on whichever list in reach leads to no honest proposal.
     Censor,
-    /// The proposal is too large for a list. They cite only their own cargo, stand whenever they may,
-    /// and each honest candidacy is late to one honest member.
+    /// The proposal is too large for a list. They cite only their own payload blocks, stand
+    /// whenever they may, and each honest candidate block is late to one honest member.
     Usurper,
-    /// They show two bids to two halves of the fleet, and do nothing else wrong.
+    /// They show two proposal blocks to two halves of the fleet, and do nothing else wrong.
     TwoFaced,
-    /// Nothing is pending. They cite no cargo, and each candidacy is late to one honest member.
+    /// Nothing is pending. They cite no payload blocks, and each candidate block is late to one
+    /// honest member.
     Beheader,
     /// They have no plan. A search draws their [`Whims`] for each round, and keeps those that do most harm.
     Free,
 }
 
-/// A liar's bid, whose election is to stay open.
+/// A liar's proposal block, whose election is to stay open.
 #[derive(Clone, Copy)]
 struct Contest {
     round: Round,
@@ -84,7 +86,7 @@ pub struct Liars {
     /// How much of their own log they have shown or passed by.
     shown: usize,
     last_stood: Round,
-    last_bid: Round,
+    last_proposal_block: Round,
 }
 
 impl Liars {
@@ -99,7 +101,7 @@ impl Liars {
             listed,
             shown: 0,
             last_stood: 0,
-            last_bid: 0,
+            last_proposal_block: 0,
         }
     }
 
@@ -126,9 +128,9 @@ impl Liars {
         let is_late = match (self.plot, self.contest) {
             (Plot::Splitter, Some(contest)) => {
                 let (row, author) = match &event.kind {
-                    Kind::Beat(..) => (round, event.author),
+                    Kind::RoundBlock(..) => (round, event.author),
                     Kind::List(..) => (round + 2, event.author),
-                    Kind::Cargo(it) => (it.list_round + 2, it.list.author),
+                    Kind::PayloadBlock(it) => (it.list_round + 2, it.list.author),
                 };
                 let victim = victim(world, row);
                 contest.has_row(row)
@@ -140,7 +142,8 @@ impl Liars {
             }
             (Plot::Free, _) => self.whims.is_late(world, event, to),
             (Plot::Beheader | Plot::Usurper, _) => {
-                event.lane == Lane::Candidacy && to == (event.author.index() + 1) % world.honest
+                event.lane == Lane::CandidateBlock
+                    && to == (event.author.index() + 1) % world.honest
             }
             (Plot::Splitter | Plot::Rusher | Plot::Censor | Plot::TwoFaced, _) => false,
             _ => return world.rng.random_range(PROMPT..=self.lateness),
@@ -153,7 +156,7 @@ impl Liars {
         if self.plot == Plot::Free {
             return self.whims.slip_in(world, at, lane, round);
         }
-        let row = if lane == Lane::Beat { round } else { round + 2 };
+        let row = if lane == Lane::RoundBlock { round } else { round + 2 };
         let is_row = self.contest.is_some_and(|it| row >= 2 && it.has_row(row - 2));
         self.plot == Plot::Splitter
             && is_row
@@ -209,21 +212,27 @@ impl Liars {
             if list.is_some() == (round >= 2) && self.signed.insert(height) {
                 self.load_up(world, round)?;
                 let view = &world.all().view;
-                let cargo = view.all_cargo(round.saturating_sub(1)).map(|it| (it.slot, it.hash()));
-                let mut cargo = Vec::from_iter(cargo.filter(|it| match self.plot {
-                    Plot::Censor | Plot::Beheader | Plot::Usurper => !world.is_honest(it.0.author),
-                    _ => world.is_honest(it.0.author),
-                }));
-                cargo.dedup_by_key(|it| it.0);
-                sign(world, round, list, cargo)?.into_iter().for_each(|id| show_all(world, id));
+                let payload_blocks =
+                    view.payload_blocks(round.saturating_sub(1)).map(|it| (it.slot, it.hash()));
+                let mut payload_blocks =
+                    Vec::from_iter(payload_blocks.filter(|it| match self.plot {
+                        Plot::Censor | Plot::Beheader | Plot::Usurper => {
+                            !world.is_honest(it.0.author)
+                        }
+                        _ => world.is_honest(it.0.author),
+                    }));
+                payload_blocks.dedup_by_key(|it| it.0);
+                sign(world, round, list, payload_blocks)?
+                    .into_iter()
+                    .for_each(|id| show_all(world, id));
             }
             if let Some(parents) =
                 world.all().view.listable(round).filter(|_| self.listed.insert(height))
             {
-                let beats = world.ids_of(&parents).into_iter().map(|id| &world.events[id]);
-                let beats = Vec::from_iter(beats.map(|it| (it.author, it.hash)));
+                let round_blocks = world.ids_of(&parents).into_iter().map(|id| &world.events[id]);
+                let round_blocks = Vec::from_iter(round_blocks.map(|it| (it.author, it.hash)));
                 for liar in world.liars() {
-                    let id = world.list_of((liar, height), &beats, Vec::new())?;
+                    let id = world.list_of((liar, height), &round_blocks, Vec::new())?;
                     self.show(world, id, round);
                 }
             }
@@ -240,10 +249,10 @@ impl Liars {
         }
     }
 
-    /// Their cargo, which leaves just before their beat of `round`.
+    /// Their payload blocks, which leave just before their round block of `round`.
     fn load_up(&mut self, world: &mut World, round: Round) -> Result<(), Violation> {
         let all = world.all();
-        let reach = round.saturating_sub(CARGO_REACH)..round;
+        let reach = round.saturating_sub(PAYLOAD_BLOCK_REACH)..round;
         let lists = Vec::from_iter(
             reach.flat_map(|it| all.view.lists(it)).map(|it| (it.height.round, it.citation())),
         );
@@ -255,13 +264,15 @@ impl Liars {
         match (self.plot, lists.iter().find(is_clean).or(lists.last().filter(|_| is_overdue))) {
             (Plot::Censor | Plot::Usurper, Some(&list)) => {
                 self.last_stood = round;
-                let id = cargo(world, member(world.honest), round, Role::Candidacy, list)?;
+                let id =
+                    payload_block(world, member(world.honest), round, Role::CandidateBlock, list)?;
                 show_all(world, id);
             }
-            (Plot::TwoFaced, Some(&list)) if self.last_bid == 0 => {
-                self.last_bid = round;
-                let mut bid = || cargo(world, member(world.honest), round, Role::Bid, list);
-                let halves = [bid()?, bid()?];
+            (Plot::TwoFaced, Some(&list)) if self.last_proposal_block == 0 => {
+                self.last_proposal_block = round;
+                let mut proposal_block =
+                    || payload_block(world, member(world.honest), round, Role::ProposalBlock, list);
+                let halves = [proposal_block()?, proposal_block()?];
                 (0..world.honest)
                     .for_each(|to| _ = world.give(to, halves[to % 2], Leave::Unasked, None));
             }
@@ -273,7 +284,7 @@ impl Liars {
                 for (liar, stands_in) in
                     world.liars().flat_map(|it| rounds.clone().map(move |round| (it, round)))
                 {
-                    let id = cargo(world, liar, stands_in, Role::Candidacy, list)?;
+                    let id = payload_block(world, liar, stands_in, Role::CandidateBlock, list)?;
                     self.show(world, id, round);
                 }
             }
@@ -288,12 +299,17 @@ impl Liars {
         let is_open = |it: &Contest| view.verdict(Count::first(it.round), it.slot).is_none();
         self.contest = self.contest.filter(is_open);
         let list = top.checked_sub(2).and_then(|below| Some((below, best_list(world, below)?)));
-        if let (None, Some(list)) = (self.contest, list.filter(|_| top > self.last_bid)) {
-            let (round, id) =
-                (top + 1, cargo(world, member(world.honest), top + 1, Role::Bid, list)?);
+        if let (None, Some(list)) = (self.contest, list.filter(|_| top > self.last_proposal_block))
+        {
+            let (round, id) = (
+                top + 1,
+                payload_block(world, member(world.honest), top + 1, Role::ProposalBlock, list)?,
+            );
             let (author, hash) = (world.events[id].author, world.events[id].hash);
-            (self.contest, self.last_bid) =
-                (Some(Contest { round, slot: Slot { role: Role::Bid, author }, hash }), round);
+            (self.contest, self.last_proposal_block) = (
+                Some(Contest { round, slot: Slot { role: Role::ProposalBlock, author }, hash }),
+                round,
+            );
             let victim = victim(world, round + 1);
             (0..world.honest)
                 .filter(|&to| to != victim)
@@ -326,7 +342,7 @@ impl Liars {
         if (0..world.honest).all(|at| at == victim || has_signed(at)) && self.signed.insert(height)
         {
             self.cast(world, contest, round, contest.soft_vote(round))?;
-            let mut soft = world.beats(oracle, round);
+            let mut soft = world.round_blocks(oracle, round);
             soft.retain(|&it| world.vote_of(it, contest.election()) == contest.soft_vote(round));
             if world.all().view.is_quorum(&MemberSet::from_iter(soft.iter().map(|it| it.0))) {
                 world
@@ -343,9 +359,11 @@ impl Liars {
         // What was held back is shown as soon as that can do no harm, or will make the victim jump.
         let is_rushed = self.plot == Plot::Rusher && self.signed.contains(&height);
         if is_rushed || (0..world.honest).all(has_signed) {
-            let mut beats = world.beats(oracle, round);
-            beats.retain(|it| world.is_honest(it.0));
-            beats.into_iter().for_each(|beat| show_all(world, world.ids[&beat]));
+            let mut round_blocks = world.round_blocks(oracle, round);
+            round_blocks.retain(|it| world.is_honest(it.0));
+            round_blocks
+                .into_iter()
+                .for_each(|round_block| show_all(world, world.ids[&round_block]));
         }
         Ok(())
     }
@@ -360,8 +378,8 @@ impl Liars {
     ) -> Result<Vec<Id>, Violation> {
         let (view, (count, slot)) = (&world.all().view, contest.election());
         if round == contest.round + 1 {
-            let cargo = Vec::from_iter(vote.map(|hash| (slot, hash)));
-            return sign(world, round, best_list(world, round - 2), cargo);
+            let payload_blocks = Vec::from_iter(vote.map(|hash| (slot, hash)));
+            return sign(world, round, best_list(world, round - 2), payload_blocks);
         }
         let mut lists = view.lists(round - 2).map(|it| it.citation());
         let list = lists.find(|&it| view.vote_under(round - 2, it, count, slot) == Some(vote));
@@ -370,7 +388,8 @@ impl Liars {
     }
 }
 
-/// The honest member whose own list is least likely to be the one that the beats of `round` cite.
+/// The honest member whose own list is least likely to be the one that the round blocks of `round`
+/// cite.
 fn victim(world: &World, round: Round) -> usize {
     let listers = world.all().view.listers(round.saturating_sub(2));
     listers.filter(|&it| world.is_honest(it)).last().map_or(0, MemberId::index)
@@ -387,14 +406,18 @@ fn sign(
     world: &mut World,
     round: Round,
     list: Option<Citation>,
-    cargo: Vec<(Slot, Hash)>,
+    payload_blocks: Vec<(Slot, Hash)>,
 ) -> Result<Vec<Id>, Violation> {
-    let beat =
-        Beat { height: world.all().view.at(round), time: world.clock(), list, cargo: cargo.into() };
-    world.liars().map(|liar| world.add_beat(liar, beat.clone())).collect()
+    let round_block = RoundBlock {
+        height: world.all().view.at(round),
+        time: world.clock(),
+        list,
+        payload_blocks: payload_blocks.into(),
+    };
+    world.liars().map(|liar| world.add_round_block(liar, round_block.clone())).collect()
 }
 
-pub fn cargo(
+pub fn payload_block(
     world: &mut World,
     author: MemberId,
     round: Round,
@@ -402,7 +425,7 @@ pub fn cargo(
     (list_round, list): (Round, Citation),
 ) -> Result<Id, Violation> {
     let (height, slot) = (world.all().view.at(round), Slot { role, author });
-    world.add_cargo(Cargo {
+    world.add_payload_block(PayloadBlock {
         height,
         slot,
         time: world.clock(),

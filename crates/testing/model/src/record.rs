@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, Round, Timestamp};
 use tidewatch_order::{
-    CARGO_REACH, Clearance, Count, Fences, Lane, Leave, Next, Role, Slot, Timing, Winner,
+    Clearance, Count, Fences, Lane, Leave, Next, PAYLOAD_BLOCK_REACH, Role, Slot, Timing, Winner,
 };
 
 use crate::storm::STALL;
@@ -43,7 +43,7 @@ pub struct Finality {
 
 impl Entry {
     pub fn is_head(&self) -> bool {
-        self.handed.slot.role == Role::Candidacy
+        self.handed.slot.role == Role::CandidateBlock
     }
 
     pub fn has(&self, item: Item) -> bool {
@@ -78,7 +78,7 @@ impl World {
         Ok(())
     }
 
-    /// A marker shows a false claim only if it falls in just the right place, so each claim is kept.
+    /// A nonce shows a false claim only if it falls in just the right place, so each claim is kept.
     fn note_waiting(&mut self, at: usize) {
         let Node { order, position, .. } = &self.nodes[at];
         let open = order.open_round();
@@ -88,11 +88,17 @@ impl World {
         finality.needs = finality.needs.max(needs);
     }
 
-    fn fetch(&mut self, to: usize, cargo: (Round, Slot, Hash), among: Option<&[usize]>) -> bool {
-        let (round, slot, hash) = cargo;
+    fn fetch(
+        &mut self,
+        to: usize,
+        payload_block: (Round, Slot, Hash),
+        among: Option<&[usize]>,
+    ) -> bool {
+        let (round, slot, hash) = payload_block;
         let Some(&id) = self.ids.get(&(slot.author, hash)) else { return false };
         let view = &self.nodes[to].view;
-        let citing = view.beats(round + 1).filter(|it| it.1.cargo.contains(&(slot, hash)));
+        let citing =
+            view.round_blocks(round + 1).filter(|it| it.1.payload_blocks.contains(&(slot, hash)));
         let citer = citing.flat_map(|it| it.2.iter()).find(|&it| !view.forkers().contains(it));
         let leave = citer.map_or(Leave::Unasked, Leave::Of);
         let holder =
@@ -109,11 +115,11 @@ impl World {
         winner: &Winner<Freight>,
         agreed: Timestamp,
     ) -> Result<(), Violation> {
-        let Winner { cargo, time, missed, .. } = winner;
+        let Winner { payload_block, time, missed, .. } = winner;
         let handed = Handed {
-            height: cargo.height,
-            slot: cargo.slot,
-            hash: cargo.hash(),
+            height: payload_block.height,
+            slot: payload_block.slot,
+            hash: payload_block.hash(),
             time: *time,
             missed: *missed,
             loads: winner.loads().cloned().collect(),
@@ -126,7 +132,7 @@ impl World {
                 self.check_time(&handed, agreed)?;
                 let (agreed_time, since) = (agreed.max(*time), self.events.len());
                 let mut entry = Entry { handed, agreed_time, closes: false, since };
-                let is_first_epoch = cargo.height.epoch == self.rosters[0].epoch;
+                let is_first_epoch = payload_block.height.epoch == self.rosters[0].epoch;
                 entry.closes = is_first_epoch && entry.is_head() && entry.has(Item::Motion);
                 self.tally.winners += 1;
                 self.tally.missed_deadlines += u64::from(missed.is_some());
@@ -144,10 +150,13 @@ impl World {
 
     fn check_time(&mut self, handed: &Handed, agreed: Timestamp) -> Result<(), Violation> {
         let Height { epoch, round } = handed.height;
-        let reach = Height { epoch, round: round.saturating_sub(CARGO_REACH) }..handed.height;
+        let reach =
+            Height { epoch, round: round.saturating_sub(PAYLOAD_BLOCK_REACH) }..handed.height;
         let clocks = self.events.iter().filter_map(|event| match &event.kind {
-            Kind::Beat(beat, _) if self.is_honest(event.author) && reach.contains(&beat.height) => {
-                Some(beat.time)
+            Kind::RoundBlock(round_block, _)
+                if self.is_honest(event.author) && reach.contains(&round_block.height) =>
+            {
+                Some(round_block.time)
             }
             _ => None,
         });
@@ -156,9 +165,10 @@ impl World {
         }
         self.tally.old_lists += u64::from(handed.time < agreed.before(STALL / 2));
         let cited = self.events.iter().filter_map(|event| match &event.kind {
-            Kind::Beat(beat, _) if self.is_honest(event.author) => {
-                beat.cargo.contains(&(handed.slot, handed.hash)).then_some(beat.time)
-            }
+            Kind::RoundBlock(round_block, _) if self.is_honest(event.author) => round_block
+                .payload_blocks
+                .contains(&(handed.slot, handed.hash))
+                .then_some(round_block.time),
             _ => None,
         });
         let deadlines = handed.loads.iter().filter_map(|load| load.deadline);
@@ -177,18 +187,23 @@ impl World {
         let (view, epoch) = (&self.nodes[at].view, self.nodes[at].epoch());
         let certified = self.nodes[at].disk.certificate.map(|it| self.entries[it].handed.height);
         for event in self.events.iter().filter(|it| it.height.epoch == epoch) {
-            let Kind::Cargo(cargo) = &event.kind else { continue };
-            let recounts =
-                cargo.load.deadline.into_iter().flat_map(|it| [Timing::By(it), Timing::After(it)]);
+            let Kind::PayloadBlock(payload_block) = &event.kind else { continue };
+            let recounts = payload_block
+                .load
+                .deadline
+                .into_iter()
+                .flat_map(|it| [Timing::By(it), Timing::After(it)]);
             for timing in [None]
                 .into_iter()
                 .chain(recounts.map(Some))
                 .filter(|_| Some(event.height) > certified)
             {
                 let count = Count { round: event.height.round, timing };
-                for (row, vote) in view.verdicts(count, cargo.slot).take(4) {
-                    let first =
-                        self.verdicts.entry((epoch, count, cargo.slot)).or_insert_with(|| {
+                for (row, vote) in view.verdicts(count, payload_block.slot).take(4) {
+                    let first = self
+                        .verdicts
+                        .entry((epoch, count, payload_block.slot))
+                        .or_insert_with(|| {
                             self.tally.long_elections += u64::from(row >= 5);
                             vote
                         });
@@ -201,12 +216,12 @@ impl World {
         Ok(())
     }
 
-    /// Any load might hold a marker, drawn by any member just before the event was made. Whatever a
-    /// node would conclude from that, or from a beat of its own, must be true.
+    /// Any load might hold a nonce, drawn by any member just before the event was made. Whatever a
+    /// node would conclude from that, or from a round block of its own, must be true.
     pub fn check_freshness(&mut self, at: usize) -> Result<(), Violation> {
         let (node, me) = (&self.nodes[at], member(at.min(self.honest - 1)));
         let signed = |round| {
-            let own = (me, node.view.at(round), Lane::Beat);
+            let own = (me, node.view.at(round), Lane::RoundBlock);
             self.events.iter().position(|it| (it.author, it.height, it.lane) == own)
         };
         let lowest = node.view.frontier().saturating_sub(8);
@@ -216,7 +231,7 @@ impl World {
                 return Err(Violation::StaleRead);
             }
             let mut amnesiac = Clearance::at_start(Fences::default(), true);
-            if amnesiac.clear_by_marker(node.view.at(round), &node.order) {
+            if amnesiac.clear_by_nonce(node.view.at(round), &node.order) {
                 self.tally.proofs_of_freshness += 1;
                 self.check_clearance(&amnesiac, moment, |it, _| self.is_honest(it))?;
             }

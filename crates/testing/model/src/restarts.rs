@@ -1,4 +1,4 @@
-//! Disks, certificates, and the ways back: by a marker, or by a roll call.
+//! Disks, certificates, and the ways back: by a nonce, or by a roll call.
 
 use std::collections::BTreeSet;
 
@@ -52,10 +52,10 @@ impl World {
         self.has(Slip::StopsAtClosingHead) && self.nodes[at].order.is_closed()
     }
 
-    /// Before it sends its event `own`, or when a marker has cleared it.
+    /// Before it sends its event `own`, or when a nonce has cleared it.
     pub fn flush(&mut self, at: usize, own: Option<Id>) {
         let saved = match (self.slip, own) {
-            (Some(Slip::FlushesCargoAlone), Some(own)) => self.part_of_log(at, own, false),
+            (Some(Slip::FlushesPayloadBlocksAlone), Some(own)) => self.part_of_log(at, own, false),
             (Some(Slip::FlushesNoRoundBelow), Some(own)) => self.part_of_log(at, own, true),
             (Some(Slip::SavesClearanceAlone), None) => BTreeSet::new(),
             _ => {
@@ -69,30 +69,42 @@ impl World {
         (node.disk.fences, node.disk.is_suspect) = node.clearance.saved();
     }
 
-    /// What an event rests on, with either all that its cargo rests on, or the round below.
-    fn part_of_log(&self, at: usize, own: Id, is_cargo_whole: bool) -> BTreeSet<Id> {
-        let (mut saved, mut unread, mut cargo) = (BTreeSet::new(), vec![own], Vec::new());
-        if let Kind::Beat(beat, _) = &self.events[own].kind {
-            cargo.extend(beat.cargo.iter().map(|(slot, hash)| self.ids[&(slot.author, *hash)]));
-            let below = beat.height.round.checked_sub(1).map(|round| self.beats(at, round));
-            match is_cargo_whole {
-                true => unread.append(&mut cargo),
-                false => unread.extend(below.iter().flatten().map(|beat| self.ids[beat])),
+    /// What an event rests on, with either all that its payload block rests on, or the round below.
+    fn part_of_log(&self, at: usize, own: Id, is_payload_block_whole: bool) -> BTreeSet<Id> {
+        let (mut saved, mut unread, mut payload_blocks) = (BTreeSet::new(), vec![own], Vec::new());
+        if let Kind::RoundBlock(round_block, _) = &self.events[own].kind {
+            payload_blocks.extend(
+                round_block
+                    .payload_blocks
+                    .iter()
+                    .map(|(slot, hash)| self.ids[&(slot.author, *hash)]),
+            );
+            let below =
+                round_block.height.round.checked_sub(1).map(|round| self.round_blocks(at, round));
+            match is_payload_block_whole {
+                true => unread.append(&mut payload_blocks),
+                false => {
+                    unread.extend(below.iter().flatten().map(|round_block| self.ids[round_block]))
+                }
             }
         }
         while let Some(id) = unread.pop() {
             if self.nodes[at].held.contains(&id) && saved.insert(id) {
                 match &self.events[id].kind {
-                    Kind::Beat(beat, _) => unread.extend(beat.list.and_then(|it| self.id_of(it))),
+                    Kind::RoundBlock(round_block, _) => {
+                        unread.extend(round_block.list.and_then(|it| self.id_of(it)))
+                    }
                     Kind::List(_, parents) => unread.extend(self.ids_of(parents)),
-                    Kind::Cargo(cargo) => unread.extend(self.id_of(cargo.list)),
+                    Kind::PayloadBlock(payload_block) => {
+                        unread.extend(self.id_of(payload_block.list))
+                    }
                 }
             }
         }
-        saved.into_iter().chain(cargo).collect()
+        saved.into_iter().chain(payload_blocks).collect()
     }
 
-    /// It starts from this disk, and draws a marker.
+    /// It starts from this disk, and draws a nonce.
     pub fn restart(&mut self, at: usize, disk: Disk) -> Result<(), Violation> {
         self.nodes[at] = Node::new(self.rosters[0].clone(), disk.clone());
         disk.certificate.into_iter().for_each(|head| self.adopt(at, head));
@@ -102,8 +114,8 @@ impl World {
                 self.nodes[at].log.push(id);
             }
         }
-        self.nodes[at].marker = Some(Item::Marker(self.markers_drawn));
-        self.markers_drawn += 1;
+        self.nodes[at].nonce = Some(Item::FreshnessNonce(self.nonces_drawn));
+        self.nonces_drawn += 1;
         self.tally.restarts += 1;
         self.advance(at, Some(&[]))
     }
@@ -160,22 +172,22 @@ impl World {
         self.check_clearance(&self.nodes[at].clearance, self.events.len(), matters)
     }
 
-    pub fn try_marker(&mut self, at: usize) -> Result<(), Violation> {
-        let Node { view, order, clearance, marker, .. } = &mut self.nodes[at];
-        let Some(marker) = marker.filter(|_| !clearance.is_cleared()) else { return Ok(()) };
-        let marked = |load: &Freight| load.items.contains(&marker).then_some(());
+    pub fn try_nonce(&mut self, at: usize) -> Result<(), Violation> {
+        let Node { view, order, clearance, nonce, .. } = &mut self.nodes[at];
+        let Some(nonce) = nonce.filter(|_| !clearance.is_cleared()) else { return Ok(()) };
+        let marked = |load: &Freight| load.items.contains(&nonce).then_some(());
         let proven = view.freshness((member(at), 0), marked, |_| None);
-        if !proven.iter().any(|&(round, ())| clearance.clear_by_marker(view.at(round), order)) {
+        if !proven.iter().any(|&(round, ())| clearance.clear_by_nonce(view.at(round), order)) {
             return Ok(());
         }
         self.flush(at, None);
-        self.tally.markers_cleared += 1;
+        self.tally.nonces_cleared += 1;
         self.check_clearance(&self.nodes[at].clearance, self.events.len(), |it, _| it == member(at))
     }
 
     /// Those of members that are not yet cleared.
-    pub fn markers(&self) -> impl Iterator<Item = Item> + '_ {
+    pub fn nonces(&self) -> impl Iterator<Item = Item> + '_ {
         let waiting = self.nodes[..self.honest].iter().filter(|it| !it.clearance.is_cleared());
-        waiting.filter_map(|node| node.marker)
+        waiting.filter_map(|node| node.nonce)
     }
 }

@@ -10,7 +10,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Round, Timestamp};
-use tidewatch_order::{Beat, CARGO_REACH, Cargo, Citation, Count, Lane, Leave, Role, Slot, View};
+use tidewatch_order::{
+    Citation, Count, Lane, Leave, PAYLOAD_BLOCK_REACH, PayloadBlock, Role, RoundBlock, Slot, View,
+};
 
 use crate::world::{Disk, Freight, Id, Item, Kind, World, member};
 use crate::{Slip, Violation};
@@ -21,7 +23,8 @@ pub const STALL: Duration = Duration::from_secs(360);
 /// The odds of each thing, which differ from one history to the next.
 #[derive(Debug, Clone, Default)]
 pub struct Storm {
-    /// That an honest member cites cargo that it holds, lists when it may, and is given an event.
+    /// That an honest member cites payload blocks that it holds, lists when it may, and is given an
+    /// event.
     pub cites: f64,
     pub lists: f64,
     pub hears: f64,
@@ -36,7 +39,7 @@ pub struct Storm {
     pub disk_faults: f64,
     /// It ends as soon as an honest member sees the epoch close.
     pub ends_at_closing: bool,
-    /// It ends as soon as a marker clears a member, and until then nobody calls the roll.
+    /// It ends as soon as a nonce clears a member, and until then nobody calls the roll.
     pub ends_at_clearing: bool,
 }
 
@@ -73,7 +76,7 @@ impl Storm {
             if at < world.honest {
                 self.befall(world, at, &mut copies[at])?;
                 if self.ends_at_closing && world.nodes[at].order.is_closed()
-                    || self.ends_at_clearing && world.tally.markers_cleared > 0
+                    || self.ends_at_clearing && world.tally.nonces_cleared > 0
                 {
                     break;
                 }
@@ -108,7 +111,7 @@ impl Storm {
             world.liars().flat_map(|it| (top.saturating_sub(4)..top).map(move |k| (it, k)))
         {
             for _ in 0..2 {
-                self.beat(world, Actor { author, node, is_honest: false }, round)?;
+                self.round_block(world, Actor { author, node, is_honest: false }, round)?;
             }
         }
         for (to, id) in (0..world.honest)
@@ -148,7 +151,7 @@ impl Storm {
         if world.chance(0.1) && !self.ends_at_clearing {
             world.call_roll(at)
         } else {
-            world.try_marker(at)
+            world.try_nonce(at)
         }
     }
 
@@ -156,27 +159,34 @@ impl Storm {
         let view = &world.nodes[actor.node].view;
         let (floor, top) = (view.floor(), view.frontier());
         let mut below = |rounds| top.saturating_sub(world.rng.random_range(rounds)).max(floor);
-        let (list_round, cargo_round, low) = (below(1..=2), below(1..=4), below(0..=top - floor));
+        let (list_round, payload_block_round, low) =
+            (below(1..=2), below(1..=4), below(0..=top - floor));
         match world.rng.random_range(0..3) {
-            0 if !actor.is_honest && world.chance(0.1) => self.beat(world, actor, low),
+            0 if !actor.is_honest && world.chance(0.1) => self.round_block(world, actor, low),
             0 => {
                 let (up, down) = (world.chance(0.1).into(), world.chance(0.3).into());
-                self.beat(world, actor, top.saturating_add(up).saturating_sub(down).max(floor))
+                self.round_block(
+                    world,
+                    actor,
+                    top.saturating_add(up).saturating_sub(down).max(floor),
+                )
             }
             1 if world.chance(self.lists) => self.list(world, actor, list_round),
-            2 if world.chance(0.5) => self.cargo(world, actor, cargo_round),
+            2 if world.chance(0.5) => self.payload_block(world, actor, payload_block_round),
             _ => Ok(()),
         }
     }
 
-    fn beat(&self, world: &mut World, actor: Actor, round: Round) -> Result<(), Violation> {
+    fn round_block(&self, world: &mut World, actor: Actor, round: Round) -> Result<(), Violation> {
         let list = round.checked_sub(2).and_then(|below| self.any_list(world, actor, below));
         let view = &world.nodes[actor.node].view;
         let (height, is_paced) = (view.at(round), view.holds_round_below(round));
-        let mut cargo =
-            Vec::from_iter(view.all_cargo(round.saturating_sub(1)).map(|it| (it.slot, it.hash())));
+        let mut payload_blocks = Vec::from_iter(
+            view.payload_blocks(round.saturating_sub(1)).map(|it| (it.slot, it.hash())),
+        );
         let may = list.is_some() == (round >= 2)
-            && (!actor.is_honest || is_paced && world.reserve(actor.node, Lane::Beat, height));
+            && (!actor.is_honest
+                || is_paced && world.reserve(actor.node, Lane::RoundBlock, height));
         if !may {
             return Ok(());
         }
@@ -185,16 +195,21 @@ impl Storm {
         } else {
             world.pick([0.0, 0.5, 1.0, 1.0]).unwrap_or(0.0)
         };
-        cargo.retain(|_| world.chance(odds));
-        cargo.shuffle(&mut world.rng);
-        cargo.sort_by_key(|it| it.0);
+        payload_blocks.retain(|_| world.chance(odds));
+        payload_blocks.shuffle(&mut world.rng);
+        payload_blocks.sort_by_key(|it| it.0);
         if !(world.has(Slip::CitesEveryVariant) || !actor.is_honest && world.chance(0.05)) {
-            cargo.dedup_by_key(|it| it.0);
+            payload_blocks.dedup_by_key(|it| it.0);
         }
         let (now, hour) = (world.clock(), Duration::from_secs(3600));
         let lies = [now, now.before(hour), now.after(hour)];
         let time = world.pick(lies).filter(|_| !actor.is_honest).unwrap_or(now);
-        world.add_beat(actor.author, Beat { height, time, list, cargo: cargo.into() }).map(drop)
+        world
+            .add_round_block(
+                actor.author,
+                RoundBlock { height, time, list, payload_blocks: payload_blocks.into() },
+            )
+            .map(drop)
     }
 
     fn list(&self, world: &mut World, actor: Actor, round: Round) -> Result<(), Violation> {
@@ -205,46 +220,53 @@ impl Storm {
         {
             return Ok(());
         }
-        let mut beats = world.beats(actor.node, round);
-        beats.shuffle(&mut world.rng);
+        let mut round_blocks = world.round_blocks(actor.node, round);
+        round_blocks.shuffle(&mut world.rng);
         if let Some(election) = self.contested(world, actor, round) {
-            let side = world
-                .pick(BTreeSet::from_iter(beats.iter().map(|&it| world.vote_of(it, election))));
-            beats.sort_by_key(|&it| Some(world.vote_of(it, election)) != side);
+            let side = world.pick(BTreeSet::from_iter(
+                round_blocks.iter().map(|&it| world.vote_of(it, election)),
+            ));
+            round_blocks.sort_by_key(|&it| Some(world.vote_of(it, election)) != side);
         }
         let (is_wild, names_all) = (!actor.is_honest && world.chance(0.15), world.chance(0.2));
         let (mut named, view) = (MemberSet::new(), &world.nodes[actor.node].view);
-        beats
+        round_blocks
             .retain(|it| (names_all || !view.is_quorum(&named)) && (named.insert(it.0) || is_wild));
         if is_wild && world.chance(0.5) {
-            beats.truncate(world.rng.random_range(1..=beats.len()));
+            round_blocks.truncate(world.rng.random_range(1..=round_blocks.len()));
         }
         let items = self.items(world);
-        world.list_of((actor.author, height), &beats, items).map(drop)
+        world.list_of((actor.author, height), &round_blocks, items).map(drop)
     }
 
-    fn cargo(&self, world: &mut World, actor: Actor, list_round: Round) -> Result<(), Violation> {
+    fn payload_block(
+        &self,
+        world: &mut World,
+        actor: Actor,
+        list_round: Round,
+    ) -> Result<(), Violation> {
         let Some(list) = self.any_list(world, actor, list_round) else { return Ok(()) };
-        let round =
-            list_round + world.rng.random_range(1..=CARGO_REACH + Round::from(!actor.is_honest));
-        let role = if world.chance(0.5) { Role::Bid } else { Role::Candidacy };
+        let round = list_round
+            + world.rng.random_range(1..=PAYLOAD_BLOCK_REACH + Round::from(!actor.is_honest));
+        let role = if world.chance(0.5) { Role::ProposalBlock } else { Role::CandidateBlock };
         let view = &world.nodes[actor.node].view;
         let (height, slot) = (view.at(round), Slot { role, author: actor.author });
-        let may_stand = role == Role::Bid || view.candidates(round).contains(&actor.author);
+        let may_stand =
+            role == Role::ProposalBlock || view.candidates(round).contains(&actor.author);
         if actor.is_honest
-            && !(may_stand && world.reserve(actor.node, Lane::of_cargo(role), height))
+            && !(may_stand && world.reserve(actor.node, Lane::of_payload_block(role), height))
         {
             return Ok(());
         }
         let deadline = world.clock().after(Duration::from_millis(world.rng.random_range(0..4000)));
-        // An author's clock decides which way its cargo is recounted, and may be anything.
+        // An author's clock decides which way its payload block is recounted, and may be anything.
         let (items, time) = (self.items(world), Timestamp(deadline.0 % 2 * u64::MAX));
         let load = Freight { deadline: Some(deadline), ..world.freight(items) };
         // A liar may sign two dispatches under one origin.
         for crew in 0..=u8::from(!actor.is_honest && world.chance(0.3)) {
             let hashed_crew = (!world.has(Slip::HashesMentions)).then_some(crew);
             let load = Freight { crew, hashed_crew, ..load.clone() };
-            world.add_cargo(Cargo { height, slot, time, list_round, list, load })?;
+            world.add_payload_block(PayloadBlock { height, slot, time, list_round, list, load })?;
         }
         Ok(())
     }
@@ -252,7 +274,7 @@ impl Storm {
     fn items(&self, world: &mut World) -> Vec<Item> {
         let motion = world.chance(self.motions).then_some(Item::Motion);
         let carries = world.chance(0.7);
-        world.markers().filter(|_| carries).chain(motion).collect()
+        world.nonces().filter(|_| carries).chain(motion).collect()
     }
 
     /// The election in which it takes a side, if it does.

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, HashSet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
-use tidewatch_order::{Beat, CARGO_REACH, Lane, Leave, Role};
+use tidewatch_order::{Lane, Leave, PAYLOAD_BLOCK_REACH, Role, RoundBlock};
 
 use crate::Violation;
-use crate::plots::cargo;
+use crate::plots::payload_block;
 use crate::world::{Event, Id, World};
 
 /// Liars act on, and show, only what is this near the top.
@@ -37,7 +37,7 @@ struct Whim {
 
 #[derive(Clone, Default)]
 pub struct Whims {
-    /// For even and odd rounds: beats, lists and cargo.
+    /// For even and odd rounds: round blocks, lists and payload blocks.
     chains: [[Whim; 3]; 2],
     /// The victim's place among the honest listers, so that whims which work can be used again.
     victim: usize,
@@ -73,20 +73,21 @@ impl Whims {
     }
 
     fn on(&self, lane: Lane, round: Round) -> Whim {
-        let [beats, lists, cargo] = self.chains[round as usize % 2];
+        let [round_blocks, lists, payload_blocks] = self.chains[round as usize % 2];
         match lane {
-            Lane::Beat => beats,
+            Lane::RoundBlock => round_blocks,
             Lane::EvenList | Lane::OddList => lists,
-            Lane::Bid | Lane::Candidacy => cargo,
+            Lane::ProposalBlock | Lane::CandidateBlock => payload_blocks,
         }
     }
 
-    /// Of the round that the event is in, if it is a beat, and else of the round that would cite it.
+    /// Of the round that the event is in, if it is a round block, and else of the round that would
+    /// cite it.
     fn victim_of(&self, world: &World, event: &Event) -> Option<usize> {
         let listed = match event.lane {
-            Lane::Beat => event.height.round.saturating_sub(2),
+            Lane::RoundBlock => event.height.round.saturating_sub(2),
             Lane::EvenList | Lane::OddList => event.height.round,
-            Lane::Bid | Lane::Candidacy => event.height.round.saturating_sub(1),
+            Lane::ProposalBlock | Lane::CandidateBlock => event.height.round.saturating_sub(1),
         };
         let mut honest = world.all().view.listers(listed).filter(|&it| world.is_honest(it));
         honest.nth(self.victim).map(MemberId::index)
@@ -106,8 +107,8 @@ impl Whims {
     /// A member is about to sign, and is shown what it could cite. Says whether any is new to it.
     pub fn slip_in(&self, world: &mut World, at: usize, lane: Lane, round: Round) -> bool {
         let is_citable = |event: &Event| match (lane, event.lane) {
-            (Lane::Beat, Lane::EvenList | Lane::OddList) => event.height.round + 2 == round,
-            (Lane::Beat, _) => event.height.round + 1 == round,
+            (Lane::RoundBlock, Lane::EvenList | Lane::OddList) => event.height.round + 2 == round,
+            (Lane::RoundBlock, _) => event.height.round + 1 == round,
             _ => event.height.round == round,
         };
         self.show(world, at, Showing::BeforeSigning, is_citable)
@@ -118,7 +119,9 @@ impl Whims {
         for round in top.saturating_sub(RECENT_ROUNDS - 1)..=top {
             let authors = world.all().view.authors(round);
             let signed = authors.iter().filter(|&it| world.is_honest(it)).count();
-            for lane in [Lane::Bid, Lane::Candidacy, Lane::Beat, Lane::of_list(round)] {
+            for lane in
+                [Lane::ProposalBlock, Lane::CandidateBlock, Lane::RoundBlock, Lane::of_list(round)]
+            {
                 if signed >= self.on(lane, round).awaited {
                     self.sign(world, lane, round)?;
                 }
@@ -159,10 +162,10 @@ impl Whims {
                 continue;
             }
             let is_done = match lane {
-                Lane::Beat => beat(world, liar, round)?,
+                Lane::RoundBlock => round_block(world, liar, round)?,
                 Lane::EvenList | Lane::OddList => list(world, liar, round)?,
-                Lane::Bid => stand(world, liar, round, Role::Bid)?,
-                Lane::Candidacy => stand(world, liar, round, Role::Candidacy)?,
+                Lane::ProposalBlock => stand(world, liar, round, Role::ProposalBlock)?,
+                Lane::CandidateBlock => stand(world, liar, round, Role::CandidateBlock)?,
             };
             if is_done {
                 self.used.insert(place);
@@ -173,19 +176,24 @@ impl Whims {
     }
 }
 
-/// On any list, with any of the cargo.
-fn beat(world: &mut World, liar: MemberId, round: Round) -> Result<bool, Violation> {
+/// On any list, with any of the payload blocks.
+fn round_block(world: &mut World, liar: MemberId, round: Round) -> Result<bool, Violation> {
     let (view, time) = (&world.all().view, world.clock());
     let lists = round.checked_sub(2).into_iter().flat_map(|it| view.lists(it));
     let lists = Vec::from_iter(lists.map(|it| it.citation()));
-    let held = view.all_cargo(round.saturating_sub(1)).map(|it| (it.slot, it.hash()));
-    let (height, mut cargo) = (view.at(round), Vec::from_iter(BTreeMap::from_iter(held)));
+    let held = view.payload_blocks(round.saturating_sub(1)).map(|it| (it.slot, it.hash()));
+    let (height, mut payload_blocks) = (view.at(round), Vec::from_iter(BTreeMap::from_iter(held)));
     let list = world.pick(lists);
-    cargo.retain(|it| world.is_honest(it.0.author) != world.chance(0.7));
+    payload_blocks.retain(|it| world.is_honest(it.0.author) != world.chance(0.7));
     if list.is_some() != (round >= 2) {
         return Ok(false);
     }
-    world.add_beat(liar, Beat { height, time, list, cargo: cargo.into() }).map(|_| true)
+    world
+        .add_round_block(
+            liar,
+            RoundBlock { height, time, list, payload_blocks: payload_blocks.into() },
+        )
+        .map(|_| true)
 }
 
 /// Of a bare quorum, with one side of the oldest open election first.
@@ -193,24 +201,24 @@ fn list(world: &mut World, liar: MemberId, round: Round) -> Result<bool, Violati
     if !world.all().view.has_quorum(round) {
         return Ok(false);
     }
-    let mut beats = world.beats(world.honest, round);
-    beats.shuffle(&mut world.rng);
+    let mut round_blocks = world.round_blocks(world.honest, round);
+    round_blocks.shuffle(&mut world.rng);
     if let Some(election) = world.oldest_open(world.honest, round) {
-        let side = world.vote_of(beats[0], election);
-        beats.sort_by_key(|&it| world.vote_of(it, election) != side);
+        let side = world.vote_of(round_blocks[0], election);
+        round_blocks.sort_by_key(|&it| world.vote_of(it, election) != side);
     }
     let (view, mut named) = (&world.all().view, MemberSet::new());
-    beats.retain(|it| !view.is_quorum(&named) && named.insert(it.0));
-    world.list_of((liar, view.at(round)), &beats, Vec::new()).map(|_| true)
+    round_blocks.retain(|it| !view.is_quorum(&named) && named.insert(it.0));
+    world.list_of((liar, view.at(round)), &round_blocks, Vec::new()).map(|_| true)
 }
 
 /// On any list in reach, or not at all.
 fn stand(world: &mut World, liar: MemberId, round: Round, role: Role) -> Result<bool, Violation> {
-    let reach = round.saturating_sub(CARGO_REACH)..round;
+    let reach = round.saturating_sub(PAYLOAD_BLOCK_REACH)..round;
     let lists = reach.flat_map(|it| world.all().view.lists(it));
     let lists = Vec::from_iter(lists.map(|it| (it.height.round, it.citation())));
     if let Some(list) = world.pick(lists).filter(|_| world.chance(0.7)) {
-        cargo(world, liar, round, role, list)?;
+        payload_block(world, liar, round, role, list)?;
     }
     Ok(true)
 }

@@ -10,12 +10,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use tidewatch_fleet::{
-    CheckedSum, Epoch, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, Signature, Sum,
-    SumSignature, Timestamp, trial,
+    Aggregate, BlsSignature, CheckedAggregate, Epoch, Hash, Height, MemberId, MemberSet, Purpose,
+    Roster, Round, Signature, Timestamp, trial,
 };
 use tidewatch_order::{
-    Beat, Cargo, Checked, Citation, Claimed, Clearance, Count, Fences, Lane, Leave, List, Order,
-    Parents, Quorums, Signed, Slot, Unfit, View, Vote,
+    Checked, Citation, Claimed, Clearance, Count, Fences, Lane, Leave, List, Order, Parents,
+    PayloadBlock, Quorums, RoundBlock, Signed, Slot, Unfit, View, Vote,
 };
 
 use crate::record::{Entry, Finality};
@@ -28,14 +28,14 @@ pub type Id = usize;
 pub enum Item {
     /// What every honest member wants to see ordered.
     Proposal,
-    Marker(usize),
+    FreshnessNonce(usize),
     /// A head that orders this closes the first epoch.
     Motion,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
 pub struct Freight {
-    /// Stands for a marker that some node drew just before the event was made.
+    /// Stands for a nonce that some node drew just before the event was made.
     pub born: Id,
     pub items: Vec<Item>,
     pub deadline: Option<Timestamp>,
@@ -47,9 +47,9 @@ pub struct Freight {
 
 #[derive(Clone)]
 pub enum Kind {
-    Beat(Beat, CheckedSum),
+    RoundBlock(RoundBlock, CheckedAggregate),
     List(Checked<List<Freight>>, Parents),
-    Cargo(Checked<Cargo<Freight>>),
+    PayloadBlock(Checked<PayloadBlock<Freight>>),
 }
 
 #[derive(Clone)]
@@ -84,7 +84,7 @@ pub struct Node {
     /// How many entries of the order it has.
     pub position: usize,
     /// The one that it drew at its last start.
-    pub marker: Option<Item>,
+    pub nonce: Option<Item>,
 }
 
 impl Node {
@@ -99,7 +99,7 @@ impl Node {
             held: HashSet::new(),
             disk,
             position: 0,
-            marker: None,
+            nonce: None,
         }
     }
 
@@ -125,7 +125,7 @@ pub struct World {
     pub finality: HashMap<usize, Finality>,
     pub verdicts: HashMap<(Epoch, Count, Slot), Vote>,
     pub uptime: Duration,
-    pub markers_drawn: usize,
+    pub nonces_drawn: usize,
     pub has_lost_a_disk: bool,
     pub tally: Tally,
 }
@@ -138,11 +138,11 @@ pub fn checked<T: Claimed>(event: T) -> Checked<T> {
     Checked::from_own_disk(Signed { event, signature: Signature([0; 64]) })
 }
 
-pub fn sum_of(beat: &Beat, signers: MemberSet) -> CheckedSum {
-    let (parts, signature) = (vec![(beat.hash(), signers)], SumSignature([0; 48]));
-    CheckedSum::from_own_disk(Sum {
+pub fn aggregate_of(round_block: &RoundBlock, signers: MemberSet) -> CheckedAggregate {
+    let (parts, signature) = (vec![(round_block.hash(), signers)], BlsSignature([0; 48]));
+    CheckedAggregate::from_own_disk(Aggregate {
         purpose: Purpose::Event,
-        height: beat.height,
+        height: round_block.height,
         parts,
         signature,
     })
@@ -173,7 +173,7 @@ impl World {
             finality: HashMap::new(),
             verdicts: HashMap::new(),
             uptime: Duration::ZERO,
-            markers_drawn: 0,
+            nonces_drawn: 0,
             has_lost_a_disk: false,
             tally: Tally::default(),
         }
@@ -232,10 +232,23 @@ impl World {
         self.ids.get(&(list.author, list.hash)).copied()
     }
 
-    pub fn add_beat(&mut self, author: MemberId, beat: Beat) -> Result<Id, Violation> {
-        let (height, hash, sum) =
-            (beat.height, beat.hash(), sum_of(&beat, [author].into_iter().collect()));
-        self.add(Event { author, height, lane: Lane::Beat, hash, kind: Kind::Beat(beat, sum) })
+    pub fn add_round_block(
+        &mut self,
+        author: MemberId,
+        round_block: RoundBlock,
+    ) -> Result<Id, Violation> {
+        let (height, hash, aggregate) = (
+            round_block.height,
+            round_block.hash(),
+            aggregate_of(&round_block, [author].into_iter().collect()),
+        );
+        self.add(Event {
+            author,
+            height,
+            lane: Lane::RoundBlock,
+            hash,
+            kind: Kind::RoundBlock(round_block, aggregate),
+        })
     }
 
     pub fn add_list(&mut self, list: List<Freight>, parents: Parents) -> Result<Id, Violation> {
@@ -244,23 +257,27 @@ impl World {
         self.add(Event { author, height, lane, hash, kind: Kind::List(list, parents) })
     }
 
-    pub fn add_cargo(&mut self, cargo: Cargo<Freight>) -> Result<Id, Violation> {
-        let (Slot { role, author }, height, cargo) = (cargo.slot, cargo.height, checked(cargo));
-        let (lane, hash) = (Lane::of_cargo(role), cargo.hash());
-        self.add(Event { author, height, lane, hash, kind: Kind::Cargo(cargo) })
+    pub fn add_payload_block(
+        &mut self,
+        payload_block: PayloadBlock<Freight>,
+    ) -> Result<Id, Violation> {
+        let (Slot { role, author }, height, payload_block) =
+            (payload_block.slot, payload_block.height, checked(payload_block));
+        let (lane, hash) = (Lane::of_payload_block(role), payload_block.hash());
+        self.add(Event { author, height, lane, hash, kind: Kind::PayloadBlock(payload_block) })
     }
 
-    /// A list of exactly these beats, whether or not that is valid.
+    /// A list of exactly these round blocks, whether or not that is valid.
     pub fn list_of(
         &mut self,
         (author, height): (MemberId, Height),
-        beats: &[(MemberId, Hash)],
+        round_blocks: &[(MemberId, Hash)],
         items: Vec<Item>,
     ) -> Result<Id, Violation> {
-        let under = |hash| beats.iter().filter(|it| it.1 == hash).map(|it| it.0).collect();
-        let bodies = BTreeSet::from_iter(beats.iter().map(|it| it.1));
+        let under = |hash| round_blocks.iter().filter(|it| it.1 == hash).map(|it| it.0).collect();
+        let bodies = BTreeSet::from_iter(round_blocks.iter().map(|it| it.1));
         let parents = Parents(bodies.into_iter().map(|hash| (hash, under(hash))).collect());
-        let (members, digest) = (beats.iter().map(|it| it.0).collect(), parents.digest());
+        let (members, digest) = (round_blocks.iter().map(|it| it.0).collect(), parents.digest());
         self.add_list(List { height, author, members, digest, load: self.freight(items) }, parents)
     }
 
@@ -269,7 +286,7 @@ impl World {
         let (id, author, oracle) =
             (self.events.len(), event.author, self.oracle(event.height.epoch));
         let id = match self.ids.get(&(author, event.hash)) {
-            Some(&same) if matches!(event.kind, Kind::Beat(..)) => same,
+            Some(&same) if matches!(event.kind, Kind::RoundBlock(..)) => same,
             _ => {
                 self.ids.entry((author, event.hash)).or_insert(id);
                 self.events.push(event);
@@ -297,7 +314,7 @@ impl World {
                     self.nodes[to].log.push(id);
                     continue;
                 }
-                Err(Unfit::NeedsSpelling | Unfit::NeedsBeats(_)) if !is_spelt => {
+                Err(Unfit::NeedsSpelling | Unfit::NeedsRoundBlocks(_)) if !is_spelt => {
                     is_spelt = true;
                     continue;
                 }
@@ -323,22 +340,25 @@ impl World {
     pub fn offer(&mut self, to: usize, id: Id, leave: Leave, is_spelt: bool) -> Result<(), Unfit> {
         let view = &mut self.nodes[to].view;
         match &self.events[id].kind {
-            Kind::Beat(beat, sum) => {
-                view.take_beats_of(&sum.parts[0].1, beat, sum, leave).map(drop)
-            }
+            Kind::RoundBlock(round_block, aggregate) => view
+                .take_round_blocks_of(&aggregate.parts[0].1, round_block, aggregate, leave)
+                .map(drop),
             Kind::List(list, it) => view.take_list(list, is_spelt.then_some(it), leave).map(drop),
-            Kind::Cargo(cargo) => view.take_cargo(cargo, leave).map(drop),
+            Kind::PayloadBlock(payload_block) => {
+                view.take_payload_block(payload_block, leave).map(drop)
+            }
         }
     }
 
     pub fn ids_of(&self, parents: &Parents) -> Vec<Id> {
-        let beats = parents.0.iter().flat_map(|(hash, named)| named.iter().map(|it| (it, *hash)));
-        beats.filter_map(|beat| self.ids.get(&beat).copied()).collect()
+        let round_blocks =
+            parents.0.iter().flat_map(|(hash, named)| named.iter().map(|it| (it, *hash)));
+        round_blocks.filter_map(|round_block| self.ids.get(&round_block).copied()).collect()
     }
 
-    /// Each beat of a round that a node holds.
-    pub fn beats(&self, node: usize, round: Round) -> Vec<(MemberId, Hash)> {
-        let bodies = self.nodes[node].view.beats(round);
+    /// Each round block of a round that a node holds.
+    pub fn round_blocks(&self, node: usize, round: Round) -> Vec<(MemberId, Hash)> {
+        let bodies = self.nodes[node].view.round_blocks(round);
         bodies.flat_map(|(hash, _, signers)| signers.iter().map(move |it| (it, hash))).collect()
     }
 
@@ -346,18 +366,21 @@ impl World {
     pub fn oldest_open(&self, node: usize, round: Round) -> Option<(Count, Slot)> {
         let all = &self.nodes[self.oracle(self.nodes[node].epoch())];
         let rounds = (all.order.open_round()..round).filter(|it| (round - it) % 2 == 1);
-        let cargo = rounds.flat_map(|round| all.view.all_cargo(round));
-        let mut elections = cargo.map(|it| (Count::first(it.height.round), it.slot));
+        let payload_blocks = rounds.flat_map(|round| all.view.payload_blocks(round));
+        let mut elections = payload_blocks.map(|it| (Count::first(it.height.round), it.slot));
         elections.find(|&(count, slot)| all.view.verdict(count, slot).is_none())
     }
 
-    /// How a beat votes, going by what the liars know.
-    pub fn vote_of(&self, beat: (MemberId, Hash), (count, slot): (Count, Slot)) -> Vote {
-        let Kind::Beat(beat, _) = &self.events[self.ids[&beat]].kind else { return None };
-        let (view, round) = (&self.nodes[self.oracle(beat.height.epoch)].view, beat.height.round);
+    /// How a round block votes, going by what the liars know.
+    pub fn vote_of(&self, round_block: (MemberId, Hash), (count, slot): (Count, Slot)) -> Vote {
+        let Kind::RoundBlock(round_block, _) = &self.events[self.ids[&round_block]].kind else {
+            return None;
+        };
+        let (view, round) =
+            (&self.nodes[self.oracle(round_block.height.epoch)].view, round_block.height.round);
         match round == count.round + 1 {
-            true => beat.cargo.iter().find(|it| it.0 == slot).map(|it| it.1),
-            false => view.vote_under(round - 2, beat.list?, count, slot)?,
+            true => round_block.payload_blocks.iter().find(|it| it.0 == slot).map(|it| it.1),
+            false => view.vote_under(round - 2, round_block.list?, count, slot)?,
         }
     }
 }

@@ -31,7 +31,7 @@ fn through_stalls_a_deadline_is_met_or_missed_only_as_an_honest_clock_has_it() {
 #[test]
 fn no_restart_signs_twice_and_each_is_cleared() {
     let seen = holds(Search::Restarts, 60);
-    assert!(seen.markers_cleared > 0 && seen.roll_calls > 0 && seen.epochs_closed > 0, "{seen:?}");
+    assert!(seen.nonces_cleared > 0 && seen.roll_calls > 0 && seen.epochs_closed > 0, "{seen:?}");
 }
 
 /// One member is cleared, a second loses its disk, and the first crashes before it has signed anything.
@@ -43,7 +43,7 @@ fn a_clearance_outlives_a_crash() {
 #[test]
 fn the_fleet_goes_on_without_its_liars_after_a_power_cut() {
     assert!(holds(Search::PowerCut, 40).roll_calls >= 120);
-    assert!(holds(Search::PowerCutOnReturn, 40).markers_cleared > 0);
+    assert!(holds(Search::PowerCutOnReturn, 40).nonces_cleared > 0);
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn the_smallest_fleets_keep_one_order_through_crashes_and_a_change_of_epoch() {
 }
 
 #[test]
-fn a_bid_with_two_faces_is_proven() {
+fn a_proposal_block_with_two_faces_is_proven() {
     assert!(holds(Search::TwoFaced, 20).disputes > 0);
 }
 

@@ -172,7 +172,7 @@ pub struct Backup {
     pub is_undetectable: bool,
     pub(crate) records: Vec<Vec<u8>>,
     pub(crate) observed: Vec<Vec<u8>>,
-    pub(crate) starts: Vec<tidewatch_fleet::StartId>,
+    pub(crate) starts: Vec<tidewatch_fleet::IncarnationId>,
     pub(crate) stored: Pairs,
 }
 

@@ -1,8 +1,8 @@
 //! Turbines whose plants, bridges and operators come and go, and the rule that their crews rely on.
 //!
-//! It keeps its own record of what each plant really said and when it was last heard. No honest host
-//! may call a turbine safe without its platform's word, or over a minute after that went wrong. All must
-//! once it is put right.
+//! It keeps its own record of what each plant really said and when it was last heard. No honest
+//! host may call a turbine safe without its platform's isolation report, or over a minute after
+//! that went wrong. All must once it is put right.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -47,7 +47,7 @@ struct Site {
     is_isolated: bool,
     /// It has turned to "not isolated", and no node has taken that.
     owes_retraction: bool,
-    /// None for a turbine whose operator gives its word by hand.
+    /// None for a turbine whose operator gives its manual report.
     bridge: Option<Bridge>,
     /// The last moment at which it was isolated, and its bridge was there to hear if it had not been.
     heard_at: Duration,
@@ -124,21 +124,21 @@ impl Isolations {
             site.work(fleet, session);
             let is_unknown = now > site.known_at + MINUTE;
             for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
-                let has_word = site.lockout_at(host).is_some_and(|it| site.stands(it));
+                let has_report = site.lockout_at(host).is_some_and(|it| site.stands(it));
                 let is_safe = site.is_safe_at(host, now);
-                if is_safe && (is_unknown || !has_word) {
+                if is_safe && (is_unknown || !has_report) {
                     let (turbine, since) = (site.turbine.clone(), site.known_at);
                     return Err(Violation::SafeOnSilence { host: host.index, turbine, since });
                 }
                 self.safe += usize::from(is_safe);
-                self.tempted += usize::from(is_unknown && has_word);
+                self.tempted += usize::from(is_unknown && has_report);
             }
         }
         self.sessions.as_mut().map_or(Ok(()), |it| it.look(fleet))
     }
 
     /// With the fleet healed, every plant comes back and says "isolated". That alone must be enough,
-    /// but for an operator's word after a lost disk.
+    /// but for an operator's report after a lost disk.
     pub fn mend(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
         self.is_mended = true;
         for site in &mut self.sites {
@@ -236,7 +236,8 @@ impl Site {
         node.take_bridge_report(clock, report).expect("it is small");
     }
 
-    /// The crew is sent before the first word, so that a host could call the turbine safe too early.
+    /// The crew is sent before the first isolation report, so that a host could call the turbine
+    /// safe too early.
     fn next_step(&self, host: &mut Host, now: Duration) -> Option<Decision> {
         let Some(live) = self.lockout_at(host).cloned() else {
             return Some(Decision::Lockout { turbine: self.turbine.clone() });
@@ -266,7 +267,7 @@ impl Site {
             }
             Some(it) if self.stands(&live) || !it.is_running || !it.heard.1 => return None,
             Some(it) => {
-                Some(host.node_mut()?.take_plants_word(clock, &self.turbine, it.connection)?)
+                Some(host.node_mut()?.take_plants_report(clock, &self.turbine, it.connection)?)
             }
         };
         Some(Decision::Isolation { lockout, after, source })

@@ -1,7 +1,7 @@
 //! Finds a node's own events in what it sends, so that the audit can see it sign twice.
 
-use tidewatch_fleet::{Claim, Hash, Height, Purpose, Sum, codec};
-use tidewatch_liars::read_beats;
+use tidewatch_fleet::{Aggregate, Claim, Hash, Height, Purpose, codec};
+use tidewatch_liars::read_round_blocks;
 use tidewatch_node::Node;
 use tidewatch_node::wire::Message;
 use tidewatch_order::Claimed;
@@ -15,14 +15,14 @@ pub(crate) struct OwnEvent {
 }
 
 pub(crate) fn own_events(node: &Node, message: &[u8]) -> Vec<OwnEvent> {
-    let beats = |sum: &Sum| {
-        let beat = |hash| OwnEvent { kind: "beats", height: sum.height, hash };
-        Vec::from_iter(sum.contents_of(node.me()).map(beat))
+    let round_blocks = |aggregate: &Aggregate| {
+        let round_block = |hash| OwnEvent { kind: "beats", height: aggregate.height, hash };
+        Vec::from_iter(aggregate.contents_of(node.me()).map(round_block))
     };
     let solo = |Claim { purpose, author, place: (epoch, round), content }| {
         let kind = match purpose {
             Purpose::List => "lists",
-            Purpose::Bid => "bids",
+            Purpose::ProposalBlock => "bids",
             _ => "candidacies",
         };
         (author == node.me()).then_some(OwnEvent {
@@ -32,22 +32,31 @@ pub(crate) fn own_events(node: &Node, message: &[u8]) -> Vec<OwnEvent> {
         })
     };
     match codec::decode(message) {
-        Ok(Message::Beats(pushed)) => {
-            // A beat that cites a forker may not be readable, but two beats have two signatures.
+        Ok(Message::RoundBlocks(pushed)) => {
+            // A round block that cites a forker may not be readable, but two round blocks have two
+            // signatures.
             let signature = pushed.is_only_by(node.me()).then(|| OwnEvent {
                 kind: "signatures on beats",
                 height: pushed.height,
                 hash: Hash::of_bytes(&pushed.signature.0),
             });
-            let read =
-                pushed.signers().contains(node.me()).then(|| read_beats(node.view(), &pushed));
-            read.flatten().iter().flat_map(|(sum, _)| beats(sum)).chain(signature).collect()
+            let read = pushed
+                .signers()
+                .contains(node.me())
+                .then(|| read_round_blocks(node.view(), &pushed));
+            read.flatten()
+                .iter()
+                .flat_map(|(aggregate, _)| round_blocks(aggregate))
+                .chain(signature)
+                .collect()
         }
         Ok(Message::Parcel(parcel)) => Vec::from_iter(solo(parcel.header().claim)),
         Ok(Message::Events(events) | Message::Round(events)) => {
             let lists = events.lists.iter().map(|(list, _)| list.event.claim());
-            let claims = lists.chain(events.cargo.iter().map(|cargo| cargo.event.claim()));
-            events.sums.iter().flat_map(beats).chain(claims.filter_map(solo)).collect()
+            let claims = lists.chain(
+                events.payload_blocks.iter().map(|payload_block| payload_block.event.claim()),
+            );
+            events.aggregates.iter().flat_map(round_blocks).chain(claims.filter_map(solo)).collect()
         }
         _ => Vec::new(),
     }

@@ -28,7 +28,7 @@ pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<
         }
     };
     let (decision, signers) = match ledger.lockouts().choose(rng).filter(is_theirs) {
-        Some(lockout) if rng.random_ratio(1, 6) => word_on(register, lockout, rng)?,
+        Some(lockout) if rng.random_ratio(1, 6) => report_on(register, lockout, rng)?,
         _ => (decision, signers),
     };
     if let Decision::Lockout { turbine: name }
@@ -66,7 +66,7 @@ fn anyone(register: &Register, rng: &mut impl Rng) -> Option<String> {
 }
 
 /// What people say of a turbine's isolation.
-fn word_on(
+fn report_on(
     register: &Register,
     lockout: &Lockout,
     rng: &mut impl Rng,

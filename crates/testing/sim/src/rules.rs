@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
+use tidewatch_checker::{Grounds, Lockouts, Step, Verdict, require};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 use tidewatch_ledger::{
     Act, Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, Turbine,
@@ -30,7 +30,7 @@ pub(crate) struct Rules {
     /// The stewards have set the time, and no entry has had another since.
     is_being_set: bool,
     lockouts: Lockouts<Hash, Who>,
-    /// When each lockout was last granted a word of isolation.
+    /// When each lockout was last granted an isolation report.
     words: BTreeMap<Hash, Timestamp>,
     /// What the entry before this one withdrew.
     withdrawn: Option<(Hash, Who)>,
@@ -130,9 +130,9 @@ impl Rules {
     fn permit(&self, turbine: &str, Boarding { people, isolated, .. }: &Boarding) -> Verdict {
         let word = match isolated.clone() {
             Basis::Unasked => return Err("a permit needs a word or a proving"),
-            Basis::Platform => Word::Platform,
+            Basis::Platform => Grounds::Platform,
             Basis::ProvedDead(it) => {
-                Word::People([it.by, it.countersigned_by].map(Who::Person).into(), it.until.0)
+                Grounds::People([it.by, it.countersigned_by].map(Who::Person).into(), it.until.0)
             }
         };
         let people: Vec<_> = people.iter().cloned().map(Who::Person).collect();

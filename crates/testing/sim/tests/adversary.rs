@@ -45,10 +45,10 @@ fn twins_of_half_the_fleet_split_its_order_and_the_story_shrinks_to_them() {
 #[test]
 fn a_replaced_key_frames_its_member_unless_the_stewards_called_it_stolen() {
     for halves in [
-        Halves::Beats,
+        Halves::RoundBlocks,
         Halves::Lists,
-        Halves::Bids,
-        Halves::Candidacies,
+        Halves::ProposalBlocks,
+        Halves::CandidateBlocks,
         Halves::Attestations,
         Halves::Accusation,
     ] {
@@ -98,7 +98,7 @@ fn a_forged_line_of_any_taste_is_valid_and_can_complete_a_quorum() {
     let absences = [Deed::Abstain(0), Deed::Crash(3)];
     assert_ne!(changes_after(absences.clone()), "");
     for taste in [Taste::Honest, Taste::Spiteful, Taste::Random] {
-        let line = line(&[Kind::Beat, Kind::List, Kind::Cargo], taste, &[1, 2]);
+        let line = line(&[Kind::RoundBlock, Kind::List, Kind::PayloadBlock], taste, &[1, 2]);
         assert_eq!(changes_after(absences.clone().into_iter().chain([line])), "", "{taste:?}");
     }
 }
@@ -106,7 +106,7 @@ fn a_forged_line_of_any_taste_is_valid_and_can_complete_a_quorum() {
 /// Only an expulsion can end the first epoch.
 #[test]
 fn two_events_of_any_kind_that_are_shown_to_two_halves_cost_the_vote() {
-    for kind in [Kind::Beat, Kind::List, Kind::Cargo] {
+    for kind in [Kind::RoundBlock, Kind::List, Kind::PayloadBlock] {
         let [one, other] = [&[1][..], &[2, 3]].map(|half| line(&[kind], Taste::Honest, half));
         assert!(!changes_after([Deed::Abstain(0), one.clone()]).contains("round 1/"), "{kind:?}");
         assert!(changes_after([Deed::Abstain(0), one, other]).contains("round 1/"), "{kind:?}");
@@ -116,9 +116,9 @@ fn two_events_of_any_kind_that_are_shown_to_two_halves_cost_the_vote() {
 #[test]
 fn an_altered_event_of_its_own_is_signed_again_and_so_is_a_fork() {
     for (kind, field) in [
-        ("Beats", "Beats.bodies.earliest"),
-        ("Parcel.List", "Parcel.event.List.event.load.closes_bidding"),
-        ("Parcel.Cargo", "Parcel.event.Cargo.event.time"),
+        ("RoundBlocks", "RoundBlocks.bodies.earliest"),
+        ("Parcel.List", "Parcel.event.List.event.load.closes_proposal_window"),
+        ("Parcel.PayloadBlock", "Parcel.event.PayloadBlock.event.time"),
     ] {
         let trick = Trick::Alter { field: field.into(), change: Change::More };
         let rule = Rule {

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, Hash, MemberId, SecretKey, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{Crypto, Hash, IncarnationId, MemberId, SecretKey, Timestamp, codec, trial};
 use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Succession, Vouch};
 use tidewatch_node::sync::{self, Answer, BOOTSTRAP};
-use tidewatch_node::wire::{Marker, Message, Parcel, Place, Solo};
+use tidewatch_node::wire::{FreshnessNonce, Message, Parcel, Place, Solo};
 use tidewatch_node::{Effect, Input, Payload, Record, State};
-use tidewatch_order::{BULK_BYTES_MAX, Beat, Cargo, Checked, Citation, List, View};
+use tidewatch_order::{BULK_BYTES_MAX, Checked, Citation, List, PayloadBlock, RoundBlock, View};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -31,7 +31,7 @@ fn request(decision: Decision) -> Request {
 
 /// The newest event that could be signed in this place, with so many bytes of load.
 fn loaded(crypto: &Crypto, view: &View<Payload>, place: Place, bytes: usize) -> Option<Solo> {
-    let load = Payload { markers: vec![Marker([0; 12]); bytes / 12], ..Payload::default() };
+    let load = Payload { nonces: vec![FreshnessNonce([0; 12]); bytes / 12], ..Payload::default() };
     let (author, round) = (place.author(), view.frontier() - 1);
     let (key, parents) = (trial::member_key(author.index()), view.listable(round)?);
     let Some(slot) = place.slot() else {
@@ -40,8 +40,9 @@ fn loaded(crypto: &Crypto, view: &View<Payload>, place: Place, bytes: usize) -> 
         return Some(Solo::List(Checked::sign(list, crypto, &key).signed().clone()));
     };
     let (height, list) = (view.at(round + 1), view.lists(round - 1).next()?.citation());
-    let cargo = Cargo { height, slot, time: Timestamp(0), list_round: round - 1, list, load };
-    Some(Solo::Cargo(Checked::sign(cargo, crypto, &key).signed().clone()))
+    let payload_block =
+        PayloadBlock { height, slot, time: Timestamp(0), list_round: round - 1, list, load };
+    Some(Solo::PayloadBlock(Checked::sign(payload_block, crypto, &key).signed().clone()))
 }
 
 /// The member is down, and its key signs such an event for each round. Gives, for each that the
@@ -78,14 +79,14 @@ fn events_taken(place: fn(MemberId) -> Place, bytes: usize) -> Result<BTreeSet<b
 
 #[test]
 fn an_event_over_its_size_limit_is_not_taken() -> Outcome {
-    for light in [Place::List, Place::Bid] {
+    for light in [Place::List, Place::ProposalBlock] {
         assert_eq!(events_taken(light, 2500)?, BTreeSet::from([false, true]));
         assert_eq!(events_taken(light, 2600)?, BTreeSet::new());
     }
-    assert_eq!(events_taken(Place::Candidacy, 8100)?, BTreeSet::from([false, true]));
-    assert_eq!(events_taken(Place::Candidacy, 8300)?, BTreeSet::from([true]));
-    assert_eq!(events_taken(Place::Candidacy, 8100 + BULK_BYTES_MAX)?, BTreeSet::from([true]));
-    assert_eq!(events_taken(Place::Candidacy, 8300 + BULK_BYTES_MAX)?, BTreeSet::new());
+    assert_eq!(events_taken(Place::CandidateBlock, 8100)?, BTreeSet::from([false, true]));
+    assert_eq!(events_taken(Place::CandidateBlock, 8300)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(Place::CandidateBlock, 8100 + BULK_BYTES_MAX)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(Place::CandidateBlock, 8300 + BULK_BYTES_MAX)?, BTreeSet::new());
     Ok(())
 }
 
@@ -209,7 +210,7 @@ fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
             Decision::Vouch(Vouch { member: author, retired_keys: 0, snapshots: vec![] });
         let request = request(decision);
         let (origin, time) =
-            (Origin { author, start: StartId(1), sequence: 0 }, Default::default());
+            (Origin { author, start: IncarnationId(1), sequence: 0 }, Default::default());
         let stray = Proposal::sign(&fleet.crypto, &trial::member_key(1), origin, time, request);
         disk.is_undetectable = true;
         disk.alter(|record| {
@@ -238,12 +239,12 @@ fn a_third_branch_is_taken_only_when_a_voters_list_names_it() -> Outcome {
         fleet.run(WHILE)?;
         let (node, crypto) = (fleet.hosts[0].node().unwrap(), &fleet.crypto);
         let height = node.view().at(node.view().frontier() - 2);
-        let first = showing::beat_of(node, height, liar);
+        let first = showing::round_block_of(node, height, liar);
         let [second, mut third] = [1, 2].map(|later| {
-            showing::beat_by(
+            showing::round_block_by(
                 crypto,
                 liar,
-                Beat { time: Timestamp(first.time.0 + later), ..first.clone() },
+                RoundBlock { time: Timestamp(first.time.0 + later), ..first.clone() },
             )
         });
         if is_named {
@@ -262,16 +263,16 @@ fn a_third_branch_is_taken_only_when_a_voters_list_names_it() -> Outcome {
             showing::answer(node, now, &third, out);
         }));
         fleet.run(PROMISED)?;
-        let beats = fleet.hosts[0].node().unwrap().view().beats(height.round);
-        assert_eq!(beats.filter(|(.., signers)| signers.contains(liar)).count(), expected);
+        let round_blocks = fleet.hosts[0].node().unwrap().view().round_blocks(height.round);
+        assert_eq!(round_blocks.filter(|(.., signers)| signers.contains(liar)).count(), expected);
     }
     Ok(())
 }
 
-/// The victim has a known forker's signature on a beat whose list nobody holds. To the view that
-/// forker has no beat, and to the check of signatures it has one too many.
+/// The victim has a known forker's signature on a round block whose list nobody holds. To the view
+/// that forker has no round block, and to the check of signatures it has one too many.
 #[test]
-fn a_forkers_unfit_beat_does_not_shut_out_the_one_that_a_list_names() -> Outcome {
+fn a_forkers_unfit_round_block_does_not_shut_out_the_one_that_a_list_names() -> Outcome {
     let (mut fleet, [victim, neighbour, lister, liar]) =
         (live_fleet(4)?, [0, 1, 2, 3].map(MemberId));
     for host in [liar, lister] {
@@ -279,12 +280,13 @@ fn a_forkers_unfit_beat_does_not_shut_out_the_one_that_a_list_names() -> Outcome
         fleet.run(WHILE)?;
     }
     let (node, crypto) = (fleet.hosts[0].node().unwrap(), &fleet.crypto);
-    let model = showing::beat_of(node, node.view().at(node.view().frontier() - 2), victim);
+    let model = showing::round_block_of(node, node.view().at(node.view().frontier() - 2), victim);
     let unfit = [1, 2].map(|serial| {
         let list = Some(Citation { author: liar, hash: Hash([serial; 32]) });
-        showing::beat_by(crypto, liar, Beat { list, ..model.clone() })
+        showing::round_block_by(crypto, liar, RoundBlock { list, ..model.clone() })
     });
-    let mut named = showing::beat_by(crypto, liar, Beat { time: Timestamp(1), ..model });
+    let mut named =
+        showing::round_block_by(crypto, liar, RoundBlock { time: Timestamp(1), ..model });
     let list = showing::list_by(crypto, lister, (node, &[victim, neighbour]), &mut named);
     for events in unfit.into_iter().chain([named]) {
         let now = fleet.hosts[0].clock(fleet.now());

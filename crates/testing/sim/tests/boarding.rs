@@ -60,15 +60,16 @@ fn holds(story: Story) -> Outcome {
     told
 }
 
-/// The rows say that they need no word, which must change nothing.
+/// The rows say that they need no isolation report, which must change nothing.
 fn story(seed: u64, shape: Shape, sources: &[Source], acts: &[(u64, Act)]) -> Story {
-    let sites = sources.iter().map(|&source| Site { source, needs_word: false }).collect();
+    let sites = sources.iter().map(|&source| Site { source, needs_report: false }).collect();
     Story { seed, shape, has_register: true, sites, is_a_string: false, acts: acts.into() }
 }
 
-/// The second turbine's word rested on that bridge too. Nothing tells its node whether it was moved or died.
+/// The second turbine's isolation report rested on that bridge too. Nothing tells its node whether
+/// it was moved or died.
 #[test]
-fn a_word_by_hand_makes_a_turbine_safe_after_a_bridge_for_all_has_moved_away() {
+fn a_manual_report_makes_a_turbine_safe_after_a_bridge_for_all_has_moved_away() {
     let sources = [Source::MqttForAny, Source::Mqtt];
     holds(story(4_000_632, Shape::Pair, &sources, &[(20, NextJob(0, Change::Moved, 0))]));
 }
@@ -97,17 +98,17 @@ fn a_fleet_with_no_register_never_says_safe() {
 }
 
 #[test]
-fn a_lockout_with_no_word_is_not_safe_whatever_its_row_says() {
+fn a_lockout_with_no_report_is_not_safe_whatever_its_row_says() {
     holds(story(1, Shape::Three, &[Source::NoPlant], &[]));
 }
 
 #[test]
-fn a_word_by_hand_does_not_count_beside_a_bridge_that_has_lost_its_broker() {
+fn a_manual_report_does_not_count_beside_a_bridge_that_has_lost_its_broker() {
     with_each_bridge(&[(20, BrokerDown(0)), (10, BY_HAND), (10, PlantRuns(0, 0))]);
 }
 
 #[test]
-fn a_word_by_hand_stays_void_after_its_deaf_bridge_has_connected() {
+fn a_manual_report_stays_void_after_its_deaf_bridge_has_connected() {
     with_each_bridge(&[(0, PlantDies(0)), (0, BrokerDown(0)), (25, BY_HAND), (15, BrokerUp(0))]);
 }
 
@@ -138,12 +139,12 @@ fn a_platform_that_has_lost_its_disk_and_its_bridge_stands_by_no_new_lockout() {
 }
 
 #[test]
-fn a_platform_whose_full_disk_never_saved_its_dead_bridge_stands_by_no_word() {
+fn a_platform_whose_full_disk_never_saved_its_dead_bridge_stands_by_no_report() {
     with_each_bridge(&[(0, FillDisk(0)), (20, BridgeDies(0)), (18, FreeDisk(0))]);
 }
 
 #[test]
-fn a_word_by_hand_answers_a_false_that_was_repeated() {
+fn a_manual_report_answers_a_false_that_was_repeated() {
     with_each_bridge(&[(20, PlantRuns(0, 2)), (20, PlantIsolates(0)), (2, BY_HAND)]);
 }
 
@@ -171,7 +172,7 @@ fn a_supervisor_answers_a_false_that_a_bridge_brought_to_the_wrong_platform() {
 }
 
 #[test]
-fn no_word_or_proving_counts_while_the_plant_says_false_at_the_turbines_former_platform() {
+fn no_report_or_proving_counts_while_the_plant_says_false_at_the_turbines_former_platform() {
     for giver in [Giver::Supervisor, Giver::Provers(60)] {
         let moved = (20, NextJob(0, Change::Moved, 0));
         with_each_bridge(&[moved, (20, PlantRuns(0, 0)), (70, Give(0, 1, giver, 0, Fate::Left))]);
@@ -179,7 +180,7 @@ fn no_word_or_proving_counts_while_the_plant_says_false_at_the_turbines_former_p
 }
 
 #[test]
-fn no_word_counts_while_the_plant_says_false_to_a_bridge_at_the_wrong_platform() {
+fn no_report_counts_while_the_plant_says_false_to_a_bridge_at_the_wrong_platform() {
     let word = (70, Give(0, 0, Giver::Supervisor, 0, Fate::Left));
     with_each_bridge(&[(20, BridgeMoves(0)), (20, PlantRuns(0, 0)), word]);
 }

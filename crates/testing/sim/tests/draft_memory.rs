@@ -4,12 +4,12 @@
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{
-    Claim, Evidence, Hash, Height, MemberId, Purpose, StartId, Sum, codec, trial,
+    Aggregate, Claim, Evidence, Hash, Height, IncarnationId, MemberId, Purpose, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Abridged, Mention, Message, Note, Parcel, Solo};
 use tidewatch_node::{Input, Payload};
-use tidewatch_order::{Cargo, Checked, Claimed, Role, Signed, Slot};
+use tidewatch_order::{Checked, Claimed, PayloadBlock, Role, Signed, Slot};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
 
 const LIAR: MemberId = MemberId(1);
@@ -22,8 +22,8 @@ fn peak_megabytes() -> usize {
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() / 1024
 }
 
-/// The liar proposes its own expulsion, at the greatest length, and then sends one neighbour a bid
-/// that mentions that proposal so many times. Gives what that added to the peak.
+/// The liar proposes its own expulsion, at the greatest length, and then sends one neighbour a
+/// proposal block that mentions that proposal so many times. Gives what that added to the peak.
 fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
@@ -31,29 +31,31 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     fleet.run(Duration::from_secs(30))?;
     let (crypto, key) = (fleet.crypto.clone(), trial::member_key(LIAR.index()));
     let round = fleet.hosts[0].status(fleet.now()).unwrap().round;
-    let sign = |round, content| -> Sum {
+    let sign = |round, content| -> Aggregate {
         let height = Height { epoch: 0, round };
-        crypto.sign_sum(&key, LIAR, Purpose::Event, height, Hash([content; 32])).into_inner()
+        crypto.sign_aggregate(&key, LIAR, Purpose::Event, height, Hash([content; 32])).into_inner()
     };
 
-    let origin = Origin { author: LIAR, start: StartId(1), sequence: 0 };
-    let evidence = Evidence::Sums(vec![sign(0, 1), sign(0, 2)]);
+    let origin = Origin { author: LIAR, start: IncarnationId(1), sequence: 0 };
+    let evidence = Evidence::Aggregates(vec![sign(0, 1), sign(0, 2)]);
     let copies = Evidence::BYTES_MAX / codec::encoded_len(&evidence);
     let request = Request::by("x", Decision::Expel(vec![evidence; copies]));
     let now = fleet.hosts[0].clock(fleet.now());
     let proposal = Proposal::sign(&crypto, &key, origin, now.wall, request);
 
     let view = fleet.hosts[0].node().unwrap().view();
-    let (list_round, slot) = (round - 2, Slot { role: Role::Bid, author: LIAR });
+    let (list_round, slot) = (round - 2, Slot { role: Role::ProposalBlock, author: LIAR });
     let (height, list) = (view.at(round), view.lists(list_round).next().unwrap().citation());
-    let event = Cargo { height, slot, time: now.wall, list_round, list, load: Payload::default() };
+    let event =
+        PayloadBlock { height, slot, time: now.wall, list_round, list, load: Payload::default() };
     let abridged = Abridged { hash: Hash([3; 32]), mentions: vec![Mention::of(origin); mentions] };
     let header = Checked::sign(Claim { content: abridged.hash, ..event.claim() }, &crypto, &key);
-    let event = Solo::Cargo(Signed { event, signature: header.signed().signature });
-    let bid = Parcel { abridged: Some(abridged), ..Parcel::whole(event) };
+    let event = Solo::PayloadBlock(Signed { event, signature: header.signed().signature });
+    let proposal_block = Parcel { abridged: Some(abridged), ..Parcel::whole(event) };
 
     let (before, began) = (peak_megabytes(), Instant::now());
-    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Parcel(bid.into())]
+    for message in
+        [Message::Note(Note::Proposal((&proposal).into())), Message::Parcel(proposal_block.into())]
     {
         let input = Input::Received { peer: LIAR, bytes: codec::encode(&message) };
         fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());

@@ -22,9 +22,9 @@ fn the_first_round_that_can_have_a_head_orders_what_waited_through_a_change_of_r
             crews.work(&mut fleet, Duration::from_millis(200))?;
         }
         let view = fleet.hosts[0].node().unwrap().view();
-        let has_head = view.all_cargo(1).any(|it| {
+        let has_head = view.payload_blocks(1).any(|it| {
             let is_elected = view.verdict(Count::first(1), it.slot) == Some(Some(it.hash()));
-            is_elected && it.slot.role == Role::Candidacy && !it.load.proposals.is_empty()
+            is_elected && it.slot.role == Role::CandidateBlock && !it.load.proposals.is_empty()
         });
         assert!(has_head, "among {members}");
     }

@@ -12,7 +12,7 @@ use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::Effect;
 use tidewatch_node::wire::{Message, Solo};
-use tidewatch_order::Beat;
+use tidewatch_order::RoundBlock;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -125,8 +125,10 @@ fn vessel_alone_holds(
                 && let Ok(Message::Events(answer) | Message::Round(answer)) = codec::decode(bytes)
             {
                 let lists = answer.lists.into_iter().map(|(list, _)| Solo::List(list));
-                let events = lists.chain(answer.cargo.into_iter().map(Solo::Cargo));
-                let hashes = events.map(|it| it.hash()).chain(answer.beats.iter().map(Beat::hash));
+                let events = lists.chain(answer.payload_blocks.into_iter().map(Solo::PayloadBlock));
+                let hashes = events
+                    .map(|it| it.hash())
+                    .chain(answer.round_blocks.iter().map(RoundBlock::hash));
                 hashes.for_each(|hash| tell.send((*peer, hash)).unwrap());
             }
         }

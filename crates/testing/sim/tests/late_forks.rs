@@ -12,22 +12,27 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::Proof;
 use tidewatch_node::archive::Task;
-use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Rumour, Solo};
+use tidewatch_node::wire::{FreshnessNonce, Message, Parcel, RoundBlocks, Rumour, Solo};
 use tidewatch_node::{Capacity, Effect, Events, Input, Lane, Payload};
-use tidewatch_order::{Beat, Cargo, Checked, Citation, List, Parents, Role, Slot};
+use tidewatch_order::{Checked, Citation, List, Parents, PayloadBlock, Role, RoundBlock, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
 
 type Outcome = Result<(), Violation>;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Kind {
-    Beat,
+    RoundBlock,
     List,
-    Cargo(Role),
+    PayloadBlock(Role),
 }
 
 fn of_every_kind(story: impl Fn(Kind) -> Outcome + Sync + Send) -> Outcome {
-    let kinds = [Kind::Beat, Kind::List, Kind::Cargo(Role::Bid), Kind::Cargo(Role::Candidacy)];
+    let kinds = [
+        Kind::RoundBlock,
+        Kind::List,
+        Kind::PayloadBlock(Role::ProposalBlock),
+        Kind::PayloadBlock(Role::CandidateBlock),
+    ];
     kinds.into_par_iter().try_for_each(story)
 }
 
@@ -35,17 +40,17 @@ fn of_every_kind(story: impl Fn(Kind) -> Outcome + Sync + Send) -> Outcome {
 struct Rounds(BTreeMap<Round, Events>);
 
 impl Rounds {
-    fn add(&mut self, Events { height, sums, beats, lists, cargo }: Events) {
+    fn add(&mut self, Events { height, aggregates, round_blocks, lists, payload_blocks }: Events) {
         let round = self.0.entry(height.round).or_insert_with(|| Events::at(height));
-        round.sums.extend(sums);
-        round.beats.extend(beats);
+        round.aggregates.extend(aggregates);
+        round.round_blocks.extend(round_blocks);
         round.lists.extend(lists);
-        round.cargo.extend(cargo);
+        round.payload_blocks.extend(payload_blocks);
     }
 
     /// The first of each author.
     fn bodies(&self, round: Round) -> BTreeMap<MemberId, Hash> {
-        let parts = self.0[&round].sums.iter().rev().flat_map(|sum| &sum.parts);
+        let parts = self.0[&round].aggregates.iter().rev().flat_map(|aggregate| &aggregate.parts);
         parts.flat_map(|(hash, signers)| signers.iter().map(|author| (author, *hash))).collect()
     }
 }
@@ -132,39 +137,67 @@ impl Story {
     fn sign(&self, kind: Kind, author: MemberId, round: Round, branch: u64) -> Events {
         let list = citation(&self.seen.lock().unwrap().0[&(round - 2)]);
         let role = match kind {
-            Kind::Beat => return self.beat(author, round, list, branch),
+            Kind::RoundBlock => return self.round_block(author, round, list, branch),
             Kind::List => return self.list(author, round, None, branch),
-            Kind::Cargo(role) => role,
+            Kind::PayloadBlock(role) => role,
         };
         let (height, slot, load) =
             (Height { epoch: 0, round }, Slot { role, author }, Payload::default());
-        let cargo =
-            Cargo { height, slot, time: Timestamp(branch), list_round: round - 2, list, load };
-        let cargo = Checked::sign(cargo, &self.fleet.crypto, &trial::member_key(author.index()));
-        Events { cargo: vec![cargo.signed().clone()], ..Events::at(height) }
+        let payload_block = PayloadBlock {
+            height,
+            slot,
+            time: Timestamp(branch),
+            list_round: round - 2,
+            list,
+            load,
+        };
+        let payload_block =
+            Checked::sign(payload_block, &self.fleet.crypto, &trial::member_key(author.index()));
+        Events { payload_blocks: vec![payload_block.signed().clone()], ..Events::at(height) }
     }
 
-    fn beat(&self, author: MemberId, round: Round, list: Citation, branch: u64) -> Events {
+    fn round_block(&self, author: MemberId, round: Round, list: Citation, branch: u64) -> Events {
         let (height, key) = (Height { epoch: 0, round }, trial::member_key(author.index()));
-        let beat = Beat { height, time: Timestamp(branch), list: Some(list), cargo: [].into() };
-        let sum = self.fleet.crypto.sign_sum(&key, author, Purpose::Event, height, beat.hash());
-        Events { sums: vec![sum.into_inner()], beats: vec![beat], ..Events::at(height) }
+        let round_block = RoundBlock {
+            height,
+            time: Timestamp(branch),
+            list: Some(list),
+            payload_blocks: [].into(),
+        };
+        let aggregate = self.fleet.crypto.sign_aggregate(
+            &key,
+            author,
+            Purpose::Event,
+            height,
+            round_block.hash(),
+        );
+        Events {
+            aggregates: vec![aggregate.into_inner()],
+            round_blocks: vec![round_block],
+            ..Events::at(height)
+        }
     }
 
-    /// It names what an honest list does, and the hider's `beat`. There are two branches.
-    fn list(&self, author: MemberId, round: Round, beat: Option<&Events>, branch: u64) -> Events {
+    /// It names what an honest list does, and the hider's `round_block`. There are two branches.
+    fn list(
+        &self,
+        author: MemberId,
+        round: Round,
+        round_block: Option<&Events>,
+        branch: u64,
+    ) -> Events {
         let seen = self.seen.lock().unwrap();
         let (mut bodies, mut parents) = (seen.bodies(round), BTreeMap::<_, MemberSet>::new());
         if let Some((honest, _)) = seen.0[&round].lists.first() {
             bodies.retain(|&it, _| honest.event.members.contains(it));
         }
-        bodies.extend(beat.map(|it| (HIDER, it.beats[0].hash())));
+        bodies.extend(round_block.map(|it| (HIDER, it.round_blocks[0].hash())));
         bodies.iter().for_each(|(&it, &hash)| _ = parents.entry(hash).or_default().insert(it));
         let (height, parents) = (Height { epoch: 0, round }, Parents(Vec::from_iter(parents)));
         // No honest list carries this, so both differ from what the forker's node has signed.
-        let markers = vec![Marker([branch as u8; 12])];
+        let nonces = vec![FreshnessNonce([branch as u8; 12])];
         let (members, load) =
-            (bodies.into_keys().collect(), Payload { markers, ..Payload::default() });
+            (bodies.into_keys().collect(), Payload { nonces, ..Payload::default() });
         let list = List { height, author, members, digest: parents.digest(), load };
         let list = Checked::sign(list, &self.fleet.crypto, &trial::member_key(author.index()));
         Events { lists: vec![(list.signed().clone(), Some(parents))], ..Events::at(height) }
@@ -173,9 +206,9 @@ impl Story {
     /// A second event of the forker's. If its node signed none of that kind, everyone is shown a first.
     fn fork(&mut self, kind: Kind, round: Round) -> Events {
         let lane = match kind {
-            Kind::Beat => tidewatch_order::Lane::Beat,
+            Kind::RoundBlock => tidewatch_order::Lane::RoundBlock,
             Kind::List => tidewatch_order::Lane::of_list(round),
-            Kind::Cargo(role) => tidewatch_order::Lane::of_cargo(role),
+            Kind::PayloadBlock(role) => tidewatch_order::Lane::of_payload_block(role),
         };
         if !self.seen.lock().unwrap().0[&round].signed_by(FORKER).any(|it| it.0 == lane) {
             self.show(&self.sign(kind, FORKER, round, 1), 2..self.fleet.hosts.len());
@@ -183,23 +216,26 @@ impl Story {
         self.sign(kind, FORKER, round, 0)
     }
 
-    /// Each half is shown a beat of the hider's, and a list of the forker's that names it. Gives the first list.
+    /// Each half is shown a round block of the hider's, and a list of the forker's that names it.
+    /// Gives the first list.
     fn hide_a_fork(&mut self, round: Round, halves: [Range<usize>; 2]) -> Citation {
-        let beats = [0, 1].map(|branch| self.sign(Kind::Beat, HIDER, round, branch));
-        let lists = [0, 1].map(|at| self.list(FORKER, round, Some(&beats[at]), 0));
+        let round_blocks = [0, 1].map(|branch| self.sign(Kind::RoundBlock, HIDER, round, branch));
+        let lists = [0, 1].map(|at| self.list(FORKER, round, Some(&round_blocks[at]), 0));
         let [first, second] = halves;
-        for events in [&beats, &lists] {
+        for events in [&round_blocks, &lists] {
             self.spread(&events[0], first.clone());
             self.show(&events[1], second.clone());
         }
         citation(&lists[0])
     }
 
-    /// The hider signs a beat on `list`. Gives its list of that round, if the round has a quorum.
+    /// The hider signs a round block on `list`. Gives its list of that round, if the round has a
+    /// quorum.
     fn build_on(&mut self, list: Citation, round: Round, hosts: Range<usize>) -> Option<Citation> {
-        let beat = self.beat(HIDER, round, list, 0);
-        self.spread(&beat, hosts.clone());
-        let list = (round < self.frontier()).then(|| self.list(HIDER, round, Some(&beat), 0))?;
+        let round_block = self.round_block(HIDER, round, list, 0);
+        self.spread(&round_block, hosts.clone());
+        let list =
+            (round < self.frontier()).then(|| self.list(HIDER, round, Some(&round_block), 0))?;
         self.spread(&list, hosts);
         Some(citation(&list))
     }
@@ -212,11 +248,14 @@ impl Story {
 
     /// By the forker's link.
     fn show(&mut self, event: &Events, hosts: impl IntoIterator<Item = usize>) {
-        let beats = event.sums.iter().flat_map(|sum| Beats::spelt(sum, &event.beats));
+        let round_blocks = event
+            .aggregates
+            .iter()
+            .flat_map(|aggregate| RoundBlocks::spelt(aggregate, &event.round_blocks));
         let lists = event.lists.iter().map(|(list, _)| Solo::List(list.clone()));
-        let solos = lists.chain(event.cargo.iter().cloned().map(Solo::Cargo));
+        let solos = lists.chain(event.payload_blocks.iter().cloned().map(Solo::PayloadBlock));
         let parcels = solos.map(|it| Message::Parcel(Parcel::whole(it).into()));
-        self.tell(&beats.map(Message::Beats).chain(parcels).next().unwrap(), hosts);
+        self.tell(&round_blocks.map(Message::RoundBlocks).chain(parcels).next().unwrap(), hosts);
     }
 
     fn tell(&mut self, message: &Message, hosts: impl IntoIterator<Item = usize>) {
@@ -251,9 +290,9 @@ impl Story {
     }
 }
 
-/// Each half holds one of the hider's late beats, under one of the forker's lists. The hider's later
-/// events descend from the first. So once the first half names those, the second needs two events for
-/// places that it has already filled with others.
+/// Each half holds one of the hider's late round blocks, under one of the forker's lists. The
+/// hider's later events descend from the first. So once the first half names those, the second
+/// needs two events for places that it has already filled with others.
 #[test]
 fn a_fork_hidden_under_another_is_fetched_by_those_who_hold_the_other_branches() -> Outcome {
     let mut story = Story::begin()?;
@@ -261,7 +300,7 @@ fn a_fork_hidden_under_another_is_fetched_by_those_who_hold_the_other_branches()
     let mut list = story.hide_a_fork(round, HALVES);
     for round in [round + 2, round + 4, round + 6] {
         story.reach(round)?;
-        story.spread(&story.beat(HIDER, round, list, 0), HALVES[0].clone());
+        story.spread(&story.round_block(HIDER, round, list, 0), HALVES[0].clone());
         story.reach(round + 1)?;
         list = story.build_on(list, round, HALVES[0].clone()).unwrap();
     }
@@ -307,7 +346,7 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
         story.fleet.hosts[ISLAND].set_capacity(narrow);
         story.fleet.start(ISLAND);
         story.work(WHILE * 2).unwrap();
-        let expelled = after_a_fork_at_an_island(story, Kind::Beat, mute_s, 60).unwrap();
+        let expelled = after_a_fork_at_an_island(story, Kind::RoundBlock, mute_s, 60).unwrap();
         assert_eq!(expelled, [HIDER], "the forker keeps its vote");
     }
 }
@@ -315,17 +354,20 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
 /// The liars fill their empty slots of later rounds, with more orphans than the island recalls at once.
 #[test]
 fn so_they_do_though_the_island_is_shown_many_newer_orphans() -> Outcome {
-    let (mut story, bid) = (Story::begin()?, Kind::Cargo(Role::Bid));
+    let (mut story, proposal_block) = (Story::begin()?, Kind::PayloadBlock(Role::ProposalBlock));
     story.reach(90)?;
     story.fleet.cut(&[ISLAND].into());
     let top = story.frontier() - 10;
-    let decoys = (top - 70..top).flat_map(|it| [(bid, it, 0, ISLAND), (Kind::List, it, 0, ISLAND)]);
-    let halves = [(bid, top - 71, 0, HALVES[0].start), (bid, top - 71, 1, ISLAND)];
+    let decoys = (top - 70..top)
+        .flat_map(|it| [(proposal_block, it, 0, ISLAND), (Kind::List, it, 0, ISLAND)]);
+    let halves =
+        [(proposal_block, top - 71, 0, HALVES[0].start), (proposal_block, top - 71, 1, ISLAND)];
     for (kind, round, branch, host) in decoys.chain(halves) {
-        let Events { lists, cargo, .. } = story.sign(kind, HIDER, round, branch);
+        let Events { lists, payload_blocks, .. } = story.sign(kind, HIDER, round, branch);
         let lists = lists.into_iter().map(|it| Checked::from_own_disk(it.0).header());
-        let headers = lists.chain(cargo.into_iter().map(|it| Checked::from_own_disk(it).header()));
-        story.tell(&Message::Exhibits(headers.map(Into::into).collect()), [host]);
+        let headers =
+            lists.chain(payload_blocks.into_iter().map(|it| Checked::from_own_disk(it).header()));
+        story.tell(&Message::EvidenceItems(headers.map(Into::into).collect()), [host]);
     }
     story.work(WHILE * 2)?;
     story.fleet.heal();
@@ -360,13 +402,13 @@ fn two_late_branches_meet_though_liars_bring_each_twice_and_cite_it() -> Outcome
     let mut story = Story::begin()?;
     let round = story.frontier() - 6;
     for (branch, half) in [0, 1].into_iter().zip(HALVES) {
-        let event = story.sign(Kind::Beat, HIDER, round, branch);
+        let event = story.sign(Kind::RoundBlock, HIDER, round, branch);
         for _ in 0..2 {
             story.show(&event, [half.start]);
             story.work(Duration::from_millis(900))?;
         }
         let list = story.list(HIDER, round, Some(&event), 0);
-        for child in [&list, &story.beat(HIDER, round + 2, citation(&list), 0)] {
+        for child in [&list, &story.round_block(HIDER, round + 2, citation(&list), 0)] {
             story.show(child, (branch == 0).then_some(half.start));
         }
     }
@@ -413,7 +455,7 @@ fn two_attestations_meet_if_there_is_any_honest_way_between_them() -> Outcome {
         assert!(story.fleet.hosts[holder].node().unwrap().mesh().neighbours().contains(MemberId(honest)));
         story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
             let is_withheld = matches!(&input, Input::Received { peer, bytes } if peer.0 != honest
-                && matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
+                && matches!(codec::decode(bytes), Ok(Message::Attestations(aggregate)) if aggregate.signers().contains(HIDER)));
             if !is_withheld {
                 node.step(now, input, out);
             }
@@ -431,8 +473,9 @@ fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_riv
         let draft = story.fleet.hosts[holder].node().unwrap().draft_refounding().unwrap().unwrap();
         let mut checkpoint = draft.certificate.checkpoint;
         checkpoint.position += error;
-        let sum = checkpoint.attest(&story.fleet.crypto, HIDER, &trial::member_key(HIDER.index()));
-        story.tell(&Message::Attestations(sum.into_inner()), [host]);
+        let aggregate =
+            checkpoint.attest(&story.fleet.crypto, HIDER, &trial::member_key(HIDER.index()));
+        story.tell(&Message::Attestations(aggregate.into_inner()), [host]);
         checkpoint.height
     };
     let first = attest(&mut story, 1, MEMBERS - 1);
@@ -441,7 +484,7 @@ fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_riv
     attest(&mut story, 1, MEMBERS - 1);
     story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
         let is_withheld = matches!(&input, Input::Received { bytes, .. }
-            if matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
+            if matches!(codec::decode(bytes), Ok(Message::Attestations(aggregate)) if aggregate.signers().contains(HIDER)));
         if !is_withheld {
             node.step(now, input, out);
         }
@@ -483,7 +526,8 @@ fn two_branches_for_a_round_below_the_floor_meet_though_each_was_shown_to_one_no
     })
 }
 
-/// In a fleet that is large enough for relays, one sets aside what comes too late for its sum.
+/// In a fleet that is large enough for relays, one sets aside what comes too late for its
+/// aggregate.
 #[test]
 fn a_second_branch_that_comes_too_late_for_a_relay_convicts() -> Outcome {
     of_every_kind(|kind| {
@@ -552,9 +596,10 @@ fn two_branches_meet_though_one_was_shown_to_an_island_as_a_long_cut_began() -> 
     })
 }
 
-/// Nobody passes either bid on, or offers its header. So only the beats that cite them can meet.
+/// Nobody passes either proposal block on, or offers its header. So only the round blocks that cite
+/// them can meet.
 #[test]
-fn two_bids_that_two_halves_cite_are_proven_with_no_rumour() -> Outcome {
+fn two_proposal_blocks_that_two_halves_cite_are_proven_with_no_rumour() -> Outcome {
     let mut story = Story::begin()?;
     story.suppress(|effect| {
         let Effect::Send { bytes, .. } = effect else { return false };
@@ -566,7 +611,8 @@ fn two_bids_that_two_halves_cite_are_proven_with_no_rumour() -> Outcome {
     });
     let round = story.frontier();
     for (branch, half) in [0, 1].into_iter().zip(HALVES) {
-        story.show(&story.sign(Kind::Cargo(Role::Bid), HIDER, round, branch), half);
+        story
+            .show(&story.sign(Kind::PayloadBlock(Role::ProposalBlock), HIDER, round, branch), half);
     }
     assert_eq!(story.expelled_in_the_end()?, [HIDER]);
     Ok(())
@@ -580,14 +626,14 @@ fn two_late_branches_meet_though_no_term_is_of_any_use() -> Outcome {
         let Effect::Send { bytes, .. } = effect else { return false };
         matches!(codec::decode(bytes), Ok(Message::Orphans(Rumour::Terms(_))))
     });
-    // Its late beat is checked in one total with each of the hider's.
+    // Its late round block is checked in one total with each of the hider's.
     story.fleet.hosts[ISLAND].is_captured = true;
     story.fleet.hosts[ISLAND].crash();
     story.reach(story.frontier() + 10)?;
     let round = story.frontier() - 6;
     for (branch, half) in [0, 1].into_iter().zip(HALVES) {
-        story.show(&story.sign(Kind::Beat, HIDER, round, branch), [half.start]);
-        story.show(&story.sign(Kind::Beat, MemberId(ISLAND as u16), round, 2), [half.start]);
+        story.show(&story.sign(Kind::RoundBlock, HIDER, round, branch), [half.start]);
+        story.show(&story.sign(Kind::RoundBlock, MemberId(ISLAND as u16), round, 2), [half.start]);
     }
     assert_eq!(story.expelled_in_the_end()?, [HIDER]);
     Ok(())

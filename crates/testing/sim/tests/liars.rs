@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_fleet::{Hash, MemberId, RULES_NEWEST, Standing, StartId, codec, trial};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, RULES_NEWEST, Standing, codec, trial};
 use tidewatch_ledger::{Decision, Entry, Origin, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::archive::Task;
@@ -90,13 +90,13 @@ fn an_accusation_that_was_overtaken_is_not_brought_back_by_a_restart() -> Result
     };
     fleet.hosts[liar].corrupt(Character::Silence);
     fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
-        use Message::{Beats, Events, Note, OfferNotes, Parcel, Round};
+        use Message::{Events, Note, OfferNotes, Parcel, Round, RoundBlocks};
         node.step(now, input, out);
         out.retain(|effect| {
             let Effect::Send { bytes, .. } = effect else { return true };
             !matches!(
                 codec::decode(bytes),
-                Ok(Beats(_) | Parcel(_) | Events(_) | Round(_) | Note(_) | OfferNotes(_))
+                Ok(RoundBlocks(_) | Parcel(_) | Events(_) | Round(_) | Note(_) | OfferNotes(_))
             )
         });
     }));
@@ -145,7 +145,7 @@ fn slip_in(fleet: &mut Fleet, host: usize, liar: usize, turbine: &str) {
 
 /// Hands `host` a proposal that `liar` has signed, always under the same origin.
 fn slip_in_any(fleet: &mut Fleet, host: usize, liar: usize, decision: Decision) {
-    let origin = Origin { author: MemberId(liar as u16), start: StartId(0), sequence: 0 };
+    let origin = Origin { author: MemberId(liar as u16), start: IncarnationId(0), sequence: 0 };
     let request = Request::by("liar", decision);
     let (key, now) = (trial::member_key(liar), fleet.hosts[host].clock(fleet.now()));
     let proposal = Proposal::sign(&fleet.crypto, &key, origin, now.wall, request);
@@ -383,9 +383,9 @@ fn fork_across_a_cut(
             node.step(now, input, out);
             out.retain(|it| has_archive || !matches!(it, Effect::Archive(Task::CompareSigned(..))));
             let events = events_logged(&out[before..]).into_iter().filter(|_| host != 2);
-            for sum in events.flat_map(|events| events.sums) {
-                let forkers = sum.contents_of(MemberId(forker as u16));
-                forkers.for_each(|body| tell.send((sum.height, body)).unwrap());
+            for aggregate in events.flat_map(|events| events.aggregates) {
+                let forkers = aggregate.contents_of(MemberId(forker as u16));
+                forkers.for_each(|body| tell.send((aggregate.height, body)).unwrap());
             }
         }));
     }

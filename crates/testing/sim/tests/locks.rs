@@ -83,7 +83,7 @@ fn short_expiries_hold_up_no_release_while_rounds_are_slow() -> Result<(), Viola
 }
 
 fn release_among_short_expiries(flush_time: Duration, expiry: Duration) -> Result<(), Violation> {
-    // The last has no vote, so it can't bid, and only a head can order its release.
+    // The last has no vote, so it can't propose, and only a head can order its release.
     let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
     let mut fleet = Fleet::started(Layout { flush_time, ..layout }, 0);
     // Any slower, and evidence lapses about as it comes back: it is luck if all are live at one instant.

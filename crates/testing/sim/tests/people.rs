@@ -1,4 +1,5 @@
-//! People's words and locks, under drawn faults. The audit holds every entry to the checker's rules.
+//! People's isolation reports and locks, under drawn faults. The audit holds every entry to the
+//! checker's rules.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +23,7 @@ fn trials_of(entry: &Entry) -> Vec<&'static str> {
 }
 
 #[test]
-fn peoples_words_and_locks_keep_their_rules_under_drawn_faults() {
+fn peoples_reports_and_locks_keep_their_rules_under_drawn_faults() {
     // Every fourth seed has a register.
     let runs = (0..24).into_par_iter().flat_map_iter(|run| {
         let (seed, liars) = (3003 + 4 * run, [&[][..], &[Character::Usurp, Character::Fork]]);

@@ -27,9 +27,9 @@ fn a_host_uses_no_more_than_its_share_and_decides_later_for_it() {
     assert!(short_wait > free_wait * 2, "{short_wait:?}, and {free_wait:?} with free computing");
 }
 
-/// Without riding, the lists' beats and the attestations would make it nearly three.
+/// Without riding, the lists' round blocks and the attestations would make it nearly three.
 #[test]
-fn a_calm_round_takes_little_more_than_one_check_of_sums() {
+fn a_calm_round_takes_little_more_than_one_check_of_aggregates() {
     let mut fleet = Fleet::started(Layout::new(64, Profile::GEO), 1);
     fleet.settle(PROMISED).unwrap();
     let count = |fleet: &Fleet| {

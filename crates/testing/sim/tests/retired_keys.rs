@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::{
-    Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
+    Evidence, Hash, Height, IncarnationId, MemberId, Purpose, SecretKey, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Act, Decision, LIABLE_FOR, Origin, Proposal, Request, Vouch};
 use tidewatch_liars::Character;
@@ -297,11 +297,13 @@ fn frame_after(rotation: fn(&mut Stewards, usize, SecretKey) -> Act, wait: Durat
 
     let (author, stolen) = (MemberId(AUTHOR as u16), trial::member_key(AUTHOR));
     let height = Height { epoch: 0, round: 1 };
-    let sign = |content| fleet.crypto.sign_sum(&stolen, author, Purpose::Event, height, content);
+    let sign =
+        |content| fleet.crypto.sign_aggregate(&stolen, author, Purpose::Event, height, content);
     let halves = [Hash::ZERO, Hash([1; 32])].map(sign);
-    let evidence = Evidence::of_sums(&fleet.crypto, &halves.each_ref()).unwrap();
+    let evidence = Evidence::of_aggregates(&fleet.crypto, &halves.each_ref()).unwrap();
     evidence.verify(&fleet.crypto, fleet.audit().roster()).unwrap();
-    let origin = Origin { author: MemberId(ACCOMPLICE as u16), start: StartId(0), sequence: 0 };
+    let origin =
+        Origin { author: MemberId(ACCOMPLICE as u16), start: IncarnationId(0), sequence: 0 };
     let (key, now) = (trial::member_key(ACCOMPLICE), fleet.hosts[2].clock(fleet.now()));
     let request = Request::by("thief", Decision::Expel(vec![evidence]));
     let accusation = Proposal::sign(&fleet.crypto, &key, origin, now.wall, request);
@@ -321,7 +323,7 @@ fn a_forker_does_not_keep_its_vote_by_getting_a_new_key() -> Outcome {
         let (author, key) = (MemberId(AUTHOR as u16), trial::member_key(AUTHOR));
         let (crypto, made) = (fleet.crypto.clone(), fleet.hosts[2].clock(fleet.now()).wall);
         let proposal = |turbine: &str| {
-            let origin = Origin { author, start: StartId(0), sequence: 0 };
+            let origin = Origin { author, start: IncarnationId(0), sequence: 0 };
             let request = Request::by("forker", Decision::Lockout { turbine: turbine.into() });
             wire::Message::Backlog((&Proposal::sign(&crypto, &key, origin, made, request)).into())
         };
@@ -331,8 +333,9 @@ fn a_forker_does_not_keep_its_vote_by_getting_a_new_key() -> Outcome {
         enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
         assert_eq!(fleet.audit().roster().active(author).unwrap().former_keys.len(), 1);
 
-        let event = crypto.sign_sum(&key, author, Purpose::Event, height, Hash::ZERO).into_inner();
-        let event = wire::Message::Exhibits(vec![event.into()]);
+        let event =
+            crypto.sign_aggregate(&key, author, Purpose::Event, height, Hash::ZERO).into_inner();
+        let event = wire::Message::EvidenceItems(vec![event.into()]);
         hand(&mut fleet, &if forks_an_event { event } else { proposal("T2") }, 2);
         fleet.run(WHILE)?;
         assert_eq!(fleet.audit().roster().active(author), None, "{forks_an_event}");

@@ -7,7 +7,7 @@ use std::thread;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewatch_fleet::{MemberId, Signature, StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, MemberId, Signature, Timestamp};
 use tidewatch_observed::Value;
 use tidewatch_observed::record::{self, Opening};
 use tidewatch_observed::state::batch::{Batch, Op, Step, Trace};
@@ -29,7 +29,7 @@ const SECONDS_AT_ONCE: u64 = 60;
 struct Author {
     id: MemberId,
     name: String,
-    start: StartId,
+    start: IncarnationId,
     updates_s: f64,
     instruments: Instruments,
     rng: StdRng,

@@ -388,7 +388,7 @@ fn a_repeat_that_waits_for_its_renewal_is_answered_though_its_node_stops() {
 }
 
 #[test]
-fn a_repeat_of_a_retraction_stops_a_word_that_was_on_its_way_and_is_known_to_a_new_disk() {
+fn a_repeat_of_a_retraction_stops_a_report_that_was_on_its_way_and_is_known_to_a_new_disk() {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();
     fleet.await_state(0, "live");
@@ -540,7 +540,7 @@ fn an_empty_disk_refuses_a_retraction_by_an_id_and_takes_it_by_name() {
 }
 
 #[test]
-fn whatever_is_not_a_sound_word_of_isolation_takes_it_back() {
+fn whatever_is_not_a_sound_isolation_report_takes_it_back() {
     let fleet = Fleet::live(1);
     let node = fleet.client(0);
     let retired = decide(&node, lockout("T1"))["id"].clone();

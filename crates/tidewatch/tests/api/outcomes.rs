@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewatch_api_types::Draft;
 use tidewatch_cli::keystore::Key;
-use tidewatch_fleet::{Crypto, MemberId, Purpose, StartId, codec};
+use tidewatch_fleet::{Crypto, IncarnationId, MemberId, Purpose, codec};
 use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request, start_under};
 use tidewatch_node::{Input, Record};
 use tidewatch_server::api;
@@ -163,7 +163,7 @@ fn what_a_backup_brings_after_a_thousand_starts_is_refused_unless_it_was_granted
     let folder = Folder::new(fleet.folder(0));
     let (genesis, key) = (folder.genesis().unwrap(), folder.key().unwrap());
     let sign = |drawn: u64, sequence| {
-        let start = Memory::Lasting.start(start_under(StartId(drawn), key.public()));
+        let start = Memory::Lasting.start(start_under(IncarnationId(drawn), key.public()));
         let origin = Origin { author: MemberId(0), start, sequence };
         let request = Request::by("ada", Decision::Lockout { turbine: format!("T{drawn}") });
         let made = genesis.founded.after(Duration::from_millis(drawn));

@@ -18,7 +18,7 @@ fn locks_on(day: &Day, turbine: &str) -> usize {
 }
 
 #[test]
-fn board_holds_the_locks_until_the_word_and_then_prints_a_permit_that_names_everyone() {
+fn board_holds_the_locks_until_the_report_and_then_prints_a_permit_that_names_everyone() {
     let day = Day::begin();
     day.says("v001", "lockout T042 --crew C3 @sam", 0, "Lock out T042 and send crew C3");
     day.says("v001", "lockout T043 --crew C3 @sam", REFUSED, "crew_busy");

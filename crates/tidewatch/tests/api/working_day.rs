@@ -259,7 +259,7 @@ fn no_key_that_was_given_is_dropped() {
 }
 
 #[test]
-fn a_technicians_key_and_a_persons_token_do_not_give_the_platforms_word() {
+fn a_technicians_key_and_a_persons_token_do_not_give_the_platforms_report() {
     let day = Day::begin();
     let issued = day.run("p001", "token issue ada --role person --dir p001");
     let token = issued.lines().next().unwrap();

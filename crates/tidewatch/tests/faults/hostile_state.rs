@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use serde_json::{Value as Json, json};
-use tidewatch_fleet::{Crypto, MemberId, SecretKey, StartId};
+use tidewatch_fleet::{Crypto, IncarnationId, MemberId, SecretKey};
 use tidewatch_node::Node;
 use tidewatch_observed::history::{Item, Page};
 use tidewatch_observed::state::batch::{Batch, Op, Step};
@@ -48,16 +48,16 @@ impl Liar {
         (fleet, Liar { folder, crypto, key })
     }
 
-    fn stream(&self, number: u64) -> StartId {
+    fn stream(&self, number: u64) -> IncarnationId {
         vector::stream(&self.key.public(), number)
     }
 
-    fn sign(&self, start: StartId, contribution: Contribution) -> Snapshot {
+    fn sign(&self, start: IncarnationId, contribution: Contribution) -> Snapshot {
         Snapshot::sign(&self.crypto, &self.key, LIAR, start, contribution)
     }
 
     /// A stream's first batch, which does this to `fleet/wind`.
-    fn first(&self, start: StartId, op: Op) -> Snapshot {
+    fn first(&self, start: IncarnationId, op: Op) -> Snapshot {
         let define = Step::Define(Definition::new([].into_iter(), "fleet/wind"));
         let steps = vec![define, Step::Apply(0, op)];
         let batch = Batch::new(Default::default(), tidewatch_host::clock::wall(), steps).pack();

@@ -159,14 +159,21 @@ impl Fleet {
     }
 
     /// No key signs twice, whether or not any member ever holds both.
-    fn see(&mut self, host: usize, Events { height, sums, lists, cargo, .. }: &Events) {
+    fn see(
+        &mut self,
+        host: usize,
+        Events { height, aggregates, lists, payload_blocks, .. }: &Events,
+    ) {
         let (me, fleet) = (member(host), self.host(host).node.ledger().fleet());
-        let beats = sums.iter().flat_map(|it| it.contents_of(me)).map(|it| ("beat".into(), it));
+        let round_blocks =
+            aggregates.iter().flat_map(|it| it.contents_of(me)).map(|it| ("beat".into(), it));
         let lists = lists.iter().map(|(it, _)| &it.event).filter(|it| it.author == me);
         let lists = lists.map(|it| ("list".into(), Hash::of("event", it)));
-        let cargo = cargo.iter().map(|it| &it.event).filter(|it| it.slot.author == me);
-        let cargo = cargo.map(|it| (format!("{:?}", it.slot.role), Hash::of("event", it)));
-        for (kind, event) in beats.chain(lists).chain(cargo) {
+        let payload_blocks =
+            payload_blocks.iter().map(|it| &it.event).filter(|it| it.slot.author == me);
+        let payload_blocks =
+            payload_blocks.map(|it| (format!("{:?}", it.slot.role), Hash::of("event", it)));
+        for (kind, event) in round_blocks.chain(lists).chain(payload_blocks) {
             let first = *self.signed.entry((fleet, me, *height, kind)).or_insert(event);
             assert!(first == event, "host {host} has signed twice at {height:?}");
         }

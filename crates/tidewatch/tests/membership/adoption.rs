@@ -1,7 +1,7 @@
 //! What a refounding can make a node believe, when the node itself knows better.
 
 use serde_json::{Value, json};
-use tidewatch_fleet::{Crypto, Height, MemberId, SecretKey, StartId, Stewards};
+use tidewatch_fleet::{Crypto, Height, IncarnationId, MemberId, SecretKey, Stewards};
 use tidewatch_host::files;
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Ledger, Origin, Proposal, Refounding, Request,
@@ -42,7 +42,7 @@ fn refound(draft: Draft) {
         let genesis = read_genesis(&office.path("genesis.json")).unwrap();
         let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
         for sequence in 0..5 {
-            let origin = Origin { author: keys[0].0, start: StartId(1), sequence };
+            let origin = Origin { author: keys[0].0, start: IncarnationId(1), sequence };
             let request = Request::by("ada", Decision::Lockout { turbine: format!("X{sequence}") });
             let proposal = Proposal::sign(&crypto, &keys[0].1, origin, genesis.founded, request);
             ledger.apply(&crypto, genesis.founded, [&proposal]);

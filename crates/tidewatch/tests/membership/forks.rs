@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tidewatch_api_types::Record;
-use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, trial};
+use tidewatch_fleet::{Crypto, Evidence, Hash, Height, IncarnationId, MemberId, Purpose, trial};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, Request};
 
 use crate::office::Office;
@@ -13,18 +13,23 @@ use crate::support::{lockout, until};
 const FOUNDERS: [&str; 4] = ["a", "b", "c", "d"];
 
 /// Where evidence has the two things that were signed.
-const SUMS: [&str; 2] = ["/evidence/sums/0", "/evidence/sums/1"];
+const AGGREGATES: [&str; 2] = ["/evidence/sums/0", "/evidence/sums/1"];
 const CLAIMS: [&str; 2] = ["/evidence/claims/first", "/evidence/claims/second"];
 
 #[test]
-fn a_later_member_that_forks_only_its_beats_is_proven_by_two_sums() {
-    a_later_member_is_proven("fork", "d", &[("two events", SUMS)]);
+fn a_later_member_that_forks_only_its_round_blocks_is_proven_by_two_aggregates() {
+    a_later_member_is_proven("fork", "d", &[("two events", AGGREGATES)]);
 }
 
-/// One that holds a turbine forks its beats and its bids together, and either proof may be the first.
+/// One that holds a turbine forks its round blocks and its proposal blocks together, and either
+/// proof may be the first.
 #[test]
 fn a_later_member_that_forks_its_events_is_proven_with_genesis_alone() {
-    a_later_member_is_proven("fork", "e", &[("two events", SUMS), ("two bids", CLAIMS)]);
+    a_later_member_is_proven(
+        "fork",
+        "e",
+        &[("two events", AGGREGATES), ("two proposal blocks", CLAIMS)],
+    );
 }
 
 #[test]
@@ -137,12 +142,14 @@ fn an_expulsion_names_only_those_that_it_expels() {
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
     let fork = |member: u16| {
         let (key, height) = (trial::member_key(member.into()), Height { epoch: 0, round: 1 });
-        let sign =
-            |it| crypto.sign_sum(&key, MemberId(member), Purpose::Event, height, Hash([it; 32]));
-        Evidence::of_sums(&crypto, &[&sign(1), &sign(2)]).unwrap()
+        let sign = |it| {
+            crypto.sign_aggregate(&key, MemberId(member), Purpose::Event, height, Hash([it; 32]))
+        };
+        Evidence::of_aggregates(&crypto, &[&sign(1), &sign(2)]).unwrap()
     };
     let named = [vec![fork(5)], vec![fork(5), fork(6)]].map(|evidence| {
-        let origin = Origin { author: MemberId(0), start: StartId(1), sequence: ledger.position() };
+        let origin =
+            Origin { author: MemberId(0), start: IncarnationId(1), sequence: ledger.position() };
         let (key, request) =
             (trial::member_key(0), Request::by("tidewatch", Decision::Expel(evidence)));
         let proposal = Proposal::sign(&crypto, &key, origin, genesis.founded, request);

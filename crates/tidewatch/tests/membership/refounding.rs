@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewatch_client::ClientError;
-use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, codec};
+use tidewatch_fleet::{Crypto, Evidence, Hash, Height, IncarnationId, MemberId, Purpose, codec};
 use tidewatch_host::clock::Clock;
 use tidewatch_ledger::{Decision, Origin, Proposal, REFOUNDING_STEP, Refounding, Request};
 use tidewatch_node::{Record, first_record};
@@ -435,10 +435,16 @@ fn an_adoption_names_a_member_that_is_known_to_have_equivocated() {
     let (genesis, key) = (a.genesis().unwrap(), a.key().unwrap());
     let (crypto, height) = (Crypto::new(genesis.fleet()), Height { epoch: 0, round: 1 });
     let forks = [1, 2].map(|it| {
-        crypto.sign_sum(&b.key().unwrap(), MemberId(1), Purpose::Event, height, Hash([it; 32]))
+        crypto.sign_aggregate(
+            &b.key().unwrap(),
+            MemberId(1),
+            Purpose::Event,
+            height,
+            Hash([it; 32]),
+        )
     });
-    let evidence = Evidence::of_sums(&crypto, &[&forks[0], &forks[1]]).unwrap();
-    let origin = Origin { author: MemberId(0), start: StartId(1), sequence: 0 };
+    let evidence = Evidence::of_aggregates(&crypto, &[&forks[0], &forks[1]]).unwrap();
+    let origin = Origin { author: MemberId(0), start: IncarnationId(1), sequence: 0 };
     let request = Request::by("tidewatch", Decision::Expel(vec![evidence]));
     let proposal = Proposal::sign(&crypto, &key, origin, genesis.founded, request).into();
     let accusation = codec::encode(&Record::Proposed { proposal, idempotency_key: None });

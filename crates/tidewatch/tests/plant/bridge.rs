@@ -451,7 +451,7 @@ fn dated(mut word: Value) -> String {
 }
 
 #[test]
-fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
+fn only_the_latest_isolation_report_counts_and_only_for_its_own_lockout() {
     let plant = Plant::new();
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
     let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
@@ -555,7 +555,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
 }
 
 #[test]
-fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
+fn a_gap_orders_nothing_and_only_a_fresh_report_ends_it() {
     let plant = Plant::beside(with_register());
     let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
     let work = ["--isolation", "isolated/", "--turbine", "T042"];

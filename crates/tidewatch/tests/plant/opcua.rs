@@ -116,7 +116,7 @@ fn a_turbine_that_will_not_encrypt_is_not_read() {
 }
 
 #[test]
-fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell() {
+fn a_turbines_isolation_report_is_ordered_and_is_unknown_while_it_cannot_tell() {
     let (fleet, address) = (with_register(), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
     let bridge = bridge(&fleet, &source(address, WORD));

@@ -5,7 +5,7 @@
 //!
 //! - A blank platform, vessel, crew or list of groups stays as the register has it. Only `none` clears one.
 //! - A new turbine has no platform only by a row that says `none`, or `false` for `needs_isolation`.
-//!   That column has no other effect, since every turbine needs a word.
+//!   That column has no other effect, since every turbine needs an isolation report.
 //! - A row that could mean two things is refused.
 
 use std::collections::HashMap;
@@ -136,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn no_blank_takes_a_platform_or_its_word_away() {
+    fn no_blank_takes_a_platform_or_its_report_away() {
         let whole = [("p1", true), ("p1", false), ("none", false)];
         let held =
             whole.map(|(it, needs)| turbine((Some(it), Some(needs))).amendment(None).unwrap());

@@ -24,8 +24,9 @@ use crate::signing::{self, Signer};
 const USE_THE_RADIO: &str = "Other nodes may still call the turbine safe: warn the crew by radio, and say it again at another node.";
 
 impl Terms {
-    /// With a key it is that person's word, and each key's owner says it. Without, it is the node's own.
-    /// Any number of turbines is taken, and no trouble with one holds up another.
+    /// With a key it is that person's isolation report, and each key's owner says it. Without, it
+    /// is the node's own. Any number of turbines is taken, and no trouble with one holds up
+    /// another.
     pub fn retract(&self, turbines: &[String], mut person: Option<&str>) -> Result<ExitCode> {
         let client = &self.waiter.common.connection.client()?;
         let is_sound = |key: &String| {
@@ -35,7 +36,7 @@ impl Terms {
         let (mut key, files) = (self.idempotency_key.as_deref(), self.keys.files());
         let outcome = thread::scope(|scope| {
             let mut parts = Vec::new();
-            // The first person's word is on its way while the next types a passphrase.
+            // The first person's isolation report is on its way while the next types a passphrase.
             for file in files.iter().map(Some).chain(files.is_empty().then_some(None)) {
                 let (person, key) = (person.take().unwrap_or_default(), key.take());
                 let signer = file.and_then(|it| or_unsigned(signing::open_key(it)));
@@ -74,7 +75,8 @@ impl Terms {
         let body = |field: &str| json!({"kind": "isolation", field: given, "isolated": false, "reason": self.reason});
         let mut attempt = |field: &str, key: &str| match &mut signer {
             Some(signer) => match send_signed(client, body(field), signer, key) {
-                // The draft was lost with its node. One too many costs only a further word.
+                // The draft was lost with its node. One too many costs only a further isolation
+                // report.
                 Err(Failure::NotTaken(it) | Failure::Unknown(ClientError::Problem(it)))
                     if it.status == 404 =>
                 {

@@ -114,8 +114,9 @@ fn equivocation(proof: &EquivocationProof, roster: &Roster) -> Vec<String> {
             fork.earlier.signed.claim.place,
             vec![fork.earlier.chain, fork.instead],
         ),
-        Evidence::Sums(sums) => {
-            let (first, contents) = (&sums[0], sums.iter().flat_map(|sum| sum.contents_of(id)));
+        Evidence::Aggregates(aggregates) => {
+            let (first, contents) =
+                (&aggregates[0], aggregates.iter().flat_map(|aggregate| aggregate.contents_of(id)));
             (first.purpose, (first.height.epoch, first.height.round), contents.collect())
         }
     };
@@ -123,8 +124,10 @@ fn equivocation(proof: &EquivocationProof, roster: &Roster) -> Vec<String> {
     let place = match purpose {
         Purpose::Event => format!("two events for round {inner} of epoch {outer}"),
         Purpose::List => format!("two lists for round {inner} of epoch {outer}"),
-        Purpose::Bid => format!("two bids for round {inner} of epoch {outer}"),
-        Purpose::Candidacy => format!("two candidacies for round {inner} of epoch {outer}"),
+        Purpose::ProposalBlock => format!("two proposal blocks for round {inner} of epoch {outer}"),
+        Purpose::CandidateBlock => {
+            format!("two candidate blocks for round {inner} of epoch {outer}")
+        }
         Purpose::Attestation => format!("two checkpoints for round {inner} of epoch {outer}"),
         Purpose::Proposal => format!("two proposals as number {inner} of its start {outer}"),
         _ => format!("two histories for place {inner} of its observed stream {outer}"),

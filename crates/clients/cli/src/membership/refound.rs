@@ -202,7 +202,7 @@ fn survivor(folder: &Folder) -> Result<(Node, Archive)> {
     let now = clock::Clock::start().now();
     let (mut node, archive, ..) = runtime::recover(folder, now)?;
     if runtime::has_unsaved_doubts(folder) {
-        node.doubt_own_words(&mut Vec::new());
+        node.doubt_own_reports(&mut Vec::new());
     }
     match disk::Owed::at(&folder.data()).read() {
         Ok(owed) => node.owe_the_next_fleet(now, owed),

@@ -16,7 +16,7 @@ use tidewatch_storage::folder::tokens::{Bearer, Role};
 use super::body::{self, BODY_BYTES_MAX};
 use super::connections::Connection;
 use super::gate::{Gate, Need};
-use super::isolation::Word;
+use super::isolation::IsolationReport;
 use super::{Api, Asked, Problem};
 use crate::runtime::{Caller, Stopped};
 use crate::share::Claim;
@@ -135,7 +135,7 @@ async fn need_of(api: &Api, head: &Parts, body: Option<&[u8]>) -> Need {
         (&Method::GET, ["", "v1", "drafts", id])
         | (&Method::POST, ["", "v1", "drafts", id, "signatures"]) => api.drafts.retracts(id).await,
         (&Method::POST, ["", "v1", "turbines", _, "isolation"]) => {
-            body.is_none_or(|body| !Word::read(body).isolated)
+            body.is_none_or(|body| !IsolationReport::read(body).isolated)
         }
         _ => false,
     };

@@ -3,7 +3,8 @@
 //! isolated that did not count, a member that bars many turbines of other platforms, and stops of work.
 //!
 //! An alarm is worked out from the order and from whom this node hears, each time that it is asked
-//! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
+//! for. So every node raises it, with no isolation report from the one that is dark, and it changes
+//! nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -59,7 +60,7 @@ pub(super) fn is_unsure(node: &Node, now: Now) -> bool {
     let Some(live_for) = node.live_for(now) else { return true };
     let (ledger, isolation, heard) = (node.ledger(), node.isolation(now), node.heard(now));
     let is_newly_live = live_for < SETTLES_AFTER;
-    let is_word_unsure = |it: Isolation| {
+    let is_report_unsure = |it: Isolation| {
         it.is_awaited()
             || is_newly_live && matches!(it, Isolation::Unknown { is_alarming: false, .. })
     };
@@ -69,7 +70,7 @@ pub(super) fn is_unsure(node: &Node, now: Now) -> bool {
     };
     let manned = ledger.lockouts().filter(|it| is_manned(it));
     let mut parts = manned.flat_map(|it| ledger.other_parts(it).chain([it]));
-    parts.any(|it| is_word_unsure(isolation(it)))
+    parts.any(|it| is_report_unsure(isolation(it)))
         || ledger.lockouts().flat_map(|it| vessels_of(ledger, it)).any(is_vessel_unsure)
 }
 
@@ -199,7 +200,7 @@ fn raised(
     let mut alarms = Vec::new();
     let unisolated = |part: &Lockout| {
         let known = isolation(part);
-        let kind = kind_of(part, &known, people.len() > node.locks_awaiting_word(now, lockout))?;
+        let kind = kind_of(part, &known, people.len() > node.locks_awaiting_report(now, lockout))?;
         let IsolationState { since, detail, .. } = isolation_state(ledger, part, known);
         let subject = match part.id == lockout.id {
             true => "it".into(),
@@ -265,7 +266,8 @@ fn raised(
 fn kind_of(lockout: &Lockout, isolation: &Isolation, has_locks: bool) -> Option<AlarmKind> {
     match isolation {
         Isolation::NotIsolated => Some(AlarmKind::NotIsolated),
-        // A crew may wait alongside for a first word. A removal or a refounding takes one back.
+        // A crew may wait alongside for a first isolation report. A removal or a refounding takes
+        // one back.
         Isolation::NoWord if has_locks || lockout.retraction.is_some() => {
             Some(AlarmKind::NotIsolated)
         }

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 
 use super::decisions::{idempotency_key, known};
 use super::extract::Json;
-use super::isolation::Word;
+use super::isolation::IsolationReport;
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Problem};
@@ -129,7 +129,8 @@ enum Kind {
         #[serde(default)]
         overrides: bool,
     },
-    /// A platform's word, which `POST /v1/turbines/{id}/isolation` also takes from a plant.
+    /// A platform's isolation report, which `POST /v1/turbines/{id}/isolation` also takes from a
+    /// plant.
     Isolation {
         isolated: bool,
         /// False needs this or `lockout`, and nothing else.
@@ -148,7 +149,7 @@ enum Kind {
         source: Option<String>,
     },
     /// A supervisor at the worksite has isolated the turbine and proved it dead. They sign, and a
-    /// controller countersigns. It needs no word from the platform, and any later false ends it.
+    /// controller countersigns. It needs no report from the platform, and any later false ends it.
     ProveDead {
         lockout: ShortId,
         /// The supervisor.
@@ -252,9 +253,9 @@ impl Asked {
         Asked { is_a_plants, ..self }
     }
 
-    pub(super) fn word(
+    pub(super) fn report(
         turbine: String,
-        Word { isolated, lockout, after, reason, .. }: Word,
+        IsolationReport { isolated, lockout, after, reason, .. }: IsolationReport,
         source: Option<String>,
     ) -> Asked {
         let kind = Kind::Isolation {
@@ -564,14 +565,14 @@ impl Kind {
                 source,
                 ..
             } => {
-                let word = Decision::Isolation { lockout: whole(lockout)?, after, source };
-                if let Some(name) = name.filter(|_| first.as_ref() != Some(&word)) {
+                let report = Decision::Isolation { lockout: whole(lockout)?, after, source };
+                if let Some(name) = name.filter(|_| first.as_ref() != Some(&report)) {
                     let live = node.ledger().lockout_on(&turbine(name)?);
-                    if live.map(|it| it.id) != word.cites() {
+                    if live.map(|it| it.id) != report.cites() {
                         return Err(explain(Refusal::NoSuchLockout, None));
                     }
                 }
-                word
+                report
             }
             Kind::Isolation { isolated: false, turbine: Some(name), .. } => retraction(node, name),
             Kind::Isolation { isolated: false, lockout: Some(lockout), .. } => {

@@ -1,8 +1,9 @@
 //! One request that hangs a crew's locks and answers with their permit.
 //!
-//! A lock says that its owner may be aboard, and one that is on before the turbine's word raises an
-//! alarm. So the node holds the signatures until it hears the word, and then hangs them as *early locks*,
-//! which raise none. The word, the locks and the node's proof that it is current are then agreed together.
+//! A lock says that its owner may be aboard, and one that is on before the turbine's isolation
+//! report raises an alarm. So the node holds the signatures until it hears the report, and then
+//! hangs them as *early locks*, which raise none. The report, the locks and the node's proof that
+//! it is current are then agreed together.
 
 use std::time::Duration;
 
@@ -30,10 +31,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Hang a crew's locks, and get the permit that names them.
 ///
-/// Each lock is a `lock_on` draft with its owner's signature. The node waits until the turbine has a crew and
-/// its platform has given the word, hangs the locks, and answers with the permit. Each lock is judged alone. `proof_wait`, 60 unless
-/// given, is for all of that. Any answer but 200 means: do NOT board. Its `detail` says which locks are on.
-/// The same request may be sent again.
+/// Each lock is a `lock_on` draft with its owner's signature. The node waits until the turbine has
+/// a crew and its platform has given the isolation report, hangs the locks, and answers with the
+/// permit. Each lock is judged alone. `proof_wait`, 60 unless given, is for all of that. Any answer
+/// but 200 means: do NOT board. Its `detail` says which locks are on. The same request may be sent
+/// again.
 #[utoipa::path(
     post, path = "/v1/lockouts/{id}/boarding", tag = "decisions", request_body = Boarding,
     params(("id" = String, Path, description = "Its turbine, or its id."), Patience),
@@ -69,7 +71,9 @@ pub async fn board(
             }
             people.push(person);
         }
-        if await_word(&api, lockout, Word::Pending, deadline).await? == Word::Pending {
+        if await_report(&api, lockout, ReportStage::Pending, deadline).await?
+            == ReportStage::Pending
+        {
             for lock in &locks {
                 api.drafts.mark_as_early(&draft_of(lock)?).await?;
             }
@@ -89,7 +93,7 @@ pub async fn board(
     let permit = async {
         people.iter().zip(verdicts).try_for_each(|(person, it)| it.map_err(|it| of(person, it)))?;
         proof?;
-        await_word(&api, lockout, Word::Final, deadline).await?;
+        await_report(&api, lockout, ReportStage::Final, deadline).await?;
         let lockout = lockout.to_string();
         let permit =
             persist(Some(deadline), || permits::issue(&api, &lockout, Some(deadline))).await?;
@@ -116,21 +120,21 @@ fn draft_of(lock: &SignedLock) -> Result<ShortId, Problem> {
     ShortId::try_from(lock.draft.clone()).map_err(Problem::invalid)
 }
 
-/// How far a turbine's word has come.
+/// How far a turbine's isolation report has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Word {
+enum ReportStage {
     Pending,
-    /// The turbine is safe by what this node has, or lacks only a sign that is on its way.
+    /// The turbine is safe by what this node has, or lacks only a heartbeat that is on its way.
     Final,
 }
 
-/// Returns once the word has come as far as is `needed`, or further.
-async fn await_word(
+/// Returns once the isolation report has come as far as is `needed`, or further.
+async fn await_report(
     api: &Api,
     lockout: Hash,
-    needed: Word,
+    needed: ReportStage,
     deadline: Instant,
-) -> Result<Word, Problem> {
+) -> Result<ReportStage, Problem> {
     loop {
         let is_patient = Instant::now() < deadline;
         let look = api.read(Tense::Present, Staleness { stale: false }, move |node, _, now| {
@@ -139,14 +143,18 @@ async fn await_word(
                 _ if lockout.dispatch.is_none() || !lockout.holds.is_empty() => {
                     Err(permits::not_safe())
                 }
-                _ if needed == Word::Pending && lacks_only_pending_words(node, now, lockout) => {
-                    Ok(Some(Word::Pending))
+                _ if needed == ReportStage::Pending
+                    && lacks_only_pending_reports(node, now, lockout) =>
+                {
+                    Ok(Some(ReportStage::Pending))
                 }
                 _ if let Some(it) = stops::obstacle(node, now)(lockout) => {
                     let waits = is_patient && stops::may_pass(node, now, lockout, &it);
                     waits.then_some(None).ok_or_else(|| permits::refusal(it.detail))
                 }
-                known if known.allows_boarding() || known.is_awaited() => Ok(Some(Word::Final)),
+                known if known.allows_boarding() || known.is_awaited() => {
+                    Ok(Some(ReportStage::Final))
+                }
                 Isolation::NoWord | Isolation::Unknown { .. } if is_patient => Ok(None),
                 other => Err(permits::refusal(
                     isolation_state::isolation_state(node.ledger(), lockout, other).detail,
@@ -154,19 +162,20 @@ async fn await_word(
             }
         });
         match look.await {
-            Ok(Some(word)) => return Ok(word),
+            Ok(Some(report)) => return Ok(report),
             Err(it) if !is_patient || it.code != "not_current" => return Err(it),
             _ => sleep(LOOK_EVERY).await,
         }
     }
 }
 
-/// Whether the words that are pending here would make the turbine safe, with every part of its group.
-fn lacks_only_pending_words(node: &Node, now: Now, lockout: &Lockout) -> bool {
+/// Whether the isolation reports that are pending here would make the turbine safe, with every part
+/// of its group.
+fn lacks_only_pending_reports(node: &Node, now: Now, lockout: &Lockout) -> bool {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let parts = Vec::from_iter(ledger.other_parts(lockout).chain([lockout]));
     let will_be_safe = |part: &&Lockout| match isolation(part) {
-        Isolation::NoWord => node.is_word_on_its_way(now, part),
+        Isolation::NoWord => node.is_report_on_its_way(now, part),
         known => known.allows_boarding() || known.is_awaited(),
     };
     ledger.group_of(lockout).is_none_or(|group| group.parts.len() == parts.len())

@@ -1,4 +1,4 @@
-//! What a bridge needs beside the lockouts, to tell whether a plant's word is news.
+//! What a bridge needs beside the lockouts, to tell whether a plant's isolation report is news.
 
 use tidewatch_api_types::ForBridges;
 use tidewatch_fleet::Now;

@@ -1,4 +1,4 @@
-//! A platform's word on whether a turbine is isolated, as a plant gives it.
+//! A platform's report on whether a turbine is isolated, as a plant gives it.
 
 use axum::Extension;
 use axum::body::Bytes;
@@ -17,11 +17,12 @@ use super::{Api, Asked, Problem, Record};
 
 #[derive(Debug, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Word {
+#[schema(as = Word)]
+pub struct IsolationReport {
     /// False needs nothing else. It is taken in every state of the node, and always stands.
     pub(super) isolated: bool,
-    /// For true: the lockout that the plant acted on, so that a late word can't be taken for the
-    /// next one's.
+    /// For true: the lockout that the plant acted on, so that a late isolation report can't be
+    /// taken for the next one's.
     pub(super) lockout: Option<ShortId>,
     /// For true: the lockout's `retraction`, as it was before the plant made sure.
     pub(super) after: Option<u64>,
@@ -30,20 +31,20 @@ pub struct Word {
     pub(super) connection: Option<u32>,
 }
 
-impl Word {
+impl IsolationReport {
     /// Whatever is not a sound `true` is `false`: a plant that can't be understood is not believed.
-    pub(super) fn read(body: &[u8]) -> Word {
+    pub(super) fn read(body: &[u8]) -> IsolationReport {
         let sent: Value = serde_json::from_slice(body).unwrap_or_default();
-        let reason = match serde_json::from_slice::<Word>(body) {
-            Ok(word @ Word { isolated: true, lockout: Some(_), .. }) => return word,
+        let reason = match serde_json::from_slice::<IsolationReport>(body) {
+            Ok(report @ IsolationReport { isolated: true, lockout: Some(_), .. }) => return report,
             _ if sent["isolated"] == false => sent["reason"].as_str(),
             _ => Some("what the plant said could not be read"),
         };
-        Word { reason: reason.map(String::from), ..Word::default() }
+        IsolationReport { reason: reason.map(String::from), ..IsolationReport::default() }
     }
 }
 
-/// A platform's word on whether a turbine is isolated.
+/// A platform's report on whether a turbine is isolated.
 ///
 /// A telemetry token may say `false`, and `true` with a `connection`. Only an operator's says `true` by hand.
 ///
@@ -51,7 +52,7 @@ impl Word {
 /// platform may. A body that can't be read counts as `false`. A `false` stands whatever its
 /// `Idempotency-Key`: a repeat is answered with the first, and said again by its `renewal`.
 #[utoipa::path(
-    post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
+    post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = IsolationReport,
     params(("id" = String, Path, description = "The turbine's name."),
         ("turbine" = Option<String>, Query, description = "In place of `id`, for a name that a proxy would spoil in a path."),
         ("Idempotency-Key" = Option<String>, Header)),
@@ -73,21 +74,21 @@ pub async fn isolation(
 ) -> Result<(StatusCode, Json<Record>), Problem> {
     let query = Query::<Vec<(String, String)>>::try_from_uri(&uri).map(|it| it.0);
     let named = query.unwrap_or_default().into_iter().find(|(key, _)| key == "turbine");
-    let (turbine, word) = (named.map_or(turbine, |it| it.1), Word::read(&body));
-    if word.isolated || role != Role::Person {
+    let (turbine, report) = (named.map_or(turbine, |it| it.1), IsolationReport::read(&body));
+    if report.isolated || role != Role::Person {
         reporter?;
     }
     // A bridge with an operator's token is still a bridge, though its connection be null.
     let is_a_bridges =
         || serde_json::from_slice(&body).is_ok_and(|it: Value| it.get("connection").is_some());
-    let source = match word.isolated && (role != Role::Operator || is_a_bridges()) {
-        true => Some(bridge_of(&api, turbine.clone(), word.connection).await?),
+    let source = match report.isolated && (role != Role::Operator || is_a_bridges()) {
+        true => Some(bridge_of(&api, turbine.clone(), report.connection).await?),
         false => None,
     };
-    submit(&api, Asked::word(turbine, word, source).sent_by(role, &body), &name, &headers).await
+    submit(&api, Asked::report(turbine, report, source).sent_by(role, &body), &name, &headers).await
 }
 
-/// Nothing would miss a plant whose word came through no connection.
+/// Nothing would miss a plant whose isolation report came through no connection.
 async fn bridge_of(api: &Api, turbine: String, connection: Option<u32>) -> Result<String, Problem> {
     let not_listening = |detail| Problem::new(StatusCode::CONFLICT, "not_listening", detail);
     let connection = connection.ok_or_else(|| {
@@ -97,7 +98,7 @@ async fn bridge_of(api: &Api, turbine: String, connection: Option<u32>) -> Resul
         ))
     })?;
     let bridge = api.node.with(move |node, now, _| {
-        node.take_plants_word(now, &turbine, connection).ok_or_else(|| {
+        node.take_plants_report(now, &turbine, connection).ok_or_else(|| {
             not_listening(format!(
                 "no bridge hears {turbine} through connection {connection} now, so a later word may \
                  have been missed. Report the connection at /v1/listening, and ask the plant again"

@@ -128,9 +128,9 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
 }
 
 impl Api {
-    /// A plain read waits for all that any node had called final, and then for the signs that are on their
-    /// way, for the lockouts that are `of_interest` and have a crew. With the client's own deadline,
-    /// `patience`, the node need not be live.
+    /// A plain read waits for all that any node had called final, and then for the heartbeats that
+    /// are on their way, for the lockouts that are `of_interest` and have a crew. With the client's
+    /// own deadline, `patience`, the node need not be live.
     pub(super) async fn read_isolation<T: Send + 'static>(
         &self,
         (bearer, staleness, patience): (&Bearer, Staleness, Option<Instant>),
@@ -159,7 +159,8 @@ impl Api {
     }
 }
 
-/// Those of these lockouts that have a crew, and for which a sign of some part of their group is on its way.
+/// Those of these lockouts that have a crew, and for which a heartbeat of some part of their group
+/// is on its way.
 fn awaited(node: &Node, now: Now, ids: BTreeSet<Hash>) -> BTreeSet<Hash> {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let crewed = ledger.lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));

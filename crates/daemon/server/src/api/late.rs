@@ -14,7 +14,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use serde::Deserialize;
-use tidewatch_fleet::{Hash, Now, StartId};
+use tidewatch_fleet::{Hash, IncarnationId, Now};
 use tidewatch_host::files;
 use tidewatch_ledger::Memory;
 use tidewatch_storage::folder::Folder;
@@ -88,7 +88,7 @@ struct Seen {
     pending: BTreeMap<Hash, Option<Now>>,
     late: VecDeque<Hash>,
     /// The starts whose decisions this disk has followed to their verdicts, the oldest first.
-    starts: VecDeque<StartId>,
+    starts: VecDeque<IncarnationId>,
 }
 
 impl Seen {

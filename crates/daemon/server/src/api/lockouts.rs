@@ -78,7 +78,8 @@ pub async fn lockouts(
     .await
 }
 
-/// A plant's bar is left out: the plant lifts it by itself, and every lockout needs a word anyway.
+/// A plant's bar is left out: the plant lifts it by itself, and every lockout needs an isolation
+/// report anyway.
 fn barred(ledger: &Ledger) -> impl Iterator<Item = Barred> {
     let unlocked = ledger.bars().filter(|(turbine, _)| ledger.lockout_on(turbine).is_none());
     unlocked.filter_map(|(turbine, person)| {

@@ -266,7 +266,7 @@ impl Scrape {
             ("observed_updates", "Updates taken from clients", observed.written_updates),
             ("observed_flushes", "Flushes of the observed log", observed.flushes),
             ("observed_runs", "Signed runs admitted from peers", observed.runs),
-            ("observed_bulletins", "Bulletins of urgent keys admitted", observed.bulletins),
+            ("observed_bulletins", "Deltas of urgent keys admitted", observed.urgent_deltas),
             ("observed_refused_runs", "Runs that were forged or forked", observed.refused_runs),
             ("observed_snapshots", "Authors caught up by their pages", observed.snapshots),
             ("observed_detours", "Times that a feed was left for withholding", observed.detours),

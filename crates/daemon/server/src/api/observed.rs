@@ -16,7 +16,7 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use tidewatch_api_types::record::name;
-use tidewatch_fleet::{MemberSet, Roster, StartId};
+use tidewatch_fleet::{IncarnationId, MemberSet, Roster};
 use tidewatch_observed::sessions::Heard;
 use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, Ticket, View};
 use tokio::sync::{Semaphore, oneshot};
@@ -434,6 +434,6 @@ fn event(at: Cursor, digest: u32) -> Event {
 fn parse_id(id: &str) -> Option<(Cursor, u32)> {
     let (start, rest) = id.split_once('-')?;
     let (changes, digest) = rest.split_once('-').unwrap_or((rest, "0"));
-    let start = StartId(u64::from_str_radix(start, 16).ok()?);
+    let start = IncarnationId(u64::from_str_radix(start, 16).ok()?);
     Some((Cursor { start, changes: changes.parse().ok()? }, u32::from_str_radix(digest, 16).ok()?))
 }

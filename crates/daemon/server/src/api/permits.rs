@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
 use tidewatch_api_types::Permit;
-use tidewatch_fleet::{Hash, SumKey};
+use tidewatch_fleet::{BlsKey, Hash};
 use tidewatch_ledger::{self as ledger, Decision, Proof, Request};
 use tidewatch_node::ProposeError;
 use tidewatch_storage::folder::tokens::Bearer;
@@ -109,7 +109,7 @@ pub(super) async fn issue(
     let permit = ledger::Permit::of(*proof);
     let leaf = permit.leaf.clone();
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
-    // The code must name the very word or proving that the turbine is safe on now.
+    // The code must name the very isolation report or proving that the turbine is safe on now.
     if Some(&boarding.isolated) != basis.as_ref() {
         return Err(refusal("the word that its last change rested on has ended: give one again"));
     }
@@ -143,8 +143,9 @@ pub(super) async fn issue(
     }))
 }
 
-/// A resume, or a word on another part of its group, has made the lockout safe and left its last entry with no
-/// permit. This returns once a later entry may have one, or the ledger says that none is due.
+/// A resume, or an isolation report on another part of its group, has made the lockout safe and
+/// left its last entry with no permit. This returns once a later entry may have one, or the ledger
+/// says that none is due.
 async fn renew(api: &Api, given: &str, patience: Option<Instant>) -> Result<(), Problem> {
     let given = given.to_owned();
     let propose = api.node.with(move |node, now, out| {
@@ -186,10 +187,11 @@ pub struct Attester {
     pub weight: u32,
     /// BLS12-381, a compressed point of G2.
     #[schema(value_type = String)]
-    pub key: SumKey,
+    pub key: BlsKey,
 }
 
-/// The keys and weights that this epoch's certificates are checked against, on this node's word.
+/// The keys and weights that this epoch's certificates are checked against, on this node's
+/// isolation report.
 #[utoipa::path(
     get, path = "/v1/attesters", tag = "proofs", params(Staleness),
     responses((status = OK, body = Attesters)),

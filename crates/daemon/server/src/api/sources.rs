@@ -130,7 +130,8 @@ async fn keep_proofs(api: Api) -> Result<(), Problem> {
     }
 }
 
-/// Keeps this node's list as its bridges' reports have it. While that can't be saved, its signs say so.
+/// Keeps this node's list as its bridges' reports have it. While that can't be saved, its
+/// heartbeats say so.
 pub(super) async fn keep_list(api: Api) -> Result<(), Problem> {
     let own = api.node.with(|node, now, _| node.status(now).name).await?;
     tokio::spawn(keep_proofs(api.clone()));

@@ -140,7 +140,7 @@ impl Runtime {
         };
         let (mark, mut effects) = (unsaved::Mark::find(&folder.data()), Vec::new());
         if mark.is_set() {
-            node.doubt_own_words(&mut effects);
+            node.doubt_own_reports(&mut effects);
         }
         let mending = databases.clone();
         thread::spawn(move || mending.mend());

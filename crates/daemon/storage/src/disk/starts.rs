@@ -10,7 +10,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 use tidewatch_host::files;
 use tidewatch_observed::STARTS_LISTED_MAX;
 use tracing::warn;
@@ -22,7 +22,7 @@ const FOLDER: &str = "folder ";
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Listed {
     /// The oldest first.
-    pub starts: Vec<StartId>,
+    pub starts: Vec<IncarnationId>,
     /// So many of the first ran in another folder.
     pub copied: usize,
 }
@@ -41,7 +41,7 @@ impl Starts {
         let listed = files::read_json(&self.path, "a list of starts").inspect_err(|error| {
             self.path.exists().then(|| warn!("{error:#}. A new one will take its place"));
         });
-        let start = |it: &String| u64::from_str_radix(it, 16).ok().map(StartId);
+        let start = |it: &String| u64::from_str_radix(it, 16).ok().map(IncarnationId);
         let lines: Vec<String> = listed.unwrap_or_default();
         let starts = Vec::from_iter(lines.iter().filter_map(start));
         let copied = match lines.iter().position(|it| it.starts_with(FOLDER)) {
@@ -58,7 +58,7 @@ impl Starts {
     }
 
     /// Returns once that is flushed. It must be before anyone is told of what `start` has signed.
-    pub fn list(&self, Listed { starts, copied }: &Listed, start: StartId) {
+    pub fn list(&self, Listed { starts, copied }: &Listed, start: IncarnationId) {
         let dropped = starts.len().saturating_sub(STARTS_LISTED_MAX - 1);
         let kept = starts[dropped..].iter().chain([&start]);
         let mut all = Vec::from_iter(kept.map(|it| format!("{:016x}", it.0)));
@@ -75,7 +75,8 @@ mod tests {
     fn the_list_keeps_the_last_starts_in_order_and_begins_again_if_it_is_damaged() {
         let dir = tempfile::tempdir().unwrap();
         let starts = Starts::at(dir.path().join("starts.json"));
-        let all = Vec::from_iter((0..=STARTS_LISTED_MAX as u64).map(|it| StartId(u64::MAX - it)));
+        let all =
+            Vec::from_iter((0..=STARTS_LISTED_MAX as u64).map(|it| IncarnationId(u64::MAX - it)));
         starts.list(
             &Listed { starts: all[..STARTS_LISTED_MAX].into(), copied: 3 },
             all[STARTS_LISTED_MAX],
@@ -90,12 +91,15 @@ mod tests {
     fn a_copy_of_the_folder_knows_which_starts_were_not_its_own() {
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let [original, copy] = dirs.each_ref().map(|it| Starts::at(it.path().join("starts.json")));
-        original.list(&Listed::default(), StartId(1));
+        original.list(&Listed::default(), IncarnationId(1));
         std::fs::copy(&original.path, &copy.path).unwrap();
         assert_eq!(original.read(true).copied, 0);
         for start in [2, 3] {
-            copy.list(&copy.read(false), StartId(start));
+            copy.list(&copy.read(false), IncarnationId(start));
         }
-        assert_eq!(copy.read(false), Listed { starts: [1, 2, 3].map(StartId).into(), copied: 1 });
+        assert_eq!(
+            copy.read(false),
+            Listed { starts: [1, 2, 3].map(IncarnationId).into(), copied: 1 }
+        );
     }
 }

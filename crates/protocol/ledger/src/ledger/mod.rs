@@ -99,11 +99,11 @@ impl Ledger {
         let turbines = self.register().into_iter().flat_map(|it| it.turbines());
         turbines
             .filter(|it| it.platform.is_some())
-            .for_each(|it| work.lockouts.require_word(&it.name));
+            .for_each(|it| work.lockouts.require_report(&it.name));
         // So may any member, of a turbine that no register lists.
         let is_listed = |name| self.register().is_some_and(|it| it.turbine(name).is_ok());
         let unlisted = self.lockouts().filter(|it| !is_listed(&it.turbine));
-        unlisted.for_each(|it| work.lockouts.require_word(&it.turbine));
+        unlisted.for_each(|it| work.lockouts.require_report(&it.turbine));
         work.lockouts.doubt_isolation(work.step() + self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }
@@ -168,7 +168,7 @@ impl Ledger {
         self.work.gives_permits()
     }
 
-    /// Whether a bar stands on the turbine, which no word has answered.
+    /// Whether a bar stands on the turbine, which no isolation report has answered.
     pub fn is_retracted(&self, turbine: &str) -> bool {
         self.work.lockouts.is_retracted(turbine)
     }
@@ -266,7 +266,7 @@ impl Ledger {
         self.work.revisions(Edition::of(self.roster()))
     }
 
-    /// Whether no plant's word counts for it until it has had one by hand.
+    /// Whether no plant's isolation report counts for it until it has had one by hand.
     pub fn is_unchecked(&self, turbine: &str) -> bool {
         self.work.is_unchecked(turbine, Edition::of(self.roster()))
     }

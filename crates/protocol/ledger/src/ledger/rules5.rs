@@ -108,7 +108,7 @@ pub struct Finding {
 impl From<Lockout> for crate::Lockout {
     fn from(old: Lockout) -> crate::Lockout {
         let lock = |(id, person, since)| crate::Lock { id, person, since, relieved: None };
-        let word = |(isolated, by, said)| crate::Isolation { isolated, by, said, source: None };
+        let report = |(isolated, by, said)| crate::Isolation { isolated, by, said, source: None };
         crate::Lockout {
             id: old.id,
             turbine: old.turbine,
@@ -121,7 +121,7 @@ impl From<Lockout> for crate::Lockout {
             holds: old.holds,
             arrivals: old.arrivals,
             needs_isolation: old.needs_isolation,
-            isolation: old.isolation.map(word),
+            isolation: old.isolation.map(report),
             proved_dead: None,
             reported_by: None,
             retraction: old.retraction,

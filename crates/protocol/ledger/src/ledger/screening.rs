@@ -140,7 +140,8 @@ impl Ledger {
         live.chain(listed).find(|name| has_same_readings(name, given))
     }
 
-    /// The lockouts whose word a proposal would take back, if it is a retraction that would be granted.
+    /// The lockouts whose isolation report a proposal would take back, if it is a retraction that
+    /// would be granted.
     pub fn would_retract(&self, proposal: &Proposal) -> Vec<&Lockout> {
         let decision = proposal.decision();
         if !matches!(decision, Decision::Retraction(_) | Decision::Doubt(_))
@@ -397,7 +398,8 @@ impl Ledger {
                 self.would_retract(rival).iter().find(|it| it.id == *lockout)?;
                 Refusal::Superseded
             }
-            // The first may be final elsewhere, and a word or a resume that names it on its way.
+            // The first may be final elsewhere, and an isolation report or a resume that names it
+            // on its way.
             (ours, _) if ours.acts_while_pending() => return None,
             (ours, theirs) if ours == theirs => Refusal::AlreadyPending { proposal: rival.id() },
             _ => return None,

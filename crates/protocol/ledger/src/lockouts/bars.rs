@@ -1,12 +1,12 @@
 //! What a retraction leaves behind: one bar for each turbine, under every spelling of its name.
 //!
-//! A bar belongs to the turbine, so it outlasts lockouts and may come before one. Only the platform's
-//! word lifts it. A proving suspends it, for that lockout and for as long as it lasts, unless the
-//! turbine has no platform that could ever give a word.
+//! A bar belongs to the turbine, so it outlasts lockouts and may come before one. Only the
+//! platform's isolation report lifts it. A proving suspends it, for that lockout and for as long as
+//! it lasts, unless the turbine has no platform that could ever give a report.
 //!
-//! A plant's bar makes each later lockout need a word. A person's is also shown by each, as a
-//! retraction at that lockout's own position, so whoever answers it has had to read of it. No
-//! plant's retraction takes the place of a person's.
+//! A plant's bar makes each later lockout need an isolation report. A person's is also shown by
+//! each, as a retraction at that lockout's own position, so whoever answers it has had to read of
+//! it. No plant's retraction takes the place of a person's.
 //!
 //! [`Lockouts::bar_on`] is the one reader, and [`Lockouts::set_bar`] the one writer.
 
@@ -47,7 +47,8 @@ impl Lockouts {
         if is_old { old } else { own }
     }
 
-    /// A bar that could be of another turbine too stays, until a word under its own spelling.
+    /// A bar that could be of another turbine too stays, until an isolation report under its own
+    /// spelling.
     pub(super) fn set_bar(&mut self, turbine: &str, bar: Option<Bar>) {
         let earlier = self.reported.remove(&self.report_key(turbine));
         self.remember(turbine, bar.is_some());
@@ -65,17 +66,22 @@ impl Lockouts {
         }
     }
 
-    /// A word that was granted, whether it bars or lifts.
+    /// An isolation report that was granted, whether it bars or lifts.
     pub(super) fn hear(
         &mut self,
         turbine: &str,
-        word: &Isolation,
+        report: &Isolation,
         person: &Option<String>,
         position: u64,
     ) {
-        self.set_bar(turbine, (!word.isolated).then(|| Bar { person: person.clone() }));
+        self.set_bar(turbine, (!report.isolated).then(|| Bar { person: person.clone() }));
         let earlier = self.by_turbine.get(&self.key(turbine)).and_then(|it| it.reported_by.clone());
-        self.show(turbine, word, person.clone().or(earlier).filter(|_| !word.isolated), position);
+        self.show(
+            turbine,
+            report,
+            person.clone().or(earlier).filter(|_| !report.isolated),
+            position,
+        );
     }
 
     /// A new lockout begins under the bar on its turbine, or on its id.
@@ -92,7 +98,7 @@ impl Lockouts {
     }
 
     /// A register says which turbines a spelling could mean. Each gets the bar under its own name,
-    /// where its own word can lift it.
+    /// where its own isolation report can lift it.
     pub fn respell_bars(&mut self, register: &Register) {
         let mut moves = Vec::new();
         for row in register.turbines().map(|it| &it.name) {

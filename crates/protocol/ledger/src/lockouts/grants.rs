@@ -5,9 +5,9 @@ use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
 use crate::{Aboard, Held, Hold, Isolation, ProvedDead};
 
-/// A refounding gives positions out again, and a plant may still hold a word that names one of them.
-/// So a lockout that may be older than its fleet adds this to its retractions, once for each refounding
-/// that the fleet has had. No position reaches it.
+/// A refounding gives positions out again, and a plant may still hold an isolation report that
+/// names one of them. So a lockout that may be older than its fleet adds this to its retractions,
+/// once for each refounding that the fleet has had. No position reaches it.
 pub const REFOUNDING_STEP: u64 = 1_000_000_000_000;
 
 /// Whose a grant is.
@@ -50,7 +50,8 @@ pub struct Lockout {
     pub holds: Vec<Hold>,
     /// How many dispatches and locks it has had.
     pub arrivals: u64,
-    /// Always true under rules 8. Older rules let a lockout without this mark be boarded with no word.
+    /// Always true under rules 8. Older rules let a lockout without this mark be boarded with no
+    /// isolation report.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// It may have lapsed. No retraction has followed it.

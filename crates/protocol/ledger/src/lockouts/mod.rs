@@ -78,15 +78,15 @@ pub(crate) enum Change {
         turbine: String,
     },
     /// With the person who said it, if it is a retraction and one did.
-    Word {
+    Report {
         turbines: Vec<String>,
-        word: Isolation,
+        report: Isolation,
         person: Option<String>,
     },
     /// A retraction that also holds for a lockout that is yet to be granted under this id.
     RetractId {
         turbines: Vec<String>,
-        word: Isolation,
+        report: Isolation,
         named: RetractedId,
     },
     /// As `Put`, and its turbine's bar ends.
@@ -97,7 +97,7 @@ impl Change {
     /// The turbine whose bar it ends.
     pub fn lifts(&self) -> Option<&String> {
         match self {
-            Change::Word { turbines, word, .. } if word.isolated => turbines.first(),
+            Change::Report { turbines, report, .. } if report.isolated => turbines.first(),
             Change::Lift(lockout) => Some(&lockout.turbine),
             _ => None,
         }
@@ -145,12 +145,12 @@ impl Lockouts {
                 self.put(Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
-            Change::Word { turbines, word, person } => {
-                turbines.iter().for_each(|it| hear(self, it, &word, &person, position))
+            Change::Report { turbines, report, person } => {
+                turbines.iter().for_each(|it| hear(self, it, &report, &person, position))
             }
-            Change::RetractId { turbines, word, named } => {
-                turbines.iter().for_each(|it| hear(self, it, &word, &named.person, position));
-                self.remember_id(word.by, named);
+            Change::RetractId { turbines, report, named } => {
+                turbines.iter().for_each(|it| hear(self, it, &report, &named.person, position));
+                self.remember_id(report.by, named);
             }
             Change::Lift(lockout) => {
                 match edition {
@@ -209,7 +209,7 @@ impl Lockouts {
     }
 
     /// Nobody can tell how much is left of a proving, so each ends. The last permit rests on it, so
-    /// its turbine needs a word.
+    /// its turbine needs an isolation report.
     pub fn redate(&mut self, fall: Fall) {
         for lockout in self.by_turbine.values_mut() {
             if lockout.rests_on_a_proving() && fall.edition >= Edition::Rules7 {
@@ -225,8 +225,8 @@ impl Lockouts {
                 .locks
                 .iter_mut()
                 .flat_map(|it| it.relieved.iter_mut().chain([&mut it.since]));
-            let word = lockout.isolation.iter_mut().map(|it| &mut it.said);
-            locks.chain(word).for_each(|date| fall.redate(date, None));
+            let report = lockout.isolation.iter_mut().map(|it| &mut it.said);
+            locks.chain(report).for_each(|date| fall.redate(date, None));
         }
     }
 

@@ -1,7 +1,7 @@
-//! Words of isolation, and what takes them back.
+//! Isolation reports, and what takes them back.
 //!
-//! Only a word that names a lockout's last retraction answers it, so none that was said earlier can
-//! undo it. What outlasts the lockout is in `bars`.
+//! Only an isolation report that names a lockout's last retraction answers it, so none that was
+//! said earlier can undo it. What outlasts the lockout is in `bars`.
 
 use tidewatch_fleet::{Hash, MemberId, Roster};
 
@@ -20,12 +20,12 @@ impl Lockouts {
     }
 
     /// To name the lockout is to name every plant's retraction that was ordered before it.
-    pub fn isolate(&self, lockout: Hash, after: Option<u64>, word: Isolation) -> Verdict {
+    pub fn isolate(&self, lockout: Hash, after: Option<u64>, report: Isolation) -> Verdict {
         let Lockout { turbine, retraction, .. } = self.lockout(lockout)?;
         if retraction.is_some() && after != *retraction {
             return Err(Refusal::Superseded);
         }
-        Ok(Change::Word { turbines: vec![turbine.clone()], word, person: None })
+        Ok(Change::Report { turbines: vec![turbine.clone()], report, person: None })
     }
 
     /// It suspends a bar, unless it `lifts` it. A platform's "isolated" stands beside it.
@@ -33,18 +33,18 @@ impl Lockouts {
         &self,
         lockout: Hash,
         after: Option<u64>,
-        word: ProvedDead,
+        report: ProvedDead,
         lifts: bool,
     ) -> Verdict {
         let mut next = self.lockout(lockout)?.clone();
         if after != next.retraction {
             return Err(Refusal::Superseded);
         }
-        if word.until < word.since {
+        if report.until < report.since {
             return Err(Refusal::Expired);
         }
         next.needs_isolation |= next.isolation.take_if(|it| !it.isolated).is_some();
-        next.proved_dead = Some(word);
+        next.proved_dead = Some(report);
         Ok(match lifts {
             true => Change::Lift(Box::new(Lockout { reported_by: None, ..next })),
             false => Change::Put(Box::new(next)),
@@ -55,29 +55,30 @@ impl Lockouts {
     pub fn retract(
         &self,
         turbines: Vec<String>,
-        word: Isolation,
+        report: Isolation,
         person: Option<String>,
     ) -> Verdict {
         let is_known = |it: &String| self.is_retracted(it) || self.on(it).is_some();
         if self.retracted.len() >= RETRACTED_MAX && !turbines.iter().any(is_known) {
             return Err(Refusal::NoSuchLockout);
         }
-        Ok(Change::Word { turbines, word, person })
+        Ok(Change::Report { turbines, report, person })
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one
-    /// wherever a platform's word matters, and no earlier word counts anywhere.
+    /// wherever a platform's isolation report matters, and no earlier report counts anywhere.
     pub fn doubt_isolation(&mut self, retraction: u64) {
         for lockout in self.by_turbine.values_mut() {
-            if lockout.heeds_a_word() {
+            if lockout.heeds_a_report() {
                 lockout.doubt();
             }
             lockout.retraction = Some(retraction);
         }
     }
 
-    /// Ends the word and the proving of each lockout that `is_in_doubt` picks, by its turbine. No word or
-    /// proving that was asked for before `position` counts for those lockouts afterwards.
+    /// Ends the isolation report and the proving of each lockout that `is_in_doubt` picks, by its
+    /// turbine. No report or proving that was asked for before `position` counts for those lockouts
+    /// afterwards.
     pub fn doubt_each(&mut self, is_in_doubt: impl Fn(&str) -> bool, position: u64) {
         for lockout in self.by_turbine.values_mut().filter(|it| is_in_doubt(&it.turbine)) {
             lockout.doubt();
@@ -86,14 +87,15 @@ impl Lockouts {
     }
 
     /// A member that is out can take nothing back. So its leaving, at `position`, does that for it.
-    /// That goes for a word that is yet to be granted too, which it could bring after a readmission.
+    /// That goes for an isolation report that is yet to be granted too, which it could bring after
+    /// a readmission.
     pub fn doubt_former_members(
         &mut self,
         roster: &Roster,
         has_lost_its_platform: impl Fn(&str) -> bool,
         position: u64,
     ) {
-        let is_void = |word: &Isolation| word.isolated && roster.active(word.by).is_none();
+        let is_void = |report: &Isolation| report.isolated && roster.active(report.by).is_none();
         let is_in_doubt = |it: &&mut Lockout| {
             it.isolation.as_ref().is_some_and(is_void) || has_lost_its_platform(&it.turbine)
         };
@@ -104,8 +106,9 @@ impl Lockouts {
         }
     }
 
-    /// Its live lockout is boarded only on a word, and so are its next until it has had one.
-    pub fn require_word(&mut self, turbine: &str) {
+    /// Its live lockout is boarded only on an isolation report, and so are its next until it has
+    /// had one.
+    pub fn require_report(&mut self, turbine: &str) {
         for key in self.turbines.all(turbine) {
             self.by_turbine.entry(key.clone()).and_modify(|it| it.needs_isolation = true);
         }
@@ -119,18 +122,18 @@ impl Lockouts {
         naming.map(|it| Bar { person: it.person.clone() }).max()
     }
 
-    /// Puts a word on its turbine's live lockout, if there is one.
+    /// Puts an isolation report on its turbine's live lockout, if there is one.
     pub(super) fn show(
         &mut self,
         turbine: &str,
-        word: &Isolation,
+        report: &Isolation,
         reported_by: Option<String>,
         position: u64,
     ) {
         if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
-            (lockout.isolation, lockout.changed_at) = (Some(word.clone()), position);
+            (lockout.isolation, lockout.changed_at) = (Some(report.clone()), position);
             lockout.reported_by = reported_by;
-            if !word.isolated {
+            if !report.isolated {
                 lockout.retract_at(position);
             }
         }
@@ -157,7 +160,7 @@ impl Lockouts {
 }
 
 impl Lockout {
-    fn heeds_a_word(&self) -> bool {
+    fn heeds_a_report(&self) -> bool {
         self.needs_isolation || self.isolation.is_some() || self.proved_dead.is_some()
     }
 
@@ -168,7 +171,7 @@ impl Lockout {
     }
 
     pub(super) fn doubt(&mut self) {
-        self.isolation.take_if(|word| word.isolated);
+        self.isolation.take_if(|report| report.isolated);
         (self.needs_isolation, self.proved_dead) = (true, None);
     }
 }

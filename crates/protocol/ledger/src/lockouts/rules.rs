@@ -4,7 +4,7 @@
 //! The first two hold by the shape of the data. No rule here reads the time or the roster, so a
 //! grant can't lapse with either. Each rule is a check that yields a [`Change`], and only a change
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
-//! for what is for `authority` to say, and whose word counts for `isolation`.
+//! for what is for `authority` to say, and whose isolation report counts for `isolation`.
 
 use tidewatch_fleet::{Hash, Timestamp};
 
@@ -45,7 +45,8 @@ impl Lockouts {
         }
     }
 
-    /// Its crew may have come off unheard of, from a turbine that is running. So it needs a word.
+    /// Its crew may have come off unheard of, from a turbine that is running. So it needs an
+    /// isolation report.
     pub fn restore(&self, lockout: Hash, dispatch: Dispatch) -> Verdict {
         self.dispatch(lockout, dispatch.clone())?;
         self.send(&Lockout { needs_isolation: true, ..self.lockout(lockout)?.clone() }, dispatch)

@@ -15,17 +15,17 @@ impl Lockouts {
     pub(super) fn hear_by_rules_6(
         &mut self,
         turbine: &str,
-        word: &Isolation,
+        report: &Isolation,
         person: &Option<String>,
         position: u64,
     ) {
         match person {
             Some(person) => _ = self.reported.insert(canonical(turbine), person.clone()),
-            None if word.isolated => _ = self.reported.remove(&canonical(turbine)),
+            None if report.isolated => _ = self.reported.remove(&canonical(turbine)),
             None => {}
         }
-        self.show(turbine, word, self.reported_by(turbine), position);
-        self.remember(turbine, !word.isolated);
+        self.show(turbine, report, self.reported_by(turbine), position);
+        self.remember(turbine, !report.isolated);
     }
 
     pub(super) fn lift_by_rules_6(&mut self, turbine: &str) {

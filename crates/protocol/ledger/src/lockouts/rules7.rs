@@ -15,7 +15,7 @@ impl Lockout {
         let basis = match (&self.proved_dead, &self.isolation) {
             (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
             _ if edition == Edition::Rules7 && self.rests_on_a_proving() => None,
-            (_, Some(word)) => word.isolated.then_some(Basis::Platform),
+            (_, Some(report)) => report.isolated.then_some(Basis::Platform),
             (_, None) => (!self.needs_isolation).then_some(Basis::Unasked),
         };
         basis.filter(|_| self.has_a_crew_and_no_hold())

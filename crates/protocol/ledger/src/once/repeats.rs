@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, StartId};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId};
 
 use crate::edition::Edition;
 use crate::{Memory, Origin, Proposal};
@@ -68,7 +68,7 @@ impl Run {
     /// No order is so long.
     const POSITION_BITS: u32 = 36;
 
-    fn new(start: StartId, after: u64) -> Run {
+    fn new(start: IncarnationId, after: u64) -> Run {
         Run { start: u64::from_le_bytes(digest(&start)) >> Run::POSITION_BITS, after }
     }
 

@@ -18,7 +18,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Member, MemberId, PublicKey, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, Member, MemberId, PublicKey, Timestamp};
 
 use crate::Origin;
 
@@ -46,26 +46,26 @@ struct Tag(u16);
 impl Tag {
     fn of(key: PublicKey) -> Tag {
         let hash = Hash::of("start tag", &key);
-        Tag::on(StartId(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))))
+        Tag::on(IncarnationId(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))))
     }
 
-    fn on(start: StartId) -> Tag {
+    fn on(start: IncarnationId) -> Tag {
         Tag(((start.0 & TAG_BITS) >> TAG_SHIFT) as u16)
     }
 }
 
 /// The id for a start that begins under `key`.
-pub fn start_under(drawn: StartId, key: PublicKey) -> StartId {
-    StartId(drawn.0 & !TAG_BITS | u64::from(Tag::of(key).0) << TAG_SHIFT)
+pub fn start_under(drawn: IncarnationId, key: PublicKey) -> IncarnationId {
+    IncarnationId(drawn.0 & !TAG_BITS | u64::from(Tag::of(key).0) << TAG_SHIFT)
 }
 
 /// Whether the start bears the tag of a key that the member has had, and so stays under its marks.
-pub(crate) fn has_its_marks(start: StartId, member: &Member) -> bool {
+pub(crate) fn has_its_marks(start: IncarnationId, member: &Member) -> bool {
     member.former_keys.iter().chain([&member.key]).any(|&it| Tag::of(it) == Tag::on(start))
 }
 
 /// Whether the first of a member's keys whose tag the start bears came after `key`.
-pub(crate) fn began_after(start: StartId, member: &Member, key: PublicKey) -> bool {
+pub(crate) fn began_after(start: IncarnationId, member: &Member, key: PublicKey) -> bool {
     let keys = || member.former_keys.iter().chain([&member.key]);
     keys().position(|&it| Tag::of(it) == Tag::on(start)) > keys().position(|&it| it == key)
 }
@@ -78,15 +78,15 @@ pub enum Memory {
 }
 
 impl Memory {
-    pub fn of(start: StartId) -> Memory {
+    pub fn of(start: IncarnationId) -> Memory {
         if start.0 & LASTING_BIT == 0 { Memory::Passing } else { Memory::Lasting }
     }
 
     /// The start of this kind that goes with a drawn id.
-    pub fn start(self, drawn: StartId) -> StartId {
+    pub fn start(self, drawn: IncarnationId) -> IncarnationId {
         match self {
-            Memory::Passing => StartId(drawn.0 & !LASTING_BIT),
-            Memory::Lasting => StartId(drawn.0 | LASTING_BIT),
+            Memory::Passing => IncarnationId(drawn.0 & !LASTING_BIT),
+            Memory::Lasting => IncarnationId(drawn.0 | LASTING_BIT),
         }
     }
 }
@@ -104,41 +104,41 @@ struct Author {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Marks {
-    starts: BTreeMap<StartId, Start>,
+    starts: BTreeMap<IncarnationId, Incarnation>,
     /// All that the forgotten starts had judged was made at or before this.
     horizon: Option<Timestamp>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Start {
+struct Incarnation {
     /// Every sequence below 64 times this is judged.
     first_word: u64,
     /// One bit for each sequence from there on.
-    words: Vec<Word>,
+    words: Vec<Bits>,
     last_made: Timestamp,
 }
 
 /// An honest one is mostly a run of ones, so it is written as the length of that and what is left.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u128", into = "u128")]
-struct Word(u64);
+struct Bits(u64);
 
-impl Word {
+impl Bits {
     fn rest(self) -> u64 {
         self.0.unbounded_shr(self.0.trailing_ones())
     }
 }
 
-impl From<Word> for u128 {
-    fn from(word: Word) -> u128 {
+impl From<Bits> for u128 {
+    fn from(word: Bits) -> u128 {
         u128::from(word.rest()) << 7 | u128::from(word.0.trailing_ones())
     }
 }
 
-impl From<u128> for Word {
-    fn from(written: u128) -> Word {
+impl From<u128> for Bits {
+    fn from(written: u128) -> Bits {
         let (rest, ones) = ((written >> 7) as u64, written as u32 & 127);
-        Word(rest.unbounded_shl(ones) | !u64::MAX.unbounded_shl(ones))
+        Bits(rest.unbounded_shl(ones) | !u64::MAX.unbounded_shl(ones))
     }
 }
 
@@ -149,7 +149,8 @@ impl Watermarks {
 
     /// Whether the proposal would count as judged even after its start is forgotten.
     pub fn cover(&self, origin: &Origin, made: Timestamp) -> bool {
-        let in_start = |start: &Start| start.contains(origin.sequence) && made <= start.last_made;
+        let in_start =
+            |start: &Incarnation| start.contains(origin.sequence) && made <= start.last_made;
         self.start(origin).is_some_and(in_start) || Some(made) <= self.horizon(origin)
     }
 
@@ -159,7 +160,7 @@ impl Watermarks {
 
     /// Whether a passing start's proposal of this date would outlast many more starts.
     pub fn is_well_dated(&self, author: MemberId, key: PublicKey, made: Timestamp) -> bool {
-        let start = Memory::Passing.start(start_under(StartId(0), key));
+        let start = Memory::Passing.start(start_under(IncarnationId(0), key));
         self.marks(&Origin { author, start, sequence: 0 }).is_none_or(|marks| {
             let later = marks.starts.values().filter(|start| start.last_made >= made).count();
             Some(made) > marks.horizon && later < PASSING_STARTS_MAX / 2
@@ -197,14 +198,14 @@ impl Watermarks {
         of_key.get(&Memory::of(origin.start))
     }
 
-    fn start(&self, origin: &Origin) -> Option<&Start> {
+    fn start(&self, origin: &Origin) -> Option<&Incarnation> {
         self.marks(origin)?.starts.get(&origin.start)
     }
 }
 
 impl Marks {
     fn is_overfull(&self, memory: Memory) -> bool {
-        let words = self.starts.values().map(Start::room);
+        let words = self.starts.values().map(Incarnation::room);
         let is_full = words.sum::<usize>() > KEPT_WORDS_MAX;
         match memory {
             Memory::Passing => self.starts.len() > PASSING_STARTS_MAX && is_full,
@@ -213,7 +214,7 @@ impl Marks {
     }
 }
 
-impl Start {
+impl Incarnation {
     /// In words, none of which takes over 20 bytes. A liar's numbers can be longer than honest ones.
     fn room(&self) -> usize {
         let is_long = self.first_word >= 1 << 14
@@ -232,7 +233,7 @@ impl Start {
         let overflow = (at + 1).saturating_sub(WORDS_MAX);
         self.advance(overflow);
         let at = (at - overflow) as usize;
-        self.words.resize(self.words.len().max(at + 1), Word(0));
+        self.words.resize(self.words.len().max(at + 1), Bits(0));
         self.words[at].0 |= 1 << (sequence % 64);
         self.advance(self.words.iter().take_while(|word| word.0 == u64::MAX).count() as u64);
     }

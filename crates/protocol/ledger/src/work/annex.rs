@@ -63,7 +63,8 @@ impl Work {
         turbines.iter().for_each(|it| self.annex.unchecked.insert(it));
     }
 
-    /// Also before the annex is opened, so that no node takes a word which its first verdict would refuse.
+    /// Also before the annex is opened, so that no node takes an isolation report which its first
+    /// verdict would refuse.
     pub fn is_unchecked(&self, turbine: &str, edition: Edition) -> bool {
         if !self.annex.is_closed() || edition == Edition::Rules6 {
             return self.annex.unchecked.contains(turbine);
@@ -109,8 +110,9 @@ impl Work {
 
 /// The turbines on which a person's retraction may stand that the ledger does not show.
 ///
-/// Rules 6 took an operator's for a plant's, let a plant lift it, and deleted any bar at a proving. Nothing
-/// is left to tell by. So each of these needs a word, and no plant's counts until it has had a person's.
+/// Rules 6 took an operator's for a plant's, let a plant lift it, and deleted any bar at a proving.
+/// Nothing is left to tell by. So each of these needs an isolation report, and no plant's counts
+/// until it has had a person's.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Unchecked(BTreeMap<String, Vec<String>>);
 

@@ -31,8 +31,9 @@ impl From<&Owner> for Authority {
     }
 }
 
-/// With no register any member gives a word, and readers then listen for that member's silence alone.
-/// So it may not take the place of another's, unless it has heard the plant and that one has not.
+/// With no register any member gives an isolation report, and readers then listen for that member's
+/// silence alone. So it may not take the place of another's, unless it has heard the plant and that
+/// one has not.
 fn ensure_may_speak_in_a_trial(
     live: &Lockout,
     is_a_plants: bool,

@@ -1,12 +1,13 @@
 //! Group isolation: the turbines of a string are locked out together, and protect their people together.
 //!
-//! Each *part* is an ordinary lockout, with its own word, its one crew and its locks. So all that watches over
-//! a turbine watches over a part. The group only ties them:
+//! Each *part* is an ordinary lockout, with its own isolation report, its one crew and its locks.
+//! So all that watches over a turbine watches over a part. The group only ties them:
 //!
 //! - All parts are locked out by one decision, or none. They stay its parts, whatever the register says later.
 //! - No part is released while any part has a lock, a hold or a crew.
 //! - A NOT isolated on one part bars all.
-//! - No part is safe unless every part is still locked out and has its own word or proving.
+//! - No part is safe unless every part is still locked out and has its own isolation report or
+//!   proving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -110,7 +111,8 @@ impl Work {
             self.lockouts.lock_out(Lockout { id: *lockout, ..self.lockout(turbine, case)? })
         };
         let changes = group.parts.iter().map(lock_out).collect::<Result<_, _>>()?;
-        // People give words and release by the group's name, which must then mean one string.
+        // People give isolation reports and release by the group's name, which must then mean one
+        // string.
         let mut live = self.supplement.iter().flat_map(|it| it.groups.iter());
         match live.find(|it| is_same_name(&it.name, name)) {
             Some(namesake) => Err(Refusal::GroupLocked { lockout: namesake.id }),
@@ -196,8 +198,9 @@ impl Work {
         self.stops().all(|it| !self.is_under(lockout, it)).then_some(basis)
     }
 
-    /// A permit is cut from the entry that last changed its lockout. A resume, or a word on another part, can
-    /// make a lockout safe and leave that entry without one. So any node may then ask for a new entry.
+    /// A permit is cut from the entry that last changed its lockout. A resume, or an isolation
+    /// report on another part, can make a lockout safe and leave that entry without one. So any
+    /// node may then ask for a new entry.
     pub(super) fn renew_permit(
         &self,
         id: Hash,

@@ -110,7 +110,7 @@ pub(crate) struct Case<'a> {
 }
 
 impl<'a> Case<'a> {
-    /// Who asked, on its node's word.
+    /// Who asked, on its node's isolation report.
     fn token(&self) -> Option<String> {
         Some(format!("{} at {}", self.request.operator, self.roster.get(self.author)?.name))
     }
@@ -247,11 +247,11 @@ impl Work {
                 supplement.stops.retain(|it| it.id != stop);
                 supplement.resumed_at = position;
             }
-            Change::Doubt(doubt, word) => {
+            Change::Doubt(doubt, report) => {
                 self.restored.doubt(&doubt);
                 if let Doubt::Turbine(row) = doubt {
                     let turbines = vec![row.name];
-                    let change = lockouts::Change::Word { turbines, word, person: None };
+                    let change = lockouts::Change::Report { turbines, report, person: None };
                     self.lockouts.make(change, position, edition);
                 }
             }
@@ -277,7 +277,7 @@ impl Work {
                         .iter()
                         .for_each(|it| supplement.departures.note(it, &register, position));
                     supplement.stops.iter_mut().for_each(|it| it.take_in_newcomers(&register));
-                    self.doubt_words_from_before_their_rows(&register, position);
+                    self.doubt_reports_from_before_their_rows(&register, position);
                 }
                 self.register = Some(Arc::new(register));
             }
@@ -295,13 +295,13 @@ impl Work {
     }
 
     /// A turbine's plant may go on speaking to the platform that it had, whose silence no longer counts.
-    /// So the turbine needs a word, even if its row comes back later.
+    /// So the turbine needs an isolation report, even if its row comes back later.
     fn bar_moved_turbines(&mut self, next: &Register, now: Timestamp) {
         let rows = self.register.iter().flat_map(|it| it.turbines());
         for (was, platform) in rows.filter_map(|it| Some((it, it.platform.as_ref()?))) {
             let row = next.turbine(&was.name).ok().filter(|it| it.name == was.name);
             if row.is_none_or(|it| it.platform != was.platform) {
-                self.lockouts.require_word(&was.name);
+                self.lockouts.require_report(&was.name);
                 self.annex.moves.insert(platform, &was.name, now);
             }
         }
@@ -323,8 +323,8 @@ impl Work {
         (self.offers, self.retakes, self.annex.keyed) = Default::default();
     }
 
-    /// For a change of the roster at `position`. With no register, any member can take a word back.
-    /// Gives the turbines whose word it has voided.
+    /// For a change of the roster at `position`. With no register, any member can take an isolation
+    /// report back. Gives the turbines whose report it has voided.
     pub fn heed_departures(
         &mut self,
         before: &Roster,
@@ -343,7 +343,7 @@ impl Work {
             position,
         );
         let turbines = register.turbines().filter(|it| platform(&it.name).is_some_and(has_left));
-        turbines.for_each(|it| self.lockouts.require_word(&it.name));
+        turbines.for_each(|it| self.lockouts.require_report(&it.name));
         let voided = self.lockouts.iter().filter(|it| it.changed_at == position);
         voided.map(|it| it.turbine.clone()).take(LISTED_TURBINES_MAX).collect()
     }
@@ -369,14 +369,14 @@ impl Work {
             let (dispatcher, due) = (self.asker(case), time.after(request.due_in.unwrap_or(SHIFT)));
             Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
-        let word = |isolated| Isolation { isolated, by: author, said: time, source: None };
+        let report = |isolated| Isolation { isolated, by: author, said: time, source: None };
         self.ensure_no_doubt(self.rows_behind(case).into_iter())?;
         self.ensure_not_stopped(case)?;
         let change = match &request.decision {
             _ if let Some(turbine) = case.lost_bar() => {
-                lockouts.retract(vec![turbine.clone()], word(false), case.token())
+                lockouts.retract(vec![turbine.clone()], report(false), case.token())
             }
-            Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), word(false))),
+            Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), report(false))),
             Decision::EndHold { hold, .. } => lockouts.end_hold(hold),
             // It was final, and it still does what a lockout is for.
             Decision::Lockout { turbine }
@@ -431,7 +431,7 @@ impl Work {
             Decision::Isolation { lockout, after, source } => lockouts.isolate(
                 *lockout,
                 *after,
-                Isolation { source: source.clone(), ..word(true) },
+                Isolation { source: source.clone(), ..report(true) },
             ),
             Decision::ProveDead { lockout, after, person, lasts } => {
                 let by = self.register()?.person(person)?.name.clone();
@@ -441,10 +441,10 @@ impl Work {
                 let row = self.register()?.turbine(&lockouts.lockout(*lockout)?.turbine);
                 let lifts =
                     case.edition == Edition::Rules6 || !row.is_ok_and(|it| it.platform.is_some());
-                let word = ProvedDead { by, countersigned_by, since, until };
-                lockouts.prove_dead(*lockout, *after, word, lifts)
+                let report = ProvedDead { by, countersigned_by, since, until };
+                lockouts.prove_dead(*lockout, *after, report, lifts)
             }
-            Decision::Retraction(it) => self.retract(it, word(false), case),
+            Decision::Retraction(it) => self.retract(it, report(false), case),
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
                 let person = self.register()?.person(person)?.name.clone();
@@ -497,7 +497,7 @@ impl Work {
         self.unless_a_part_is_in_use(change).map(Change::Lockouts)
     }
 
-    /// No crew goes to work, and no word counts, by a row that is in doubt.
+    /// No crew goes to work, and no isolation report counts, by a row that is in doubt.
     fn rows_behind(&self, case: &Case) -> Vec<Doubt> {
         let decision = &case.request.decision;
         let opens = decision.crew().is_some() || matches!(decision, Decision::Isolation { .. });
@@ -554,7 +554,8 @@ impl Work {
     fn lockout(&self, turbine: &String, case: &Case) -> Result<Lockout, Refusal> {
         let listed = self.register.as_ref().map(|it| it.turbine(turbine)).transpose()?;
         let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
-        // It may have been in force in a former fleet, under this id, and have had words there.
+        // It may have been in force in a former fleet, under this id, and have had isolation
+        // reports there.
         let (Request { after, consent, .. }, fleet) = (case.request, case.crypto.fleet());
         let names_this_fleet = match case.request.with_lockout(case.edition) {
             Some(_) => consent.iter().any(|it| it.after.contains(&fleet)),
@@ -675,7 +676,7 @@ impl Work {
             };
         for lockout @ Lockout { turbine, .. } in self.lockouts.iter() {
             let holds = match (before.turbine(turbine), after.turbine(turbine)) {
-                // Its word ends as the row comes in.
+                // Its isolation report ends as the row comes in.
                 (Err(_), _) if case.edition >= Edition::Rules8 => true,
                 (Err(_), listed) => !listed.is_ok_and(|it| it.needs_isolation),
                 // A lockout of a group has fixed its parts.

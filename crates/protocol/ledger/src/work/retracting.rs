@@ -1,9 +1,10 @@
 //! Which turbines a NOT isolated bars, and whose bar that is.
 //!
-//! **The order grants every NOT isolated that names a turbine, whichever member brings it.** An honest word
-//! from a node that was behind has the same bytes as a liar's, and to refuse the honest one can kill. So a
-//! captured node can bar every turbine, as anyone can press an emergency stop. That frees nothing, and
-//! [`Supplement`](super::supplement::Supplement) keeps count so that every node can name the member.
+//! **The order grants every NOT isolated that names a turbine, whichever member brings it.** An
+//! honest report from a node that was behind has the same bytes as a liar's, and to refuse the
+//! honest one can kill. So a captured node can bar every turbine, as anyone can press an emergency
+//! stop. That frees nothing, and [`Supplement`](super::supplement::Supplement) keeps count so that
+//! every node can name the member.
 //!
 //! A signature never decides the verdict. It only says who spoke.
 //!
@@ -27,17 +28,17 @@ impl Work {
     pub(super) fn retract(
         &self,
         retracted: &Retracted,
-        word: Isolation,
+        report: Isolation,
         case: &Case,
     ) -> Result<Change, Refusal> {
         if case.edition < Edition::Rules8 {
-            return self.retract_by_rules_7(retracted, word, case);
+            return self.retract_by_rules_7(retracted, report, case);
         }
         let turbines = self.readings(retracted, case)?;
         let is_own_plants = !case.request.is_by_a_person()
             && turbines.iter().all(|turbine| self.is_or_was_authors(turbine, case));
         let person = self.name_of_speaker(case).filter(|_| !is_own_plants);
-        self.lockouts.retract(self.with_other_parts(turbines), word, person)
+        self.lockouts.retract(self.with_other_parts(turbines), report, person)
     }
 
     /// All the turbines that a retraction could mean, and at least one. It bars the rest of their groups too.

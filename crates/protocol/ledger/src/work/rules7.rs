@@ -92,13 +92,15 @@ impl Work {
     pub(super) fn retract_by_rules_7(
         &self,
         it: &Retracted,
-        word: Isolation,
+        report: Isolation,
         case: &Case,
     ) -> Result<Change, Refusal> {
         let (turbines, person) = (self.readings_by_rules_7(it, case)?, self.speaker(it, case));
         match self.id_to_remember(it, case) {
-            Some(id) => Ok(Change::RetractId { turbines, word, named: RetractedId { id, person } }),
-            None => self.lockouts.retract(turbines, word, person),
+            Some(id) => {
+                Ok(Change::RetractId { turbines, report, named: RetractedId { id, person } })
+            }
+            None => self.lockouts.retract(turbines, report, person),
         }
     }
 
@@ -223,13 +225,13 @@ impl Work {
         all
     }
 
-    /// Its platform may, and so may one that it has lately left, or whoever gave the word before there
-    /// was a register to name one.
+    /// Its platform may, and so may one that it has lately left, or whoever gave the isolation
+    /// report before there was a register to name one.
     fn speaks_for(&self, &Case { roster, author, time, .. }: &Case, turbine: &str) -> bool {
         let Ok(listed) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
-        let word = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation.as_ref());
+        let report = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation.as_ref());
         listed.platform.as_ref().and_then(|it| roster.by_name(it)) == Some(author)
-            || word.is_some_and(|word| word.isolated && word.by == author)
+            || report.is_some_and(|report| report.isolated && report.by == author)
             || roster
                 .get(author)
                 .is_some_and(|it| self.annex.moves.has_left(&it.name, turbine, time))

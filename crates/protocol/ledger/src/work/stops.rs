@@ -1,7 +1,8 @@
 //! Stop-work: a supervisor stops all work on a group of turbines, or on the whole fleet.
 //!
-//! A stop says nothing of isolation, so it ends no word. While it stands, no crew is sent to its turbines and
-//! no entry holds a permit for them. Locks, clears, releases and NOT isolated are judged as ever.
+//! A stop says nothing of isolation, so it ends no report. While it stands, no crew is sent to its
+//! turbines and no entry holds a permit for them. Locks, clears, releases and NOT isolated are
+//! judged as ever.
 //!
 //! **Only a controller's resume lifts a stop.** A stop never expires and can't be withdrawn. It covers each
 //! turbine that has been in its group since it was drafted, so no change of the register lifts it either. Stops

@@ -175,8 +175,8 @@ impl Supplement {
 }
 
 impl Work {
-    /// Comes before each head of rules 8. Older rules took words on weaker evidence, and let some turbines
-    /// do without. So every live lockout needs a new word or a new proving.
+    /// Comes before each head of rules 8. Older rules took isolation reports on weaker evidence,
+    /// and let some turbines do without. So every live lockout needs a new report or a new proving.
     pub fn open_supplement(&mut self, position: u64) {
         if self.supplement.is_none() {
             self.supplement = Some(Supplement::default());
@@ -189,8 +189,8 @@ impl Work {
     }
 
     /// For a register that is about to replace the present one. With no register, any member could give
-    /// a word. And only a turbine's row says which platform watches over it.
-    pub(super) fn doubt_words_from_before_their_rows(&mut self, next: &Register, position: u64) {
+    /// an isolation report. And only a turbine's row says which platform watches over it.
+    pub(super) fn doubt_reports_from_before_their_rows(&mut self, next: &Register, position: u64) {
         let gets_its_row = |turbine: &str| match &self.register {
             Some(before) => before.turbine(turbine).is_err() && next.turbine(turbine).is_ok(),
             None => true,

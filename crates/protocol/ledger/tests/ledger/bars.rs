@@ -130,7 +130,7 @@ fn it_follows_its_turbine_through_every_spelling() {
 }
 
 #[test]
-fn a_name_that_becomes_two_rows_bars_each_until_its_own_word() {
+fn a_name_that_becomes_two_rows_bars_each_until_its_own_report() {
     let turbines = vec![turbine("A01-02", false)];
     let mut fleet = Fleet::with(&Amendment { turbines, ..founding() });
     fleet.ask(VESSEL, &["ada"], retraction("A01-02")).unwrap();
@@ -150,12 +150,12 @@ fn one_that_rules_6_left_under_an_old_spelling_stands_and_can_be_lifted() {
 }
 
 #[test]
-fn a_turbine_that_has_left_its_platform_is_barred_until_a_word() {
+fn a_turbine_that_has_left_its_platform_is_barred_until_a_report() {
     let at = |platform: Option<&str>| {
         let platform = platform.map(String::from);
         rows(vec![Turbine { platform, position: (1, 1), ..turbine("T002", false) }], &[])
     };
-    for (changes, needs_word) in [
+    for (changes, needs_report) in [
         (vec![at(Some("p001"))], false),
         (vec![at(Some("p002"))], true),
         (vec![at(None)], true),
@@ -164,7 +164,7 @@ fn a_turbine_that_has_left_its_platform_is_barred_until_a_word() {
     ] {
         let mut fleet = Fleet::with(&founding());
         changes.iter().for_each(|it| _ = fleet.change(it.clone()).unwrap());
-        assert_eq!(fleet.ledger.is_retracted("T002"), needs_word, "{changes:?}");
+        assert_eq!(fleet.ledger.is_retracted("T002"), needs_report, "{changes:?}");
         fleet.send_crew("T002");
         assert!(!fleet.live().is_safe_to_board());
     }
@@ -220,7 +220,7 @@ fn a_key_that_has_ended_bars_any_turbine_however_long_ago_and_names_its_owner() 
 }
 
 #[test]
-fn a_signed_word_takes_a_supervisor_and_may_always_have_one() {
+fn a_signed_report_takes_a_supervisor_and_may_always_have_one() {
     let (mut fleet, ..) = Fleet::at_work();
     assert_eq!(fleet.ask(PLATFORM, &["ada"], fleet.word(None)), Err(Refusal::NotSupervisor));
     assert_eq!(fleet.ask(VESSEL, &["sam"], fleet.word(None)), Err(Refusal::NotPlatform));
@@ -238,7 +238,7 @@ fn with_no_register_a_persons_is_lifted_by_hand_and_not_by_a_plant() {
 }
 
 #[test]
-fn with_no_register_no_word_hides_another_members() {
+fn with_no_register_no_report_hides_another_members() {
     for (first, second) in [(Some("mqtt"), None), (Some("mqtt"), Some("opcua")), (None, None)] {
         let mut fleet = Fleet::of(4);
         fleet.decide(0, lockout("T1")).unwrap();

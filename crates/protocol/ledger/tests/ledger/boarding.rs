@@ -1,4 +1,5 @@
-//! Under rules 8 a permit takes a register, and a word or a proving for this very lockout.
+//! Under rules 8 a permit takes a register, and an isolation report or a proving for this very
+//! lockout.
 
 use tidewatch_fleet::{Hash, Rules};
 use tidewatch_ledger::{
@@ -18,7 +19,7 @@ impl Fleet {
 }
 
 #[test]
-fn a_row_that_asks_for_no_word_gets_no_permit_without_one() {
+fn a_row_that_asks_for_no_report_gets_no_permit_without_one() {
     let (mut fleet, ..) = Fleet::at_work();
     assert_eq!((fleet.last_permit(), fleet.live().is_safe_to_board()), (None, false));
     fleet.plant_answers().unwrap();
@@ -36,8 +37,9 @@ fn a_turbine_with_no_platform_needs_a_proving() {
     assert!(matches!(fleet.last_permit(), Some(Basis::ProvedDead(_))));
 }
 
-/// With a crew on the turbine, and a word from the member that the register will name as its platform.
-fn trial_with_a_word(turbine: &str) -> (Fleet, Hash) {
+/// With a crew on the turbine, and an isolation report from the member that the register will name
+/// as its platform.
+fn trial_with_a_report(turbine: &str) -> (Fleet, Hash) {
     let mut fleet = Fleet::of(4);
     let id = fleet.decide(1, lockout(turbine)).unwrap();
     fleet.decide(1, dispatch(id, "C1")).unwrap();
@@ -46,16 +48,16 @@ fn trial_with_a_word(turbine: &str) -> (Fleet, Hash) {
 }
 
 #[test]
-fn a_trial_fleet_grants_no_permit_even_on_a_word() {
-    let (fleet, _) = trial_with_a_word("T001");
+fn a_trial_fleet_grants_no_permit_even_on_a_report() {
+    let (fleet, _) = trial_with_a_report("T001");
     assert!(!fleet.ledger.gives_permits());
     assert!(fleet.entries.iter().all(|it| it.scope.boarding.is_none()));
 }
 
 #[test]
-fn a_word_from_before_the_register_ends_as_the_register_comes_in() {
+fn a_report_from_before_the_register_ends_as_the_register_comes_in() {
     for name in ["T001", "T002", "Unlisted"] {
-        let (mut fleet, id) = trial_with_a_word(name);
+        let (mut fleet, id) = trial_with_a_report(name);
         let pending = fleet.word(None);
         fleet.enact(Act::Register(Box::new(founding()))).unwrap();
         assert!(fleet.ledger.gives_permits() && !fleet.live().is_safe_to_board());
@@ -68,7 +70,7 @@ fn a_word_from_before_the_register_ends_as_the_register_comes_in() {
 }
 
 #[test]
-fn the_move_to_rules_8_ends_every_word_and_proving_and_those_that_are_pending() {
+fn the_move_to_rules_8_ends_every_report_and_proving_and_those_that_are_pending() {
     let before: [fn(&mut Fleet); 3] = [
         |_| {},
         |fleet| _ = fleet.decide(PLATFORM, fleet.word(None)).unwrap(),
@@ -86,7 +88,7 @@ fn the_move_to_rules_8_ends_every_word_and_proving_and_those_that_are_pending() 
         assert_eq!(fleet.order(&[]), []);
         assert!(fleet.ledger.gives_permits() && !fleet.live().is_safe_to_board());
         assert_eq!(fleet.decide(PLATFORM, pending), Err(Refusal::Superseded));
-        // Rules 6 may have dropped a person's NOT isolated, so the first word since is by hand.
+        // Rules 6 may have dropped a person's NOT isolated, so the first report since is by hand.
         assert_eq!(fleet.plant_answers().is_ok(), rules == 7);
         fleet.decide(PLATFORM, fleet.word(None)).unwrap();
         assert_eq!(fleet.last_permit(), Some(Basis::Platform));
@@ -98,7 +100,7 @@ fn the_move_to_rules_8_ends_every_word_and_proving_and_those_that_are_pending() 
 }
 
 #[test]
-fn a_permit_that_rules_7_granted_with_no_word_does_not_verify() {
+fn a_permit_that_rules_7_granted_with_no_report_does_not_verify() {
     let mut fleet = Fleet::on_rules(7, &founding());
     let verify = |fleet: &Fleet| {
         let Proof::Finality(proof) = finality(fleet, fleet.ledger.position()) else { panic!() };

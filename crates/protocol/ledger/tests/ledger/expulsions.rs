@@ -1,19 +1,21 @@
-//! Convictions by sums, which may be of many members at once.
+//! Convictions by aggregates, which may be of many members at once.
 
-use tidewatch_fleet::{CheckedSum, Evidence, Hash, Height, MemberId, Purpose, Sum, codec, trial};
+use tidewatch_fleet::{
+    Aggregate, CheckedAggregate, Evidence, Hash, Height, MemberId, Purpose, codec, trial,
+};
 use tidewatch_ledger::{Act, Decision, EquivocationProof, Proof, ProofError};
 
 use crate::fleet::{Fleet, admit, keys};
 
 /// Each triple is a member, its key and its content.
-fn sum(
+fn aggregate(
     fleet: &Fleet,
     epoch: u64,
     signed: impl IntoIterator<Item = (u16, usize, u64)>,
-) -> CheckedSum {
+) -> CheckedAggregate {
     let sign = |(id, key, content)| {
         let (key, content) = (trial::member_key(key), Hash::of("content", &content));
-        fleet.crypto.sign_sum(
+        fleet.crypto.sign_aggregate(
             &key,
             MemberId(id),
             Purpose::Event,
@@ -22,13 +24,14 @@ fn sum(
         )
     };
     let terms: Vec<_> = signed.into_iter().map(sign).collect();
-    fleet.crypto.add_sums(&Vec::from_iter(&terms))
+    fleet.crypto.add_aggregates(&Vec::from_iter(&terms))
 }
 
 /// Beside an honest member, which is in both branches.
 fn fork(fleet: &Fleet, epoch: u64, member: u16, key: usize) -> Evidence {
-    let branches = [1, 2].map(|content| sum(fleet, epoch, [(0, 0, 1), (member, key, content)]));
-    Evidence::of_sums(&fleet.crypto, &branches.each_ref()).unwrap()
+    let branches =
+        [1, 2].map(|content| aggregate(fleet, epoch, [(0, 0, 1), (member, key, content)]));
+    Evidence::of_aggregates(&fleet.crypto, &branches.each_ref()).unwrap()
 }
 
 /// Whether the proposal was granted.
@@ -58,11 +61,11 @@ fn a_third_of_480_are_expelled_by_one_decision_and_one_small_succession() {
     let line = |(number, is_row): (u16, bool)| {
         let members = (0..480u16).filter(|id| number == if is_row { id / 22 } else { id % 22 });
         let content = |id| u64::from(is_forker(id)) * (2 * u64::from(id) + u64::from(is_row));
-        sum(&fleet, 0, members.map(|id| (id, id.into(), content(id))))
+        aggregate(&fleet, 0, members.map(|id| (id, id.into(), content(id))))
     };
     let lines: Vec<_> =
         (0..22).flat_map(|number| [(number, true), (number, false)]).map(line).collect();
-    let evidence = Evidence::of_sums(&fleet.crypto, &Vec::from_iter(&lines)).unwrap();
+    let evidence = Evidence::of_aggregates(&fleet.crypto, &Vec::from_iter(&lines)).unwrap();
     assert!(codec::encoded_len(&evidence) < 12_000);
     assert_eq!(prove(&fleet, "p002", &evidence, 0), Ok(()));
     assert_eq!(prove(&fleet, "p001", &evidence, 0), Err(ProofError::WrongMember));
@@ -90,13 +93,17 @@ fn every_proof_that_one_head_orders_counts() {
 }
 
 #[test]
-fn sums_that_agree_convict_nobody_and_sums_at_the_limit_still_convict() {
+fn aggregates_that_agree_convict_nobody_and_aggregates_at_the_limit_still_convict() {
     let mut fleet = Fleet::of(4);
     let [one, two] = [1, 2].map(|content| {
-        sum(&fleet, 0, [(0, 0, 1); Sum::MULTIPLICITY_MAX].into_iter().chain([(1, 1, content)]))
+        aggregate(
+            &fleet,
+            0,
+            [(0, 0, 1); Aggregate::MULTIPLICITY_MAX].into_iter().chain([(1, 1, content)]),
+        )
     });
-    assert_eq!(Evidence::of_sums(&fleet.crypto, &[&one, &one]), None);
-    let evidence = Evidence::of_sums(&fleet.crypto, &[&one, &two]).unwrap();
+    assert_eq!(Evidence::of_aggregates(&fleet.crypto, &[&one, &one]), None);
+    let evidence = Evidence::of_aggregates(&fleet.crypto, &[&one, &two]).unwrap();
     assert!(expel(&mut fleet, 0, [evidence]));
     assert_eq!(fleet.weights(), [1, 0, 1, 1]);
 }
@@ -134,8 +141,8 @@ fn false_evidence_is_checked_once_for_each_key_that_brings_it() {
 #[test]
 fn the_last_voter_is_never_expelled() {
     let mut fleet = Fleet::of(2);
-    let both = [1, 2].map(|content| sum(&fleet, 0, [(0, 0, content), (1, 1, content)]));
-    let evidence = Evidence::of_sums(&fleet.crypto, &both.each_ref()).unwrap();
+    let both = [1, 2].map(|content| aggregate(&fleet, 0, [(0, 0, content), (1, 1, content)]));
+    let evidence = Evidence::of_aggregates(&fleet.crypto, &both.each_ref()).unwrap();
     assert!(expel(&mut fleet, 0, [evidence]));
     assert_eq!(fleet.weights(), [0, 1]);
 }

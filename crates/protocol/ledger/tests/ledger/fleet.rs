@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    Claim, Crypto, Equivocation, Evidence, Genesis, Hash, Height, MemberId, Purpose, SecretKey,
-    SignedClaim, StartId, Timestamp, codec, trial,
+    Claim, Crypto, Equivocation, Evidence, Genesis, Hash, Height, IncarnationId, MemberId, Purpose,
+    SecretKey, SignedClaim, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Lockout, Motion, Once,
@@ -84,7 +84,7 @@ impl Fleet {
         sequence: u64,
         request: Request,
     ) -> Proposal {
-        let origin = Origin { author: MemberId(author), start: StartId(start), sequence };
+        let origin = Origin { author: MemberId(author), start: IncarnationId(start), sequence };
         let key = secret_of(&self.ledger.roster().members[usize::from(author)].key);
         Proposal::sign(&self.crypto, &key, origin, self.time, request)
     }

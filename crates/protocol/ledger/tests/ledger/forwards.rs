@@ -1,6 +1,6 @@
 //! What a retired key can still do, when another member forwards what it signed.
 
-use tidewatch_fleet::{Hash, StartId, Timestamp, trial};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp, trial};
 use tidewatch_ledger::{
     Act, Decision, Enclosed, Forward, Origin, Proposal, Refusal, Request, start_under,
 };
@@ -84,7 +84,7 @@ fn a_thief_neither_silences_the_new_key_nor_withdraws_a_lockout() {
     let forge = |origin, made, decision| {
         Proposal::sign(&crypto, &stolen, origin, made, Request::by("ada", decision))
     };
-    let starts = (0..40).map(|start| Origin { start: StartId(start), ..real.origin() });
+    let starts = (0..40).map(|start| Origin { start: IncarnationId(start), ..real.origin() });
     for origin in starts.chain([real.origin()]) {
         let forged = forge(origin, Timestamp(u64::MAX / 2), lockout("Far"));
         assert_eq!(forward(&mut fleet, HOLDER, &forged).len(), 1);
@@ -162,7 +162,7 @@ fn what_a_lost_member_saved_is_judged_once_after_a_refounding_and_granted_if_it_
 
 /// The thief has seen the next key in the motion.
 fn start_of_the_next_key() -> u64 {
-    start_under(StartId(7), trial::member_key(9).public()).0
+    start_under(IncarnationId(7), trial::member_key(9).public()).0
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn no_part_is_released_while_another_has_a_lock_or_a_crew_whatever_the_register_
 }
 
 #[test]
-fn no_part_is_safe_until_each_has_its_word_and_a_not_isolated_on_one_bars_all() {
+fn no_part_is_safe_until_each_has_its_report_and_a_not_isolated_on_one_bars_all() {
     let (mut fleet, [first, _], _) = Fleet::on_a_string();
     fleet.isolate("T001");
     assert_eq!((fleet.basis("T001"), fleet.last_permit()), (None, None));

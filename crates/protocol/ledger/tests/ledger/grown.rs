@@ -14,7 +14,7 @@ fn survives<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value
 }
 
 #[test]
-fn a_word_with_no_source() {
+fn a_report_with_no_source() {
     let lockout = Hash([7; 32]);
     for after in [None, Some(812)] {
         let word = |source| Decision::Isolation { lockout, after, source };
@@ -37,7 +37,7 @@ fn an_amendment_with_no_signing_origin() {
 }
 
 #[test]
-fn a_permit_on_a_platforms_word_or_none() {
+fn a_permit_on_a_platforms_report_or_none() {
     for (basis, before) in [(Basis::Unasked, false), (Basis::Platform, true)] {
         assert_eq!((codec::encode(&basis), json!(basis)), (codec::encode(&before), json!(before)));
         survives(basis);

@@ -1,6 +1,6 @@
 //! Limits that only the journal admits, held to what the documents promise.
 
-use tidewatch_fleet::{StartId, codec, trial};
+use tidewatch_fleet::{IncarnationId, codec, trial};
 use tidewatch_ledger::Decision::{LockOn, Release};
 use tidewatch_ledger::trial::Phone;
 use tidewatch_ledger::{
@@ -62,7 +62,7 @@ fn a_retraction_under_a_name_with_two_readings_stands_for_both() {
 
 /// One form of each is `A101`, though they are not one name.
 #[test]
-fn a_word_on_one_turbine_does_not_lift_the_retraction_of_another() {
+fn a_report_on_one_turbine_does_not_lift_the_retraction_of_another() {
     let mut fleet = Fleet::of(4);
     fleet.decide(0, retraction("A10-01")).unwrap();
     let other = fleet.decide(0, lockout("A01-01")).unwrap();
@@ -126,7 +126,7 @@ fn a_zone_in_an_address_gets_into_no_ledger() {
 #[should_panic(expected = "it has no verdict")] // docs/known-issues.md
 fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() {
     let mut fleet = Fleet::of(4);
-    let lasting = |start| Memory::Lasting.start(StartId(start)).0;
+    let lasting = |start| Memory::Lasting.start(IncarnationId(start)).0;
     let waiting = fleet.sign_as(0, lasting(0), 0, lockout("T1"));
     fleet.wait(MINUTE);
     let later = (1..=1025).map(|start| fleet.sign_as(0, lasting(start), 0, lockout("T2")));

@@ -209,14 +209,14 @@ fn an_override_is_refused_though_whoever_came_aboard_since_has_left_again() {
     fleet.ask(0, &["sam"], Clear { dispatch: crew }).unwrap();
     assert_eq!(fleet.ask(0, &["cat", "cy"], order), Err(Refusal::NotAsSigned));
 
-    // A word changes nobody's place, or a plant could hold an override up.
+    // An isolation report changes nobody's place, or a plant could hold an override up.
     let order = fleet.overriding(&[], None, true);
     fleet.decide(PLATFORM, retraction("T002")).unwrap();
     fleet.ask(0, &["cat", "cy"], order).unwrap();
 }
 
 #[test]
-fn only_its_own_platforms_latest_word_makes_a_turbine_safe_to_board() {
+fn only_its_own_platforms_latest_report_makes_a_turbine_safe_to_board() {
     let mut fleet = Fleet::with(&founding());
     let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();

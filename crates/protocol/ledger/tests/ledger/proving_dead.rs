@@ -1,4 +1,4 @@
-//! A turbine whose platform is switched off is boarded on two people's word.
+//! A turbine whose platform is switched off is boarded on two people's isolation report.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::site::{PLATFORM, founding};
 const VESSEL: u16 = 3;
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn awaiting_a_word() -> (Fleet, Hash) {
+fn awaiting_a_report() -> (Fleet, Hash) {
     let mut fleet = Fleet::with(&founding());
     let id = fleet.ask(VESSEL, &["sam"], lockout("T001")).unwrap();
     fleet.ask(VESSEL, &["sam"], dispatch(id, "C1")).unwrap();
@@ -29,7 +29,7 @@ fn basis(fleet: &Fleet) -> Option<Basis> {
 
 #[test]
 fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
-    let (mut fleet, _) = awaiting_a_word();
+    let (mut fleet, _) = awaiting_a_report();
     for (person, signers, refusal) in [
         ("sam", &["sam"][..], Refusal::SignatureNeeded),
         ("sam", &["sam", "sue"], Refusal::NotController),
@@ -50,7 +50,7 @@ fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
 
 #[test]
 fn it_lasts_from_its_signing_and_no_permit_outlasts_it() {
-    let (mut fleet, id) = awaiting_a_word();
+    let (mut fleet, id) = awaiting_a_report();
     let request = fleet.signed(VESSEL, &["sam", "cat"], proving(&fleet, "sam"));
     let until = fleet.time.after(HOUR);
     fleet.wait(MINUTE * 4);
@@ -79,7 +79,7 @@ fn any_later_retraction_ends_it() {
         |fleet| fleet.enact(Act::Remove { member: "p001".into() }),
     ];
     for end in ends {
-        let (mut fleet, _) = awaiting_a_word();
+        let (mut fleet, _) = awaiting_a_report();
         fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
         end(&mut fleet).unwrap();
         assert_eq!((basis(&fleet), &fleet.live().proved_dead), (None, &None));
@@ -88,7 +88,7 @@ fn any_later_retraction_ends_it() {
 
 #[test]
 fn a_signing_that_began_before_a_retraction_does_not_override_it() {
-    let (mut fleet, _) = awaiting_a_word();
+    let (mut fleet, _) = awaiting_a_report();
     let early = fleet.signed(VESSEL, &["sam", "cat"], proving(&fleet, "sam"));
     let no = fleet.sign(PLATFORM, retraction("T001"));
     let screened = fleet.ledger.screen(MemberId(VESSEL), &early, fleet.time, [&no].into_iter());
@@ -103,7 +103,7 @@ fn a_signing_that_began_before_a_retraction_does_not_override_it() {
 }
 
 #[test]
-fn a_retracted_turbine_needs_a_word_once_its_proving_has_lapsed() {
+fn a_retracted_turbine_needs_a_report_once_its_proving_has_lapsed() {
     let (mut fleet, ..) = Fleet::at_work();
     fleet.decide(PLATFORM, retraction("T002")).unwrap();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
@@ -112,8 +112,8 @@ fn a_retracted_turbine_needs_a_word_once_its_proving_has_lapsed() {
 }
 
 #[test]
-fn the_platforms_word_stands_beside_it_and_is_given_again_once_it_has_lapsed() {
-    let (mut fleet, lockout) = awaiting_a_word();
+fn the_platforms_report_stands_beside_it_and_is_given_again_once_it_has_lapsed() {
+    let (mut fleet, lockout) = awaiting_a_report();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
     let source = Some("mqtt".into());
     fleet.decide(PLATFORM, Decision::Isolation { lockout, after: None, source }).unwrap();

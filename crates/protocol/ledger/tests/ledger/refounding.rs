@@ -92,7 +92,7 @@ fn a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_a
 
 /// Its platform may have said "not isolated" since, and that may be left out.
 #[test]
-fn a_registered_turbine_waits_for_a_new_word_after_a_refounding() {
+fn a_registered_turbine_waits_for_a_new_report_after_a_refounding() {
     let (old, lockout, _) = Fleet::safe_at_work();
     assert!(old.live().is_safe_to_board());
     let refounding = draft(&old, &["p002", "p004"]);
@@ -109,7 +109,7 @@ fn a_registered_turbine_waits_for_a_new_word_after_a_refounding() {
 }
 
 #[test]
-fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
+fn no_report_from_before_a_refounding_names_a_retraction_after_it() {
     let mut old = Fleet::of(4);
     let held = old.decide(0, lockout("T1")).unwrap();
     old.decide(2, retraction("T1")).unwrap();
@@ -130,7 +130,7 @@ fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
 }
 
 #[test]
-fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
+fn no_report_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
     let mut old = Fleet::of(4);
     let refounding = draft(&old, &["p003", "p004"]);
     let (locks, no) = (old.sign(0, lockout("T1")), old.sign(1, retraction("T1")));
@@ -148,7 +148,7 @@ fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
 
 /// Before the checkpoint or after it, and through one refounding or two.
 #[test]
-fn no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
+fn no_report_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
     for (is_inherited, refoundings) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
         let mut fleet = Fleet::of(4);
         let locks = fleet.sign(0, lockout("T1"));
@@ -172,17 +172,17 @@ fn no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
 
 /// Its platform survives, and may have lost the disk that held a retraction.
 #[test]
-fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_its_own() {
+fn after_a_refounding_a_turbine_needs_one_report_and_a_lockout_that_is_made_again_its_own() {
     let mut old = Fleet::with(&founding());
     let request = old.signed(1, &["sam"], lockout("T002"));
     let again = old.sign_request(1, request);
     let refounding = draft(&old, &["p003", "p004"]);
     let mut new = old.followed_by(refounding);
-    for needs_word in [true, false] {
+    for needs_report in [true, false] {
         let after = new.ledger.receipt(MemberId(0), &lockout("T002"));
         let request = Request { after, ..new.signed(0, &["sam"], lockout("T002")) };
         let lockout = new.submit(0, request).unwrap();
-        assert_eq!((new.ledger.is_retracted("T002"), new.live().retraction), (needs_word, None));
+        assert_eq!((new.ledger.is_retracted("T002"), new.live().retraction), (needs_report, None));
         new.decide(PLATFORM, Decision::Isolation { lockout, after: None, source: None }).unwrap();
         new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
     }

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use tidewatch_fleet::{MemberId, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{IncarnationId, MemberId, Timestamp, codec, trial};
 use tidewatch_ledger::{Act, Decision, Memory, Proposal, SEQUENCE_WINDOW, start_under};
 
 use crate::fleet::{DAY, Fleet, MINUTE, keys, lockout, retraction};
@@ -12,7 +12,7 @@ fn idle() -> Decision {
 }
 
 fn lasting(drawn: u64) -> u64 {
-    Memory::Lasting.start(StartId(drawn)).0
+    Memory::Lasting.start(IncarnationId(drawn)).0
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn a_thief_of_one_key_does_not_silence_the_next() {
     let mut judged = Vec::new();
     for index in [9, 10] {
         let start_of =
-            |index, drawn| start_under(StartId(drawn), trial::member_key(index).public()).0;
+            |index, drawn| start_under(IncarnationId(drawn), trial::member_key(index).public()).0;
         let stolen = if index == 9 { 1 } else { index - 1 };
         let mut head = thefts(&mut fleet, |at| start_of(stolen, at));
         // The thief has seen the motion, and gets into its head too.

@@ -83,7 +83,7 @@ fn a_key_that_had_ended_bars_only_where_its_owner_is_at_work_and_only_for_a_mont
 }
 
 #[test]
-fn the_platform_that_a_turbine_has_left_can_retract_it_for_a_month_and_give_no_word() {
+fn the_platform_that_a_turbine_has_left_can_retract_it_for_a_month_and_give_no_report() {
     for (waits, counts) in [(DAY * 29, true), (DAY * 31, false)] {
         let mut fleet = Fleet::on_rules(7, &founding());
         let moved = Turbine { platform: Some("p002".into()), ..turbine("T002", false) };

@@ -116,7 +116,7 @@ fn a_deadline_moves_by_the_error_however_long_its_crew_was_out_or_the_stewards_t
 }
 
 #[test]
-fn a_turbine_whose_proving_it_ends_needs_a_word() {
+fn a_turbine_whose_proving_it_ends_needs_a_report() {
     let (mut fleet, ..) = Fleet::at_work();
     fleet.ask(0, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
     fleet.enact(Act::SetTime { to: fleet.time }).unwrap();

@@ -11,7 +11,7 @@ use tidewatch_ledger::{
 use crate::fleet::{Boardable, Fleet, dispatch, lockout};
 
 pub const DOMAIN: &str = "fleet.example";
-/// Of T001 and T002. Before rules 8, only T001 needed its word.
+/// Of T001 and T002. Before rules 8, only T001 needed its isolation report.
 pub const PLATFORM: u16 = 0;
 
 pub fn key(name: &str) -> SecretKey {

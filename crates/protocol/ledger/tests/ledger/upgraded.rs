@@ -109,7 +109,7 @@ fn a_key_that_its_node_does_not_know_retracts_once() {
 }
 
 #[test]
-fn a_turbine_that_rules_6_never_knew_takes_its_plants_word() {
+fn a_turbine_that_rules_6_never_knew_takes_its_plants_report() {
     let mut fleet = Fleet::on_rules_6(&founding());
     fleet.bring_in_rules_7();
     fleet

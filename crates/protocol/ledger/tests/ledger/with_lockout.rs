@@ -29,7 +29,7 @@ fn ask(fleet: &mut Fleet, turbine: &str, crew: &str) -> Result<Hash, Refusal> {
 }
 
 #[test]
-fn one_signing_makes_a_lockout_and_a_dispatch_that_still_need_a_word_and_end_in_turn() {
+fn one_signing_makes_a_lockout_and_a_dispatch_that_still_need_a_report_and_end_in_turn() {
     let mut fleet = Fleet::with(&founding());
     let id = ask(&mut fleet, "T002", "C1").unwrap();
     let said = words::request(fleet.entries[0].proposal.request());

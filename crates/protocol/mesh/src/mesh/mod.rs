@@ -259,9 +259,10 @@ impl Mesh {
         self.relaying = relaying;
     }
 
-    /// Say `true` while the node is level with the fleet and its beats come in time to count. The node then
-    /// stays in the grid, and states at least the rate that this takes. The estimate also falls when
-    /// telemetry gives way to a TCP flow, but decisions never do, and a guest's vote takes two hops more.
+    /// Say `true` while the node is level with the fleet and its round blocks come in time to
+    /// count. The node then stays in the grid, and states at least the rate that this takes. The
+    /// estimate also falls when telemetry gives way to a TCP flow, but decisions never do, and a
+    /// light peer's vote takes two hops more.
     pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
         if std::mem::replace(&mut self.is_keeping_up, is_keeping_up) != is_keeping_up {
             self.choose_partners();

@@ -78,7 +78,7 @@ impl Mesh {
         if self.partners.is_empty() { usual } else { usual.max(with_partners) }
     }
 
-    /// Whether NAT keeps it from so many partners that its sums would be full of holes.
+    /// Whether NAT keeps it from so many partners that its aggregates would be full of holes.
     pub fn is_shut_off_from_partners(&self) -> bool {
         self.out_of_reach().overlap(&self.partners) * 4 > self.partners.len()
     }
@@ -154,7 +154,7 @@ impl Mesh {
         if self.banished(now).contains(peer) {
             return false;
         }
-        // A relay that lacks a partner leaves a hole in every sum that it sends.
+        // A relay that lacks a partner leaves a hole in every aggregate that it sends.
         if self.links.len() < self.links_max() || self.partners.contains(peer) || via == Via::Lan {
             return true;
         }

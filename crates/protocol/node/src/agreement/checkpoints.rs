@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey,
-    Sum,
+    Aggregate, CheckedAggregate, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster,
+    Round, SecretKey,
 };
 use tidewatch_ledger::{Certificate, Checkpoint, Ledger};
 
@@ -43,7 +43,7 @@ pub(crate) struct Checkpoints {
     pub interim: Interim,
     findings: Findings,
     /// What has just come for a height with no tally, and from whom.
-    strays: Vec<(MemberId, Sum)>,
+    strays: Vec<(MemberId, Aggregate)>,
 }
 
 struct Open {
@@ -90,8 +90,10 @@ impl Checkpoints {
         let (height, mut tally) = (of.height, Tally::new(of, attesters));
         self.interim.start_from(height);
         let early = self.early.values_mut();
-        for heard in early.flat_map(|early| early.extract_if(.., |it| it.sum().height <= height)) {
-            if heard.sum().height == height {
+        for heard in
+            early.flat_map(|early| early.extract_if(.., |it| it.aggregate().height <= height))
+        {
+            if heard.aggregate().height == height {
                 tally.hear(crypto, heard, &mut self.findings);
             }
         }
@@ -109,22 +111,28 @@ impl Checkpoints {
         self.take(crypto, author, Heard::Alone(author, it.by(author)), head);
     }
 
-    /// Takes attestations that others have added up. A sum with any checkpoint in it but this
-    /// node's can convict, and can't count.
-    pub fn hear_sum(&mut self, crypto: &Crypto, from: MemberId, sum: CheckedSum, head: Height) {
-        if sum.purpose == Purpose::Attestation {
-            self.take(crypto, from, Heard::Summed(sum), head);
+    /// Takes attestations that others have added up. An aggregate with any checkpoint in it but
+    /// this node's can convict, and can't count.
+    pub fn hear_aggregate(
+        &mut self,
+        crypto: &Crypto,
+        from: MemberId,
+        aggregate: CheckedAggregate,
+        head: Height,
+    ) {
+        if aggregate.purpose == Purpose::Attestation {
+            self.take(crypto, from, Heard::Aggregated(aggregate), head);
         }
     }
 
     fn take(&mut self, crypto: &Crypto, from: MemberId, heard: Heard, head: Height) {
-        let height = heard.sum().height;
+        let height = heard.aggregate().height;
         if let (mut tallies, findings) = self.tallies()
             && let Some(tally) = tallies.find(|it| it.checkpoint.height == height)
         {
             return tally.hear(crypto, heard, findings);
         }
-        self.strays.push((from, heard.sum().clone()));
+        self.strays.push((from, heard.aggregate().clone()));
         if height > head {
             let early = self.early.entry(from).or_default();
             early.insert(0, heard);
@@ -138,22 +146,26 @@ impl Checkpoints {
     }
 
     /// The attestations to pass on, which differ from this node's own.
-    pub fn take_dissents(&mut self) -> Vec<(MemberId, Sum)> {
+    pub fn take_dissents(&mut self) -> Vec<(MemberId, Aggregate)> {
         std::mem::take(&mut self.findings.dissents)
     }
 
     /// The attestations of `members` that agree with this node's own, once each.
-    pub fn take_assents(&mut self, crypto: &Crypto, members: &MemberSet) -> Vec<(MemberId, Sum)> {
+    pub fn take_assents(
+        &mut self,
+        crypto: &Crypto,
+        members: &MemberSet,
+    ) -> Vec<(MemberId, Aggregate)> {
         let (tallies, findings) = self.tallies();
         tallies.flat_map(|it| it.take_assents(crypto, members, findings)).collect()
     }
 
-    pub fn take_strays(&mut self) -> Vec<(MemberId, Sum)> {
+    pub fn take_strays(&mut self) -> Vec<(MemberId, Aggregate)> {
         std::mem::take(&mut self.strays)
     }
 
     /// What has been heard since the last call, checkpoint by checkpoint.
-    pub fn take_unarchived(&mut self) -> Vec<Sum> {
+    pub fn take_unarchived(&mut self) -> Vec<Aggregate> {
         self.tallies().0.flat_map(|tally| std::mem::take(&mut tally.unarchived)).collect()
     }
 
@@ -173,7 +185,7 @@ impl Checkpoints {
     }
 
     /// The checked attestations to this node's checkpoints that have no certificate yet.
-    pub fn counted(&self) -> impl Iterator<Item = &CheckedSum> {
+    pub fn counted(&self) -> impl Iterator<Item = &CheckedAggregate> {
         self.open.values().flat_map(|open| open.tally.terms())
     }
 
@@ -188,7 +200,7 @@ impl Checkpoints {
         &self,
         crypto: &Crypto,
         (me, key): (MemberId, &SecretKey),
-    ) -> Option<CheckedSum> {
+    ) -> Option<CheckedAggregate> {
         let may_attest = |tally: &&Tally| {
             tally.attesters.get(me).is_some_and(|me| me.weight > 0 && me.key == key.public())
         };
@@ -203,7 +215,8 @@ impl Checkpoints {
         })
     }
 
-    /// A host gives its guests certificates in order of height, so an awaited checkpoint comes first.
+    /// A host gives its light peers certificates in order of height, so an awaited checkpoint comes
+    /// first.
     pub fn certify_interim(&mut self, crypto: &Crypto) -> Option<Certificate> {
         self.open.is_empty().then(|| self.interim.certify(crypto, &mut self.findings))?
     }
@@ -271,7 +284,7 @@ mod tests {
     }
 
     #[test]
-    fn sums_count_if_they_come_early_and_convict_if_they_come_late() {
+    fn aggregates_count_if_they_come_early_and_convict_if_they_come_late() {
         let ledger = Ledger::found(&trial::genesis(&[1; 4]));
         let (crypto, mut checkpoints) = (Crypto::new(ledger.fleet()), Checkpoints::default());
         let height = Height { epoch: 0, round: BLOCK_ROUNDS };
@@ -281,8 +294,8 @@ mod tests {
             it.attest(&crypto, MemberId(id), &trial::member_key(id.into()))
         };
 
-        let both = crypto.add_sums(&[&attest(ours, 0), &attest(ours, 1)]);
-        checkpoints.hear_sum(&crypto, MemberId(3), both, Height::default());
+        let both = crypto.add_aggregates(&[&attest(ours, 0), &attest(ours, 1)]);
+        checkpoints.hear_aggregate(&crypto, MemberId(3), both, Height::default());
         checkpoints.open(&crypto, height, &ledger, ledger.roster().clone());
         let certificate = checkpoints.certify(&crypto).unwrap().certificate;
         assert_eq!(certificate.verify(&crypto, ledger.roster()), Ok(()));

@@ -47,9 +47,9 @@ pub(crate) struct Decided {
 }
 
 impl Decided {
-    /// `None` for a bid.
+    /// `None` for a proposal block.
     pub fn head(&self) -> Option<Height> {
-        self.winner.is_head().then_some(self.winner.cargo.height)
+        self.winner.is_head().then_some(self.winner.payload_block.height)
     }
 
     /// All that it carried, whether or not that left an entry.
@@ -128,7 +128,7 @@ impl Agreement {
         self.oldest
     }
 
-    /// Cargo that is elected and not here. Nothing more is decided until it is fetched.
+    /// A payload block that is elected and not here. Nothing more is decided until it is fetched.
     pub fn lacking(&self) -> Option<(Round, Slot, Hash)> {
         self.lacking
     }
@@ -233,5 +233,5 @@ fn orderable<'a>(
 ) -> impl Iterator<Item = &'a UnverifiedProposal> {
     let proposals = winner.loads().flat_map(|load| &load.proposals);
     let unjudged = proposals.filter(|it| !ledger.has_judged(&it.claimed_origin()));
-    unjudged.filter(|it| winner.is_head() || it.fits_a_bid())
+    unjudged.filter(|it| winner.is_head() || it.fits_a_proposal_block())
 }

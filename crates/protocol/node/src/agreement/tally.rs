@@ -1,28 +1,30 @@
 //! The attestations at one height: those that add up to a certificate, and those that convict.
 //!
-//! Single attestations wait unchecked until there are enough, and are then checked as one sum. If
-//! that fails it is halved, and whoever sent a bad signature is not heard alone again.
+//! Single attestations wait unchecked until there are enough, and are then checked as one
+//! aggregate. If that fails it is halved, and whoever sent a bad signature is not heard alone
+//! again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Hash, MemberId, MemberSet, Roster, Sum, SumKey, Weight,
+    Aggregate, BlsKey, CheckedAggregate, Crypto, Evidence, Hash, MemberId, MemberSet, Roster,
+    Weight,
 };
 use tidewatch_ledger::{Certificate, Checkpoint};
 
 #[derive(Clone)]
 pub(super) enum Heard {
     /// From its signer, who is to blame if it does not hold.
-    Alone(MemberId, Sum),
-    Summed(CheckedSum),
+    Alone(MemberId, Aggregate),
+    Aggregated(CheckedAggregate),
 }
 
 impl Heard {
-    pub fn sum(&self) -> &Sum {
+    pub fn aggregate(&self) -> &Aggregate {
         match self {
-            Heard::Alone(_, sum) => sum,
-            Heard::Summed(sum) => sum,
+            Heard::Alone(_, aggregate) => aggregate,
+            Heard::Aggregated(aggregate) => aggregate,
         }
     }
 }
@@ -32,9 +34,9 @@ impl Heard {
 pub(super) struct Findings {
     pub evidence: Vec<Evidence>,
     /// Members' first attestations to a checkpoint that is not this node's.
-    pub dissents: Vec<(MemberId, Sum)>,
+    pub dissents: Vec<(MemberId, Aggregate)>,
     /// Of those who have sent a signature that does not hold.
-    garblers: BTreeSet<SumKey>,
+    garblers: BTreeSet<BlsKey>,
 }
 
 pub(super) struct Tally {
@@ -43,13 +45,13 @@ pub(super) struct Tally {
     digest: Hash,
     /// The first checkpoint that each member was heard to attest to, ours or not.
     firsts: BTreeMap<MemberId, (Hash, Arc<Heard>)>,
-    /// The sums with any of those that the archive has not been given.
-    pub unarchived: Vec<Sum>,
+    /// The aggregates with any of those that the archive has not been given.
+    pub unarchived: Vec<Aggregate>,
     convicted: MemberSet,
     /// Those whose attestations to this checkpoint have been given out, to be passed on.
     passed_on: MemberSet,
-    unchecked: BTreeMap<MemberId, Sum>,
-    terms: Vec<CheckedSum>,
+    unchecked: BTreeMap<MemberId, Aggregate>,
+    terms: Vec<CheckedAggregate>,
     /// How often each member counts in `terms`.
     counts: BTreeMap<MemberId, usize>,
     /// Of the members in `unchecked` or `terms`.
@@ -80,11 +82,12 @@ impl Tally {
             return;
         }
         // A later roster can check a newcomer's signature, but nobody could with the attesters'.
-        if heard.sum().signers().span() > self.attesters.members.len() {
+        if heard.aggregate().signers().span() > self.attesters.members.len() {
             return;
         }
         let heard = Arc::new(heard);
-        let dissents = heard.sum().parts.iter().filter(|&&(content, _)| content != self.digest);
+        let dissents =
+            heard.aggregate().parts.iter().filter(|&&(content, _)| content != self.digest);
         let dissenter =
             dissents.flat_map(|(_, it)| it.iter()).find(|id| !self.firsts.contains_key(id));
         if let Some(dissenter) = dissenter
@@ -95,20 +98,21 @@ impl Tally {
         let known = self.firsts.len();
         self.compare(crypto, &heard, findings);
         if self.firsts.len() > known {
-            self.unarchived.push(heard.sum().clone());
+            self.unarchived.push(heard.aggregate().clone());
         }
-        // A sum can't be split, so one with another checkpoint in it is no use to a certificate.
-        if heard.sum().parts.iter().any(|&(content, _)| content != self.digest) {
+        // An aggregate can't be split, so one with another checkpoint in it is no use to a
+        // certificate.
+        if heard.aggregate().parts.iter().any(|&(content, _)| content != self.digest) {
             return;
         }
         match Arc::unwrap_or_clone(heard) {
             Heard::Alone(author, _) if self.counts.contains_key(&author) => {}
-            Heard::Alone(author, sum) => {
-                if self.unchecked.insert(author, sum).is_none() {
+            Heard::Alone(author, aggregate) => {
+                if self.unchecked.insert(author, aggregate).is_none() {
                     self.weight += self.attesters.weight(author);
                 }
             }
-            Heard::Summed(sum) => self.count(sum),
+            Heard::Aggregated(aggregate) => self.count(aggregate),
         }
     }
 
@@ -118,22 +122,22 @@ impl Tally {
         crypto: &Crypto,
         members: &MemberSet,
         findings: &mut Findings,
-    ) -> Vec<(MemberId, Sum)> {
+    ) -> Vec<(MemberId, Aggregate)> {
         let mut assents = Vec::new();
         for id in members.iter() {
             if let Some((_, heard)) = self.firsts.get(&id).filter(|it| it.0 == self.digest)
                 && self.passed_on.insert(id)
-                && let Some(sum) = self.check(crypto, heard, findings)
+                && let Some(aggregate) = self.check(crypto, heard, findings)
             {
-                self.passed_on = self.passed_on.union(&sum.signers());
-                assents.push((id, sum.into_inner()));
+                self.passed_on = self.passed_on.union(&aggregate.signers());
+                assents.push((id, aggregate.into_inner()));
             }
         }
         assents
     }
 
-    /// The sums that count towards a certificate.
-    pub fn terms(&self) -> &[CheckedSum] {
+    /// The aggregates that count towards a certificate.
+    pub fn terms(&self) -> &[CheckedAggregate] {
         &self.terms
     }
 
@@ -148,7 +152,7 @@ impl Tally {
         if self.weight < needed {
             return None;
         }
-        let total = crypto.add_sums(&Vec::from_iter(&self.terms));
+        let total = crypto.add_aggregates(&Vec::from_iter(&self.terms));
         let certificate = Certificate::of(self.checkpoint, total);
         // Others will build on it, for ever. Members attest again until there is one that holds.
         // Nothing is built on an interim certificate, and each of its terms has been checked.
@@ -164,9 +168,14 @@ impl Tally {
         Some(certificate)
     }
 
-    fn sift(&mut self, crypto: &Crypto, singles: &[(MemberId, Sum)], findings: &mut Findings) {
-        let sums: Vec<_> = singles.iter().map(|(_, sum)| sum).collect();
-        match (crypto.check_sums(&self.attesters, &sums), singles) {
+    fn sift(
+        &mut self,
+        crypto: &Crypto,
+        singles: &[(MemberId, Aggregate)],
+        findings: &mut Findings,
+    ) {
+        let aggregates: Vec<_> = singles.iter().map(|(_, aggregate)| aggregate).collect();
+        match (crypto.check_aggregates(&self.attesters, &aggregates), singles) {
             (Some(total), _) => self.count(total),
             (None, []) => {}
             (None, &[(author, _)]) => self.blame(author, findings),
@@ -182,16 +191,17 @@ impl Tally {
         findings.garblers.extend(self.attesters.get(author).map(|member| member.sum_key));
     }
 
-    fn count(&mut self, term: CheckedSum) {
+    fn count(&mut self, term: CheckedAggregate) {
         if listed(&term).all(|id| self.counts.contains_key(&id)) {
             return;
         }
         self.terms.push(term);
         self.recount();
-        // Liars may have themselves counted so often that no sum with one of them in it would fit.
-        // Then those go that have the least to themselves.
-        while let Some((&id, _)) = self.counts.iter().find(|it| *it.1 > Sum::MULTIPLICITY_MAX) {
-            let own_weight = |term: &Sum| {
+        // Liars may have themselves counted so often that no aggregate with one of them in it would
+        // fit. Then those go that have the least to themselves.
+        while let Some((&id, _)) = self.counts.iter().find(|it| *it.1 > Aggregate::MULTIPLICITY_MAX)
+        {
+            let own_weight = |term: &Aggregate| {
                 let is_only_here =
                     |&id: &MemberId| self.counts[&id] == term.contents_of(id).count();
                 self.attesters.weight_of(&term.signers().iter().filter(is_only_here).collect())
@@ -219,7 +229,7 @@ impl Tally {
 
     /// Looks for members that have now attested to two checkpoints.
     fn compare(&mut self, crypto: &Crypto, heard: &Arc<Heard>, findings: &mut Findings) {
-        for &(content, ref signers) in &heard.sum().parts {
+        for &(content, ref signers) in &heard.aggregate().parts {
             for id in signers.iter() {
                 let (first_content, first) =
                     self.firsts.entry(id).or_insert_with(|| (content, heard.clone())).clone();
@@ -231,7 +241,7 @@ impl Tally {
                     self.firsts.insert(id, (content, heard.clone()));
                     continue;
                 };
-                if let Some(evidence) = Evidence::of_sums(crypto, &[&first, &second]) {
+                if let Some(evidence) = Evidence::of_aggregates(crypto, &[&first, &second]) {
                     self.convicted = self.convicted.union(&evidence.accused());
                     findings.evidence.push(evidence);
                 }
@@ -239,20 +249,27 @@ impl Tally {
         }
     }
 
-    fn check(&self, crypto: &Crypto, heard: &Heard, findings: &mut Findings) -> Option<CheckedSum> {
+    fn check(
+        &self,
+        crypto: &Crypto,
+        heard: &Heard,
+        findings: &mut Findings,
+    ) -> Option<CheckedAggregate> {
         match heard {
-            Heard::Summed(sum) => Some(sum.clone()),
-            Heard::Alone(author, sum) => crypto.check_sums(&self.attesters, &[sum]).or_else(|| {
-                self.blame(*author, findings);
-                None
-            }),
+            Heard::Aggregated(aggregate) => Some(aggregate.clone()),
+            Heard::Alone(author, aggregate) => {
+                crypto.check_aggregates(&self.attesters, &[aggregate]).or_else(|| {
+                    self.blame(*author, findings);
+                    None
+                })
+            }
         }
     }
 }
 
 /// Each member, once for each time that it counts.
-fn listed(sum: &Sum) -> impl Iterator<Item = MemberId> {
-    sum.parts.iter().flat_map(|(_, signers)| signers.iter())
+fn listed(aggregate: &Aggregate) -> impl Iterator<Item = MemberId> {
+    aggregate.parts.iter().flat_map(|(_, signers)| signers.iter())
 }
 
 #[cfg(test)]
@@ -277,23 +294,38 @@ mod tests {
             Count { crypto: Crypto::new(ledger.fleet()), tally, findings: Findings::default() }
         }
 
-        fn sum(&self, members: impl IntoIterator<Item = u16>, content: Hash) -> CheckedSum {
+        fn aggregate(
+            &self,
+            members: impl IntoIterator<Item = u16>,
+            content: Hash,
+        ) -> CheckedAggregate {
             let sign = |id: u16| {
                 let (key, height) = (trial::member_key(id.into()), Height::default());
-                self.crypto.sign_sum(&key, MemberId(id), Purpose::Attestation, height, content)
+                self.crypto.sign_aggregate(
+                    &key,
+                    MemberId(id),
+                    Purpose::Attestation,
+                    height,
+                    content,
+                )
             };
             let terms: Vec<_> = members.into_iter().map(sign).collect();
-            self.crypto.add_sums(&Vec::from_iter(&terms))
+            self.crypto.add_aggregates(&Vec::from_iter(&terms))
         }
 
         fn hear_alone(&mut self, author: u16, content: Hash, signer: u16) {
-            let signature = self.sum([signer], content).signature;
-            let sum = Sum { signature, ..self.sum([author], content).into_inner() };
-            self.tally.hear(&self.crypto, Heard::Alone(MemberId(author), sum), &mut self.findings);
+            let signature = self.aggregate([signer], content).signature;
+            let aggregate =
+                Aggregate { signature, ..self.aggregate([author], content).into_inner() };
+            self.tally.hear(
+                &self.crypto,
+                Heard::Alone(MemberId(author), aggregate),
+                &mut self.findings,
+            );
         }
 
-        fn hear_sum(&mut self, members: impl IntoIterator<Item = u16>, content: Hash) {
-            let heard = Heard::Summed(self.sum(members, content));
+        fn hear_aggregate(&mut self, members: impl IntoIterator<Item = u16>, content: Hash) {
+            let heard = Heard::Aggregated(self.aggregate(members, content));
             self.tally.hear(&self.crypto, heard, &mut self.findings);
         }
 
@@ -327,7 +359,7 @@ mod tests {
         count.hear_alone(2, ours, 2);
         count.hear_alone(5, OTHER, 5);
         assert_eq!(count.certified(), None);
-        count.hear_sum([3, 4, 6], ours);
+        count.hear_aggregate([3, 4, 6], ours);
         assert_eq!((count.certified(), count.convicted()), (Some(vec![0, 1, 3, 4, 6]), vec![]));
     }
 
@@ -335,25 +367,27 @@ mod tests {
     fn neither_a_stranger_nor_a_term_that_does_not_hold_gets_into_a_certificate() {
         let mut count = Count::of(4);
         let ours = count.tally.digest;
-        count.hear_sum([0, 4], ours);
-        count.hear_sum([1, 2], ours);
+        count.hear_aggregate([0, 4], ours);
+        count.hear_aggregate([1, 2], ours);
         assert_eq!(count.certified(), Some(vec![1, 2]));
 
-        let spoilt =
-            Sum { signature: count.sum([2], ours).signature, ..count.sum([3], ours).into_inner() };
-        let spoilt = Heard::Summed(CheckedSum::from_own_disk(spoilt));
+        let spoilt = Aggregate {
+            signature: count.aggregate([2], ours).signature,
+            ..count.aggregate([3], ours).into_inner()
+        };
+        let spoilt = Heard::Aggregated(CheckedAggregate::from_own_disk(spoilt));
         count.tally.hear(&count.crypto, spoilt, &mut count.findings);
         assert_eq!(count.certified(), None);
-        count.hear_sum([1, 3], ours);
+        count.hear_aggregate([1, 3], ours);
         assert_eq!(count.certified(), Some(vec![1, 3]));
     }
 
     #[test]
-    fn a_liar_that_counts_too_often_keeps_no_sum_out() {
+    fn a_liar_that_counts_too_often_keeps_no_aggregate_out() {
         let mut count = Count::of(120);
         let ours = count.tally.digest;
-        count.hear_sum([0; Sum::MULTIPLICITY_MAX], ours);
-        count.hear_sum(0..41, ours);
+        count.hear_aggregate([0; Aggregate::MULTIPLICITY_MAX], ours);
+        count.hear_aggregate(0..41, ours);
         assert_eq!(count.certified(), Some((0..41).collect()));
     }
 
@@ -367,8 +401,8 @@ mod tests {
         // A bad signature that comes first hides nothing, and convicts nobody.
         count.hear_alone(2, Hash::ZERO, 9);
         count.hear_alone(4, Hash::ZERO, 9);
-        count.hear_sum(0..6, ours);
-        count.hear_sum([2, 3, 8], OTHER);
+        count.hear_aggregate(0..6, ours);
+        count.hear_aggregate([2, 3, 8], OTHER);
         assert_eq!(count.convicted(), [0, 1, 2, 3]);
     }
 }

@@ -25,7 +25,7 @@ impl Agreement {
         let last = self.view.frontier().saturating_sub(2);
         let round =
             (self.view.floor()..=last).rfind(|&it| self.view.has_quorum(it)).unwrap_or(last);
-        let (signers, bodies) = (self.view.authors(round), self.view.beats(round).count());
+        let (signers, bodies) = (self.view.authors(round), self.view.round_blocks(round).count());
         WholeRound { signers, bodies }
     }
 
@@ -64,8 +64,8 @@ impl Agreement {
 fn clocks(view: &View<Payload>, round: Round) -> Option<(Timestamp, Timestamp)> {
     let one_each = BTreeMap::from_iter(view.listable(round)?.0);
     let mut weights = BTreeMap::<Timestamp, Weight>::new();
-    for (hash, beat, _) in view.beats(round) {
-        *weights.entry(beat.time).or_default() +=
+    for (hash, round_block, _) in view.round_blocks(round) {
+        *weights.entry(round_block.time).or_default() +=
             one_each.get(&hash).map_or(0, |signers| view.weight_of(signers));
     }
     let (needed, mut above) = (view.honest_minimum(), 0);

@@ -1,6 +1,7 @@
-//! Finding the words of NOT isolated that older rules refused, and that nobody has made good.
+//! Finding the reports of NOT isolated that older rules refused, and that nobody has made good.
 //!
-//! The search reads the order backwards, so it has met whatever makes a word good before it meets that word.
+//! The search reads the order backwards, so it has met whatever makes an isolation report good
+//! before it meets that report.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,7 +24,8 @@ pub struct Search {
     /// The position to read next, or 0 once none is left.
     next: u64,
     oldest: Timestamp,
-    /// For each canonical name that a later word has barred, whether a person said that word.
+    /// For each canonical name that a later isolation report has barred, whether a person said that
+    /// report.
     made_good: BTreeMap<String, bool>,
     pub(crate) found: Vec<Refused>,
 }
@@ -48,7 +50,7 @@ impl Search {
         self.next == 0
     }
 
-    /// Says whether no later word is as strong. No plant speaks for a person.
+    /// Says whether no later isolation report is as strong. No plant speaks for a person.
     fn make_good(&mut self, turbine: &str, is_a_persons: bool) -> bool {
         let is_stronger = self.made_good.get(&canonical(turbine)) < Some(&is_a_persons);
         self.made_good.extend(is_stronger.then(|| (canonical(turbine), is_a_persons)));

@@ -6,7 +6,7 @@ use tidewatch_fleet::SignedClaim;
 use tidewatch_ledger::{Origin, Proposal};
 
 use super::Archive;
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// All that a pool can hold when its node jumps to a checkpoint.
 const WAITING_MAX: usize = 16 * 1024;
@@ -37,7 +37,7 @@ impl Archive {
             self.rivals.meet(&entry.proposal);
         }
         for pair in self.stray_rivals(&[proposal.signed_claim().into()]) {
-            self.rivals.found.extend(<[_; 2]>::try_from(Exhibit::split(pair).1));
+            self.rivals.found.extend(<[_; 2]>::try_from(EvidenceItem::split(pair).1));
         }
     }
 }

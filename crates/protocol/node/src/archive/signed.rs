@@ -3,21 +3,21 @@
 //! They take a share of the disk's free space, and the oldest go first. Nothing else depends on them.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Height, MemberSet, Purpose, SignedClaim, Sum, codec};
+use tidewatch_fleet::{Aggregate, Height, MemberSet, Purpose, SignedClaim, codec};
 
 use super::{Archive, Key};
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// About a week of a fleet of 480. A damaged store is read whole, so more would slow that start.
 const BYTES_MAX: u64 = 1 << 30;
 const FREE_ONE_IN: u64 = 8;
-/// Of one height, since each look at it reads them all. The longest sums are left out.
+/// Of one height, since each look at it reads them all. The longest aggregates are left out.
 const HEIGHT_BYTES_MAX: usize = 256 * 1024;
 /// At a time, so that the order does not wait while a disk that has filled is cleared.
 const DROPPED_MAX: usize = 512;
-/// Of the pairs that are found in one round. A pair of sums counts as many pairs of headers.
-const CHECKS_MAX: usize = 16 * SUM_CHECKS;
-const SUM_CHECKS: usize = 32;
+/// Of the pairs that are found in one round. A pair of aggregates counts as many pairs of headers.
+const CHECKS_MAX: usize = 16 * AGGREGATE_CHECKS;
+const AGGREGATE_CHECKS: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Extent {
@@ -27,14 +27,14 @@ struct Extent {
 }
 
 /// A round's headers are kept together, whatever their purposes.
-fn shelf_of(exhibit: &Exhibit) -> (Height, Purpose) {
-    match exhibit {
-        Exhibit::Sum(sum) => (sum.height, sum.purpose),
-        Exhibit::Header(_) => (exhibit.height(), Purpose::List),
+fn shelf_of(evidence_item: &EvidenceItem) -> (Height, Purpose) {
+    match evidence_item {
+        EvidenceItem::Aggregate(aggregate) => (aggregate.height, aggregate.purpose),
+        EvidenceItem::Header(_) => (evidence_item.height(), Purpose::List),
     }
 }
 
-fn by_height(all: &[Exhibit]) -> impl Iterator<Item = (Key<'static>, &[Exhibit])> {
+fn by_height(all: &[EvidenceItem]) -> impl Iterator<Item = (Key<'static>, &[EvidenceItem])> {
     all.chunk_by(|one, other| shelf_of(one) == shelf_of(other)).map(|alike| {
         let (height, purpose) = shelf_of(&alike[0]);
         (Key::Signed(height, purpose), alike)
@@ -43,10 +43,10 @@ fn by_height(all: &[Exhibit]) -> impl Iterator<Item = (Key<'static>, &[Exhibit])
 
 /// Pairs of one of `theirs` and one of `ours`, each against more of the `suspects`, who are then such no longer.
 pub(crate) fn rival_pairs(
-    theirs: &[Exhibit],
-    ours: &[Exhibit],
+    theirs: &[EvidenceItem],
+    ours: &[EvidenceItem],
     suspects: &mut MemberSet,
-) -> Vec<[Exhibit; 2]> {
+) -> Vec<[EvidenceItem; 2]> {
     let all = ours.iter().flat_map(|ours| theirs.iter().map(move |theirs| [theirs, ours]));
     let new = all.filter(|[theirs, ours]| {
         let rivals = ours.rivals(theirs).intersection(suspects);
@@ -55,29 +55,30 @@ pub(crate) fn rival_pairs(
     });
     let mut room = CHECKS_MAX;
     let afforded = new.take_while(|[theirs, _]| {
-        let checks = if matches!(theirs, Exhibit::Sum(_)) { SUM_CHECKS } else { 1 };
+        let checks =
+            if matches!(theirs, EvidenceItem::Aggregate(_)) { AGGREGATE_CHECKS } else { 1 };
         room.checked_sub(checks).map(|left| room = left).is_some()
     });
-    afforded.map(|pair| pair.map(Exhibit::clone)).collect()
+    afforded.map(|pair| pair.map(EvidenceItem::clone)).collect()
 }
 
 impl Archive {
     /// With how many bytes they take.
-    fn signed(&self, key: Key) -> (Vec<Exhibit>, usize) {
-        fn sized(kept: Vec<impl Serialize + Into<Exhibit>>) -> (Vec<Exhibit>, usize) {
+    fn signed(&self, key: Key) -> (Vec<EvidenceItem>, usize) {
+        fn sized(kept: Vec<impl Serialize + Into<EvidenceItem>>) -> (Vec<EvidenceItem>, usize) {
             let bytes = codec::encoded_len(&kept);
-            (Exhibit::all(kept), bytes)
+            (EvidenceItem::all(kept), bytes)
         }
         let kept = match key {
             Key::Signed(_, Purpose::List) => self.tables.get::<Vec<SignedClaim>>(key).map(sized),
-            _ => self.tables.get::<Vec<Sum>>(key).map(sized),
+            _ => self.tables.get::<Vec<Aggregate>>(key).map(sized),
         };
         kept.unwrap_or_default()
     }
 
-    pub(super) fn keep_signed(&mut self, exhibits: &[Exhibit]) {
+    pub(super) fn keep_signed(&mut self, evidence_items: &[EvidenceItem]) {
         let mut extent: Extent = self.tables.get(Key::SignedExtent).unwrap_or_default();
-        for (key, new) in by_height(exhibits).filter(|(key, _)| key.bytes() > extent.after) {
+        for (key, new) in by_height(evidence_items).filter(|(key, _)| key.bytes() > extent.after) {
             let (mut kept, before) = self.signed(key);
             // A start hands over again all that is in its log.
             let new = Vec::from_iter(new.iter().filter(|it| !kept.contains(it)).cloned());
@@ -91,8 +92,8 @@ impl Archive {
                 bytes += codec::encoded_len(it);
                 bytes <= HEIGHT_BYTES_MAX
             });
-            let value = match Exhibit::split(kept) {
-                (sums, headers) if headers.is_empty() => codec::encode(&sums),
+            let value = match EvidenceItem::split(kept) {
+                (aggregates, headers) if headers.is_empty() => codec::encode(&aggregates),
                 (_, headers) => codec::encode(&headers),
             };
             self.tables.put_bytes(&key.bytes(), &value);
@@ -119,17 +120,17 @@ impl Archive {
     /// gives those of `theirs` that list a suspect of whom nothing is kept in that place.
     pub(super) fn compare_signed(
         &self,
-        theirs: &[Exhibit],
+        theirs: &[EvidenceItem],
         mut suspects: MemberSet,
-    ) -> (Vec<[Exhibit; 2]>, Vec<Exhibit>) {
+    ) -> (Vec<[EvidenceItem; 2]>, Vec<EvidenceItem>) {
         let (mut pairs, mut news) = (Vec::new(), Vec::new());
-        for theirs in theirs.chunk_by(Exhibit::is_like) {
+        for theirs in theirs.chunk_by(EvidenceItem::is_like) {
             let (height, purpose) = shelf_of(&theirs[0]);
             let mut ours = self.signed(Key::Signed(height, purpose)).0;
             ours.retain(|it| it.is_like(&theirs[0]));
             ours.extend(self.strays_like(&theirs[0]));
             pairs.extend(rival_pairs(theirs, &ours, &mut suspects));
-            let unheard = suspects.difference(&Exhibit::signers_of(&ours));
+            let unheard = suspects.difference(&EvidenceItem::signers_of(&ours));
             news.extend(theirs.iter().filter(|it| it.signers().overlap(&unheard) > 0).cloned());
         }
         (pairs, news)
@@ -138,7 +139,7 @@ impl Archive {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Round, SumSignature, trial};
+    use tidewatch_fleet::{BlsSignature, Crypto, Hash, Height, MemberId, Purpose, Round, trial};
 
     use super::*;
     use crate::Store;
@@ -170,7 +171,7 @@ mod tests {
         let sign = |round: Round, body| {
             let (key, height) = (trial::member_key(0), Height { epoch: 0, round });
             crypto
-                .sign_sum(&key, MemberId(0), Purpose::Event, height, Hash([body; 32]))
+                .sign_aggregate(&key, MemberId(0), Purpose::Event, height, Hash([body; 32]))
                 .into_inner()
         };
         let (memory, each) = (Memory::default(), codec::encoded_len(&vec![sign(200, 0)]) as u64);
@@ -203,11 +204,11 @@ mod tests {
         let mut archive = Archive::open(Box::new(Disk(memory.clone(), 1 << 20)), &genesis, crypto);
         let at = |round| {
             let (height, parts) = (Height { epoch: 0, round }, vec![(Hash::ZERO, signer.clone())]);
-            Exhibit::Sum(Sum {
+            EvidenceItem::Aggregate(Aggregate {
                 purpose: Purpose::Event,
                 height,
                 parts,
-                signature: SumSignature([0; 48]),
+                signature: BlsSignature([0; 48]),
             })
         };
         archive.keep_signed(&[at(1)]);

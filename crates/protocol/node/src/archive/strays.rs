@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::codec;
 
 use super::{Archive, Key, rival_pairs};
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// Half a million short ones.
 const BYTES_MAX: u64 = 128 << 20;
@@ -25,25 +25,27 @@ struct Extent {
     next_turn: u64,
 }
 
-fn bytes_of(shelf: &[Exhibit]) -> u64 {
+fn bytes_of(shelf: &[EvidenceItem]) -> u64 {
     if shelf.is_empty() { 0 } else { SHELF_OVERHEAD_BYTES + codec::encoded_len(&shelf) as u64 }
 }
 
 impl Archive {
     /// Those of the same height and purpose.
-    pub(super) fn strays_like(&self, exhibit: &Exhibit) -> Vec<Exhibit> {
-        self.tables.get(Key::Strays(exhibit.height(), exhibit.purpose())).unwrap_or_default()
+    pub(super) fn strays_like(&self, evidence_item: &EvidenceItem) -> Vec<EvidenceItem> {
+        self.tables
+            .get(Key::Strays(evidence_item.height(), evidence_item.purpose()))
+            .unwrap_or_default()
     }
 
     /// Gives each with a kept stray that it conflicts with, if there is one.
-    pub(super) fn stray_rivals(&self, exhibits: &[Exhibit]) -> Vec<[Exhibit; 2]> {
-        let pairs = |alike: &[Exhibit]| {
-            rival_pairs(alike, &self.strays_like(&alike[0]), &mut Exhibit::signers_of(alike))
+    pub(super) fn stray_rivals(&self, evidence_items: &[EvidenceItem]) -> Vec<[EvidenceItem; 2]> {
+        let pairs = |alike: &[EvidenceItem]| {
+            rival_pairs(alike, &self.strays_like(&alike[0]), &mut EvidenceItem::signers_of(alike))
         };
-        exhibits.chunk_by(Exhibit::is_like).flat_map(pairs).collect()
+        evidence_items.chunk_by(EvidenceItem::is_like).flat_map(pairs).collect()
     }
 
-    pub(super) fn keep_stray(&mut self, stray: Exhibit) {
+    pub(super) fn keep_stray(&mut self, stray: EvidenceItem) {
         let (place, mut shelf) = ((stray.height(), stray.purpose()), self.strays_like(&stray));
         let before = bytes_of(&shelf);
         if before >= SHELF_BYTES_MAX || shelf.contains(&stray) {
@@ -65,7 +67,7 @@ impl Archive {
             }
             if let Some((height, purpose)) = self.tables.get(Key::StraysTurn(turn)) {
                 let key = Key::Strays(height, purpose);
-                let oldest: Vec<Exhibit> = self.tables.get(key).unwrap_or_default();
+                let oldest: Vec<EvidenceItem> = self.tables.get(key).unwrap_or_default();
                 extent.bytes = extent.bytes.saturating_sub(bytes_of(&oldest));
                 self.tables.put_bytes(&key.bytes(), &[]);
             }

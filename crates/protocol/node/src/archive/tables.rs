@@ -41,10 +41,11 @@ pub enum Key<'a> {
     Proposed(&'a Hash),
     Absentees,
     /// One round's, at the place that `Absentees` gives it.
-    Sums(u16),
-    /// The headers of that round's lists and cargo.
+    Aggregates(u16),
+    /// The headers of that round's lists and payload blocks.
     Headers(u16),
-    /// All the sums of one height and purpose. Under [`Purpose::List`], its headers of every kind.
+    /// All the aggregates of one height and purpose. Under [`Purpose::List`], its headers of every
+    /// kind.
     Signed(Height, Purpose),
     /// How much of those is here.
     SignedExtent,
@@ -70,7 +71,7 @@ impl Key<'_> {
                 [[HASH, level].as_slice(), &index.to_be_bytes()].concat()
             }
             Key::Absentees => b"w".into(),
-            Key::Sums(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
+            Key::Aggregates(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
             Key::Headers(place) => [b"x".as_slice(), &place.to_be_bytes(), b"h"].concat(),
             Key::Signed(Height { epoch, round }, purpose) => {
                 [&[SIGNED][..], &epoch.to_be_bytes(), &round.to_be_bytes(), &[purpose as u8]]

@@ -16,7 +16,7 @@ use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 use super::tables::Key;
 use super::{Archive, Keyed, Packed, Search};
 use crate::sync::{Answer, Want};
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// Reads back about a million entries a day.
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
@@ -43,11 +43,11 @@ pub enum Task {
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// Signatures that the node is about to forget, with those of one height together.
-    KeepSigned(Vec<Exhibit>),
+    KeepSigned(Vec<EvidenceItem>),
     /// Checked signatures that nothing else here holds.
-    KeepStrays(Vec<Exhibit>),
+    KeepStrays(Vec<EvidenceItem>),
     /// A neighbour's signatures, to be compared with those for forks by these members.
-    CompareSigned(MemberId, Vec<Exhibit>, MemberSet),
+    CompareSigned(MemberId, Vec<EvidenceItem>, MemberSet),
     /// A peer's answer, to be checked and kept.
     Absorb(Receipt<Want>, Packed),
     Read(Request<Want>),
@@ -76,14 +76,14 @@ pub enum Report {
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
     /// Signatures that were to be kept, each with a kept one that it conflicts with.
-    RivalHalves(Vec<[Exhibit; 2]>),
+    RivalHalves(Vec<[EvidenceItem; 2]>),
     /// The answer to each [`Task::CompareSigned`]. None of it has been checked.
     Compared {
         peer: MemberId,
         /// Its signatures, each before a kept one that it conflicts with.
-        pairs: Vec<[Exhibit; 2]>,
+        pairs: Vec<[EvidenceItem; 2]>,
         /// Those with a signer of whom nothing is kept in that place.
-        news: Vec<Exhibit>,
+        news: Vec<EvidenceItem>,
     },
 }
 
@@ -140,9 +140,9 @@ impl Archive {
             Task::Withhold(position) => self.shown_max = position,
             Task::FindKeys(last) => self.find_keys(last),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
-            Task::KeepSigned(exhibits) => {
-                self.keep_signed(&exhibits);
-                let pairs = self.stray_rivals(&exhibits);
+            Task::KeepSigned(evidence_items) => {
+                self.keep_signed(&evidence_items);
+                let pairs = self.stray_rivals(&evidence_items);
                 return (!pairs.is_empty()).then_some(Report::RivalHalves(pairs));
             }
             Task::KeepStrays(strays) => {
@@ -153,8 +153,8 @@ impl Archive {
                 }
                 return (!pairs.is_empty()).then_some(Report::RivalHalves(pairs));
             }
-            Task::CompareSigned(peer, exhibits, suspects) => {
-                let (pairs, news) = self.compare_signed(&exhibits, suspects);
+            Task::CompareSigned(peer, evidence_items, suspects) => {
+                let (pairs, news) = self.compare_signed(&evidence_items, suspects);
                 return Some(Report::Compared { peer, pairs, news });
             }
             Task::Absorb(receipt, packed) => {

@@ -1,6 +1,6 @@
 use std::sync::{Arc, Mutex};
 
-use tidewatch_fleet::{StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{IncarnationId, Timestamp, codec, trial};
 use tidewatch_ledger::{Decision, Ledger, Once, Origin, Refusal, Request};
 
 use tidewatch_mesh::Class;
@@ -257,7 +257,8 @@ fn its_members_keys_count_as_known_only_up_to_the_first_keyed_entry_that_is_miss
     for sequence in 1..=30 {
         let once = Once { key: KeyHash::of(&sequence.to_string()), searched: u64::MAX };
         let request = Request::by("ada", Decision::Release { lockout: Hash::ZERO });
-        let (origin, key) = (Origin { author, start: StartId(1), sequence }, trial::member_key(0));
+        let (origin, key) =
+            (Origin { author, start: IncarnationId(1), sequence }, trial::member_key(0));
         let proposal =
             Proposal::sign_once(&crypto, &key, origin, genesis.founded, request, Some(once));
         for entry in ledger.apply(&crypto, genesis.founded, [&proposal]) {

@@ -78,7 +78,7 @@ impl Node {
         let (mut is_void, was_cleared) = (false, self.clearance.is_cleared());
         for (lane, own) in news.signed_by(self.me) {
             // What the member signed under another key says nothing of what this one has signed. Nor does
-            // an event of older rules, whose sum looks just like a beat's.
+            // an event of older rules, whose aggregate looks just like a round block's.
             let roster = self.agreement.view_of(own.epoch).map(|view| view.roster());
             let me = roster.filter(|it| it.rules >= RULES).and_then(|it| it.get(self.me));
             is_void |= me.is_some_and(|me| me.key == self.key.public())
@@ -90,7 +90,7 @@ impl Node {
             );
             self.twin.note_signed_elsewhere(now.uptime, was_cleared);
             self.freshness.discard_evidence();
-            self.doubt_own_words(out);
+            self.doubt_own_reports(out);
             self.rounds.drop_held();
             self.save_fences(out);
         }
@@ -113,7 +113,7 @@ impl Node {
             }
         }
         self.pool.carried(unverified);
-        // A node that is catching up, or a guest, is pushed nothing in any case.
+        // A node that is catching up, or a light peer, is pushed nothing in any case.
         let is_pushed_to = self.freshness.is_current(now.uptime) && !self.mesh.is_lean();
         if is_pushed_to
             && carrier != self.me
@@ -134,7 +134,7 @@ impl Node {
             && let Some(decided) = self.agreement.decide(self.sync.trust.chain(), known)
         {
             if decided.winner.is_head() {
-                self.see_beacon(now, &found, &decided.winner.cargo);
+                self.see_beacon(now, &found, &decided.winner.payload_block);
             }
             decided.entries.iter().for_each(|entry| self.inquiry(now).see_entry(entry));
             for proposal in decided.proposals() {
@@ -197,7 +197,7 @@ impl Node {
         self.adopt(now, certified, out);
         self.rounds.jumped(&self.agreement);
         self.review_accusations(now);
-        self.freshness.renew_marker();
+        self.freshness.renew_nonce();
         self.rewrite_log(out);
     }
 
@@ -216,10 +216,10 @@ impl Node {
             self.sync.trust.certified(roster);
         }
         self.inquiry(now).keep_for_absentees(&certified.certificate.checkpoint, out);
-        self.inquiry(now).archive_sums(out);
+        self.inquiry(now).archive_aggregates(out);
         let certificate = Box::new(certified.certificate.clone());
         if certificate.checkpoint.closes_epoch() {
-            self.freshness.renew_marker();
+            self.freshness.renew_nonce();
         }
         self.agreement.adopt(certified);
         self.rounds.prune(&self.agreement);
@@ -262,8 +262,9 @@ mod tests {
         for (rules, is_suspect) in [(RULES, true), (5, false)] {
             let mut node = started(Genesis { rules, ..trial::genesis(&[1; 4]) });
             let (height, crypto) = (node.agreement.at(3), &node.agreement.crypto);
-            let sum = crypto.sign_sum(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
-            let events = Events { sums: vec![sum.into_inner()], ..Events::at(height) };
+            let aggregate =
+                crypto.sign_aggregate(&node.key, node.me, Purpose::Event, height, Hash::ZERO);
+            let events = Events { aggregates: vec![aggregate.into_inner()], ..Events::at(height) };
             let news = node.rounds.restore(events, &mut node.agreement);
             node.note_own_events(Now::default(), &news, &mut Vec::new());
             assert_eq!(node.is_suspect(), is_suspect);

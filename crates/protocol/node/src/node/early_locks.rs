@@ -1,8 +1,10 @@
-//! Locks that are hung right behind their turbine's word, so that a crew waits for both at once.
+//! Locks that are hung right behind their turbine's isolation report, so that a crew waits for both
+//! at once.
 //!
-//! A lock says that its owner may be aboard, so a lock on a turbine with no word raises an alarm. But the
-//! owner of an *early lock* is still waiting for a permit, and the order may take that lock a round before
-//! the word. So the lock's node marks it, and no node raises that alarm while the word can still be on its way.
+//! A lock says that its owner may be aboard, so a lock on a turbine with no isolation report raises
+//! an alarm. But the owner of an *early lock* is still waiting for a permit, and the order may take
+//! that lock a round before the report. So the lock's node marks it, and no node raises that alarm
+//! while the report can still be on its way.
 //!
 //! The mark changes no verdict, and makes no turbine safe. A captured node that marks another lock puts off
 //! one alarm for a moment, as it could for good by holding that lock back. A node that has missed a lock's
@@ -17,10 +19,12 @@ use tidewatch_ledger::{Decision, Entry, Lockout, Proposal, Request};
 use super::Node;
 use crate::presence::platform_of;
 
-/// A word whose bid has lost takes two decisions' time, and this is enough for that in bad weather.
-const WORD_FOLLOWS_WITHIN: Duration = Duration::from_secs(20);
+/// An isolation report whose proposal block has lost takes two decisions' time, and this is enough
+/// for that in bad weather.
+const REPORT_FOLLOWS_WITHIN: Duration = Duration::from_secs(20);
 
-/// The early locks that were granted lately, each with the agreed time by which its word is due.
+/// The early locks that were granted lately, each with the agreed time by which its isolation
+/// report is due.
 #[derive(Default)]
 pub(super) struct EarlyLocks(BTreeMap<Hash, Timestamp>);
 
@@ -38,33 +42,34 @@ impl EarlyLocks {
     pub fn note(&mut self, entry: &Entry) {
         if entry.refusal.is_none() && mark_of(entry.proposal.request()).is_some() {
             self.0.retain(|_, due| *due >= entry.agreed_time);
-            self.0.insert(entry.proposal.id(), entry.agreed_time.after(WORD_FOLLOWS_WITHIN));
+            self.0.insert(entry.proposal.id(), entry.agreed_time.after(REPORT_FOLLOWS_WITHIN));
         }
     }
 }
 
 impl Node {
-    /// Whether the turbine's platform has given a word that is pending here, and that the order would now grant.
-    pub fn is_word_on_its_way(&self, now: Now, lockout: &Lockout) -> bool {
+    /// Whether the turbine's platform has given an isolation report that is pending here, and that
+    /// the order would now grant.
+    pub fn is_report_on_its_way(&self, now: Now, lockout: &Lockout) -> bool {
         let (ledger, time) = (self.ledger(), self.fleet_time(now));
         let platform = platform_of(ledger, &lockout.turbine);
-        let is_its_word = |it: &&Proposal| {
+        let is_its_report = |it: &&Proposal| {
             matches!(it.decision(), Decision::Isolation { lockout: id, .. } if *id == lockout.id)
                 && Some(it.author()) == platform
                 && !it.has_expired(time)
         };
-        // One word is checked, so a captured platform's flood costs nothing.
-        (self.pending().find(is_its_word)).is_some_and(|it| {
+        // One isolation report is checked, so a captured platform's flood costs nothing.
+        (self.pending().find(is_its_report)).is_some_and(|it| {
             ledger.screen(it.author(), it.request(), time, [].into_iter()).is_ok()
         })
     }
 
-    /// How many of the lockout's locks are early locks whose word is not yet overdue.
-    pub fn locks_awaiting_word(&self, now: Now, lockout: &Lockout) -> usize {
+    /// How many of the lockout's locks are early locks whose isolation report is not yet overdue.
+    pub fn locks_awaiting_report(&self, now: Now, lockout: &Lockout) -> usize {
         let time = self.alarm_time(now);
         // A date from before a setting of the time excuses nothing.
         let is_awaited =
-            |due: &&Timestamp| (time..=time.after(2 * WORD_FOLLOWS_WITHIN)).contains(due);
+            |due: &&Timestamp| (time..=time.after(2 * REPORT_FOLLOWS_WITHIN)).contains(due);
         lockout
             .locks
             .iter()

@@ -75,9 +75,10 @@ impl Node {
             || self.has_just_jumped(now) && self.rounds.progress.has_moved_within(now, GAINING)
     }
 
-    /// A returning node that has just drawn level is not yet pushed all the lists and cargo. Its beats
-    /// would be late, each with a body of its own, and every node of a large fleet pays for each body.
-    /// So it lets a few rounds pass, but only while rounds come without its vote.
+    /// A returning node that has just drawn level is not yet pushed all the lists and payload
+    /// blocks. Its round blocks would be late, each with a body of its own, and every node of a
+    /// large fleet pays for each body. So it lets a few rounds pass, but only while rounds come
+    /// without its vote.
     pub(super) fn is_settling(&self, now: Now) -> bool {
         self.agreement.frontier() < self.lag.settled_at && self.is_returning(now)
     }

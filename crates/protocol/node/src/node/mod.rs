@@ -62,7 +62,7 @@ use crate::proposals::Proposals;
 use crate::provenance::Provenance;
 use crate::rounds::{ADRIFT, Rounds, Scene};
 use crate::sync::{Syncer, is_visitor};
-use crate::voting::roll_call::{RollCall, WORD_LIFE};
+use crate::voting::roll_call::{MESSAGE_LIFE, RollCall};
 use crate::voting::twin::TwinWatch;
 use crate::wire::{Message, Post, Summary};
 use crate::witness::Witness;
@@ -132,7 +132,7 @@ impl Node {
         self.freshness.step(now.uptime);
         self.pool.wall = now.wall;
         self.mend_log(out);
-        self.save_watches(out);
+        self.save_coverages(out);
         let Some(input) = self.stand_aside(now, input, out) else { return };
         if dozing::is_news(&input) {
             self.wake();
@@ -264,7 +264,7 @@ impl Node {
         self.keep_alarm_time(now, out);
         self.review_disk(out);
         self.call_roll(now, out);
-        self.send_marker(now);
+        self.send_nonce(now);
         self.ping(now, out);
         self.tick_presence(now, out);
         self.sign(now, out);
@@ -274,8 +274,8 @@ impl Node {
         self.tick_observed(now, out);
         if self.rounds.progress.is_stalled(now) {
             self.pool.stop_relying_on_events(now.uptime);
-        } else if self.pool.has_a_crowd_of_words() && self.do_rounds_go_on(now) {
-            self.pool.drop_words(now.uptime, WORD_LIFE);
+        } else if self.pool.has_a_crowd_of_roll_call_messages() && self.do_rounds_go_on(now) {
+            self.pool.drop_roll_call_messages(now.uptime, MESSAGE_LIFE);
         }
         self.pool.age(now.uptime, self.me);
     }
@@ -317,7 +317,7 @@ impl Node {
     }
 
     fn unlink(&mut self, peer: MemberId) {
-        if self.neighbours.summary(peer).is_some_and(|it| it.is_guest) {
+        if self.neighbours.summary(peer).is_some_and(|it| it.is_light_peer) {
             self.mesh.leave_alone(peer);
         }
         self.neighbours.remove(peer);
@@ -338,7 +338,7 @@ impl Node {
         let summary = Summary {
             frontier: self.agreement.frontier(),
             certified: self.agreement.certified_height(),
-            is_guest: self.rounds.is_guest(),
+            is_light_peer: self.rounds.is_light_peer(),
             relays,
             lines: [false; 2],
             is_wary: self.rounds.is_wary(now.uptime),
@@ -380,7 +380,7 @@ impl Node {
         // A faded link relays on. If a third stood down at once, the rest could not dial enough new feeds.
         !behind
             && !self.mesh.is_lean()
-            && !self.rounds.is_guest()
+            && !self.rounds.is_light_peer()
             && !self.mesh.is_shut_off_from_partners()
     }
 

@@ -43,7 +43,8 @@ impl Node {
         report.mail.retain(|(peer, ..)| may_hear.contains(*peer));
         for (peer, class, envelope) in std::mem::take(&mut report.mail) {
             let bytes = codec::encode(&Message::Observed(envelope));
-            // It is a lifeline. The stream may be stuck for half a minute behind what a fade has lost.
+            // It is a fallback link. The stream may be stuck for half a minute behind what a fade
+            // has lost.
             if class == Class::Decisions {
                 out.push(Effect::Send { peer, lane: Lane::Express, bytes: bytes.clone() });
             }

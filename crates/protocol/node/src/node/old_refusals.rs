@@ -1,12 +1,13 @@
 //! Saying again, under rules 8, each NOT isolated that older rules refused within the last shift.
 //!
-//! Release 0.3.0 raised the alarm `unheeded` for those words, and a ledger of older rules keeps none of them.
-//! Rules 8 grant them, so each becomes a real bar. One that names no turbine is refused again, and the ledger
-//! then raises the alarm.
+//! Release 0.3.0 raised the alarm `unheeded` for those isolation reports, and a ledger of older
+//! rules keeps none of them. Rules 8 grant them, so each becomes a real bar. One that names no
+//! turbine is refused again, and the ledger then raises the alarm.
 //!
-//! The turbine's platform repeats the word, and stands by no word of isolation until it has searched the order.
-//! So no plant can get in first. A person's word is also repeated by the node that took it, since the platform
-//! may be dark. Nothing is saved: the next start searches again, and finds the word made good.
+//! The turbine's platform repeats the report, and stands by no isolation report until it has
+//! searched the order. So no plant can get in first. A person's report is also repeated by the node
+//! that took it, since the platform may be dark. Nothing is saved: the next start searches again,
+//! and finds the report made good.
 
 use tidewatch_fleet::{Now, Rules};
 use tidewatch_ledger::{Decision, Request, Retracted};
@@ -80,10 +81,13 @@ impl Node {
         if platform == Some(self.me)
             || taker == Some(self.me) && (is_a_persons || platform.is_none())
         {
-            let word = Request::by(&operator, Decision::Retraction(Retracted::Turbine(turbine)));
-            let word = Request { reason: Some(format!("repeat of {id}")), ..word };
-            let word = if is_a_persons { word.by_hand() } else { word };
-            if let Err(error) = self.retract_unscreened(now, word, out) {
+            let isolation_report =
+                Request::by(&operator, Decision::Retraction(Retracted::Turbine(turbine)));
+            let isolation_report =
+                Request { reason: Some(format!("repeat of {id}")), ..isolation_report };
+            let isolation_report =
+                if is_a_persons { isolation_report.by_hand() } else { isolation_report };
+            if let Err(error) = self.retract_unscreened(now, isolation_report, out) {
                 tracing::warn!(%id, %error, "could not repeat a NOT isolated that older rules refused");
             }
         }

@@ -10,37 +10,40 @@ use tidewatch_observed::sessions::{Heard, List};
 
 use super::{Node, State};
 use crate::presence::message::Message as Said;
-use crate::presence::{DARK_AFTER, Output, PlatformsWord, Silence, World};
+use crate::presence::{DARK_AFTER, Output, PlatformsReport, Silence, World};
 use crate::wire::{Message, Post, Unrouted};
 use crate::{Effect, Lane};
 
 /// What a node can say of a turbine that is locked out. Unlike the ledger, it differs from node to node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Isolation {
-    /// Its platform's word for this lockout is `true`, and its source has been heard within the minute.
+    /// Its platform's isolation report for this lockout is `true`, and its source has been heard
+    /// within the minute.
     Isolated {
         by: MemberId,
-        /// Otherwise it is a person's word alone, and nothing would tell if the plant ran.
+        /// Otherwise it is a person's isolation report alone, and nothing would tell if the plant
+        /// ran.
         is_plant_heard: bool,
     },
-    /// People's word from the worksite stands, whoever is silent.
+    /// People's isolation report from the worksite stands, whoever is silent.
     ProvedDead(ProvedDead),
-    /// That word has run out, and there is no other.
+    /// That isolation report has run out, and there is no other.
     Lapsed { since: Timestamp },
-    /// The last word is `false`, in the order or pending here.
+    /// The last isolation report is `false`, in the order or pending here.
     NotIsolated,
-    /// Nobody has said either, or the word was voided by a removal or a refounding.
+    /// Nobody has said either, or the isolation report was voided by a removal or a refounding.
     NoWord,
-    /// The fleet has no register, so nothing says whose word would count.
+    /// The fleet has no register, so nothing says whose isolation report would count.
     NoRegister,
-    /// The fleet has yet to move to rules 8. Older rules can keep a word that a NOT isolated should have ended.
+    /// The fleet has yet to move to rules 8. Older rules can keep a report that a NOT isolated
+    /// should have ended.
     OldRules,
     Unknown {
         platform: MemberId,
         why: Silence,
         /// By this node's clock.
         since: Timestamp,
-        /// It has lasted too long to be a bridge's restart or a sign that was lost.
+        /// It has lasted too long to be a bridge's restart or a heartbeat that was lost.
         is_alarming: bool,
     },
 }
@@ -60,7 +63,7 @@ impl Isolation {
         matches!(self, Isolation::Isolated { .. } | Isolation::ProvedDead(_))
     }
 
-    /// A sign is on its way, so a read may as well wait a moment.
+    /// A heartbeat is on its way, so a read may as well wait a moment.
     pub fn is_awaited(&self) -> bool {
         matches!(self, Isolation::Unknown { why: Silence::Awaited, .. })
     }
@@ -68,7 +71,7 @@ impl Isolation {
 
 impl Node {
     /// The one gate of "safe to board". It opens only in a fleet with a register, under rules 8, and
-    /// on a proving or a word for this lockout.
+    /// on a proving or an isolation report for this lockout.
     pub fn isolation(&self, now: Now) -> impl Fn(&Lockout) -> Isolation {
         let (world, retracted) = (self.world(now), self.being_retracted());
         let time = self.alarm_time(now);
@@ -98,8 +101,8 @@ impl Node {
                         is_alarming,
                     }
                 }
-                (_, None) => match self.presence.platforms_word(&world, lockout) {
-                    Some(PlatformsWord { by, is_plant_heard }) => {
+                (_, None) => match self.presence.platforms_report(&world, lockout) {
+                    Some(PlatformsReport { by, is_plant_heard }) => {
                         Isolation::Isolated { by, is_plant_heard }
                     }
                     None => Isolation::NoWord,
@@ -200,12 +203,12 @@ impl Node {
             };
             let world = self.world(now);
             let is_open = |id: &_| self.proposals.is_open(id);
-            presence.watches.review(now.uptime, (world.ledger, self.me, world.is_live), is_open);
+            presence.coverages.review(now.uptime, (world.ledger, self.me, world.is_live), is_open);
             let outputs = presence.look(&world, &retracted);
             self.presence = presence;
             self.carry_out(now, outputs, out);
-            self.save_watches(out);
-            self.log.flush_watches(out);
+            self.save_coverages(out);
+            self.log.flush_coverages(out);
         }
     }
 
@@ -234,11 +237,13 @@ impl Node {
                     post.answer(peer, Lane::Control, &Message::Presence(said));
                 }
                 Output::Tip(peer, tip) => {
-                    post.send(peer, Lane::Control, &Message::Unrouted(Unrouted::Signs(tip)));
+                    post.send(peer, Lane::Control, &Message::Unrouted(Unrouted::Heartbeats(tip)));
                 }
                 Output::Send(..) | Output::Answer(..) => {}
-                Output::Heard(sign) => self.rounds.pass_to_guests(&sign),
-                Output::Spread(from, sign) => self.rounds.spread_sign(from, sign, &self.mesh),
+                Output::Heard(heartbeat) => self.rounds.pass_to_light_peers(&heartbeat),
+                Output::Spread(from, heartbeat) => {
+                    self.rounds.spread_heartbeat(from, heartbeat, &self.mesh)
+                }
             }
         }
     }

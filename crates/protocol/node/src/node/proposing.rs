@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, Now, StartId, Timestamp, codec};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, Now, Timestamp, codec};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Enclosed, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request,
     Signer,
@@ -15,8 +15,8 @@ use crate::pool::{Entrusted, Verified};
 use crate::rounds::has_burst;
 use crate::{Effect, ProposeError, Ticket};
 
-/// A bid has won by then, unless something is amiss.
-const BID_WAIT_MAX: Duration = Duration::from_secs(6);
+/// A proposal block has won by then, unless something is amiss.
+const PROPOSAL_BLOCK_WAIT_MAX: Duration = Duration::from_secs(6);
 /// No sound disk takes this long, and a client may soon give up.
 const FLUSH_DOUBTED_AFTER: Duration = Duration::from_secs(10);
 
@@ -167,7 +167,7 @@ impl Node {
     }
 
     /// Names this start in the origins of what it signs, whatever their [`Memory`](tidewatch_ledger::Memory).
-    pub fn start_id(&self) -> StartId {
+    pub fn start_id(&self) -> IncarnationId {
         self.proposals.drawn()
     }
 
@@ -216,8 +216,8 @@ impl Node {
         let (crypto, key) = (&self.agreement.crypto, idempotency.as_ref().map(once));
         let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));
         let id = proposal.id();
-        self.note_own_word(now, &proposal);
-        self.save_watches(out);
+        self.note_own_report(now, &proposal);
+        self.save_coverages(out);
         self.proposals.save(proposal, idempotency.map(|it| it.key), &mut self.log, out);
         id
     }
@@ -287,18 +287,19 @@ impl Node {
         }
     }
 
-    /// Pushes this node's own that no bid will see to, oldest first, as far as its share allows.
+    /// Pushes this node's own that no proposal block will see to, oldest first, as far as its share
+    /// allows.
     fn push_own(&mut self, now: Now) {
         let mut unsent =
             Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
-        let may_bid = self.is_in_the_rounds(now) && !has_burst(self.me, &self.pool);
+        let may_propose_in = self.is_in_the_rounds(now) && !has_burst(self.me, &self.pool);
         unsent.retain(|(since, it)| {
-            let is_left_to_a_bid = || {
-                may_bid
-                    && now.uptime < *since + BID_WAIT_MAX
-                    && self.rounds.will_bid_for(now, it, &self.agreement, &self.mesh)
+            let is_left_to_a_proposal_block = || {
+                may_propose_in
+                    && now.uptime < *since + PROPOSAL_BLOCK_WAIT_MAX
+                    && self.rounds.will_propose_for(now, it, &self.agreement, &self.mesh)
             };
-            self.pool.is_surplus(it.origin()) && !is_left_to_a_bid()
+            self.pool.is_surplus(it.origin()) && !is_left_to_a_proposal_block()
         });
         if unsent.is_empty() || !self.pool.may_push(self.me) {
             return;

@@ -52,6 +52,6 @@ impl Node {
         self.clearance = Clearance::at_start(self.clearance.saved().0, true);
         self.twin = TwinWatch::new(true);
         self.log.append(&self.fences(), out);
-        self.doubt_own_words(out);
+        self.doubt_own_reports(out);
     }
 }

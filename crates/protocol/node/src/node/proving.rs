@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Now, Round};
-use tidewatch_order::{Cargo, Checked, Order};
+use tidewatch_order::{Checked, Order, PayloadBlock};
 
 use super::{Node, Stage};
 use crate::agreement::Agreement;
@@ -18,11 +18,12 @@ use crate::{Effect, Lane, Payload};
 pub(super) struct Found {
     proofs: Proofs,
     echoed: Proofs,
-    /// For a node that is not cleared, a round that had no quorum when it drew a marker.
-    after_marker: Option<Round>,
+    /// For a node that is not cleared, a round that had no quorum when it drew a nonce.
+    after_nonce: Option<Round>,
 }
 
-/// The frontier, the beats in the two rounds below it, and the first open round, at the last look.
+/// The frontier, the round blocks in the two rounds below it, and the first open round, at the last
+/// look.
 pub(super) type Looked = (Height, [usize; 2], Round);
 
 impl Node {
@@ -67,14 +68,14 @@ impl Node {
             let (peers, ping) = (Vec::from_iter(peers().iter()), Unrouted::Ping(nonce));
             Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out }
                 .send_to_all(&peers, Lane::Express, &Message::Unrouted(ping));
-            if let Some(fence) = self.beat_fence(now) {
+            if let Some(fence) = self.round_block_fence(now) {
                 self.freshness.echoes.hear((self.me, epoch), nonce, fence);
             }
         }
     }
 
     pub(super) fn echo(&mut self, now: Now, peer: MemberId, nonce: u64, out: &mut Vec<Effect>) {
-        if let Some(fence) = self.beat_fence(now)
+        if let Some(fence) = self.round_block_fence(now)
             && self.budget.class_for(now, peer).is_some()
         {
             Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out }.answer(
@@ -86,12 +87,12 @@ impl Node {
     }
 
     /// Until a node is cleared, it can't tell what it signed before it started.
-    fn beat_fence(&self, now: Now) -> Option<Height> {
-        self.is_voting(now).then(|| self.clearance.saved().0.of(tidewatch_order::Lane::Beat))
+    fn round_block_fence(&self, now: Now) -> Option<Height> {
+        self.is_voting(now).then(|| self.clearance.saved().0.of(tidewatch_order::Lane::RoundBlock))
     }
 
-    /// A node back from a cut has its marker carried while it fetches what it missed.
-    pub(super) fn send_marker(&mut self, now: Now) {
+    /// A node back from a cut has its nonce carried while it fetches what it missed.
+    pub(super) fn send_nonce(&mut self, now: Now) {
         let (frontier, members) =
             (self.agreement.frontier(), self.agreement.roster().members.len());
         let footing = Footing {
@@ -102,8 +103,8 @@ impl Node {
             signs: self.is_in_the_rounds(now) && !self.rounds.is_resting,
             is_idle: self.rounds.period(&self.agreement, &self.pool) >= HEARTBEAT,
         };
-        let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
-        self.rounds.await_marker(marker, self.freshness.is_at_ease(now.uptime, members));
+        let nonce = self.freshness.nonce(now.uptime, footing, &mut self.rng);
+        self.rounds.await_nonce(nonce, self.freshness.is_at_ease(now.uptime, members));
         let Stage { rounds, scene, key, .. } = self.stage(now);
         rounds.plead(key, scene);
     }
@@ -111,23 +112,29 @@ impl Node {
     /// To be called before anything more is decided.
     pub(super) fn look_for_proofs(&mut self) -> Found {
         let Agreement { view, order, .. } = &self.agreement;
-        let beats = [1, 2].map(|back| view.authors(view.frontier().saturating_sub(back)).len());
-        let looked = (self.agreement.frontier(), beats, order.open_round());
-        // Retired keys could put a fresh marker into the rounds of an epoch that has closed.
+        let round_blocks =
+            [1, 2].map(|back| view.authors(view.frontier().saturating_sub(back)).len());
+        let looked = (self.agreement.frontier(), round_blocks, order.open_round());
+        // Retired keys could put a fresh nonce into the rounds of an epoch that has closed.
         let is_open = view.roster().epoch >= self.sync.trust.roster().epoch;
         if std::mem::replace(&mut self.looked, looked) == looked || !is_open || !self.has_rules() {
             return Found::default();
         }
-        let after_marker = || self.freshness.after_marker(self.me, view, order);
+        let after_nonce = || self.freshness.after_nonce(self.me, view, order);
         Found {
             proofs: self.freshness.look(self.me, view, order),
             echoed: Proofs(self.freshness.echoes.proofs(view).collect()),
-            after_marker: (!self.clearance.is_cleared()).then(after_marker).flatten(),
+            after_nonce: (!self.clearance.is_cleared()).then(after_nonce).flatten(),
         }
     }
 
     /// A head was final nowhere at a time which the rounds below it are enough to prove.
-    pub(super) fn see_beacon(&mut self, now: Now, found: &Found, head: &Checked<Cargo<Payload>>) {
+    pub(super) fn see_beacon(
+        &mut self,
+        now: Now,
+        found: &Found,
+        head: &Checked<PayloadBlock<Payload>>,
+    ) {
         let below = Order::after(head.height.round - 1);
         let found = found.proofs.reached_by(&below).max(found.echoed.reached_by(&below));
         let made_after = self.proven().max(found);
@@ -151,9 +158,7 @@ impl Node {
         }
         // It has then taken the fleet's time, which it will sign.
         if self.has_been_live()
-            && found
-                .after_marker
-                .is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order))
+            && found.after_nonce.is_some_and(|it| self.clearance.clear_by_nonce(view.at(it), order))
         {
             self.save_fences(out);
         }

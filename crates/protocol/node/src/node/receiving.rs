@@ -10,8 +10,8 @@ use crate::agreement::Agreement;
 use crate::pool::Verified;
 use crate::pool::shares::Usage;
 use crate::rounds::Unplaced;
-use crate::voting::word_shares::Way;
-use crate::wire::{Message, Note, NoteId, Post, Unrouted, Word};
+use crate::voting::roll_call_shares::Way;
+use crate::wire::{Message, Note, NoteId, Post, RollCallMessage, Unrouted};
 use crate::{Effect, sync};
 
 impl Node {
@@ -46,7 +46,7 @@ impl Node {
                 passed.inspect(|certificate| self.accept_certificate(now, certificate, out));
             }
             // It is sent once, and may come before this end takes its sender for a neighbour.
-            Message::Unrouted(Unrouted::Signs(tip))
+            Message::Unrouted(Unrouted::Heartbeats(tip))
                 if self.latest_roster().active(peer).is_some() =>
             {
                 let members = self.latest_roster().members.len();
@@ -97,11 +97,11 @@ impl Node {
             message => {
                 match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
                 {
-                    Some(Unplaced::OutOfReach(sums)) => {
-                        self.inquiry(now).receive_strays(peer, sums)
+                    Some(Unplaced::OutOfReach(aggregates)) => {
+                        self.inquiry(now).receive_strays(peer, aggregates)
                     }
-                    Some(Unplaced::LastRounds(sums)) => {
-                        self.inquiry(now).receive_last_rounds(peer, sums)
+                    Some(Unplaced::LastRounds(aggregates)) => {
+                        self.inquiry(now).receive_last_rounds(peer, aggregates)
                     }
                     None => {}
                 }
@@ -114,7 +114,7 @@ impl Node {
     }
 
     fn is_worth_fetching(&self, now: Now, id: NoteId) -> bool {
-        let NoteId::Word(author, serial) = id else { return true };
+        let NoteId::RollCallMessage(author, serial) = id else { return true };
         let members = self.agreement.roster().members.len();
         author != self.me
             && !self.do_rounds_go_on(now)
@@ -125,7 +125,8 @@ impl Node {
         if self.pool.is_recent(serial) { Way::Passed } else { Way::Old }
     }
 
-    /// Then a marker clears whoever needs it, attestations go with events, and no word is of any use.
+    /// Then a nonce clears whoever needs it, attestations go with events, and no roll-call message
+    /// is of any use.
     pub(super) fn do_rounds_go_on(&self, now: Now) -> bool {
         !self.rounds.progress.is_stalled(now) && self.freshness.is_current(now.uptime)
     }
@@ -140,16 +141,17 @@ impl Node {
                     self.rounds.spread_note(from, note, &self.mesh);
                 }
             }
-            Note::Word(word) => {
-                // Our own old words would come from us as if they were new, and use up our share.
-                if word.author != self.me
+            Note::RollCallMessage(roll_call_message) => {
+                // Our own old roll-call messages would come from us as if they were new, and use up
+                // our share.
+                if roll_call_message.author != self.me
                     && self.pool.is_new(note.id())
-                    && word.verify(&self.agreement.crypto, self.agreement.roster())
-                    && self.pool.take_hearing(now.uptime, word, from)
+                    && roll_call_message.verify(&self.agreement.crypto, self.agreement.roster())
+                    && self.pool.take_hearing(now.uptime, roll_call_message, from)
                 {
-                    self.receive_word(now, from, word);
+                    self.receive_roll_call_message(now, from, roll_call_message);
                     // An answer that objects is only outvoted. The event itself voids the caller's disk.
-                    if from == word.author && word.call.is_some() {
+                    if from == roll_call_message.author && roll_call_message.call.is_some() {
                         let (budget, informed) = (&mut self.budget, self.mesh.informed());
                         self.rounds.show_own(from, &mut Post { now, budget, informed, out });
                     }
@@ -159,26 +161,35 @@ impl Node {
     }
 
     /// It is heard in any case, and passed on only in a stall and within its author's share.
-    fn receive_word(&mut self, now: Now, from: MemberId, word: &Arc<Word>) {
-        let way = if from == word.author { Way::Direct } else { self.way_passed(word.serial) };
-        let id = NoteId::Word(word.author, word.serial);
+    fn receive_roll_call_message(
+        &mut self,
+        now: Now,
+        from: MemberId,
+        roll_call_message: &Arc<RollCallMessage>,
+    ) {
+        let way = if from == roll_call_message.author {
+            Way::Direct
+        } else {
+            self.way_passed(roll_call_message.serial)
+        };
+        let id = NoteId::RollCallMessage(roll_call_message.author, roll_call_message.serial);
         let members = self.agreement.roster().members.len();
         if !self.do_rounds_go_on(now)
-            && self.roll_call.shares.take(now.uptime, (word, way), members)
+            && self.roll_call.shares.take(now.uptime, (roll_call_message, way), members)
             && (way == Way::Direct || self.pool.has_room_for(now.uptime, id))
         {
-            self.take_note(now, Some(from), Verified::Word(word.clone()));
+            self.take_note(now, Some(from), Verified::RollCallMessage(roll_call_message.clone()));
         } else {
-            self.hear_word(now, word);
-            self.pool.pass_over(now.uptime, word);
+            self.hear_roll_call_message(now, roll_call_message);
+            self.pool.pass_over(now.uptime, roll_call_message);
         }
     }
 
-    fn hear_word(&mut self, now: Now, word: &Word) {
-        self.roll_call.hear(now.uptime, word);
-        if let Some(attestation) = word.attestation {
+    fn hear_roll_call_message(&mut self, now: Now, roll_call_message: &RollCallMessage) {
+        self.roll_call.hear(now.uptime, roll_call_message);
+        if let Some(attestation) = roll_call_message.attestation {
             let (head, crypto) = (self.agreement.head(), &self.agreement.crypto);
-            self.agreement.checkpoints.hear(crypto, word.author, attestation, head);
+            self.agreement.checkpoints.hear(crypto, roll_call_message.author, attestation, head);
         }
     }
 
@@ -249,8 +260,8 @@ impl Node {
 
     /// `from` is whoever pushed it. One that came in an event has spread with that event.
     pub(super) fn take_note(&mut self, now: Now, from: Option<MemberId>, note: Verified) {
-        if let Verified::Word(word) = &note {
-            self.hear_word(now, word);
+        if let Verified::RollCallMessage(roll_call_message) = &note {
+            self.hear_roll_call_message(now, roll_call_message);
         }
         if let Some(from) = from {
             self.rounds.spread_note(from, note.note(), &self.mesh);

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Hash, Now, StartId};
+use tidewatch_fleet::{Hash, IncarnationId, Now};
 use tidewatch_ledger::{Chain, Decision, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
 use super::old_refusals::OldRefusals;
-use super::watching::watches_at_start;
+use super::watching::coverages_at_start;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
@@ -57,7 +57,7 @@ impl Node {
             .succession(trust.reached().epoch)
             .is_some_and(|next| trust.follow(next.clone()))
         {}
-        let watches = watches_at_start(&records, disk.verdict);
+        let coverages = coverages_at_start(&records, disk.verdict);
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut node = Node {
             port: Default::default(),
@@ -67,7 +67,7 @@ impl Node {
             dozes_until: Default::default(),
             vouching: Default::default(),
             early_locks: Default::default(),
-            presence: Presence::start(watches, now.wall, seed),
+            presence: Presence::start(coverages, now.wall, seed),
             old_refusals: OldRefusals::of_a_fleet_founded_on(genesis.rules),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
@@ -76,7 +76,7 @@ impl Node {
             pool: Default::default(),
             proposals: Proposals::new(
                 me,
-                start_under(StartId(rng.random()), key.public()),
+                start_under(IncarnationId(rng.random()), key.public()),
                 genesis.founded,
             ),
             clearance: Clearance::at_start(Fences::default(), true),
@@ -125,7 +125,7 @@ impl Node {
                 | Record::Entered(_)
                 | Record::Diverged(_)
                 | Record::Provenance(_)
-                | Record::Watches(_) => {}
+                | Record::Coverages(_) => {}
                 Record::Base(certificate, ledger) => {
                     let order = ledger.order().clone();
                     done.push(Effect::Archive(Task::Anchor(order, certificate.clone())));
@@ -218,7 +218,7 @@ impl Node {
         let mut records =
             vec![Record::opening(agreement.crypto.fleet(), self.key.public()), self.fences()];
         records.push(Record::Provenance(self.disk));
-        records.push(Record::Watches(self.presence.watches.whole()));
+        records.push(Record::Coverages(self.presence.coverages.whole()));
         records.extend(self.proposals.records());
         let pending =
             self.proposals.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));

@@ -181,7 +181,8 @@ impl Node {
     fn could_follow(&self, earlier: &Ledger) -> bool {
         let mut unchanged =
             self.ledger().lockouts().filter(|it| it.changed_at <= earlier.position());
-        // A setting of the time moves every lockout's dates, and ends provings and the words beside them.
+        // A setting of the time moves every lockout's dates, and ends provings and the isolation
+        // reports beside them.
         let was_set = self.ledger().times_set() != earlier.times_set();
         let undated = |it: &Lockout| {
             let grants = Vec::from_iter(it.as_holds().map(|it| Hold { due: None, ..it }));
@@ -427,7 +428,7 @@ impl Node {
         heir.inherit(archive);
         refounding.tail.iter().for_each(|entry| heir.append(entry));
         heir.inherit_idempotency_keys(archive, &dropped);
-        held.push(Record::Watches(self.presence.watches.whole()));
+        held.push(Record::Coverages(self.presence.coverages.whole()));
         held.push(Record::Provenance(self.disk.in_a_new_fleet()));
 
         let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
@@ -454,10 +455,10 @@ impl Node {
     }
 }
 
-/// The bars that stand in `last` and are news to `base`, and those of pending words that would go `unheard`.
-/// Their retractions are carried over too, but may
-/// not count: a key that signed one may be left out, or its node removed since. A plant's needs no
-/// bringing where a register names its platform, since the refounding asks that for a new word.
+/// The bars that stand in `last` and are news to `base`, and those of pending isolation reports
+/// that would go `unheard`. Their retractions are carried over too, but may not count: a key that
+/// signed one may be left out, or its node removed since. A plant's needs no bringing where a
+/// register names its platform, since the refounding asks that for a new report.
 ///
 /// `latest` are the entries that are left out, from the last gap on.
 fn lost_bars(

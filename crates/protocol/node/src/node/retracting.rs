@@ -1,24 +1,28 @@
-//! The one way in for a word that a turbine is not isolated, which a node takes in every state.
+//! The one way in for a report that a turbine is not isolated, which a node takes in every state.
 //!
-//! **It is plainly refused, or it is *owed* until it has a verdict.** What is owed is signed and sent,
-//! whether or not it can be saved, and whatever a register that is not current says against it. It is
-//! acknowledged only once it is flushed. One that is ordered twice costs only a further word, and no
-//! later start can sign another proposal under its origin, since each draws its own.
+//! **It is plainly refused, or it is *owed* until it has a verdict.** What is owed is signed and
+//! sent, whether or not it can be saved, and whatever a register that is not current says against
+//! it. It is acknowledged only once it is flushed. One that is ordered twice costs only a further
+//! isolation report, and no later start can sign another proposal under its origin, since each
+//! draws its own.
 //!
 //! **It names a turbine.** The node turns an id into a name, or refuses with nothing signed.
 //!
-//! The order grants any member's, so a node does not sign a plant's for another platform's turbine, unless
-//! a bridge reports that very turbine: on a broker that platforms share, it would bar its neighbours. While
-//! its register may be old, it keeps that *stranger's* word unsigned, in case the turbine has become its own.
+//! The order grants any member's, so a node does not sign a plant's for another platform's turbine,
+//! unless a bridge reports that very turbine: on a broker that platforms share, it would bar its
+//! neighbours. While its register may be old, it keeps that *stranger's* isolation report unsigned,
+//! in case the turbine has become its own.
 //!
 //! No repeat is dropped, nor answered with a retraction that has been sent: that one may be final
-//! elsewhere, and a later word or a proving have named it. But a plant may repeat itself for all of a
-//! cut. So past a few, one is *held* here until there is room. It has never left this process, so it
-//! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
-//! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
+//! elsewhere, and a later isolation report or a proving have named it. But a plant may repeat
+//! itself for all of a cut. So past a few, one is *held* here until there is room. It has never
+//! left this process, so it will be ordered after every repeat that comes meanwhile, and can stand
+//! for them all. Each token has its own, since a bridge must be able to tell its operator's
+//! retraction from those that it made.
 //!
-//! A repeat under one idempotency key is answered with the first. But it looks just like a new word
-//! under an old key, so it is also *renewed*, by a further retraction that has no key.
+//! A repeat under one idempotency key is answered with the first. But it looks just like a new
+//! isolation report under an old key, so it is also *renewed*, by a further retraction that has no
+//! key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -73,7 +77,8 @@ impl Node {
         }
     }
 
-    /// For a word that has nobody to be refused to. If the order refuses it, that raises an alarm.
+    /// For an isolation report that has nobody to be refused to. If the order refuses it, that
+    /// raises an alarm.
     pub(super) fn retract_unscreened(
         &mut self,
         now: Now,
@@ -146,7 +151,7 @@ impl Node {
             Err(Refusal::NotPlatform)
                 if let Decision::Retraction(Retracted::Turbine(name)) = &request.decision
                     && self.ledger().gives_permits()
-                    && self.presence.watches.is_named_by_a_bridge(now.uptime, name) =>
+                    && self.presence.coverages.is_named_by_a_bridge(now.uptime, name) =>
             {
                 Ok(None)
             }
@@ -295,18 +300,18 @@ impl Node {
         retracted.map(|lockout| lockout.id).collect()
     }
 
-    /// The lockouts that a pending word of this node's own may yet call isolated.
+    /// The lockouts that a pending report of this node's own may yet call isolated.
     pub fn being_isolated(&self) -> impl Iterator<Item = &Lockout> {
-        let words = self.proposals.open().filter_map(|it| match *it.decision() {
+        let isolation_reports = self.proposals.open().filter_map(|it| match *it.decision() {
             Decision::Isolation { lockout, after, .. } if !self.ledger().is_spent(it) => {
                 Some((lockout, after))
             }
             _ => None,
         });
-        let words: Vec<_> = words.collect();
+        let isolation_reports: Vec<_> = isolation_reports.collect();
         self.ledger().lockouts().filter(move |it| {
             let counts = |after| it.retraction.is_none_or(|last| after == Some(last));
-            words.iter().any(|&(lockout, after)| lockout == it.id && counts(after))
+            isolation_reports.iter().any(|&(lockout, after)| lockout == it.id && counts(after))
         })
     }
 

@@ -10,7 +10,8 @@ use crate::pool::Verified;
 use crate::voting::roll_call::gather;
 use crate::{Effect, Record, Ticket};
 
-/// Slow rounds take attestations along by themselves, and words would only make them slower.
+/// Slow rounds take attestations along by themselves, and roll-call messages would only make them
+/// slower.
 const LONG_STALL: Duration = Duration::from_secs(15);
 
 impl Node {
@@ -30,7 +31,7 @@ impl Node {
             && me.is_some_and(|me| me.weight > 0 && me.key == self.key.public())
     }
 
-    /// Whether its disk is known to be empty, old or damaged, and no marker has cleared it since.
+    /// Whether its disk is known to be empty, old or damaged, and no nonce has cleared it since.
     pub(super) fn is_suspect(&self) -> bool {
         self.clearance.saved().1
     }
@@ -55,7 +56,7 @@ impl Node {
             let may_attest = self.may_attest();
             let Stage { rounds, scene, key, .. } = self.stage(now);
             rounds.publish(&events, may_attest.then_some(key), scene);
-            if !events.beats.is_empty() {
+            if !events.round_blocks.is_empty() {
                 self.freshness.signed(signed_at, events.height);
             }
         }
@@ -108,10 +109,14 @@ impl Node {
             let attest =
                 || attests.then(|| checkpoints.attestation(crypto, me))?.map(|own| (&*own).into());
             self.roll_call.keep_time(now.wall);
-            if let Some(word) =
+            if let Some(roll_call_message) =
                 self.roll_call.speak(now.uptime, &self.key, &self.agreement, calling, attest)
             {
-                self.take_note(now, Some(self.me), Verified::Word(Arc::new(word)));
+                self.take_note(
+                    now,
+                    Some(self.me),
+                    Verified::RollCallMessage(Arc::new(roll_call_message)),
+                );
             }
         }
     }

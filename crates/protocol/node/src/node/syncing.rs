@@ -27,7 +27,7 @@ impl Node {
         let mut listeners =
             self.neighbours.listeners(self.rounds.progress.is_stalled(now) && !self.is_behind());
         listeners.extend(self.rounds.host());
-        listeners = listeners.union(&self.guests_that_make_the_heads(&listeners));
+        listeners = listeners.union(&self.light_peers_that_make_the_heads(&listeners));
         let mut neighbours = Vec::with_capacity(self.neighbours.members().len());
         neighbours.extend(self.neighbours.responsive(&self.mesh).map(neighbour));
         let context = &Context {
@@ -68,15 +68,15 @@ impl Node {
         }
     }
 
-    /// Guests are spared offers, unless they are most of the weight that signs around here.
-    fn guests_that_make_the_heads(&self, listeners: &MemberSet) -> MemberSet {
+    /// Light peers are spared offers, unless they are most of the weight that signs around here.
+    fn light_peers_that_make_the_heads(&self, listeners: &MemberSet) -> MemberSet {
         let (view, near) = (&self.agreement.view, self.neighbours.members());
         let signers = view.authors(view.frontier().saturating_sub(1));
-        let guests = signers.intersection(near).difference(listeners);
+        let light_peers = signers.intersection(near).difference(listeners);
         let mut others = listeners.clone();
         others.insert(self.me);
-        let are_most = view.weight_of(&guests) > view.weight_of(&others.intersection(signers));
-        if are_most { guests } else { MemberSet::new() }
+        let are_most = view.weight_of(&light_peers) > view.weight_of(&others.intersection(signers));
+        if are_most { light_peers } else { MemberSet::new() }
     }
 
     /// Has the link's credit go where the requests went.

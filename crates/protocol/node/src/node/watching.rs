@@ -1,22 +1,22 @@
-//! All that the node tells its watches, and how they reach the decision log.
+//! All that the node tells its coverage records, and how they reach the decision log.
 
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Proposal, Request, Retracted};
 
 use super::Node;
-use crate::presence::{Report, ReportTooLarge, Watches, platform_of, rows_of};
+use crate::presence::{Coverages, Report, ReportTooLarge, platform_of, rows_of};
 use crate::provenance::Verdict;
 use crate::{Effect, Record};
 
-pub(super) fn watches_at_start(records: &[Record], disk: Verdict) -> Watches {
-    let mut watches = Watches::from_saved(records.iter().filter_map(|record| match record {
-        Record::Watches(changes) => Some(changes.clone()),
+pub(super) fn coverages_at_start(records: &[Record], disk: Verdict) -> Coverages {
+    let mut coverages = Coverages::from_saved(records.iter().filter_map(|record| match record {
+        Record::Coverages(changes) => Some(changes.clone()),
         _ => None,
     }));
     if matches!(disk, Verdict::Successor | Verdict::Unknown) {
-        watches.lose_all();
+        coverages.lose_all();
     }
-    watches
+    coverages
 }
 
 impl Node {
@@ -26,14 +26,19 @@ impl Node {
         self.presence.tell().take_report(now.uptime, report)
     }
 
-    /// For a word of "isolated" that is about to be proposed. Gives the bridge that heard it, or None if
-    /// no bridge now hears that turbine's plant through that connection.
-    pub fn take_plants_word(&mut self, now: Now, turbine: &str, connection: u32) -> Option<String> {
-        self.presence.watches.expect_word(now.uptime, turbine, connection)
+    /// For a report of "isolated" that is about to be proposed. Gives the bridge that heard it, or
+    /// None if no bridge now hears that turbine's plant through that connection.
+    pub fn take_plants_report(
+        &mut self,
+        now: Now,
+        turbine: &str,
+        connection: u32,
+    ) -> Option<String> {
+        self.presence.coverages.expect_report(now.uptime, turbine, connection)
     }
 
     /// Comes before all else that is done with a NOT isolated, even one that is then refused. Whatever
-    /// becomes of it, this node stands by none of the turbines that it could mean until a later word
+    /// becomes of it, this node stands by none of the turbines that it could mean until a later report
     /// is granted. Any other request is passed over.
     pub fn hear_not_isolated(&mut self, now: Now, request: &Request, out: &mut Vec<Effect>) {
         let Decision::Retraction(retracted) = &request.decision else { return };
@@ -44,7 +49,7 @@ impl Node {
                 self.presence.tell().hear_not_isolated(&turbine, by_plant);
             }
         }
-        self.save_watches(out);
+        self.save_coverages(out);
     }
 
     fn meant_by(&self, retracted: &Retracted, signed_for: Option<String>) -> Vec<String> {
@@ -67,15 +72,16 @@ impl Node {
 
     /// A name that the register lacks may be in a part of the order that has yet to come.
     fn may_rest_here(&self, turbine: &str) -> bool {
-        self.presence.watches.has(turbine)
+        self.presence.coverages.has(turbine)
             || platform_of(self.ledger(), turbine) == Some(self.me)
             || self.ledger().register().is_some_and(|it| it.turbine(turbine).is_err())
     }
 
-    /// For a disk that may lack a NOT isolated which this node has heard. Every turbine needs a word.
-    pub fn doubt_own_words(&mut self, out: &mut Vec<Effect>) {
+    /// For a disk that may lack a NOT isolated which this node has heard. Every turbine needs a
+    /// report.
+    pub fn doubt_own_reports(&mut self, out: &mut Vec<Effect>) {
         self.presence.tell().lose_all();
-        self.save_watches(out);
+        self.save_coverages(out);
     }
 
     pub fn has_log_failed(&self) -> bool {
@@ -89,17 +95,17 @@ impl Node {
                 && matches!(it.decision(), Decision::Retraction(_))
                 && !self.ledger().is_spent(it)
         };
-        self.presence.watches.has_new_doubt()
+        self.presence.coverages.has_new_doubt()
             || !self.log.has_doubts()
             || self.log.failure.is_some() && self.rivals().any(is_retraction)
     }
 
     /// For each proposal that this node signs.
-    pub(super) fn note_own_word(&mut self, now: Now, proposal: &Proposal) {
+    pub(super) fn note_own_report(&mut self, now: Now, proposal: &Proposal) {
         let Decision::Isolation { lockout, source, .. } = proposal.decision() else { return };
         if let Some(live) = self.agreement.ledger.lockouts().find(|it| it.id == *lockout) {
             let lockout = (live.id, live.turbine.as_str());
-            self.presence.tell().give_word(now.uptime, proposal.id(), lockout, source.as_deref());
+            self.presence.tell().give_report(now.uptime, proposal.id(), lockout, source.as_deref());
         }
     }
 
@@ -113,12 +119,12 @@ impl Node {
         self.proposals.resolve(&id);
     }
 
-    pub(super) fn save_watches(&mut self, out: &mut Vec<Effect>) {
+    pub(super) fn save_coverages(&mut self, out: &mut Vec<Effect>) {
         if self.log.failure.is_none()
-            && let Some((changes, has_doubt)) = self.presence.watches.take_changes()
+            && let Some((changes, has_doubt)) = self.presence.coverages.take_changes()
         {
             self.mend_log(out);
-            self.log.watch(changes, has_doubt, out);
+            self.log.coverage(changes, has_doubt, out);
         }
     }
 }

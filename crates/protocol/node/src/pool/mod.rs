@@ -1,4 +1,4 @@
-//! The notes that this node holds: pending proposals, and the words of a roll call.
+//! The notes that this node holds: pending proposals, and the roll-call messages.
 //!
 //! A note is pushed along the two hops of the grid, which nearly always suffices. One that is still
 //! here after a while is *overdue*, and is offered to neighbours in case the push went astray.
@@ -18,14 +18,14 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, MemberSet, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 use tidewatch_mesh::{Allowance, Pace};
 
 pub use self::note::{Entrusted, Hop, Mention, Note, NoteId};
 use self::patchy::Patchy;
 use self::shares::{Shares, Usage};
-use crate::voting::roll_call::{self, Word};
+use crate::voting::roll_call::{self, RollCallMessage};
 
 /// Also the most that a node will take from its own clients, in a cut however long.
 pub(crate) const NOTES_PER_AUTHOR_MAX: usize = 1024;
@@ -38,11 +38,12 @@ const RETRACTION_PLACES: usize = 2;
 const FRESH_PER_AUTHOR_MAX: usize = 384;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
 const BACKLOG_RATE: Pace = Pace { every: Duration::from_millis(50), burst: 64 };
-/// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
-/// a count, or the old words that a node is handed as it starts would keep out all new ones.
-const WORD_RATE: Pace = Pace { every: Duration::from_millis(1500), burst: 20 };
-/// Of one author's words, from one neighbour: more than an honest one has to pass on. So whoever
-/// replays old words uses up nobody's rate but its own.
+/// An honest member says 14 in a roll-call message's life at most, and may have restarted. It is a
+/// rate and not a count, or the old roll-call messages that a node is handed as it starts would
+/// keep out all new ones.
+const ROLL_CALL_RATE: Pace = Pace { every: Duration::from_millis(1500), burst: 20 };
+/// Of one author's roll-call messages, from one neighbour: more than an honest one has to pass on.
+/// So whoever replays old roll-call messages uses up nobody's rate but its own.
 const HEARING_RATE: Pace = Pace { every: Duration::from_millis(750), burst: 64 };
 
 /// Someone is likely to be waiting for a proposal this young.
@@ -56,7 +57,7 @@ const JUST_COME: Duration = crate::TICK;
 const RETRACTION_OVERDUE: Duration = Duration::from_secs(8);
 /// More than a few rounds could carry whole.
 const LONG_BACKLOG: usize = 256;
-const CROWD_OF_WORDS: usize = 1024;
+const CROWD_OF_ROLL_CALL_MESSAGES: usize = 1024;
 
 /// A note's place in the queue of offers.
 pub(crate) type Turn = (Duration, NoteId);
@@ -79,7 +80,7 @@ pub(crate) struct Pool {
     turns: BTreeSet<Turn>,
     backlog_spent: BTreeMap<MemberId, Allowance>,
     /// By author, and by whether they are recent.
-    words_spent: BTreeMap<(MemberId, bool), Allowance>,
+    roll_call_messages_spent: BTreeMap<(MemberId, bool), Allowance>,
     /// By author, and by the neighbour that brought them.
     hearing_spent: BTreeMap<(MemberId, MemberId), Allowance>,
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
@@ -94,10 +95,10 @@ pub(crate) struct Pool {
     arrivals: Vec<Arc<Proposal>>,
     /// For each withdrawal here that would be granted, what it withdraws.
     withdrawing: BTreeMap<Origin, (Origin, Hash)>,
-    /// For each word of isolation here, a retraction by its author that takes it back.
+    /// For each isolation report here, a retraction by its author that takes it back.
     retracted: BTreeMap<Origin, Origin>,
     /// Oldest first, with the time at which each is dropped.
-    words: VecDeque<(Duration, NoteId)>,
+    roll_call_messages: VecDeque<(Duration, NoteId)>,
     /// Notes that were dropped, and are refused for a while, lest they circulate for ever.
     dropped: BTreeSet<NoteId>,
     /// The same, oldest first, with the time at which each is forgotten.
@@ -108,14 +109,16 @@ pub(crate) struct Pool {
 #[derive(Clone)]
 pub(crate) enum Verified {
     Proposal(Arc<Proposal>),
-    Word(Arc<Word>),
+    RollCallMessage(Arc<RollCallMessage>),
 }
 
 impl Verified {
     pub fn note(&self) -> Note {
         match self.clone() {
             Verified::Proposal(proposal) => Note::Proposal(proposal.into()),
-            Verified::Word(word) => Note::Word(word),
+            Verified::RollCallMessage(roll_call_message) => {
+                Note::RollCallMessage(roll_call_message)
+            }
         }
     }
 
@@ -141,7 +144,7 @@ impl Pool {
     pub fn proposal(&self, origin: Origin) -> Option<&Arc<Proposal>> {
         match self.get(NoteId::Proposal(origin))? {
             Verified::Proposal(proposal) => Some(proposal),
-            Verified::Word(_) => None,
+            Verified::RollCallMessage(_) => None,
         }
     }
 
@@ -157,7 +160,7 @@ impl Pool {
     pub fn proposals(&self) -> impl Iterator<Item = (&Arc<Proposal>, Duration)> {
         self.notes.values().map_while(|held| match &held.note {
             Verified::Proposal(proposal) => Some((proposal, held.since)),
-            Verified::Word(_) => None,
+            Verified::RollCallMessage(_) => None,
         })
     }
 
@@ -167,7 +170,7 @@ impl Pool {
 
     /// One author's that are not backlog, each with the time since which it has been here.
     pub fn fresh_by(&self, author: MemberId) -> impl Iterator<Item = (&Arc<Proposal>, Duration)> {
-        let first = Origin { author, start: StartId(0), sequence: 0 };
+        let first = Origin { author, start: IncarnationId(0), sequence: 0 };
         let its =
             self.notes.range(NoteId::Proposal(first)..).map_while(move |(_, held)| {
                 match &held.note {
@@ -212,9 +215,9 @@ impl Pool {
                     && self.is_welcome(author)
                     && self.fresh_of(author) < FRESH_PER_AUTHOR_MAX
             }
-            NoteId::Word(author, serial) => {
-                let spent = self.words_spent.get(&(author, self.is_recent(serial)));
-                spent.is_none_or(|it| it.has_one(now, WORD_RATE))
+            NoteId::RollCallMessage(author, serial) => {
+                let spent = self.roll_call_messages_spent.get(&(author, self.is_recent(serial)));
+                spent.is_none_or(|it| it.has_one(now, ROLL_CALL_RATE))
             }
         };
         has_room && self.is_new(id)
@@ -222,7 +225,7 @@ impl Pool {
 
     /// For a retraction that has no room as any other proposal would.
     pub fn has_place_for(&self, origin: Origin) -> bool {
-        let first = Origin { start: StartId(0), sequence: 0, ..origin };
+        let first = Origin { start: IncarnationId(0), sequence: 0, ..origin };
         let placed = self.placed.range(first..).take_while(|it| it.author == origin.author);
         placed.count() < RETRACTION_PLACES && self.is_new(NoteId::Proposal(origin))
     }
@@ -266,9 +269,18 @@ impl Pool {
         !self.notes.contains_key(&id) && !self.dropped.contains(&id)
     }
 
-    /// Counts a verified word against the neighbour that brought it, and says whether to hear it.
-    pub fn take_hearing(&mut self, now: Duration, word: &Word, from: MemberId) -> bool {
-        self.hearing_spent.entry((word.author, from)).or_default().take(now, HEARING_RATE)
+    /// Counts a verified roll-call message against the neighbour that brought it, and says whether
+    /// to hear it.
+    pub fn take_hearing(
+        &mut self,
+        now: Duration,
+        roll_call_message: &RollCallMessage,
+        from: MemberId,
+    ) -> bool {
+        self.hearing_spent
+            .entry((roll_call_message.author, from))
+            .or_default()
+            .take(now, HEARING_RATE)
     }
 
     /// Counts a proposal that holds, and that was not taken, against its author.
@@ -283,15 +295,16 @@ impl Pool {
         self.shun(now, NoteId::Proposal(origin));
     }
 
-    /// Counts a word that has been heard, and is not to be offered to anyone or heard again.
-    pub fn pass_over(&mut self, now: Duration, word: &Word) {
-        self.count_word(now, word);
-        self.shun(now, NoteId::Word(word.author, word.serial));
+    /// Counts a roll-call message that has been heard, and is not to be offered to anyone or heard
+    /// again.
+    pub fn pass_over(&mut self, now: Duration, roll_call_message: &RollCallMessage) {
+        self.count_roll_call_message(now, roll_call_message);
+        self.shun(now, NoteId::RollCallMessage(roll_call_message.author, roll_call_message.serial));
     }
 
-    fn count_word(&mut self, now: Duration, word: &Word) {
-        let account = (word.author, self.is_recent(word.serial));
-        self.words_spent.entry(account).or_default().take(now, WORD_RATE);
+    fn count_roll_call_message(&mut self, now: Duration, roll_call_message: &RollCallMessage) {
+        let account = (roll_call_message.author, self.is_recent(roll_call_message.serial));
+        self.roll_call_messages_spent.entry(account).or_default().take(now, ROLL_CALL_RATE);
     }
 
     pub fn is_recent(&self, serial: u32) -> bool {
@@ -300,7 +313,7 @@ impl Pool {
 
     fn shun(&mut self, now: Duration, id: NoteId) {
         if self.dropped.insert(id) {
-            self.dropped_until.push_back((now + roll_call::WORD_LIFE * 3, id));
+            self.dropped_until.push_back((now + roll_call::MESSAGE_LIFE * 3, id));
         }
     }
 
@@ -311,14 +324,15 @@ impl Pool {
         }
     }
 
-    /// A *surplus* proposal is one of our own that is not pushed: it is left to a bid, or is beyond our share.
+    /// A *surplus* proposal is one of our own that is not pushed: it is left to a proposal block,
+    /// or is beyond our share.
     pub fn insert(&mut self, now: Duration, note: Verified, is_surplus: bool) {
         let id = note.id();
         self.remove(id);
         match &note {
-            Verified::Word(word) => {
-                self.words.push_back((now + roll_call::WORD_LIFE, id));
-                self.count_word(now, word);
+            Verified::RollCallMessage(roll_call_message) => {
+                self.roll_call_messages.push_back((now + roll_call::MESSAGE_LIFE, id));
+                self.count_roll_call_message(now, roll_call_message);
             }
             Verified::Proposal(proposal) => {
                 self.note_arrival(proposal);
@@ -378,24 +392,24 @@ impl Pool {
         if !matches!(new.decision(), Decision::Isolation { .. } | Decision::Retraction(_)) {
             return;
         }
-        let first = Origin { author: new.author(), start: StartId(0), sequence: 0 };
+        let first = Origin { author: new.author(), start: IncarnationId(0), sequence: 0 };
         let its_authors =
             self.notes.range(NoteId::Proposal(first)..).map_while(|(_, held)| match &held.note {
                 Verified::Proposal(it) if it.author() == new.author() => Some(it.as_ref()),
                 _ => None,
             });
-        for (word, retraction) in its_authors.flat_map(|old| [(old, new), (new, old)]) {
-            if let Decision::Isolation { lockout, .. } = word.decision()
+        for (report, retraction) in its_authors.flat_map(|old| [(old, new), (new, old)]) {
+            if let Decision::Isolation { lockout, .. } = report.decision()
                 && ledger.would_retract(retraction).iter().any(|it| it.id == *lockout)
             {
-                self.retracted.insert(word.origin(), retraction.origin());
+                self.retracted.insert(report.origin(), retraction.origin());
             }
         }
     }
 
     /// These are neither carried nor offered, since they are older than their withdrawals and would
-    /// be ordered first. A withdrawal encloses its proposal, so that still gets its verdict. A word
-    /// of isolation would be a permit meanwhile, and waits until its retraction is ordered.
+    /// be ordered first. A withdrawal encloses its proposal, so that still gets its verdict. An isolation report would be a permit meanwhile, and waits until its retraction
+    /// is ordered.
     pub fn withheld(&self) -> BTreeSet<Origin> {
         // What is enclosed may be a forgery that only bears another's origin.
         let is_here = |(origin, id): &&(Origin, Hash)| {
@@ -403,7 +417,7 @@ impl Pool {
         };
         let withdrawn = self.withdrawing.values().filter(is_here).map(|&(origin, _)| origin);
         let retracted = self.retracted.iter().filter(|(_, by)| self.proposal(**by).is_some());
-        withdrawn.chain(retracted.map(|(&word, _)| word)).collect()
+        withdrawn.chain(retracted.map(|(&report, _)| report)).collect()
     }
 
     pub fn is_surplus(&self, origin: Origin) -> bool {
@@ -427,7 +441,7 @@ impl Pool {
     }
 
     /// Notes that a proposal which is here has come from its author, and says whether that is the first
-    /// time. It may have come before in a bid that went no further.
+    /// time. It may have come before in a proposal block that went no further.
     pub fn note_push(&mut self, proposal: &UnverifiedProposal) -> bool {
         let is_here = self.holds(proposal);
         let held =
@@ -538,8 +552,9 @@ impl Pool {
         done.into_iter().for_each(|origin| self.remove(NoteId::Proposal(origin)));
     }
 
-    /// Old proposals become backlog, and old words are dropped. A burst looks like a flood, and
-    /// its author may be gone for good. So only one that is proven to lie loses what was let in.
+    /// Old proposals become backlog, and old roll-call messages are dropped. A burst looks like a
+    /// flood, and its author may be gone for good. So only one that is proven to lie loses what was
+    /// let in.
     pub fn age(&mut self, now: Duration, me: MemberId) {
         self.shares.drain(now);
         self.patchy.age(now);
@@ -553,20 +568,22 @@ impl Pool {
                 }
             }
         }
-        self.drop_words(now, Duration::ZERO);
+        self.drop_roll_call_messages(now, Duration::ZERO);
         while let Some((_, id)) = self.dropped_until.pop_front_if(|(until, _)| now >= *until) {
             self.dropped.remove(&id);
         }
     }
 
     /// To offer so many until they lapse would take a part of the link from the first rounds.
-    pub fn has_a_crowd_of_words(&self) -> bool {
-        self.words.len() > CROWD_OF_WORDS
+    pub fn has_a_crowd_of_roll_call_messages(&self) -> bool {
+        self.roll_call_messages.len() > CROWD_OF_ROLL_CALL_MESSAGES
     }
 
     /// Those with no more than so much of their life left.
-    pub fn drop_words(&mut self, now: Duration, left: Duration) {
-        while let Some((_, id)) = self.words.pop_front_if(|(until, _)| now + left >= *until) {
+    pub fn drop_roll_call_messages(&mut self, now: Duration, left: Duration) {
+        while let Some((_, id)) =
+            self.roll_call_messages.pop_front_if(|(until, _)| now + left >= *until)
+        {
             self.remove(id);
             self.shun(now, id);
         }

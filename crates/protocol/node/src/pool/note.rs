@@ -6,26 +6,28 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::MemberId;
 use tidewatch_ledger::{Origin, UnverifiedProposal};
 
-use crate::voting::roll_call::Word;
+use crate::voting::roll_call::RollCallMessage;
 
 /// Something signed that spreads to every node outside the DAG.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     Proposal(UnverifiedProposal),
-    Word(Arc<Word>),
+    RollCallMessage(Arc<RollCallMessage>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NoteId {
     Proposal(Origin),
-    Word(MemberId, u32),
+    RollCallMessage(MemberId, u32),
 }
 
 impl Note {
     pub fn id(&self) -> NoteId {
         match self {
             Note::Proposal(proposal) => NoteId::Proposal(proposal.claimed_origin()),
-            Note::Word(word) => NoteId::Word(word.author, word.serial),
+            Note::RollCallMessage(roll_call_message) => {
+                NoteId::RollCallMessage(roll_call_message.author, roll_call_message.serial)
+            }
         }
     }
 }
@@ -34,7 +36,7 @@ impl NoteId {
     pub fn author(self) -> MemberId {
         match self {
             NoteId::Proposal(origin) => origin.author,
-            NoteId::Word(author, _) => author,
+            NoteId::RollCallMessage(author, _) => author,
         }
     }
 }
@@ -59,8 +61,9 @@ pub enum Hop {
     Subscriber,
 }
 
-/// A proposal's author and a few bits of the rest of its origin, in three bytes. So a rush's candidacy
-/// still fits a datagram. A reader that takes it for another proposal gets the wrong hash, and asks.
+/// A proposal's author and a few bits of the rest of its origin, in three bytes. So a rush's
+/// candidate block still fits a datagram. A reader that takes it for another proposal gets the
+/// wrong hash, and asks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mention(u32);
 

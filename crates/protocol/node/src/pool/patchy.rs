@@ -1,8 +1,9 @@
 //! The authors whose pushes don't reach everyone.
 //!
-//! A candidacy only mentions what its author was pushed, and loses if its readers must fetch any of
-//! that. So a liar could stop heads by giving each node other proposals. Every reader sees it happen:
-//! another's event needs proposals that were not here. It then carries that author's whole for a while.
+//! A candidate block only mentions what its author was pushed, and loses if its readers must fetch
+//! any of that. So a liar could stop heads by giving each node other proposals. Every reader sees
+//! it happen: another's event needs proposals that were not here. It then carries that author's
+//! whole for a while.
 //!
 //! Bad weather can look the same, so that takes nothing from an author but the short way.
 

@@ -6,7 +6,8 @@
 //!
 //! What is *sent* is counted, whether or not it is taken. A flooder therefore stays over its share
 //! and gets nothing. If it got a trickle, each node would hold a different part of the flood, and
-//! nobody could read the events that mention it. It can still carry proposals in its own cargo.
+//! nobody could read the events that mention it. It can still carry proposals in its own payload
+//! blocks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,7 +8,7 @@ const LIAR: usize = 1;
 
 /// A lockout in the honest member's name, under anyone's key.
 fn lockout(crypto: &Crypto, signer: usize, start: u64, made: u64) -> Proposal {
-    let origin = Origin { author: MemberId(0), start: StartId(start), sequence: 0 };
+    let origin = Origin { author: MemberId(0), start: IncarnationId(start), sequence: 0 };
     let request = Request::by("ada", Decision::Lockout { turbine: format!("T{start}") });
     Proposal::sign(crypto, &trial::member_key(signer), origin, Timestamp(made), request)
 }
@@ -71,7 +71,7 @@ fn a_forgery_that_is_carried_does_not_put_off_offering_the_real_proposal() {
 fn floods_that_have_become_backlog_leave_room_for_anothers() {
     let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(LIAR));
     let origin =
-        |author, sequence| Origin { author: MemberId(author), start: StartId(0), sequence };
+        |author, sequence| Origin { author: MemberId(author), start: IncarnationId(0), sequence };
     let request = Request::by("ada", Decision::Lockout { turbine: "T".into() });
     let mut pool = Pool::default();
     for flooder in 1..=8 {
@@ -87,7 +87,7 @@ fn floods_that_have_become_backlog_leave_room_for_anothers() {
 #[test]
 fn an_author_with_no_share_has_a_few_places_for_retractions_which_turn_over() {
     let (crypto, key, now) = (Crypto::new(Hash::ZERO), trial::member_key(LIAR), Duration::ZERO);
-    let origin = |sequence| Origin { author: MemberId(1), start: StartId(0), sequence };
+    let origin = |sequence| Origin { author: MemberId(1), start: IncarnationId(0), sequence };
     let request = Request::by("plant", Decision::Retraction(Retracted::Turbine("T1".into())));
     let mut pool = Pool::default();
     pool.shares.forfeit(now, MemberId(1));

@@ -1,19 +1,20 @@
-//! How old a sign is, by the head that it cites and with no wall clock.
+//! How old a heartbeat is, by the head that it cites and with no wall clock.
 //!
 //! A head's hash is a *beacon*: nobody has it before the head is made, and every node has it soon
 //! after. When this node has proved its order no older than some uptime, every head that it decides
-//! from then on was decided nowhere before that uptime. So a sign that cites one was made later,
-//! whoever carried it and however long they kept it.
+//! from then on was decided nowhere before that uptime. So a heartbeat that cites one was made
+//! later, whoever carried it and however long they kept it.
 //!
-//! That bound is sure, but loose by the time that a proof takes. So a sign is also taken to be as old
-//! as the time since this node went past its head. Only liars who hold back the rounds can stretch that.
+//! That bound is sure, but loose by the time that a proof takes. So a heartbeat is also taken to be
+//! as old as the time since this node went past its head. Only liars who hold back the rounds can
+//! stretch that.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::message::Tag;
 
-/// A minute of the quickest rounds, after which no sign counts.
+/// A minute of the quickest rounds, after which no heartbeat counts.
 const KEPT_MAX: usize = 256;
 
 #[derive(Default)]
@@ -29,7 +30,7 @@ struct Beacon {
     made_after: Option<Duration>,
 }
 
-/// Where a sign lies among this node's heads.
+/// Where a heartbeat lies among this node's heads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Date {
     /// Counted from this start.
@@ -71,7 +72,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sign_is_dated_by_the_proof_that_stood_when_its_latest_known_head_was_decided() {
+    fn a_heartbeat_is_dated_by_the_proof_that_stood_when_its_latest_known_head_was_decided() {
         let mut beacons = Beacons::default();
         beacons.see(at(10), head(1), None);
         beacons.see(at(13), head(2), Some(at(4)));

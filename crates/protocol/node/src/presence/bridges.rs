@@ -1,5 +1,5 @@
 //! What a platform's bridges report now. All that must be remembered of them is in the
-//! [watches](super::watches).
+//! [coverage records](super::coverages).
 //!
 //! A bridge reports every second through which *connection* it hears each turbine's plant. Within one
 //! it misses nothing.
@@ -15,18 +15,19 @@ use tidewatch_ledger::is_same_name;
 pub const ANY_TURBINE: &str = "*";
 /// Ten reports, so that a busy machine raises no alarm.
 pub(super) const REPORT_COUNTS_FOR: Duration = Duration::from_secs(10);
-/// A plant repeats its word every ten seconds, so two may be lost.
+/// A plant repeats its isolation report every ten seconds, so two may be lost.
 pub(super) const FALSE_COUNTS_FOR: Duration = Duration::from_secs(30);
-/// The other half of the minute is for the sign to reach every node, and be dated there.
+/// The other half of the minute is for the heartbeat to reach every node, and be dated there.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 /// Twice as many as a bridge can speak for.
 pub(super) const LISTENERS_MAX: usize = 4000;
-/// Each is in every watch. Every MQTT bridge is one of them, and a platform may run one for each turbine.
+/// Each is in every coverage record. Every MQTT bridge is one of them, and a platform may run one
+/// for each turbine.
 const BRIDGES_FOR_ANY_MAX: usize = 32;
 /// Their list must fit one register.
 const SESSIONS_MAX: usize = 256;
 pub(super) const TURBINE_BYTES_MAX: usize = 256;
-/// It is signed with each word.
+/// It is signed with each isolation report.
 const BRIDGE_BYTES_MAX: usize = 64;
 
 /// What one bridge hears now.
@@ -48,7 +49,7 @@ pub struct Listened {
     pub isolated: Option<Hash>,
     /// Since the plant was last known to be there.
     pub quiet: Duration,
-    /// Since it last said "not isolated", while that is its last word. To the second.
+    /// Since it last said "not isolated", while that is its last report. To the second.
     pub not_isolated: Option<Duration>,
 }
 
@@ -74,7 +75,7 @@ pub(super) struct Hearing {
     pub connection: Option<u32>,
     pub isolated: Option<Hash>,
     pub quiet: Duration,
-    /// Its plant's last word is "not isolated".
+    /// Its plant's last report is "not isolated".
     pub objects: bool,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
-/// A vessel that misses a round, or a sign, is not yet dark.
+/// A vessel that misses a round, or a heartbeat, is not yet dark.
 pub const DARK_AFTER: Duration = Duration::from_secs(10);
 /// A longer gap between two looks is a pause. What waited in the socket would pass for news for as long.
 const PAUSE: Duration = Duration::from_secs(3);

@@ -15,11 +15,11 @@ pub(super) struct Duties {
     pub vessels: MemberSet,
 }
 
-/// A platform stands by its own word, and may contradict a proving.
+/// A platform stands by its own isolation report, and may contradict a proving.
 pub(super) struct Duty {
     pub platform: MemberId,
     pub turbine: String,
-    pub word: Option<Giver>,
+    pub isolation_report: Option<Giver>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,12 +43,15 @@ impl Duties {
 }
 
 impl Duty {
-    /// None if the register gives the turbine no platform. No other member's word counts.
+    /// None if the register gives the turbine no platform. No other member's isolation report
+    /// counts.
     pub fn of(ledger: &Ledger, lockout: &Lockout) -> Option<Duty> {
         let platform = platform_of(ledger, &lockout.turbine)?;
-        let word = lockout.isolation.as_ref().filter(|it| it.isolated && it.by == platform);
-        let word = word.map(|it| if it.source.is_some() { Giver::Plant } else { Giver::Person });
-        Some(Duty { platform, turbine: lockout.turbine.clone(), word })
+        let isolation_report =
+            lockout.isolation.as_ref().filter(|it| it.isolated && it.by == platform);
+        let isolation_report = isolation_report
+            .map(|it| if it.source.is_some() { Giver::Plant } else { Giver::Person });
+        Some(Duty { platform, turbine: lockout.turbine.clone(), isolation_report })
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a node asks of its neighbours, and which of the signs that it holds it gives them.
+//! What a node asks of its neighbours, and which of the heartbeats that it holds it gives them.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_mesh::Pace;
 
-use super::message::{Gist, Message, Sign, Tip};
-use super::words::WORDS_AHEAD_MAX;
+use super::isolation_reports::REPORTS_AHEAD_MAX;
+use super::message::{Gist, Heartbeat, Message, Tip};
 use super::{
-    DELAY_MAX, Output, Presence, Spending, VESSEL_SIGNS_EVERY, World, is_watched_as_a_vessel,
+    DELAY_MAX, Output, Presence, Spending, VESSEL_HEARTBEATS_EVERY, World, is_watched_as_a_vessel,
     source_interval,
 };
 
@@ -20,9 +20,9 @@ const LEAN_WANTS: Pace = Pace { every: Duration::from_secs(3), ..WANTS };
 /// Some 5 kbit/s while there is always news, and 40 if a third of the fleet makes it up.
 const OFFERS: Pace = Pace { every: Duration::from_millis(100), burst: 10 };
 const LEAN_OFFERS: Pace = Pace { every: Duration::from_secs(2), burst: 4 };
-pub(super) const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
+pub(super) const HEARTBEATS_IN_AN_ANSWER_MAX: usize = 32;
 /// So many fit one message.
-const WORDS_IN_AN_ANSWER_MAX: usize = 8192;
+const REPORTS_IN_AN_ANSWER_MAX: usize = 8192;
 
 impl Presence {
     pub fn link(&mut self, peer: MemberId) {
@@ -33,22 +33,22 @@ impl Presence {
         self.reach.receive(now, from, tip, members);
     }
 
-    /// Of the last sign that is held, however old.
+    /// Of the last heartbeat that is held, however old.
     pub(super) fn gist(&self, author: MemberId) -> Option<Gist> {
-        self.last_signs.gist(author)
+        self.last_heartbeats.gist(author)
     }
 
     /// An old one is given only while its author is `heard` and so has given no other.
-    fn to_give(&self, world: &World, heard: &MemberSet, author: MemberId) -> Option<&Sign> {
+    fn to_give(&self, world: &World, heard: &MemberSet, author: MemberId) -> Option<&Heartbeat> {
         let span = match is_watched_as_a_vessel(world, &self.duties, author) {
-            true => VESSEL_SIGNS_EVERY + DELAY_MAX,
+            true => VESSEL_HEARTBEATS_EVERY + DELAY_MAX,
             false => source_interval(world) + DELAY_MAX,
         };
         let is_the_last =
-            heard.contains(author) || self.last_signs.came_within(world.now, author, span);
-        let last = self.last_signs.get(author).filter(|_| is_the_last);
+            heard.contains(author) || self.last_heartbeats.came_within(world.now, author, span);
+        let last = self.last_heartbeats.get(author).filter(|_| is_the_last);
         // A replay from before the author's clock went back can pass for the last, but can't be dated.
-        let recent = self.signs.recent(world.now, author, span).filter(|_| world.is_live);
+        let recent = self.heartbeats.recent(world.now, author, span).filter(|_| world.is_live);
         recent.or(last)
     }
 
@@ -59,13 +59,14 @@ impl Presence {
         authors: &MemberSet,
     ) -> Option<Output> {
         let (heard, mut rng) = (self.heard(world), self.draw());
-        let signs = authors.iter().filter_map(|it| self.to_give(world, &heard, it));
-        answer(peer, signs.choose_multiple(&mut rng, SIGNS_IN_AN_ANSWER_MAX))
+        let heartbeats = authors.iter().filter_map(|it| self.to_give(world, &heard, it));
+        answer(peer, heartbeats.choose_multiple(&mut rng, HEARTBEATS_IN_AN_ANSWER_MAX))
     }
 
     /// A longer one is given only to those who miss it.
-    pub(super) fn is_short(&self, Sign { body, .. }: &Sign) -> bool {
-        body.words.len() <= WORDS_AHEAD_MAX || body.words.len() <= self.words_max(body.author)
+    pub(super) fn is_short(&self, Heartbeat { body, .. }: &Heartbeat) -> bool {
+        body.isolation_reports.len() <= REPORTS_AHEAD_MAX
+            || body.isolation_reports.len() <= self.reports_max(body.author)
     }
 
     /// Does what [reach](super::reach) has made due.
@@ -77,7 +78,7 @@ impl Presence {
             out.extend((!owed.is_empty()).then(|| self.give(world, peer, &owed)).flatten());
         }
         let is_held = |it: &_| self.to_give(world, heard, *it).is_some_and(|it| self.is_short(it));
-        let held = self.last_signs.authors().filter(is_held).collect();
+        let held = self.last_heartbeats.authors().filter(is_held).collect();
         while let Some(peer) = reach.next_to_tell(&peers, &held)
             && self.spend(now, Spending::Offers, if world.is_lean { LEAN_OFFERS } else { OFFERS })
         {
@@ -86,9 +87,10 @@ impl Presence {
             let offers = Vec::from_iter(others.filter_map(|it| Some((it, self.gist(it)?))));
             out.extend((!offers.is_empty()).then_some(Output::Tip(peer, Tip::Offer(offers))));
         }
-        // A thin link that is catching up has no room for signs that it could not date.
+        // A thin link that is catching up has no room for heartbeats that it could not date.
         let only = (world.is_lean && !world.is_live).then(|| reach.followed());
-        // An answer can overtake the host's push of the same sign. To follow costs bytes, so a metered link waits for that push.
+        // An answer can overtake the host's push of the same heartbeat. To follow costs bytes, so a
+        // metered link waits for that push.
         let wait = if world.is_metered { super::DELAY_MAX } else { std::time::Duration::ZERO };
         let tips = reach.follow((now, wait), world.linked, |it| {
             only.as_ref().is_none_or(|only| only.contains(it))
@@ -98,7 +100,7 @@ impl Presence {
     }
 
     /// Both relays of an author may lie, or be dark. Those who have made offers are asked most, and
-    /// guests least, but every neighbour has its turn.
+    /// light peers least, but every neighbour has its turn.
     pub(super) fn ask_for_missing(
         &mut self,
         world: &World,
@@ -116,7 +118,7 @@ impl Presence {
             _ if wanted.is_empty() => &offering,
             0..4 if !offering.is_empty() => &offering,
             7 => world.linked,
-            // A guest may be the only way, and by chance alone its turn could be minutes off.
+            // A light peer may be the only way, and by chance alone its turn could be minutes off.
             _ if !untried.is_empty() && untried.overlap(&world.well_linked) == 0 => &untried,
             _ => &world.well_linked,
         };
@@ -126,16 +128,19 @@ impl Presence {
         {
             self.reach.note_asked(world.now, peer);
             wanted.extend(self.reach.offered_by(peer));
-            out.push(Output::Send(peer, Message::WantSigns(wanted)));
+            out.push(Output::Send(peer, Message::WantHeartbeats(wanted)));
         }
     }
 }
 
 /// With as many of the first as fit.
-fn answer(peer: MemberId, signs: Vec<&Sign>) -> Option<Output> {
-    let mut room = WORDS_IN_AN_ANSWER_MAX;
-    let fits = |it: &&Sign| room.checked_sub(it.body.words.len()).map(|left| room = left).is_some();
-    let signs =
-        Vec::from_iter(signs.into_iter().filter(fits).take(SIGNS_IN_AN_ANSWER_MAX).cloned());
-    (!signs.is_empty()).then_some(Output::Answer(peer, Message::Signs(signs)))
+fn answer(peer: MemberId, heartbeats: Vec<&Heartbeat>) -> Option<Output> {
+    let mut room = REPORTS_IN_AN_ANSWER_MAX;
+    let fits = |it: &&Heartbeat| {
+        room.checked_sub(it.body.isolation_reports.len()).map(|left| room = left).is_some()
+    };
+    let heartbeats = Vec::from_iter(
+        heartbeats.into_iter().filter(fits).take(HEARTBEATS_IN_AN_ANSWER_MAX).cloned(),
+    );
+    (!heartbeats.is_empty()).then_some(Output::Answer(peer, Message::Heartbeats(heartbeats)))
 }

@@ -1,13 +1,14 @@
-//! How signs reach a node that the grid does not bring them to, over any connected graph.
+//! How heartbeats reach a node that the grid does not bring them to, over any connected graph.
 //!
-//! A reader can't ask for a sign that it knows nothing of, such as a first claim. So whoever holds a sign
-//! that says something new *offers* it to every neighbour, whatever its role, and a new neighbour is offered
-//! all. One that holds something else asks for it.
+//! A reader can't ask for a heartbeat that it knows nothing of, such as a first claim. So whoever
+//! holds a heartbeat that says something new *offers* it to every neighbour, whatever its role, and
+//! a new neighbour is offered all. One that holds something else asks for it.
 //!
-//! Most signs only say the same again, and to ask for each would take longer than it counts. So a node that
-//! had to ask *follows* that author at the neighbour that answered, until pushes come again.
+//! Most heartbeats only say the same again, and to ask for each would take longer than it counts.
+//! So a node that had to ask *follows* that author at the neighbour that answered, until pushes
+//! come again.
 //!
-//! While no sign says anything new and the grid works, nothing is sent.
+//! While no heartbeat says anything new and the grid works, nothing is sent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,17 +16,18 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet};
 
 use super::DELAY_MAX;
+use super::heartbeats::SOURCE_SPAN;
 use super::message::{Gist, Tip};
-use super::signs::SOURCE_SPAN;
 
 /// They fit half a packet.
 const OFFERED_MAX: usize = 64;
 /// An honest neighbour has had room to answer by then.
 const ASKED_FOR: Duration = Duration::from_secs(60);
-/// No sooner than an unheard author's last sign is dropped, after which its next is news.
+/// No sooner than an unheard author's last heartbeat is dropped, after which its next is news.
 const FOLLOWED_FOR: Duration = SOURCE_SPAN.saturating_mul(2);
 const RENEWED_EVERY: Duration = Duration::from_secs(20);
-/// A guest is asked for missing signs this often, once all other neighbours have been asked in vain.
+/// A light peer is asked for missing heartbeats this often, once all other neighbours have been
+/// asked in vain.
 const TURN_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -34,7 +36,8 @@ pub(super) struct Reach {
     /// The authors who have said something new, and from when that is offered.
     news: BTreeMap<MemberId, Duration>,
     pushed_at: BTreeMap<MemberId, Duration>,
-    /// By author, the neighbour that was last the first to bring a sign that no push had, and when.
+    /// By author, the neighbour that was last the first to bring a heartbeat that no push had, and
+    /// when.
     feeds: BTreeMap<MemberId, (MemberId, Duration)>,
 }
 
@@ -52,7 +55,7 @@ struct Peer {
     owed: MemberSet,
     /// Whom this node follows there.
     feeds: (MemberSet, Duration),
-    /// When this node last asked it for signs.
+    /// When this node last asked it for heartbeats.
     asked_at: Option<Duration>,
 }
 
@@ -86,7 +89,8 @@ impl Reach {
         self.feeds.remove(&author);
     }
 
-    /// `from` was the first to bring a sign. It is followed unless one was pushed within `patience`.
+    /// `from` was the first to bring a heartbeat. It is followed unless one was pushed within
+    /// `patience`.
     pub fn note_answer(
         &mut self,
         now: Duration,
@@ -157,7 +161,7 @@ impl Reach {
         self.peers.get_mut(&peer).map(|it| std::mem::take(&mut it.owed)).unwrap_or_default()
     }
 
-    /// Whose signs have lately come only from a neighbour.
+    /// Whose heartbeats have lately come only from a neighbour.
     pub fn fed(&self) -> impl Iterator<Item = MemberId> {
         self.feeds.keys().copied()
     }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, Timestamp};
 use tidewatch_ledger::{Decision, Ledger, Memory, Origin, Proposal, Request, SEQUENCE_WINDOW};
 
 pub use self::error::ProposeError;
@@ -28,13 +28,13 @@ use crate::{Effect, Record, Ticket};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Of "isolated". A platform needs one for each of its turbines, and this leaves most of the list.
-const WORDS_PENDING_MAX: usize = NOTES_PER_AUTHOR_MAX / 8;
+const REPORTS_PENDING_MAX: usize = NOTES_PER_AUTHOR_MAX / 8;
 /// The flush of what is signed after the log has failed.
 const NEVER: Ticket = Ticket(u64::MAX);
 
 pub(crate) struct Proposals {
     me: MemberId,
-    drawn: StartId,
+    drawn: IncarnationId,
     /// When the fleet was. A clock that says earlier is not set.
     pub founded: Timestamp,
     /// How many this process has signed under each of its two start ids, one for each [`Memory`].
@@ -69,7 +69,7 @@ struct Own {
 }
 
 impl Proposals {
-    pub fn new(me: MemberId, drawn: StartId, founded: Timestamp) -> Proposals {
+    pub fn new(me: MemberId, drawn: IncarnationId, founded: Timestamp) -> Proposals {
         Proposals {
             me,
             drawn,
@@ -90,7 +90,7 @@ impl Proposals {
     }
 
     /// The start of this process.
-    pub fn drawn(&self) -> StartId {
+    pub fn drawn(&self) -> IncarnationId {
         self.drawn
     }
 
@@ -201,7 +201,7 @@ impl Proposals {
         let is_word = |it: &Decision| matches!(it, Decision::Isolation { .. });
         (decision.acts_while_pending()
             || count(|it| !it.acts_while_pending()) < NOTES_PER_AUTHOR_MAX)
-            && (!is_word(decision) || count(is_word) < WORDS_PENDING_MAX)
+            && (!is_word(decision) || count(is_word) < REPORTS_PENDING_MAX)
             && !self.is_ahead_by(SEQUENCE_WINDOW / 2, ledger)
     }
 

@@ -17,7 +17,7 @@ struct Rig {
 impl Rig {
     fn new(genesis: &Genesis) -> Rig {
         Rig {
-            proposals: Proposals::new(ME, StartId(7), genesis.founded),
+            proposals: Proposals::new(ME, IncarnationId(7), genesis.founded),
             agreement: Agreement::found(Crypto::new(genesis.fleet()), genesis),
             log: Log::default(),
         }
@@ -85,7 +85,7 @@ fn a_start_after_many_that_were_dated_ahead_is_remembered_for_good() {
     let (time, key) = (ledger.agreed_time(), trial::member_key(0));
     for life in 0..17 {
         let mut proposals =
-            Proposals::new(ME, start_under(StartId(life << 32), key.public()), time);
+            Proposals::new(ME, start_under(IncarnationId(life << 32), key.public()), time);
         let made = time.after(Duration::from_secs(if life < 16 { 86_400 } else { 1 }));
         let origin = proposals.next_origin(made, &ledger, true);
         let needed = if life < 16 { Memory::Passing } else { Memory::Lasting };

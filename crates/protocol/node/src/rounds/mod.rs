@@ -1,6 +1,6 @@
 //! The rounds: making this node's events, and getting everyone's into [`Agreement`].
 //!
-//! [`Rounds`] is all that the rest of the node sees of them. It is handed the pool, markers to carry
+//! [`Rounds`] is all that the rest of the node sees of them. It is handed the pool, nonces to carry
 //! and its neighbours' messages. It gives back [`News`]: what to log, the proposals that came, and
 //! forks. The winners are then to be had from `agreement`. It does not decide whether this node may
 //! sign, since that is a matter of safety under any design (see `voting`).
@@ -36,7 +36,7 @@ pub(crate) use self::gossip::DIRECT_MEMBERS_MAX;
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
-pub use self::slow_path::Plea;
+pub use self::slow_path::FloodedNonce;
 use self::slow_path::SlowPath;
 pub use self::voter::Mark;
 use self::voter::Voter;
@@ -44,7 +44,7 @@ pub(crate) use self::voter::has_burst;
 use crate::agreement::Agreement;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
-use crate::presence::message::Sign;
+use crate::presence::message::Heartbeat;
 use crate::wire::{Carried, Message, Post, Summary, Unrouted};
 use crate::{Effect, Tuning};
 
@@ -106,7 +106,7 @@ impl Rounds {
 
     /// Whether a neighbour takes this node's row and its column, or whole rounds.
     pub fn subscribe(&mut self, peer: MemberId, theirs: &Summary, mesh: &Mesh) {
-        self.gossip.subscribe(peer, theirs, theirs.is_guest && mesh.local().contains(peer));
+        self.gossip.subscribe(peer, theirs, theirs.is_light_peer && mesh.local().contains(peer));
     }
 
     /// Whether nobody is waiting for the fleet, and its next round has yet to begin.
@@ -141,8 +141,8 @@ impl Rounds {
     }
 
     /// Whether this node wants its rounds from one neighbour,
-    pub fn is_guest(&self) -> bool {
-        self.gossip.is_guest()
+    pub fn is_light_peer(&self) -> bool {
+        self.gossip.is_light_peer()
     }
 
     /// whether it needs its whole link for those,
@@ -155,7 +155,8 @@ impl Rounds {
         self.gossip.host()
     }
 
-    /// Whether a recent list names a beat of this node's, which shows that its uplink gets them out in time.
+    /// Whether a recent list names a round block of this node's, which shows that its uplink gets
+    /// them out in time.
     pub fn is_listed(&self, Agreement { view, .. }: &Agreement) -> bool {
         let recent = (view.frontier().saturating_sub(UNLISTED_ROUNDS_MAX)..view.frontier()).rev();
         recent.flat_map(|round| view.lists(round)).any(|list| list.members.contains(self.me))
@@ -175,39 +176,45 @@ impl Rounds {
     ) -> Option<Unplaced> {
         let (gossip, view) = (&mut self.gossip, &agreement.view);
         match message {
-            Message::Beats(beats) | Message::Carried(_, Carried::Beat(beats))
-                if !gossip.is_in_reach(beats.height, view) =>
+            Message::RoundBlocks(round_blocks)
+            | Message::Carried(_, Carried::RoundBlock(round_blocks))
+                if !gossip.is_in_reach(round_blocks.height, view) =>
             {
-                return beats
+                return round_blocks
                     .read(|_| None)
                     .ok()
-                    .map(|(sum, _)| Unplaced::OutOfReach(vec![sum.into()]));
+                    .map(|(aggregate, _)| Unplaced::OutOfReach(vec![aggregate.into()]));
             }
             Message::Parcel(parcel) | Message::Carried(_, Carried::Parcel(parcel))
                 if !gossip.is_in_reach(parcel.event.height(), view) =>
             {
                 return Some(Unplaced::OutOfReach(vec![parcel.header().into()]));
             }
-            Message::Beats(beats) => gossip.receive_beats((now, peer), beats, view, mesh.grid()),
+            Message::RoundBlocks(round_blocks) => {
+                gossip.receive_round_blocks((now, peer), round_blocks, view, mesh.grid())
+            }
             Message::Parcel(parcel) => gossip.receive_parcel(peer, *parcel, None),
             Message::Carried(hop, Carried::Parcel(it)) => {
                 gossip.receive_parcel(peer, *it, Some(hop))
             }
-            Message::Carried(hop, Carried::Beat(it)) => {
-                gossip.receive_carried_beat((now, peer), (hop, it), agreement, mesh.grid())
+            Message::Carried(hop, Carried::RoundBlock(it)) => {
+                gossip.receive_carried_round_block((now, peer), (hop, it), agreement, mesh.grid())
             }
             Message::Events(answer) => gossip.receive_answer((now, peer), answer, view),
             Message::Round(round) => gossip.receive_round((now, peer), round, view),
-            Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
+            Message::Attestations(aggregate) => {
+                gossip.receive_attestations(now, peer, aggregate, mesh.grid())
+            }
             Message::Want(want) => gossip.receive_want(now, peer, want),
-            Message::Marker(mark) => self.receive_marker(peer, mark, view, mesh),
-            Message::Unrouted(Unrouted::Unfed) => gossip.grant_lifeline(now, peer),
+            Message::FreshnessNonce(mark) => self.receive_nonce(peer, mark, view, mesh),
+            Message::Unrouted(Unrouted::Unfed) => gossip.grant_fallback_link(now, peer),
             Message::Unrouted(Unrouted::Passed(events)) => {
                 gossip.receive_passed((now, peer), events, view)
             }
-            Message::Unrouted(Unrouted::Pleas(pleas)) => {
-                let taken = self.slow_path.pleas.take((now, peer), pleas, agreement);
-                taken.into_iter().for_each(|mark| self.voter.markers.take_pleaded(mark));
+            Message::Unrouted(Unrouted::FloodedNonces(flooded_nonces)) => {
+                let taken =
+                    self.slow_path.flooded_nonces.take((now, peer), flooded_nonces, agreement);
+                taken.into_iter().for_each(|mark| self.voter.nonces.take_flooded(mark));
             }
             other => return self.receive_about_forks(now, (peer, other), view, mesh),
         }
@@ -237,9 +244,9 @@ impl Rounds {
         records: Vec<Events>,
         agreement: &mut Agreement,
     ) -> News {
-        for (from, sum) in admitted.attestations.drain(..) {
+        for (from, aggregate) in admitted.attestations.drain(..) {
             let head = agreement.head();
-            agreement.checkpoints.hear_sum(&agreement.crypto, from, sum, head);
+            agreement.checkpoints.hear_aggregate(&agreement.crypto, from, aggregate, head);
         }
         News { records, admitted }
     }
@@ -260,7 +267,12 @@ impl Rounds {
         let Scene { now, agreement, pool, mesh, budget, rng, .. } = scene;
         let post = &mut Post { now, budget, informed: mesh.informed(), out };
         let pushed = self.gossip.send((agreement, pool), &around, peers, rng, post);
-        self.slow_path.send((self.me, &self.gossip.lifelines()), (agreement, pool), &around, post);
+        self.slow_path.send(
+            (self.me, &self.gossip.fallback_links()),
+            (agreement, pool),
+            &around,
+            post,
+        );
         self.send_about_forks(agreement, &around, rng, post);
         pushed
     }
@@ -311,12 +323,12 @@ impl Rounds {
         self.gossip.spread_note(from, note, mesh);
     }
 
-    pub fn spread_sign(&mut self, from: MemberId, sign: Sign, mesh: &Mesh) {
-        self.gossip.spread_sign(from, sign, mesh);
+    pub fn spread_heartbeat(&mut self, from: MemberId, heartbeat: Heartbeat, mesh: &Mesh) {
+        self.gossip.spread_heartbeat(from, heartbeat, mesh);
     }
 
-    pub fn pass_to_guests(&mut self, sign: &Sign) {
-        self.gossip.pass_to_guests(sign);
+    pub fn pass_to_light_peers(&mut self, heartbeat: &Heartbeat) {
+        self.gossip.pass_to_light_peers(heartbeat);
     }
 
     /// Whether what this node spreads would find too few of its relays.

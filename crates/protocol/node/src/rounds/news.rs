@@ -17,20 +17,24 @@ pub(crate) struct News {
 impl News {
     /// Where a signature of this member has turned up.
     pub fn signed_by(&self, member: MemberId) -> impl Iterator<Item = (Lane, Height)> {
-        let sums =
-            self.admitted.sums.iter().filter(move |it| it.contents_of(member).next().is_some());
+        let aggregates = self
+            .admitted
+            .aggregates
+            .iter()
+            .filter(move |it| it.contents_of(member).next().is_some());
         let claims = self.admitted.headers.iter().map(|header| header.claim);
         let others = claims.filter(move |claim| claim.author == member).filter_map(|claim| {
             let (epoch, round) = claim.place;
             Some((Lane::of_claim(claim.purpose, round)?, Height { epoch, round }))
         });
-        sums.map(|sum| (Lane::Beat, sum.height)).chain(others)
+        aggregates.map(|aggregate| (Lane::RoundBlock, aggregate.height)).chain(others)
     }
 
     /// Each with the author of the event that carries it.
     pub fn proposals(&self) -> impl Iterator<Item = (MemberId, &UnverifiedProposal)> {
         let lists = self.admitted.lists.iter().map(|list| (list.author, &list.load));
-        let loads = lists.chain(self.admitted.cargo.iter().map(|it| (it.slot.author, &it.load)));
+        let loads =
+            lists.chain(self.admitted.payload_blocks.iter().map(|it| (it.slot.author, &it.load)));
         loads.flat_map(|(carrier, load)| load.proposals.iter().map(move |it| (carrier, it)))
     }
 

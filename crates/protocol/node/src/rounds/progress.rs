@@ -8,7 +8,8 @@ use tidewatch_fleet::{Height, Now};
 pub(super) const STALL: Duration = Duration::from_secs(4);
 /// This long without a new round is a cut, and not a slow round.
 pub(crate) const ADRIFT: Duration = Duration::from_secs(10);
-/// In rounds much longer than this, a voter's own beats lapse before they have proved it current.
+/// In rounds much longer than this, a voter's own round blocks lapse before they have proved it
+/// current.
 const SLOW: Duration = Duration::from_secs(5);
 
 /// The frontier, and since when it has stood there.

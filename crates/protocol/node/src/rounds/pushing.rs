@@ -1,4 +1,4 @@
-//! How this node's own proposals set out, when no bid carries them.
+//! How this node's own proposals set out, when no proposal block carries them.
 //!
 //! Each goes to all of its relays, so a burst would keep a vessel's uplink busy for many seconds. What
 //! the link can't send at once is *entrusted*: each packet of it goes to one neighbour, who spreads it.
@@ -17,7 +17,7 @@ use super::{DIRECT_MEMBERS_MAX, Rounds, Scene};
 use crate::pool::{Entrusted, Note};
 use crate::wire::Message;
 
-/// Beats wait behind what is pushed, and to be later than this is to miss the list.
+/// Round blocks wait behind what is pushed, and to be later than this is to miss the list.
 const QUEUED_MAX: Duration = Duration::from_millis(200);
 /// An uplink that has pushed nothing for this long has room to push a proposal twice.
 const LONE_AFTER: Duration = Duration::from_secs(2);
@@ -88,7 +88,8 @@ impl Rounds {
         }
     }
 
-    /// The rounds need half of the link. A guest sends one copy, and any other node one to each neighbour.
+    /// The rounds need half of the link. A light peer sends one copy, and any other node one to
+    /// each neighbour.
     fn sending_time(&self, bytes: usize, scene: &Scene) -> Duration {
         let shares =
             if self.gossip.host().is_some() { scene.neighbours.members().len().max(1) } else { 1 };

@@ -4,32 +4,38 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    CheckedSum, Height, MemberId, MemberSet, Now, Purpose, Round, SecretKey, Sum, Timestamp,
-    Weight, codec,
+    Aggregate, CheckedAggregate, Height, MemberId, MemberSet, Now, Purpose, Round, SecretKey,
+    Timestamp, Weight, codec,
 };
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
-use tidewatch_order::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role, View};
+use tidewatch_order::{
+    Checked, Clearance, Conduct, Due, Lane, List, PayloadBlock, Role, RoundBlock, View,
+};
 
 use super::gossip::DIRECT_MEMBERS_MAX;
-use super::voter::{Audience, Held, Loading, Mark, Pace, has_room_for_a_bid, is_headless};
+use super::voter::{
+    Audience, Held, Loading, Mark, Pace, has_room_for_a_proposal_block, is_headless,
+};
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
-use crate::agreement::payload::Marker;
+use crate::agreement::payload::FreshnessNonce;
 use crate::neighbours::leads;
 use crate::pool::Pool;
 use crate::tuning::HEARTBEAT;
 use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// Cargo needs a list, and an epoch's first comes too late for any earlier round. But the candidates of
-/// round 1 are the listers of round 0, so after a change of roster they stand on their own.
+/// A payload block needs a list, and an epoch's first comes too late for any earlier round. But the
+/// candidates of round 1 are the listers of round 0, so after a change of roster they stand on
+/// their own.
 const FIRST_IN_REACH: Round = 3;
 /// A certificate normally comes within one.
 const ATTEST_AGAIN_ROUNDS: Round = 2;
-/// A member's own beat proves it current only if a list names it. An idle fleet has time to name all.
+/// A member's own round block proves it current only if a list names it. An idle fleet has time to
+/// name all.
 const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
-/// How early a resting round's last markers leave, as a share of the time that they take to be everywhere.
+/// How early a resting round's last nonces leave, as a share of the time that they take to be everywhere.
 const LAST_CALL_MARGIN: f32 = 0.4;
 /// A member on a lean link signs only if less than one part in so many of all weight is to spare.
 const AMPLE_ONE_IN: Weight = 64;
@@ -39,7 +45,8 @@ const VOTERS_PER_SAMPLED_ROUND: usize = 512;
 const HEADLESS_ROUNDS: Round = 8;
 /// It then goes on for this long, or all such members would stop as soon as they had ended the shortage.
 const NEEDED_FOR: Duration = Duration::from_secs(30);
-/// A guest whose host is no further off than this, there and back, is in time with its beats and bids.
+/// A light peer whose host is no further off than this, there and back, is in time with its round
+/// blocks and proposal blocks.
 const NEAR: Duration = Duration::from_millis(150);
 /// An uplink that can't send each neighbour so much in a round is all but filled by signing.
 const ROUND_BYTES_MIN: f32 = 600.0;
@@ -47,16 +54,16 @@ const ROUND_BYTES_MIN: f32 = 600.0;
 const OWN_QUEUES: Duration = Duration::from_millis(200);
 /// A disk that has stopped is not given more.
 const UNFLUSHED_MAX: usize = 16;
-/// Cargo with nothing in it, in its packet.
-const BARE_CARGO_BYTES: usize = 180;
+/// A payload block with nothing in it, in its packet.
+const BARE_PAYLOAD_BLOCK_BYTES: usize = 180;
 const MENTION_BYTES: usize = 14;
 /// Relays pass on no parcel that is much longer.
 const WHOLE_BYTES_MAX: usize = 7 * 1024;
 
 enum Event {
-    Cargo(Cargo<Payload>),
+    PayloadBlock(PayloadBlock<Payload>),
     List(List<Payload>),
-    Beat(Beat),
+    RoundBlock(RoundBlock),
 }
 
 impl Rounds {
@@ -70,14 +77,14 @@ impl Rounds {
     ) -> Vec<Events> {
         self.voter.follow(scene.now.uptime, scene.agreement, scene.pool, self.pace(&scene));
         self.gossip.is_contested = self.voter.quorums.is_contested();
-        self.gossip.bidding_opens = self.voter.bidding.opens;
-        self.send_own_marker(&scene);
+        self.gossip.proposal_window_opens = self.voter.proposal_window.opens;
+        self.send_own_nonce(&scene);
         self.is_resting = self.is_spared(&scene);
         let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_resting;
         let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
 
         // After a round with no head, readers get the time to ask twice.
-        let margin = self.tuning.candidacy_margin
+        let margin = self.tuning.candidate_block_margin
             * if is_headless(&scene.agreement.order) { 2.0 } else { 1.0 };
         let stands_below = self.round_in_reach(&scene, margin, self.load_bytes(&scene));
         let stands_below = stands_below.max(self.voter.cadence.may_begin_below());
@@ -105,8 +112,8 @@ impl Rounds {
             clearance,
             quorums: &voter.quorums,
             oldest_pending_rounds: voter.oldest_pending_rounds(),
-            cites_bids: voter.bidding.is_open(cited),
-            is_cargo_coming: self.gossip.is_cargo_coming(cited.round, view),
+            cites_proposal_blocks: voter.proposal_window.is_open(cited),
+            is_payload_block_coming: self.gossip.is_payload_block_coming(cited.round, view),
             loners,
         };
         self.gossip.is_stuck = conduct.is_stuck();
@@ -120,9 +127,11 @@ impl Rounds {
             whole_bytes_max: self.whole_bytes_max(scene),
             is_stuck: conduct.is_stuck(),
         };
-        let beat = match conduct.next_beat() {
-            Due::Now(beat) if beat.height.round < frontier || voter.cadence.has_begun() => {
-                Some(beat)
+        let round_block = match conduct.next_round_block() {
+            Due::Now(round_block)
+                if round_block.height.round < frontier || voter.cadence.has_begun() =>
+            {
+                Some(round_block)
             }
             _ => None,
         };
@@ -133,8 +142,9 @@ impl Rounds {
                 || round >= FIRST_IN_REACH && !self.has_begun(view.at(round), scene.agreement)
         };
         let early = voter.considered.max(view.at(frontier)).round..stands_below;
-        let with_beat = beat.as_ref().map(|it| it.height.round).filter(|it| !early.contains(it));
-        let stands = with_beat
+        let with_round_block =
+            round_block.as_ref().map(|it| it.height.round).filter(|it| !early.contains(it));
+        let stands = with_round_block
             .into_iter()
             .chain(early)
             .filter(is_in_time)
@@ -142,22 +152,24 @@ impl Rounds {
             .filter(|&it| conduct.stands_in(it));
         let last_call = self.last_call(scene).filter(|&it| conduct.is_spare_candidate(it));
         let stands = last_call.into_iter().chain(stands);
-        let candidacies =
-            stands.filter_map(|it| conduct.cargo(it, Role::Candidacy, loading.candidacy(it)));
+        let candidate_blocks = stands.filter_map(|it| {
+            conduct.payload_block(it, Role::CandidateBlock, loading.candidate_block(it))
+        });
 
-        let mut due = Vec::from_iter(beat.map(Event::Beat));
+        let mut due = Vec::from_iter(round_block.map(Event::RoundBlock));
         due.extend(self.list_due(&conduct, &loading, scene).map(Event::List));
         due.extend(
-            self.bid_due(&conduct, &loading, scene)
+            self.proposal_block_due(&conduct, &loading, scene)
                 .into_iter()
-                .chain(candidacies)
-                .map(Event::Cargo),
+                .chain(candidate_blocks)
+                .map(Event::PayloadBlock),
         );
         due
     }
 
-    /// The round whose cargo must leave about now, if a resting fleet's next beats are to cite it, and markers wait.
-    /// Those who are due stood long before, in case the fleet was woken. So a read would wait two rests for the next.
+    /// The round whose payload blocks must leave about now, if a resting fleet's next round blocks
+    /// are to cite it, and nonces wait. Those who are due stood long before, in case the fleet was
+    /// woken. So a read would wait two rests for the next.
     fn last_call(&self, scene: &Scene) -> Option<Round> {
         let (view, cadence) = (&scene.agreement.view, &self.voter.cadence);
         let round = view.frontier().checked_sub(1).filter(|&it| it >= FIRST_IN_REACH)?;
@@ -165,9 +177,11 @@ impl Rounds {
         let is_called = view.roster().members.len() > DIRECT_MEMBERS_MAX
             && cadence.is_idle()
             && !cadence.has_begun()
-            && self.voter.markers.are_held();
-        (is_called && is_in_reach(self.tuning.bid_margin) && !is_in_reach(LAST_CALL_MARGIN))
-            .then_some(round)
+            && self.voter.nonces.are_held();
+        (is_called
+            && is_in_reach(self.tuning.proposal_block_margin)
+            && !is_in_reach(LAST_CALL_MARGIN))
+        .then_some(round)
     }
 
     fn list_due(
@@ -186,18 +200,22 @@ impl Rounds {
     }
 
     /// It leaves at once. A second proposal waits until the next round is the first in reach.
-    fn bid_due(
+    fn proposal_block_due(
         &self,
         conduct: &Conduct<Payload>,
         loading: &Loading,
         scene: &Scene,
-    ) -> Option<Cargo<Payload>> {
-        let round = self.round_in_reach(scene, self.tuning.bid_margin, 0);
+    ) -> Option<PayloadBlock<Payload>> {
+        let round = self.round_in_reach(scene, self.tuning.proposal_block_margin, 0);
         let height = conduct.view.at(round);
-        let may_bid = self.may_bid(scene.now, scene.agreement, scene.mesh)
-            && self.voter.bidding.is_open(height)
-            && conduct.clearance.may_sign(Lane::Bid, height);
-        conduct.cargo(round, Role::Bid, may_bid.then(|| loading.bid(round))??)
+        let may_propose_in = self.may_propose_in(scene.now, scene.agreement, scene.mesh)
+            && self.voter.proposal_window.is_open(height)
+            && conduct.clearance.may_sign(Lane::ProposalBlock, height);
+        conduct.payload_block(
+            round,
+            Role::ProposalBlock,
+            may_propose_in.then(|| loading.proposal_block(round))??,
+        )
     }
 
     fn seal(
@@ -208,30 +226,35 @@ impl Rounds {
         Agreement { crypto, .. }: &Agreement,
     ) -> Option<Events> {
         let (lane, height) = match &event {
-            Event::Cargo(cargo) => (Lane::of_cargo(cargo.slot.role), cargo.height),
+            Event::PayloadBlock(payload_block) => {
+                (Lane::of_payload_block(payload_block.slot.role), payload_block.height)
+            }
             Event::List(list) => (Lane::of_list(list.height.round), list.height),
-            Event::Beat(beat) => (Lane::Beat, beat.height),
+            Event::RoundBlock(round_block) => (Lane::RoundBlock, round_block.height),
         };
         let mut events = clearance.sign(lane, height).then(|| Events::at(height))?;
         match event {
-            Event::Cargo(cargo) => {
-                if lane == Lane::Bid {
-                    self.voter.bidding.note_own(height, &cargo.load);
+            Event::PayloadBlock(payload_block) => {
+                if lane == Lane::ProposalBlock {
+                    self.voter.proposal_window.note_own(height, &payload_block.load);
                 }
-                events.cargo.push(Checked::sign(cargo, crypto, key).signed().clone());
+                events
+                    .payload_blocks
+                    .push(Checked::sign(payload_block, crypto, key).signed().clone());
             }
             Event::List(list) => {
                 events.lists.push((Checked::sign(list, crypto, key).signed().clone(), None))
             }
-            Event::Beat(mut beat) => {
+            Event::RoundBlock(mut round_block) => {
                 // Those who stayed up may have cited it long ago, and their clocks would meet its deadlines.
-                let first = *self.voter.first_beat.get_or_insert(height);
-                if beat.time >= Timestamp::UNKNOWN && !leads(height, first, 1) {
-                    beat.cargo = [].into();
+                let first = *self.voter.first_round_block.get_or_insert(height);
+                if round_block.time >= Timestamp::UNKNOWN && !leads(height, first, 1) {
+                    round_block.payload_blocks = [].into();
                 }
-                let sum = crypto.sign_sum(key, self.me, Purpose::Event, height, beat.hash());
-                events.sums.push(sum.into_inner());
-                events.beats.push(beat);
+                let aggregate =
+                    crypto.sign_aggregate(key, self.me, Purpose::Event, height, round_block.hash());
+                events.aggregates.push(aggregate.into_inner());
+                events.round_blocks.push(round_block);
             }
         }
         Some(events)
@@ -282,37 +305,38 @@ impl Rounds {
         }
         let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
         self.gossip.publish(now, event, (scene.agreement, scene.pool), &around);
-        if let Some(key) = key.filter(|_| !event.beats.is_empty())
+        if let Some(key) = key.filter(|_| !event.round_blocks.is_empty())
             && let Some(attestation) = self.attestation_due(key, event.height, scene.agreement)
         {
             self.gossip.attest(now, attestation, view, &around);
         }
     }
 
-    /// It goes with this node's next beat, and again with later ones until there is a certificate.
+    /// It goes with this node's next round block, and again with later ones until there is a
+    /// certificate.
     fn attestation_due(
         &mut self,
         key: &SecretKey,
         signed: Height,
         Agreement { checkpoints, crypto, .. }: &Agreement,
-    ) -> Option<Sum> {
+    ) -> Option<Aggregate> {
         let (awaited, (attested, with)) = (checkpoints.to_attest()?, self.voter.attested);
         if attested == awaited && !leads(signed, with, ATTEST_AGAIN_ROUNDS) {
             return None;
         }
         self.voter.attested = (awaited, signed);
-        checkpoints.attestation(crypto, (self.me, key)).map(CheckedSum::into_inner)
+        checkpoints.attestation(crypto, (self.me, key)).map(CheckedAggregate::into_inner)
     }
 
-    /// In a busy fleet, the beats of a lean member would come too late for any list, and cost every node
-    /// a second sum. So it follows the rounds without signing, as does one whose events would
-    /// leave its uplink no room to hand over its backlog. Each signs as soon as the fleet is
-    /// short of votes, so this can slow a quorum and never withhold one.
+    /// In a busy fleet, the round blocks of a lean member would come too late for any list, and
+    /// cost every node a second aggregate. So it follows the rounds without signing, as does one
+    /// whose events would leave its uplink no room to hand over its backlog. Each signs as soon as
+    /// the fleet is short of votes, so this can slow a quorum and never withhold one.
     fn is_spared(&mut self, scene: &Scene) -> bool {
         let view = &scene.agreement.view;
         let round_bytes = link_bytes_s(scene) * self.voter.cadence.round_time().as_secs_f32();
         let has_backlog = || scene.pool.backlog().iter().any(|it| it.author == self.me);
-        let is_late = self.is_remote_guest(scene.mesh)
+        let is_late = self.is_remote_light_peer(scene.mesh)
             && self.period(scene.agreement, scene.pool) < HEARTBEAT;
         if !(is_late || round_bytes < ROUND_BYTES_MIN && has_backlog()) {
             return false;
@@ -341,7 +365,7 @@ impl Rounds {
         scene.now.uptime > self.voter.needed_until
     }
 
-    fn is_remote_guest(&self, mesh: &Mesh) -> bool {
+    fn is_remote_light_peer(&self, mesh: &Mesh) -> bool {
         mesh.is_lean() && self.detour(mesh).is_none_or(|it| it > NEAR)
     }
 
@@ -356,14 +380,16 @@ impl Rounds {
     pub fn period(&self, agreement: &Agreement, pool: &Pool) -> Duration {
         // Rounds go on until the last entry is certified, so that its proof is soon to be had.
         let certified = agreement.certified().map_or(0, |it| it.ledger.position());
-        // The fleet rests on until it hears of a proposal, and the bid for it must allow for that.
+        // The fleet rests on until it hears of a proposal, and the proposal block for it must allow
+        // for that.
         let is_sent = |(it, _): (&std::sync::Arc<Proposal>, _)| {
-            !pool.is_surplus(it.origin()) || self.voter.bidding.has_bid_for(it.origin())
+            !pool.is_surplus(it.origin())
+                || self.voter.proposal_window.has_proposed_for(it.origin())
         };
         let is_busy = agreement.ledger.position() > certified
             || agreement.order.is_closed()
             || agreement.order.last_head() == 0
-            || self.voter.markers.are_waiting()
+            || self.voter.nonces.are_waiting()
             || pool.proposals().any(is_sent);
         self.tuning.period(is_busy, agreement.roster().members.len())
     }
@@ -384,9 +410,10 @@ impl Rounds {
         view.weight_of(&self.gossip.claimed(height)) * 3 > view.weight_of(view.voters())
     }
 
-    /// The first round that cargo would reach, with a `margin` in crossings, if it were signed now.
+    /// The first round that a payload block would reach, with a `margin` in crossings, if it were
+    /// signed now.
     fn round_in_reach(&self, scene: &Scene, margin: f32, load_bytes: usize) -> Round {
-        let sending = (BARE_CARGO_BYTES + load_bytes) as f32 / link_bytes_s(scene);
+        let sending = (BARE_PAYLOAD_BLOCK_BYTES + load_bytes) as f32 / link_bytes_s(scene);
         let cadence = &self.voter.cadence;
         // Behind a full modem it also hears late of each round, so the fleet is further on than it seems.
         let link = scene.budget.reading();
@@ -396,7 +423,7 @@ impl Rounds {
         cadence.round_in_reach(leaves_at + cadence.crossing(margin))
     }
 
-    /// About how long a candidacy's load would be, as it travels.
+    /// About how long a candidate block's load would be, as it travels.
     fn load_bytes(&self, scene: &Scene) -> usize {
         let last_round = scene.now.uptime.saturating_sub(self.voter.cadence.round_time());
         let backlog = scene.pool.backlog().first().and_then(|&it| scene.pool.proposal(it));
@@ -413,66 +440,69 @@ impl Rounds {
         }
     }
 
-    /// Whether a bid is the quickest way for a proposal of a voter's own, and the only one needed.
-    pub fn will_bid_for(
+    /// Whether a proposal block is the quickest way for a proposal of a voter's own, and the only
+    /// one needed.
+    pub fn will_propose_for(
         &self,
         now: Now,
         proposal: &Proposal,
         agreement: &Agreement,
         mesh: &Mesh,
     ) -> bool {
-        let may_win = self.voter.bidding.may_win((self.me, proposal.origin()), &agreement.view);
+        let may_win =
+            self.voter.proposal_window.may_win((self.me, proposal.origin()), &agreement.view);
         let is_fit = || proposal.decision().is_crew_work() && !proposal.is_outsize();
         !self.progress.is_stalled(now)
-            && may_win.unwrap_or_else(|| is_fit() && self.may_bid(now, agreement, mesh))
+            && may_win.unwrap_or_else(|| is_fit() && self.may_propose_in(now, agreement, mesh))
     }
 
-    fn may_bid(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
+    fn may_propose_in(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
         let cadence = &self.voter.cadence;
-        let round =
-            || cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.bid_margin));
-        self.tuning.bids
+        let round = || {
+            cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.proposal_block_margin))
+        };
+        self.tuning.proposal_blocks
             && !self.gossip.is_loner()
-            && self.voter.bidding.is_open(agreement.frontier())
+            && self.voter.proposal_window.is_open(agreement.frontier())
             && agreement.order.last_head() > 0
             && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
-            && !self.is_remote_guest(mesh)
-            && has_room_for_a_bid(&agreement.view, round())
+            && !self.is_remote_light_peer(mesh)
+            && has_room_for_a_proposal_block(&agreement.view, round())
     }
 }
 
-/// Markers.
+/// Nonces.
 impl Rounds {
     /// The newest that this node wants carried. It is sent, and sent again until a quorum has cited it.
-    pub fn await_marker(&mut self, marker: Option<Marker>, is_routine: bool) {
-        self.voter.markers.is_own_routine = is_routine;
-        self.voter.markers.set_own(marker);
+    pub fn await_nonce(&mut self, nonce: Option<FreshnessNonce>, is_routine: bool) {
+        self.voter.nonces.is_own_routine = is_routine;
+        self.voter.nonces.set_own(nonce);
     }
 
-    /// Sends its marker by the slow path too, if the grid is failing it. A node with no vote may.
+    /// Sends its nonce by the slow path too, if the grid is failing it. A node with no vote may.
     pub fn plead(&mut self, key: &SecretKey, scene: Scene) {
         let is_away = self.gossip.is_far_behind() || scene.is_jumping;
-        if let Some(marker) = self.voter.markers.overdue(is_away, self.gossip.is_unfed()) {
-            let is_routine = self.voter.markers.is_own_routine;
-            let mark = Mark { author: self.me, is_remote: true, is_routine, marker };
-            self.slow_path.pleas.plead(scene.now.uptime, mark, key, scene.agreement);
+        if let Some(nonce) = self.voter.nonces.overdue(is_away, self.gossip.is_unfed()) {
+            let is_routine = self.voter.nonces.is_own_routine;
+            let mark = Mark { author: self.me, is_remote: true, is_routine, nonce };
+            self.slow_path.flooded_nonces.plead(scene.now.uptime, mark, key, scene.agreement);
         }
     }
 
-    fn send_own_marker(&mut self, Scene { now, mesh, .. }: &Scene) {
-        if let Some(marker) = self.voter.markers.due(now.uptime, !mesh.responsive().is_empty()) {
+    fn send_own_nonce(&mut self, Scene { now, mesh, .. }: &Scene) {
+        if let Some(nonce) = self.voter.nonces.due(now.uptime, !mesh.responsive().is_empty()) {
             let mark = Mark {
                 author: self.me,
                 is_remote: self.gossip.is_remote(mesh),
-                is_routine: self.voter.markers.is_own_routine,
-                marker,
+                is_routine: self.voter.nonces.is_own_routine,
+                nonce,
             };
             self.pass_on(self.me, mark, mesh);
         }
     }
 
-    pub(super) fn receive_marker(
+    pub(super) fn receive_nonce(
         &mut self,
         from: MemberId,
         mark: Mark,
@@ -482,7 +512,7 @@ impl Rounds {
         if mark.author == self.me {
             return;
         }
-        match self.voter.markers.take(from, mark) {
+        match self.voter.nonces.take(from, mark) {
             Audience::Nobody => {}
             // A remote member's has yet to reach the relays.
             Audience::Carriers
@@ -490,14 +520,19 @@ impl Rounds {
                     && !(mark.is_remote && self.gossip.is_first_hop(mark.author, from)) =>
             {
                 self.pass_on(from, mark, mesh);
-                self.gossip.narrow_last_push(|| self.voter.markers.carriers(view).clone());
+                self.gossip.narrow_last_push(|| self.voter.nonces.carriers(view).clone());
             }
             _ => self.pass_on(from, mark, mesh),
         }
     }
 
     fn pass_on(&mut self, from: MemberId, mark: Mark, mesh: &Mesh) {
-        self.gossip.spread_far((mark.author, from), mark.is_remote, Message::Marker(mark), mesh);
+        self.gossip.spread_far(
+            (mark.author, from),
+            mark.is_remote,
+            Message::FreshnessNonce(mark),
+            mesh,
+        );
     }
 }
 

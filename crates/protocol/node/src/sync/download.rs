@@ -21,8 +21,9 @@ use crate::neighbours::is_worth_a_jump;
 
 /// A neighbour's certificate usually forms here too within this long, from the same events.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// Entries that are only late, or whose holders are quiet for a moment, still beat the pieces: a
-/// thin link has few neighbours, and all may be late at once. But a liar is late for ever.
+/// Entries that are only late, or whose holders are quiet for a moment, still round block the
+/// pieces: a thin link has few neighbours, and all may be late at once. But a liar is late for
+/// ever.
 const ENTRIES_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]

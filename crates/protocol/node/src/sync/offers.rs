@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet, StartId, codec};
+use tidewatch_fleet::{IncarnationId, MemberId, MemberSet, codec};
 use tidewatch_ledger::{Ledger, Origin};
 use tidewatch_mesh::Class;
 
@@ -192,7 +192,7 @@ impl Offers {
 impl Link {
     /// Goes round and round the backlog, beginning with our own, which may be nowhere else.
     fn next_backlog(&mut self, me: MemberId, pool: &Pool) -> Vec<Origin> {
-        let own = Origin { author: me, start: StartId(0), sequence: 0 };
+        let own = Origin { author: me, start: IncarnationId(0), sequence: 0 };
         let from = self.backlog_offered.map_or(Bound::Included(own), Bound::Excluded);
         let backlog = pool.backlog();
         let round = backlog.range((from, Bound::Unbounded)).chain(backlog).copied();
@@ -215,7 +215,7 @@ impl Link {
             NoteId::Proposal(Origin { author, .. }) => {
                 *author == me || pool.is_welcome(*author) && !is_pressed
             }
-            NoteId::Word(..) => true,
+            NoteId::RollCallMessage(..) => true,
         });
         if !ids.is_empty() {
             post.send(peer, Lane::Bulk, &Message::OfferNotes(ids));

@@ -1,9 +1,10 @@
 //! The way that a retraction takes when the quick ones have failed it. A stop of work counts as one here.
 //!
-//! Pushes and offers go by roles: they skip guests, wait for room, and are not fetched by a lean node
-//! that is behind. Any of those may be the only way out. So every holder hands each overdue retraction,
-//! whole, to *every* neighbour in turn. It goes by the retraction's age alone, since a node in the
-//! middle may feel healthy. Nothing is sent while none is overdue, and little however many are.
+//! Pushes and offers go by roles: they skip light peers, wait for room, and are not fetched by a
+//! lean node that is behind. Any of those may be the only way out. So every holder hands each
+//! overdue retraction, whole, to *every* neighbour in turn. It goes by the retraction's age alone,
+//! since a node in the middle may feel healthy. Nothing is sent while none is overdue, and little
+//! however many are.
 //!
 //! One that comes as backlog, or was said at a node that is not live, is overdue at once. The first few go
 //! together, and a new link's without delay, so they are there before this node is seen to be back.
@@ -64,7 +65,8 @@ impl Retractions {
         if overdue.is_empty() {
             return self.links.clear();
         }
-        // Whoever has waited longest is first, and a guest before the rest, which have had offers.
+        // Whoever has waited longest is first, and a light peer before the rest, which have had
+        // offers.
         let mut peers = Vec::from_iter(post.informed.iter());
         peers.sort_by_cached_key(|&peer| {
             (self.links.entry(peer).or_default().free_at, context.listeners.contains(peer))

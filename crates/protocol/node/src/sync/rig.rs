@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Crypto, Genesis, Hash, Now, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{Crypto, Genesis, Hash, IncarnationId, Now, Timestamp, codec, trial};
 use tidewatch_ledger::merkle::Peaks;
 use tidewatch_ledger::{
     Act, Approved, Chain, Decision, Entry, Ledger, Motion, Origin, Proposal, Request, Succession,
@@ -74,7 +74,7 @@ pub fn history(length: u64) -> History {
             Decision::Lockout { turbine: format!("T{sequence}") }
         };
         let request = Request::by("ada", decision);
-        let origin = Origin { author: MemberId(0), start: StartId(u64::MAX), sequence };
+        let origin = Origin { author: MemberId(0), start: IncarnationId(u64::MAX), sequence };
         let proposal = Proposal::sign(&crypto, &key, origin, genesis.founded, request);
         entries.extend(ledger.apply(&crypto, genesis.founded, [&proposal]));
         if sequence == 1 {

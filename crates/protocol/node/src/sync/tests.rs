@@ -1,4 +1,4 @@
-use tidewatch_fleet::{Crypto, StartId, codec, trial};
+use tidewatch_fleet::{Crypto, IncarnationId, codec, trial};
 use tidewatch_ledger::{Chain, Decision, Entry, Origin, Proposal, Request};
 
 use super::rig::{History, Manner, Memory, Peer, certify, history, run};
@@ -57,7 +57,7 @@ fn a_ledger_with_too_many_pieces_to_list_comes_by_its_pages() {
     for sequence in 0..12_000 {
         let decision = Decision::Lockout { turbine: format!("L{sequence}") };
         let request = Request { reason: Some("r".repeat(100)), ..Request::by("ada", decision) };
-        let origin = Origin { author: MemberId(0), start: StartId(1), sequence };
+        let origin = Origin { author: MemberId(0), start: IncarnationId(1), sequence };
         let proposal = Proposal::sign(&crypto, &key, origin, history.genesis.founded, request);
         history.entries.extend(history.ledger.apply(&crypto, history.genesis.founded, [&proposal]));
     }

@@ -1,20 +1,20 @@
-//! How nodes that have just started get a stalled fleet going, when no marker can be ordered.
+//! How nodes that have just started get a stalled fleet going, when no nonce can be ordered.
 //!
 //! A caller spreads a random tag. Each stalled member answers under its signature, with the tag and
 //! the heights below which it may hold events of the caller. Once a quorum has answered with nothing
 //! that the caller's disk lacks, and the rest have had their time, the caller signs on from its
-//! disk. One *word* holds a call and all the answers that its author owes, so that a whole fleet
+//! disk. One *message* holds a call and all the answers that its author owes, so that a whole fleet
 //! can start at once. A call is repeated until it succeeds, and names those who need not answer
-//! again, so a word that goes astray costs seconds and few bytes.
+//! again, so a message that goes astray costs seconds and few bytes.
 //!
-//! When a thousand call at once, repeating each tag in each word would come to 7 MB. So a crowd's
-//! first calls are answered with one hash of all their tags, which a caller that heard the same
-//! calls can check. One that can't, perhaps because a liar gave out two tags, calls again and is
-//! answered by name. But a caller more often lacks a tag because words are queued or lost, and names
-//! would make that worse. So in a large fleet it waits while words keep coming, and its first repeats
-//! are answered as a crowd again.
+//! When a thousand call at once, repeating each tag in each message would come to 7 MB. So a
+//! crowd's first calls are answered with one hash of all their tags, which a caller that heard the
+//! same calls can check. One that can't, perhaps because a liar gave out two tags, calls again and
+//! is answered by name. But a caller more often lacks a tag because messages are queued or lost,
+//! and names would make that worse. So in a large fleet it waits while messages keep coming, and
+//! its first repeats are answered as a crowd again.
 //!
-//! A word also attests to the end of an epoch. Otherwise a fleet that restarts just then could wait
+//! A message also attests to the end of an epoch. Otherwise a fleet that restarts just then could wait
 //! for ever: the roll call needs a member with a new key, which can't join without the certificate,
 //! whose attestations travel with events that nobody is cleared to sign. In a long stall it attests to
 //! any checkpoint that is awaited, since only a certificate brings members to the same floor.
@@ -31,19 +31,21 @@ use tidewatch_fleet::{
 use tidewatch_mesh::Allowance;
 use tidewatch_order::{Fences, Lane};
 
-use super::word_shares::{Way, WordShares};
+use super::roll_call_shares::{RollCallShares, Way};
 use crate::Attestation;
 use crate::agreement::Agreement;
 
-/// How long words are kept, and calls are worth answering.
-pub(crate) const WORD_LIFE: Duration = Duration::from_secs(30);
-/// Nodes remember a word for twice as long, so only one that has just started takes a recent replay.
+/// How long messages are kept, and calls are worth answering.
+pub(crate) const MESSAGE_LIFE: Duration = Duration::from_secs(30);
+/// Nodes remember a message for twice as long, so only one that has just started takes a recent
+/// replay.
 const RECENT: Duration = Duration::from_secs(45);
 const SERIAL_UNIT: Duration = Duration::from_millis(50);
-/// After a burst, one word in this long. Peers keep only so many of an author's words at once.
-const WORD_INTERVAL: Duration = Duration::from_secs(4);
-const WORD_BURST: u32 = 6;
-/// A call is repeated after `WORD_INTERVAL` and this many gatherings.
+/// After a burst, one message in this long. Peers keep only so many of an author's messages at
+/// once.
+const MESSAGE_INTERVAL: Duration = Duration::from_secs(4);
+const MESSAGE_BURST: u32 = 6;
+/// A call is repeated after `MESSAGE_INTERVAL` and this many gatherings.
 const RECALL_GATHERS: u32 = 4;
 /// With no routes to a quorum it is most likely in vain, and may be so for days.
 const UNROUTED_INTERVAL: Duration = Duration::from_secs(20);
@@ -51,7 +53,7 @@ const UNROUTED_INTERVAL: Duration = Duration::from_secs(20);
 const STRAGGLERS_WAIT: Duration = Duration::from_secs(4);
 /// Long enough to have begun catching up with a neighbour that is truly ahead.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(20);
-/// Between words, for each voter: a big fleet's answers go in fewer, fuller words.
+/// Between messages, for each voter: a big fleet's answers go in fewer, fuller messages.
 const GATHER_PER_VOTER: Duration = Duration::from_millis(6);
 const GATHER_MIN: Duration = Duration::from_millis(200);
 /// For each so many members, a caller repeats once before it asks to be answered by name.
@@ -67,9 +69,9 @@ const TAGS_OWED_MAX: usize = 16;
 const REREAD_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Word {
+pub struct RollCallMessage {
     pub author: MemberId,
-    /// Tells this word from its author's others. It is when it was said, by its own clock.
+    /// Tells this message from its author's others. It is when it was said, by its own clock.
     pub serial: u32,
     pub call: Option<Call>,
     /// The author has forgotten the events below this, so the caller may have signed any of them.
@@ -80,7 +82,7 @@ pub struct Word {
     pub signature: Signature,
 }
 
-/// So an offer shows whether a word may be a replay. It wraps in 7 years.
+/// So an offer shows whether a message may be a replay. It wraps in 7 years.
 fn serial_at(wall: Timestamp) -> u32 {
     (wall.0 / SERIAL_UNIT.as_millis() as u64) as u32
 }
@@ -90,7 +92,7 @@ pub(crate) fn first_serial(wall: Timestamp, rng: &mut impl Rng) -> u32 {
     serial_at(wall).wrapping_add(rng.random::<u32>() % 256)
 }
 
-/// Words that are not have shares and rates of their own. So a wrong clock silences nobody.
+/// Messages that are not have shares and rates of their own. So a wrong clock silences nobody.
 pub(crate) fn is_recent(serial: u32, wall: Timestamp) -> bool {
     SERIAL_UNIT * (serial_at(wall).wrapping_sub(serial) as i32).unsigned_abs() <= RECENT
 }
@@ -124,7 +126,7 @@ pub struct Crowd {
     pub rounds: Roll,
 }
 
-impl Word {
+impl RollCallMessage {
     pub fn digest(&self) -> Hash {
         Hash::of(
             "word",
@@ -143,7 +145,7 @@ impl Word {
     pub(crate) fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {
         let statement = |key| Statement {
             key,
-            purpose: Purpose::Word,
+            purpose: Purpose::Notice,
             digest: self.digest(),
             signature: self.signature,
         };
@@ -170,7 +172,7 @@ impl Owed {
 }
 
 pub(crate) struct RollCall {
-    pub shares: WordShares,
+    pub shares: RollCallShares,
     me: MemberId,
     tag: Tag,
     serial: u32,
@@ -179,7 +181,7 @@ pub(crate) struct RollCall {
     calls: usize,
     /// How many tags and answers had come when a repeat was last put off, and until when that was.
     put_off: (usize, Duration),
-    words: Allowance,
+    messages: Allowance,
     /// Each member's latest, and ours.
     tags: BTreeMap<MemberId, Tag>,
     /// Nothing tells a replayed call from a new one, so each tag of a caller gets its turn.
@@ -202,7 +204,7 @@ pub(crate) struct RollCall {
 impl RollCall {
     pub fn new(me: MemberId, tag: Tag, serial: u32) -> RollCall {
         RollCall {
-            shares: WordShares::default(),
+            shares: RollCallShares::default(),
             me,
             tag,
             serial,
@@ -210,7 +212,7 @@ impl RollCall {
             called_at: None,
             calls: 0,
             put_off: (0, Duration::ZERO),
-            words: Allowance::default(),
+            messages: Allowance::default(),
             tags: BTreeMap::from([(me, tag)]),
             owed: BTreeMap::new(),
             answered: BTreeMap::new(),
@@ -223,14 +225,14 @@ impl RollCall {
         }
     }
 
-    pub fn hear(&mut self, now: Duration, word: &Word) {
-        if let Some(call) = word.call.as_ref().filter(|_| word.author != self.me) {
-            if self.tags.insert(word.author, call.tag).is_some_and(|last| last != call.tag) {
+    pub fn hear(&mut self, now: Duration, message: &RollCallMessage) {
+        if let Some(call) = message.call.as_ref().filter(|_| message.author != self.me) {
+            if self.tags.insert(message.author, call.tag).is_some_and(|last| last != call.tag) {
                 self.unread.values_mut().for_each(|(.., is_foreign)| *is_foreign = false);
             }
             if !call.heard.contains(self.me) {
-                let owed = self.owed.entry(word.author).or_default();
-                let apart = (self.serial.wrapping_sub(word.serial) as i32).unsigned_abs();
+                let owed = self.owed.entry(message.author).or_default();
+                let apart = (self.serial.wrapping_sub(message.serial) as i32).unsigned_abs();
                 let is_recent = SERIAL_UNIT * apart <= RECENT;
                 let Call { tag, is_repeat, .. } = *call;
                 let new = Owed { tag, is_repeat, is_recent, heard_at: now };
@@ -238,7 +240,7 @@ impl RollCall {
                     (same.is_repeat, same.heard_at) = (same.is_repeat || call.is_repeat, now);
                 } else {
                     // In the order of their coming, a replayer could always be first.
-                    let answered = self.answered.get(&word.author);
+                    let answered = self.answered.get(&message.author);
                     owed.push(new);
                     owed.sort_by_key(|it| (!it.is_recent, it.turn(answered)));
                     owed.truncate(TAGS_OWED_MAX);
@@ -246,13 +248,14 @@ impl RollCall {
             }
         }
         if let Some(answer) =
-            word.answers.iter().find(|answer| (answer.caller, answer.tag) == (self.me, self.tag))
+            message.answers.iter().find(|answer| (answer.caller, answer.tag) == (self.me, self.tag))
         {
-            self.answers.insert(word.author, (word.floor, answer.rounds));
-            self.unread.remove(&word.author);
-        } else if let Some(crowd) = word.crowds.iter().find(|crowd| crowd.callers.contains(self.me))
+            self.answers.insert(message.author, (message.floor, answer.rounds));
+            self.unread.remove(&message.author);
+        } else if let Some(crowd) =
+            message.crowds.iter().find(|crowd| crowd.callers.contains(self.me))
         {
-            self.unread.insert(word.author, (word.floor, crowd.clone(), false));
+            self.unread.insert(message.author, (message.floor, crowd.clone(), false));
         }
     }
 
@@ -320,7 +323,8 @@ impl RollCall {
         self.serial = self.serial.wrapping_add(behind.max(0) as u32);
     }
 
-    /// The next word to spread, if one is due. A caller gives the fences that it would sign from.
+    /// The next message to spread, if one is due. A caller gives the fences that it would sign
+    /// from.
     pub fn speak(
         &mut self,
         now: Duration,
@@ -328,16 +332,16 @@ impl RollCall {
         agreement: &Agreement,
         calling: Option<Fences>,
         attest: impl FnOnce() -> Option<Attestation>,
-    ) -> Option<Word> {
+    ) -> Option<RollCallMessage> {
         let members = agreement.roster().members.len();
         let gather = gather(members);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
-            || self.words.debt(now) > WORD_INTERVAL * WORD_BURST
+            || self.messages.debt(now) > MESSAGE_INTERVAL * MESSAGE_BURST
         {
             return None;
         }
         self.owed.retain(|_, owed| {
-            owed.retain(|it| now < it.heard_at + WORD_LIFE);
+            owed.retain(|it| now < it.heard_at + MESSAGE_LIFE);
             !owed.is_empty()
         });
         if !self.shares.may_speak(now, self.me, members) {
@@ -346,7 +350,7 @@ impl RollCall {
             return None;
         }
         let interval =
-            if self.in_reach_since.is_some() { WORD_INTERVAL } else { UNROUTED_INTERVAL };
+            if self.in_reach_since.is_some() { MESSAGE_INTERVAL } else { UNROUTED_INTERVAL };
         let is_due = self.called_at.is_none_or(|at| now >= at + interval + gather * RECALL_GATHERS);
         let is_due = !self.is_still_hearing(now, members) && is_due;
         let call = calling.filter(|_| is_due).map(|from| Call {
@@ -361,11 +365,11 @@ impl RollCall {
         let (answers, crowds) = self.answer(agreement);
         self.serial = self.serial.wrapping_add(1);
         self.spoke_at = Some(now);
-        self.words.spend(now, WORD_INTERVAL);
+        self.messages.spend(now, MESSAGE_INTERVAL);
         if call.is_some() || attestation.is_some() {
             (self.called_at, self.calls) = (Some(now), self.calls + 1);
         }
-        let mut word = Word {
+        let mut message = RollCallMessage {
             author: self.me,
             serial: self.serial,
             call,
@@ -375,12 +379,13 @@ impl RollCall {
             attestation,
             signature: Signature([0; 64]),
         };
-        word.signature = agreement.crypto.sign(key, Purpose::Word, word.digest());
-        self.shares.take(now, (&word, Way::Direct), members);
-        Some(word)
+        message.signature = agreement.crypto.sign(key, Purpose::Notice, message.digest());
+        self.shares.take(now, (&message, Way::Direct), members);
+        Some(message)
     }
 
-    /// Whether the last call's words are still coming in, as they do for long on a slow processor.
+    /// Whether the last call's messages are still coming in, as they do for long on a slow
+    /// processor.
     fn is_still_hearing(&mut self, now: Duration, members: usize) -> bool {
         let heard = self.tags.len() + self.answers.len() + self.unread.len();
         let is_large = members >= MEMBERS_PER_CROWD_CALL;
@@ -409,7 +414,8 @@ impl RollCall {
     }
 }
 
-/// The least time between a member's words. One word from each member takes about that long to spread.
+/// The least time between a member's messages. One message from each member takes about that long
+/// to spread.
 pub(crate) fn gather(members: usize) -> Duration {
     GATHER_MIN.max(GATHER_PER_VOTER * members as u32)
 }
@@ -442,8 +448,9 @@ mod tests {
             for (author, rounds) in [(1, 2), (2, 3)] {
                 let rounds = Lane::ALL.map(|it| if it == lane { rounds } else { 0 });
                 let answers = vec![Answer { caller: MemberId(0), tag, rounds }];
-                let word = Word { call: None, floor: at(8), answers, ..call(author, tag) };
-                roll_call.hear(Duration::ZERO, &word);
+                let message =
+                    RollCallMessage { call: None, floor: at(8), answers, ..call(author, tag) };
+                roll_call.hear(Duration::ZERO, &message);
             }
             let mut allows = |last_signed| {
                 let mut from = Fences::default();
@@ -456,8 +463,8 @@ mod tests {
         }
     }
 
-    fn call(author: u16, tag: Tag) -> Word {
-        Word {
+    fn call(author: u16, tag: Tag) -> RollCallMessage {
+        RollCallMessage {
             author: MemberId(author),
             serial: 0,
             call: Some(Call { tag, is_repeat: true, heard: MemberSet::new() }),
@@ -469,30 +476,37 @@ mod tests {
         }
     }
 
-    /// Whether member 0 answers `tag` within three minutes, if it hears these words in each second.
-    fn is_answered(members: usize, tag: Tag, words_at: impl Fn(u64) -> Vec<Word>) -> bool {
+    /// Whether member 0 answers `tag` within three minutes, if it hears these messages in each
+    /// second.
+    fn is_answered(
+        members: usize,
+        tag: Tag,
+        roll_call_messages_at: impl Fn(u64) -> Vec<RollCallMessage>,
+    ) -> bool {
         let agreement =
             Agreement::found(Crypto::new(Hash::ZERO), &trial::genesis(&vec![1; members]));
         let (mut node, key) = (RollCall::new(MemberId(0), [0; 4], 0), trial::member_key(0));
         (0..180).any(|second| {
             let now = Duration::from_secs(second);
-            words_at(second).iter().for_each(|word| node.hear(now, word));
-            let word = node.speak(now, &key, &agreement, None, || None);
-            word.is_some_and(|word| word.answers.iter().any(|answer| answer.tag == tag))
+            roll_call_messages_at(second).iter().for_each(|message| node.hear(now, message));
+            let message = node.speak(now, &key, &agreement, None, || None);
+            message.is_some_and(|message| message.answers.iter().any(|answer| answer.tag == tag))
         })
     }
 
     #[test]
     fn a_call_is_answered_between_replays_of_its_members_earlier_ones() {
-        let words = |_| Vec::from([1, 7, 2].map(|tag| call(1, [tag; 4])));
-        assert!(is_answered(4, [7; 4], words));
+        let messages = |_| Vec::from([1, 7, 2].map(|tag| call(1, [tag; 4])));
+        assert!(is_answered(4, [7; 4], messages));
     }
 
     /// Forty of them come before it in every second, and are an hour old.
     fn is_answered_among_hoarded_calls(serial: u32) -> bool {
-        let hoarded = |tag| Word { serial: 0u32.wrapping_sub(72_000), ..call(1, [tag; 4]) };
+        let hoarded =
+            |tag| RollCallMessage { serial: 0u32.wrapping_sub(72_000), ..call(1, [tag; 4]) };
         [7, 120, 200].into_iter().all(|tag| {
-            let (own, others) = (Word { serial, ..call(1, [tag; 4]) }, (100..120).chain(121..141));
+            let (own, others) =
+                (RollCallMessage { serial, ..call(1, [tag; 4]) }, (100..120).chain(121..141));
             is_answered(4, [tag; 4], |_| others.clone().map(hoarded).chain([own.clone()]).collect())
         })
     }
@@ -510,28 +524,30 @@ mod tests {
     #[test]
     fn a_call_is_not_forgotten_while_answers_to_liars_have_used_up_the_share() {
         for called_at in [50, 60, 70] {
-            let words = |second| {
+            let messages = |second| {
                 let own = (second == called_at).then(|| call(1, [7; 4]));
                 (667..1000).map(|liar| call(liar, [1; 4])).chain(own).collect()
             };
-            assert!(is_answered(1000, [7; 4], words), "called at {called_at}");
+            assert!(is_answered(1000, [7; 4], messages), "called at {called_at}");
         }
     }
 
     const MEMBERS: u16 = 24;
 
     /// Everyone calls, and then everyone answers. Gives the answers.
-    fn answers_to_all(agreement: &Agreement, nodes: &mut [RollCall]) -> Vec<Word> {
-        let mut words = Vec::new();
+    fn answers_to_all(agreement: &Agreement, nodes: &mut [RollCall]) -> Vec<RollCallMessage> {
+        let mut messages = Vec::new();
         for now in [0, 1].map(Duration::from_secs) {
             let speak = |node: &mut RollCall| {
                 let key = trial::member_key(node.me.index());
                 node.speak(now, &key, agreement, Some(Fences::default()), || None)
             };
-            words = nodes.iter_mut().filter_map(speak).collect();
-            nodes.iter_mut().for_each(|node| words.iter().for_each(|word| node.hear(now, word)));
+            messages = nodes.iter_mut().filter_map(speak).collect();
+            nodes
+                .iter_mut()
+                .for_each(|node| messages.iter().for_each(|message| node.hear(now, message)));
         }
-        words
+        messages
     }
 
     #[test]
@@ -541,11 +557,13 @@ mod tests {
         let mut nodes: Vec<_> =
             (0..MEMBERS).map(|id| RollCall::new(MemberId(id), [id as u8; 4], 0)).collect();
         let answers = answers_to_all(&agreement, &mut nodes);
-        assert!(answers.iter().all(|word| word.answers.is_empty() && word.crowds.len() == 1));
+        assert!(
+            answers.iter().all(|message| message.answers.is_empty() && message.crowds.len() == 1)
+        );
 
         let mut restarted = RollCall::new(MemberId(0), [0xff; 4], 0);
         restarted.tags.extend(nodes[0].tags.iter().skip(1));
-        answers.iter().for_each(|word| restarted.hear(Duration::ZERO, word));
+        answers.iter().for_each(|message| restarted.hear(Duration::ZERO, message));
         for now in [2, 20].map(Duration::from_secs) {
             assert!(nodes[0].allows(now, agreement.roster(), Fences::default()));
             assert!(!restarted.allows(now, agreement.roster(), Fences::default()));
@@ -560,13 +578,16 @@ mod tests {
         node.note_routes(Duration::ZERO, true);
         let mut callers = (1..1000).map(|author| {
             let call = Call { tag: [1; 4], is_repeat: false, heard: MemberSet::new() };
-            Word { call: Some(call), ..self::call(author, [1; 4]) }
+            RollCallMessage { call: Some(call), ..self::call(author, [1; 4]) }
         });
         let calls = (0..200).filter_map(|second| {
             let now = Duration::from_secs(second);
-            callers.by_ref().take(heard_a_second.into()).for_each(|word| node.hear(now, &word));
-            let word = node.speak(now, &key, &agreement, Some(Fences::default()), || None)?;
-            Some((second, word.call?.is_repeat))
+            callers
+                .by_ref()
+                .take(heard_a_second.into())
+                .for_each(|message| node.hear(now, &message));
+            let message = node.speak(now, &key, &agreement, Some(Fences::default()), || None)?;
+            Some((second, message.call?.is_repeat))
         });
         calls.take(3).collect()
     }
@@ -577,7 +598,8 @@ mod tests {
     }
 
     #[test]
-    fn a_large_fleets_call_is_not_repeated_while_words_pour_in_but_a_trickle_does_not_hold_it() {
+    fn a_large_fleets_call_is_not_repeated_while_roll_call_messages_pour_in_but_a_trickle_does_not_hold_it()
+     {
         assert!(calls_among_a_thousand(20)[1].0 >= 50);
         assert!(calls_among_a_thousand(1)[1].0 < 35);
     }
@@ -592,7 +614,7 @@ mod tests {
         let mut node = RollCall::new(MemberId(0), [0; 4], 0);
         node.tags.clone_from(&nodes[0].tags);
         node.hear(Duration::ZERO, &call(5, [0xff; 4]));
-        answers.iter().for_each(|word| node.hear(Duration::ZERO, word));
+        answers.iter().for_each(|message| node.hear(Duration::ZERO, message));
         let allows = |node: &mut RollCall, second| {
             node.allows(Duration::from_secs(second), agreement.roster(), Fences::default())
         };

@@ -15,21 +15,21 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Height, MemberId, MemberSet, Round, SignedClaim, Sum, codec};
+use tidewatch_fleet::{Aggregate, Height, MemberId, MemberSet, Round, SignedClaim, codec};
 use tidewatch_mesh::{Class, Mesh};
-use tidewatch_order::{CARGO_REACH, View};
+use tidewatch_order::{PAYLOAD_BLOCK_REACH, View};
 
 use super::sifting::Crier;
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};
 use crate::rounds::Rounds;
-use crate::wire::{Exhibit, Message, Post};
+use crate::wire::{EvidenceItem, Message, Post};
 use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
-/// Sums and headers. A neighbour looks up each in its archive, and does only so much of that.
+/// Aggregates and headers. A neighbour looks up each in its archive, and does only so much of that.
 const ORPHANS_RECALLED: usize = 96;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
@@ -64,7 +64,7 @@ pub(crate) struct Absentees {
     /// Where in the store each kept round is. Places are reused.
     places: BTreeMap<Height, u16>,
     #[serde(skip)]
-    rounds: BTreeMap<u16, Vec<Exhibit>>,
+    rounds: BTreeMap<u16, Vec<EvidenceItem>>,
     #[serde(skip)]
     compared_at: BTreeMap<MemberId, Duration>,
 }
@@ -74,9 +74,10 @@ impl Absentees {
         let index: Absentees = archive.kept(Key::Absentees).unwrap_or_default();
         // A crash may have come between the reuse of a place and the index that tells of it.
         let round = |(&height, &place)| {
-            let mut kept = Exhibit::all(archive.kept::<Vec<Sum>>(Key::Sums(place))?);
+            let mut kept =
+                EvidenceItem::all(archive.kept::<Vec<Aggregate>>(Key::Aggregates(place))?);
             let headers = archive.kept::<Vec<SignedClaim>>(Key::Headers(place));
-            kept.extend(Exhibit::all(headers.unwrap_or_default()));
+            kept.extend(EvidenceItem::all(headers.unwrap_or_default()));
             kept.retain(|it| it.height() == height);
             (!kept.is_empty()).then_some((place, kept))
         };
@@ -88,7 +89,7 @@ impl Absentees {
         &mut self,
         view: &View<Payload>,
         floor: Round,
-        exhibits: impl Fn(Height) -> Vec<Exhibit>,
+        evidence_items: impl Fn(Height) -> Vec<EvidenceItem>,
         out: &mut Vec<Effect>,
     ) {
         let from = view.floor() + 1;
@@ -132,11 +133,11 @@ impl Absentees {
             };
             // The log has no header that came without its event, so a replay must not replace those.
             let (mut round, kept) =
-                (exhibits(height), self.rounds.remove(&place).unwrap_or_default());
-            let headers = Exhibit::all(Exhibit::split(kept).1).into_iter();
+                (evidence_items(height), self.rounds.remove(&place).unwrap_or_default());
+            let headers = EvidenceItem::all(EvidenceItem::split(kept).1).into_iter();
             round.extend(Vec::from_iter(headers.filter(|it| !round.contains(it))));
-            let (sums, headers) = Exhibit::split(round.iter().cloned());
-            out.push(Effect::Archive(Task::keep(Key::Sums(place), &sums)));
+            let (aggregates, headers) = EvidenceItem::split(round.iter().cloned());
+            out.push(Effect::Archive(Task::keep(Key::Aggregates(place), &aggregates)));
             out.push(Effect::Archive(Task::keep(Key::Headers(place), &headers)));
             self.rounds.insert(place, round);
             self.places.insert(height, place);
@@ -149,28 +150,28 @@ impl Absentees {
         &mut self,
         now: Duration,
         peer: MemberId,
-        theirs: &'a [Exhibit],
+        theirs: &'a [EvidenceItem],
         rounds: &Rounds,
         Agreement { crypto, .. }: &Agreement,
-    ) -> Vec<(&'a [Exhibit], Vec<Exhibit>)> {
+    ) -> Vec<(&'a [EvidenceItem], Vec<EvidenceItem>)> {
         if self.compared_at.get(&peer).is_some_and(|&at| now < at + COMPARE_EVERY) {
             return Vec::new();
         }
         self.compared_at.insert(peer, now);
         let ours = |height| {
             let kept = self.places.get(&height).and_then(|place| self.rounds.get(place));
-            [kept.cloned().unwrap_or_default(), rounds.exhibits(height, crypto)].concat()
+            [kept.cloned().unwrap_or_default(), rounds.evidence_items(height, crypto)].concat()
         };
         let by_round =
             theirs[..theirs.len().min(COMPARED_MAX)].chunk_by(|a, b| a.height() == b.height());
-        let last = by_round.take((ROUNDS_RECALLED + CARGO_REACH) as usize);
+        let last = by_round.take((ROUNDS_RECALLED + PAYLOAD_BLOCK_REACH) as usize);
         last.map(|round| (round, ours(round[0].height()))).collect()
     }
 }
 
 /// The side that returns: the last rounds of a view that it has just left behind.
 pub(crate) struct LastRounds {
-    exhibits: Vec<Exhibit>,
+    evidence_items: Vec<EvidenceItem>,
     /// The neighbours that were in step with the fleet when it first told one. They hold the other branch.
     stayers: MemberSet,
     told: MemberSet,
@@ -189,12 +190,13 @@ impl LastRounds {
     ) -> Option<LastRounds> {
         let Agreement { crypto, view, .. } = agreement;
         let last = (0..=view.frontier()).rev().take(ROUNDS_RECALLED as usize).map(|it| view.at(it));
-        // Cargo comes early. And one that heard and could not ask has signatures of rounds that it
-        // never reached, for which a narrow link has no room.
+        // A payload block comes early. And one that heard and could not ask has signatures of
+        // rounds that it never reached, for which a narrow link has no room.
         let above = rounds.signed_from(view.at(view.frontier() + 1));
-        let above = above.take(if is_narrow { CARGO_REACH } else { ROUNDS_RECALLED } as usize);
+        let above =
+            above.take(if is_narrow { PAYLOAD_BLOCK_REACH } else { ROUNDS_RECALLED } as usize);
         let mut room = MESSAGE_BYTES_MAX / 4;
-        let fits = |it: &Exhibit| {
+        let fits = |it: &EvidenceItem| {
             room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some()
         };
         let lowest = view.at(view.frontier().saturating_sub(ROUNDS_RECALLED - 1));
@@ -202,11 +204,11 @@ impl LastRounds {
         let recalled = ORPHANS_RECALLED / if is_narrow { 4 } else { 1 };
         odd.iter().skip(recalled).for_each(|it| crier.add(it));
         let orphans = odd.into_iter().chain(usual).take(recalled);
-        let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));
-        let exhibits: Vec<_> = last.chain(orphans).filter(fits).collect();
+        let last = last.chain(above).flat_map(|height| rounds.evidence_items(height, crypto));
+        let evidence_items: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (stayers, told, until) = (MemberSet::new(), MemberSet::new(), now + RECALL_FOR);
-        (!exhibits.is_empty()).then_some(LastRounds {
-            exhibits,
+        (!evidence_items.is_empty()).then_some(LastRounds {
+            evidence_items,
             stayers,
             told,
             tell_at: now,
@@ -232,7 +234,7 @@ impl LastRounds {
         };
         let best = untold.intersection(&likely).iter().choose(rng);
         let Some(peer) = best.or_else(|| untold.iter().choose(rng)) else { return };
-        let message = Message::LastRounds(self.exhibits.clone());
+        let message = Message::LastRounds(self.evidence_items.clone());
         let share_bits_s = (post.budget.capacity().up_bits_s / UPLINK_ONE_IN).max(1);
         let wait = Duration::from_secs(8 * codec::encoded_len(&message) as u64 / share_bits_s);
         self.told.insert(peer);
@@ -244,7 +246,7 @@ impl LastRounds {
 #[cfg(test)]
 mod tests {
     use tidewatch_fleet::{Claim, Crypto, Hash, Purpose, Timestamp, trial};
-    use tidewatch_order::{Beat, Checked};
+    use tidewatch_order::{Checked, RoundBlock};
 
     use super::*;
     use crate::sync::rig::Memory;
@@ -259,8 +261,9 @@ mod tests {
         archive.run(Task::keep(Key::Absentees, &index));
         for (place, round) in [(0, 5), (1, 40)] {
             let key = trial::member_key(0);
-            let sum = crypto.sign_sum(&key, MemberId(0), Purpose::Event, at(round), Hash::ZERO);
-            archive.run(Task::keep(Key::Sums(place), &vec![sum.into_inner()]));
+            let aggregate =
+                crypto.sign_aggregate(&key, MemberId(0), Purpose::Event, at(round), Hash::ZERO);
+            archive.run(Task::keep(Key::Aggregates(place), &vec![aggregate.into_inner()]));
         }
         assert_eq!(Vec::from_iter(Absentees::load(&archive).rounds.into_keys()), [0]);
     }
@@ -270,22 +273,35 @@ mod tests {
         let (genesis, crypto) = (trial::genesis(&[1; 4]), Crypto::simulated(Hash::ZERO));
         let mut archive = Archive::open(Box::new(Memory::default()), &genesis, crypto.clone());
         let mut view = View::new(genesis.roster().into(), 0);
-        let beat = Beat { height: view.at(1), time: Timestamp(0), list: None, cargo: [].into() };
+        let round_block = RoundBlock {
+            height: view.at(1),
+            time: Timestamp(0),
+            list: None,
+            payload_blocks: [].into(),
+        };
         for author in (0..4).map(MemberId) {
             let key = trial::member_key(author.index());
-            let sum = crypto.sign_sum(&key, author, Purpose::Event, beat.height, beat.hash());
-            view.take_beats(&beat, &sum).unwrap();
+            let aggregate = crypto.sign_aggregate(
+                &key,
+                author,
+                Purpose::Event,
+                round_block.height,
+                round_block.hash(),
+            );
+            view.take_round_blocks(&round_block, &aggregate).unwrap();
         }
         let claim = Claim {
-            purpose: Purpose::Bid,
+            purpose: Purpose::ProposalBlock,
             author: MemberId(0),
             place: (0, 1),
             content: Hash::ZERO,
         };
-        let header = Exhibit::Header(Checked::sign(claim, &crypto, &trial::member_key(0)).header());
+        let header =
+            EvidenceItem::Header(Checked::sign(claim, &crypto, &trial::member_key(0)).header());
         for is_held in [true, false] {
-            let held =
-                |height| Vec::from_iter((is_held && height == beat.height).then(|| header.clone()));
+            let held = |height| {
+                Vec::from_iter((is_held && height == round_block.height).then(|| header.clone()))
+            };
             let mut out = Vec::new();
             Absentees::load(&archive).keep(&view, 1, held, &mut out);
             for effect in out {

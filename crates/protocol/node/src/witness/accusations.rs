@@ -37,7 +37,7 @@ pub(crate) fn wait_for_turn(members: usize, rng: &mut impl Rng) -> Duration {
 /// Whether it is of events or attestations, which many members may fork and all nodes find at once.
 pub(super) fn is_of_rounds(evidence: &Evidence) -> bool {
     match evidence {
-        Evidence::Sums(_) => true,
+        Evidence::Aggregates(_) => true,
         Evidence::Claims(claims) => Lane::of_claim(claims.first.claim.purpose, 0).is_some(),
         Evidence::Chain(_) => false,
     }
@@ -195,7 +195,7 @@ impl Accusations {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, Purpose, Sum, SumSignature};
+    use tidewatch_fleet::{Aggregate, BlsSignature, Hash, Purpose};
 
     use super::*;
 
@@ -205,8 +205,8 @@ mod tests {
 
     fn against(ids: &[u16]) -> Evidence {
         let parts = [1, 2].map(|content| (Hash([content; 32]), set(ids))).into();
-        let (height, signature) = (Height::default(), SumSignature([0; 48]));
-        Evidence::Sums(vec![Sum { purpose: Purpose::Event, height, parts, signature }])
+        let (height, signature) = (Height::default(), BlsSignature([0; 48]));
+        Evidence::Aggregates(vec![Aggregate { purpose: Purpose::Event, height, parts, signature }])
     }
 
     #[test]

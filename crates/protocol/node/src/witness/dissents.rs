@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet};
 
 use crate::rounds::RUMOUR_FAN_OUT;
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// Between one few and the next, of all dissents together.
 const RETELL_EVERY: Duration = Duration::from_millis(250);
@@ -31,18 +31,18 @@ pub(crate) struct Dissents {
 }
 
 struct Dissent {
-    exhibit: Exhibit,
+    evidence_item: EvidenceItem,
     told: MemberSet,
     until: Duration,
     is_first: bool,
 }
 
 impl Dissents {
-    pub fn add(&mut self, now: Duration, member: MemberId, exhibit: Exhibit) {
+    pub fn add(&mut self, now: Duration, member: MemberId, evidence_item: EvidenceItem) {
         let held = self.held.entry(member).or_default();
         let (is_first, until) = (held.values().all(|it| !it.is_first), now + HELD_FOR);
-        held.entry(exhibit.height()).or_insert(Dissent {
-            exhibit,
+        held.entry(evidence_item.height()).or_insert(Dissent {
+            evidence_item,
             told: MemberSet::new(),
             until,
             is_first,
@@ -56,7 +56,7 @@ impl Dissents {
     /// Of all that is held.
     pub fn signers(&self) -> MemberSet {
         let held = self.held.values().flat_map(BTreeMap::values);
-        held.fold(MemberSet::new(), |all, it| all.union(&it.exhibit.signers()))
+        held.fold(MemberSet::new(), |all, it| all.union(&it.evidence_item.signers()))
     }
 
     /// A dissent, and whom to tell next. Once six know of each, first ones go to the rest.
@@ -66,7 +66,7 @@ impl Dissents {
         neighbours: &MemberSet,
         is_suspect: impl Fn(MemberId) -> bool,
         rng: &mut impl Rng,
-    ) -> Option<(Vec<MemberId>, Exhibit)> {
+    ) -> Option<(Vec<MemberId>, EvidenceItem)> {
         let may_retell = now >= self.retell_at;
         if !std::mem::take(&mut self.has_untold) && !may_retell {
             return None;
@@ -82,11 +82,11 @@ impl Dissents {
         let due =
             held.filter(|it| !neighbours.is_subset(&it.told) && (may_retell || it.told.is_empty()));
         let rank = |it: &&mut Dissent| (!it.told.is_empty(), !it.is_first, it.told.len());
-        let Dissent { exhibit, told, .. } = due.min_by_key(rank)?;
+        let Dissent { evidence_item, told, .. } = due.min_by_key(rank)?;
         self.has_untold = told.is_empty();
         let peers = neighbours.difference(told).iter().choose_multiple(rng, RUMOUR_FAN_OUT);
         told.extend(peers.iter().copied());
-        Some((peers, exhibit.clone()))
+        Some((peers, evidence_item.clone()))
     }
 }
 
@@ -94,7 +94,7 @@ impl Dissents {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, Purpose, Sum, SumSignature};
+    use tidewatch_fleet::{Aggregate, BlsSignature, Hash, Purpose};
 
     use super::*;
 
@@ -105,14 +105,14 @@ mod tests {
         for tick in 0..15_000 {
             let now = Duration::from_millis(40 * tick);
             for liar in (0..liars).map(MemberId).filter(|_| tick % 375 == 0) {
-                let (height, signature) = (Height { epoch: 0, round: tick }, SumSignature([0; 48]));
+                let (height, signature) = (Height { epoch: 0, round: tick }, BlsSignature([0; 48]));
                 let parts = vec![(Hash::ZERO, [liar].into_iter().collect())];
                 let purpose = Purpose::Attestation;
-                dissents.add(now, liar, Sum { purpose, height, parts, signature }.into());
+                dissents.add(now, liar, Aggregate { purpose, height, parts, signature }.into());
             }
-            if let Some((peers, sum)) = dissents.next(now, &neighbours, |_| true, &mut rng)
-                && sum.height().round == 0
-                && sum.signers().contains(MemberId(0))
+            if let Some((peers, aggregate)) = dissents.next(now, &neighbours, |_| true, &mut rng)
+                && aggregate.height().round == 0
+                && aggregate.signers().contains(MemberId(0))
             {
                 told.extend(peers);
             }

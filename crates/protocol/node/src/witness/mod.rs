@@ -2,13 +2,13 @@
 //!
 //! Most forks come to light in the rounds (see `rounds::forks`). `absentees` finds those that a long
 //! cut hides, `strays` and `sifting` those out of the rounds' reach, and `dissents` those of attestations.
-//! `exhibits` makes evidence of all those, and `proposals` of two proposals under one origin.
+//! `evidence_items` makes evidence of all those, and `proposals` of two proposals under one origin.
 //! `accusations` sees each proof into the order.
 
 mod absentees;
 mod accusations;
 mod dissents;
-mod exhibits;
+mod evidence_items;
 mod judged;
 mod proposals;
 mod sifting;
@@ -38,7 +38,7 @@ use crate::archive::Archive;
 use crate::neighbours::Neighbours;
 use crate::pool::Pool;
 use crate::rounds::Rounds;
-use crate::wire::{Exhibit, Message, Post};
+use crate::wire::{EvidenceItem, Message, Post};
 
 /// All that a node keeps about forks.
 #[derive(Default)]
@@ -52,7 +52,7 @@ pub(crate) struct Witness {
     assents: Dissents,
     crier: Crier,
     /// Checked signatures that no round, tally or entry holds.
-    unarchived: Vec<Exhibit>,
+    unarchived: Vec<EvidenceItem>,
     last_rounds: Option<LastRounds>,
 }
 
@@ -123,7 +123,7 @@ impl Witness {
         let is_suspect = |id| is_suspect(ledger, self.accusations.accused(), id);
         let mut marked = self.dissents.signers();
         for (member, dissent) in checkpoints.take_dissents() {
-            // A first lie may be summed with another's tenth.
+            // A first lie may be aggregated with another's tenth.
             let signers = dissent.signers();
             let new = signers.difference(&marked).iter().find(|&id| is_suspect(id));
             marked = marked.union(&signers);
@@ -135,15 +135,15 @@ impl Witness {
         }
         for rumours in [&mut self.dissents, &mut self.assents] {
             if post.has_room(Class::History)
-                && let Some((peers, Exhibit::Sum(sum))) =
+                && let Some((peers, EvidenceItem::Aggregate(aggregate))) =
                     rumours.next(now, mesh.responsive(), is_suspect, rng)
             {
-                post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
+                post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(aggregate));
             }
         }
         let listeners = || {
-            let are_all_guests = neighbours.listeners(false).is_empty();
-            neighbours.listeners(are_all_guests).intersection(mesh.responsive())
+            let are_all_light_peers = neighbours.listeners(false).is_empty();
+            neighbours.listeners(are_all_light_peers).intersection(mesh.responsive())
         };
         match is_current {
             true => self.crier.tell(listeners, rng, post),
@@ -153,7 +153,8 @@ impl Witness {
 }
 
 impl Inquiry<'_> {
-    /// A sum or a chain must have been checked. Claims are checked here, since that costs little.
+    /// An aggregate or a chain must have been checked. Claims are checked here, since that costs
+    /// little.
     pub fn accuse(&mut self, evidence: impl Into<Evidence>) {
         let (Agreement { crypto, ledger, .. }, evidence) = (&*self.agreement, evidence.into());
         let members = ledger.convictable(&evidence);

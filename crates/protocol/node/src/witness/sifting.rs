@@ -16,7 +16,7 @@ use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::{Class, PACKET_OVERHEAD_BYTES};
 
 use crate::rounds::RUMOUR_FAN_OUT;
-use crate::wire::{Exhibit, Message, Post};
+use crate::wire::{EvidenceItem, Message, Post};
 use crate::{DATAGRAM_BYTES_MAX, Lane, TICK};
 
 /// More than the quickest fleet makes while a node that has lost it still counts as current.
@@ -25,8 +25,8 @@ const EARLY_ROUNDS: Round = 1000;
 const WAITING_BYTES_MAX: usize = 96 * 1024;
 /// What is done for all neighbours together is paid for in time.
 const PER_LOOK: Duration = TICK;
-const PER_SUM: Duration = Duration::from_millis(240);
-/// Of a sum, or for a header.
+const PER_AGGREGATE: Duration = Duration::from_millis(240);
+/// Of an aggregate, or for a header.
 const PER_PART: Duration = Duration::from_millis(10);
 /// Of the checks that one look can lead to.
 const CHECKS_MAX: Duration = Duration::from_millis(500);
@@ -45,17 +45,19 @@ pub(crate) struct Sieve {
 
 #[derive(Default)]
 struct Peer {
-    /// Encoded, since a short sum can take much room once it is read.
+    /// Encoded, since a short aggregate can take much room once it is read.
     waiting: BTreeSet<(Height, Vec<u8>)>,
     bytes: usize,
     spent_until: Duration,
     awaits_archive: bool,
 }
 
-fn price_of_check(exhibit: &Exhibit) -> Duration {
-    match exhibit {
-        Exhibit::Sum(sum) => PER_SUM + PER_PART * sum.parts.len() as u32,
-        Exhibit::Header(_) => PER_PART,
+fn price_of_check(evidence_item: &EvidenceItem) -> Duration {
+    match evidence_item {
+        EvidenceItem::Aggregate(aggregate) => {
+            PER_AGGREGATE + PER_PART * aggregate.parts.len() as u32
+        }
+        EvidenceItem::Header(_) => PER_PART,
     }
 }
 
@@ -90,7 +92,7 @@ impl Sieve {
         now: Duration,
         archived: Height,
         fleet: Option<Height>,
-    ) -> Option<(MemberId, Vec<Exhibit>)> {
+    ) -> Option<(MemberId, Vec<EvidenceItem>)> {
         if now < self.look_at {
             return None;
         }
@@ -112,7 +114,7 @@ impl Sieve {
     }
 
     /// The archive has answered, and these are to be checked.
-    pub fn charge(&mut self, now: Duration, from: MemberId, news: &[Exhibit]) {
+    pub fn charge(&mut self, now: Duration, from: MemberId, news: &[EvidenceItem]) {
         let sharing = self.peers.values().filter(|it| it.awaits_archive || it.spent_until > now);
         let price = news.iter().map(price_of_check).sum::<Duration>() * sharing.count() as u32;
         let peer = self.peers.entry(from).or_default();
@@ -139,8 +141,8 @@ pub(crate) struct Crier {
 }
 
 impl Crier {
-    pub fn add(&mut self, exhibit: &Exhibit) {
-        let encoded = codec::encode(exhibit);
+    pub fn add(&mut self, evidence_item: &EvidenceItem) {
+        let encoded = codec::encode(evidence_item);
         // An archive with no room takes everything for news.
         if self.bytes < UNTOLD_BYTES_MAX && self.in_doubt.iter().all(|it| it.1 != encoded) {
             self.bytes += encoded.len();
@@ -168,19 +170,19 @@ impl Crier {
             return;
         }
         let peers = listeners().iter().choose_multiple(rng, RUMOUR_FAN_OUT);
-        let (mut exhibits, mut bytes) = (Vec::new(), 0);
+        let (mut evidence_items, mut bytes) = (Vec::new(), 0);
         while bytes < DATAGRAM_BYTES_MAX
             && let Some(next) = self.untold.pop_front_if(|_| !peers.is_empty())
         {
             bytes += next.len();
-            exhibits.extend(codec::decode::<Exhibit>(&next));
+            evidence_items.extend(codec::decode::<EvidenceItem>(&next));
             self.in_doubt.push_back((now, next));
         }
         self.bytes -= bytes;
         let bits = 8 * (bytes + PACKET_OVERHEAD_BYTES) * peers.len();
         let share_bits_s = (post.budget.capacity().up_bits_s / UPLINK_ONE_IN).max(1);
         self.tell_at = now + Duration::from_secs_f64(bits as f64 / share_bits_s as f64);
-        post.send_to_all(&peers, Lane::Bulk, &Message::Exhibits(exhibits));
+        post.send_to_all(&peers, Lane::Bulk, &Message::EvidenceItems(evidence_items));
     }
 }
 
@@ -188,7 +190,7 @@ impl Crier {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, Now, Purpose, Sum, SumSignature};
+    use tidewatch_fleet::{Aggregate, BlsSignature, Hash, Now, Purpose};
     use tidewatch_mesh::Budget;
 
     use super::*;
@@ -196,10 +198,10 @@ mod tests {
 
     const SECONDS: u32 = 200;
 
-    fn stray(round: Round) -> Exhibit {
-        let (height, signature) = (Height { epoch: 0, round }, SumSignature([0; 48]));
+    fn stray(round: Round) -> EvidenceItem {
+        let (height, signature) = (Height { epoch: 0, round }, BlsSignature([0; 48]));
         let parts = vec![(Hash::ZERO, MemberSet::from_iter([MemberId(0)]))];
-        Sum { purpose: Purpose::Event, height, parts, signature }.into()
+        Aggregate { purpose: Purpose::Event, height, parts, signature }.into()
     }
 
     #[test]

@@ -6,28 +6,28 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, Sum, codec};
+use tidewatch_fleet::{Aggregate, Height, MemberId, codec};
 use tidewatch_mesh::Allowance;
 
 use super::sifting::Sieve;
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
 /// Of one neighbour. That has room for two of the longest.
 const HELD_MAX: usize = 32;
 const HELD_BYTES_MAX: usize = 96 * 1024;
-/// The longest sum, and the byte that says it is one.
-const EXHIBIT_BYTES_MAX: usize = Sum::BYTES_MAX + 1;
+/// The longest aggregate, and the byte that says it is one.
+const EVIDENCE_ITEM_BYTES_MAX: usize = Aggregate::BYTES_MAX + 1;
 /// Of one message: all that a node recalls after a cut.
-const EXHIBITS_MAX: usize = 256;
+const EVIDENCE_ITEMS_MAX: usize = 256;
 /// What is done for a neighbour is paid for in time, of which it may owe this much.
 const DEBT_MAX: Duration = Duration::from_secs(30);
-const PER_EXHIBIT: Duration = Duration::from_millis(20);
+const PER_EVIDENCE_ITEM: Duration = Duration::from_millis(20);
 const PER_BYTE: Duration = Duration::from_micros(20);
 /// After a signature that does not hold. Only checked ones are sent, so it is its sender's fault.
 const IGNORED_FOR: Duration = Duration::from_secs(60);
 
 /// With the neighbour that it came from, unless this node has kept it itself.
-pub(crate) type Half = (Option<MemberId>, Exhibit);
+pub(crate) type Half = (Option<MemberId>, EvidenceItem);
 
 #[derive(Default)]
 pub(crate) struct Strays {
@@ -38,35 +38,41 @@ pub(crate) struct Strays {
 
 #[derive(Default)]
 struct Peer {
-    /// Newest first, and encoded, since a short sum can take much room once it is read.
+    /// Newest first, and encoded, since a short aggregate can take much room once it is read.
     held: VecDeque<(Height, Vec<u8>)>,
     work: Allowance,
     ignored_until: Duration,
 }
 
 impl Strays {
-    pub fn receive(&mut self, now: Duration, from: MemberId, mut exhibits: Vec<Exhibit>) {
-        exhibits.truncate(EXHIBITS_MAX);
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        mut evidence_items: Vec<EvidenceItem>,
+    ) {
+        evidence_items.truncate(EVIDENCE_ITEMS_MAX);
         if self.is_ignored(now, from) {
             return;
         }
-        for exhibit in exhibits {
-            let stray = (exhibit.height(), codec::encode(&exhibit));
-            if stray.1.len() > EXHIBIT_BYTES_MAX
+        for evidence_item in evidence_items {
+            let stray = (evidence_item.height(), codec::encode(&evidence_item));
+            if stray.1.len() > EVIDENCE_ITEM_BYTES_MAX
                 || self.peers.entry(from).or_default().held.contains(&stray)
             {
                 continue;
             }
             self.sieve.add(from, stray.clone());
-            let compared = self.at(exhibit.height()).map(|(_, held)| held.len() + stray.1.len());
-            let cost = PER_EXHIBIT + PER_BYTE * compared.sum::<usize>() as u32;
+            let compared =
+                self.at(evidence_item.height()).map(|(_, held)| held.len() + stray.1.len());
+            let cost = PER_EVIDENCE_ITEM + PER_BYTE * compared.sum::<usize>() as u32;
             let work = &mut self.peers.entry(from).or_default().work;
             if work.debt(now) >= DEBT_MAX {
                 continue;
             }
             work.spend(now, cost);
-            let pair = |rival| [rival, (Some(from), exhibit.clone())];
-            self.met.extend(Vec::from_iter(self.rivals_of(&exhibit).map(pair)));
+            let pair = |rival| [rival, (Some(from), evidence_item.clone())];
+            self.met.extend(Vec::from_iter(self.rivals_of(&evidence_item).map(pair)));
             let (held, mut bytes) = (&mut self.peers.entry(from).or_default().held, 0);
             held.push_front(stray);
             held.truncate(HELD_MAX);
@@ -82,11 +88,11 @@ impl Strays {
         std::mem::take(&mut self.met)
     }
 
-    fn rivals_of(&self, exhibit: &Exhibit) -> impl Iterator<Item = Half> {
+    fn rivals_of(&self, evidence_item: &EvidenceItem) -> impl Iterator<Item = Half> {
         let held = self
-            .at(exhibit.height())
+            .at(evidence_item.height())
             .filter_map(|(from, it)| Some((Some(from), codec::decode(it).ok()?)));
-        held.filter(|(_, held)| !exhibit.rivals(held).is_empty())
+        held.filter(|(_, held)| !evidence_item.rivals(held).is_empty())
     }
 
     fn at(&self, height: Height) -> impl Iterator<Item = (MemberId, &[u8])> {

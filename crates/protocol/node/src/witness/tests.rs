@@ -1,5 +1,7 @@
 use rand::SeedableRng;
-use tidewatch_fleet::{Claim, Crypto, Hash, Height, Now, StartId, Sum, Timestamp, trial};
+use tidewatch_fleet::{
+    Aggregate, Claim, Crypto, Hash, Height, IncarnationId, Now, Timestamp, trial,
+};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_order::Checked;
 
@@ -40,26 +42,28 @@ impl Rig {
     }
 
     /// In the forker's name, under the key of `signer`.
-    fn event(&self, signer: usize, content: u8) -> Sum {
+    fn event(&self, signer: usize, content: u8) -> Aggregate {
         let (key, height) = (trial::member_key(signer), Height { epoch: 0, round: 500 });
         let crypto = &self.agreement.crypto;
-        crypto.sign_sum(&key, FORKER, Purpose::Event, height, Hash([content; 32])).into_inner()
+        crypto
+            .sign_aggregate(&key, FORKER, Purpose::Event, height, Hash([content; 32]))
+            .into_inner()
     }
 
-    fn header(&self, signer: usize, (purpose, round): (Purpose, u64), content: u8) -> Exhibit {
+    fn header(&self, signer: usize, (purpose, round): (Purpose, u64), content: u8) -> EvidenceItem {
         let claim =
             Claim { purpose, author: FORKER, place: (0, round), content: Hash([content; 32]) };
         Checked::sign(claim, &self.agreement.crypto, &trial::member_key(signer)).header().into()
     }
 
     fn proposal(&self, author: MemberId, decision: Decision) -> Proposal {
-        let origin = Origin { author, start: StartId(0), sequence: 0 };
+        let origin = Origin { author, start: IncarnationId(0), sequence: 0 };
         let (key, request) = (trial::member_key(author.index()), Request::by("ada", decision));
         Proposal::sign(&self.agreement.crypto, &key, origin, Timestamp(0), request)
     }
 
     fn expulsion(&self, signer: usize) -> Proposal {
-        let fork = Evidence::Sums(vec![self.event(3, 1), self.event(signer, 2)]);
+        let fork = Evidence::Aggregates(vec![self.event(3, 1), self.event(signer, 2)]);
         self.proposal(MemberId(1), Decision::Expel(vec![fork]))
     }
 
@@ -84,16 +88,16 @@ fn two_strays_from_different_neighbours_convict_their_signer_but_a_forged_one_do
 #[test]
 fn two_stray_headers_convict_only_if_both_hold_and_differ_for_one_place() {
     for (signer, place, content, convicts) in [
-        (3, (Purpose::Bid, 500), 2, true),
-        (2, (Purpose::Bid, 500), 2, false),
-        (3, (Purpose::Bid, 500), 1, false),
-        (3, (Purpose::Bid, 501), 2, false),
+        (3, (Purpose::ProposalBlock, 500), 2, true),
+        (2, (Purpose::ProposalBlock, 500), 2, false),
+        (3, (Purpose::ProposalBlock, 500), 1, false),
+        (3, (Purpose::ProposalBlock, 501), 2, false),
         (3, (Purpose::List, 500), 2, false),
-        (3, (Purpose::Candidacy, 500), 2, false),
+        (3, (Purpose::CandidateBlock, 500), 2, false),
     ] {
         let mut rig = Rig::new();
         let (one, other) =
-            (rig.header(3, (Purpose::Bid, 500), 1), rig.header(signer, place, content));
+            (rig.header(3, (Purpose::ProposalBlock, 500), 1), rig.header(signer, place, content));
         rig.inquiry().receive_strays(MemberId(1), vec![one]);
         rig.inquiry().receive_strays(MemberId(2), vec![other]);
         rig.inquiry().gather(true, &mut Vec::new());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::batch::{Garbage, Op};
 use crate::state::Flaw;
@@ -73,7 +73,7 @@ pub struct Source {
 
 /// A tombstone with such a tag took no write. It said that its cell had itself given the unit or the age limit.
 pub fn word(tag: &Tag) -> Option<u32> {
-    let place = Place { start: StartId(u64::from_le_bytes(*b"its word")), sequence: 1 };
+    let place = Place { start: IncarnationId(u64::from_le_bytes(*b"its word")), sequence: 1 };
     (tag.dot.place == place && tag.dot.nonce <= AGE_LIMIT).then_some(tag.dot.nonce)
 }
 

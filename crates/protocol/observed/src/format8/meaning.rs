@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::batch::{Garbage, Op};
 use super::cell::{self, AGE_LIMIT, Cell, UNIT, insertions};
@@ -132,7 +132,7 @@ pub fn request(fingerprint: &Value) -> Option<Request> {
 }
 
 /// For the streams of disks that their author had joined, which disk came first, as a number.
-pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
+pub fn eras(contribution: &Contribution) -> BTreeMap<IncarnationId, u8> {
     let mut eras = BTreeMap::new();
     for Entry { dot, body, .. } in contribution.entries_of(ERAS) {
         if let Body::Value(measured) = body

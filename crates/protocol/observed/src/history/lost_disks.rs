@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::{Query, setbacks};
 use crate::View;
@@ -20,7 +20,7 @@ use crate::state::vector::Place;
 pub(crate) const ENDS: &str = "#ends";
 
 /// It has the form of a horizon, which every release can read, with times for its sequences.
-pub(crate) fn ends(times: &BTreeMap<StartId, Timestamp>) -> Fact {
+pub(crate) fn ends(times: &BTreeMap<IncarnationId, Timestamp>) -> Fact {
     let held = times.iter().map(|(&start, time)| Place { start, sequence: time.0 }).collect();
     Fact::Horizon(Horizon { buckets: Buckets::default(), held })
 }
@@ -32,7 +32,7 @@ pub(crate) fn label(begins: Timestamp, ends: Timestamp) -> (Timestamp, Timestamp
 }
 
 /// For starts of which none but the last has signed anything. The first disk of all follows none.
-pub(crate) fn follow_a_loss(starts: impl Iterator<Item = StartId>, are_first: bool) -> bool {
+pub(crate) fn follow_a_loss(starts: impl Iterator<Item = IncarnationId>, are_first: bool) -> bool {
     starts.filter(|&start| Place { start, sequence: 1 }.opens_disk()).count()
         > usize::from(are_first)
 }
@@ -71,7 +71,10 @@ pub(crate) fn gaps(view: &View, query: &Query) -> Vec<Query> {
 }
 
 /// When each start is last known to have written.
-fn last_writes(own: &[Arc<Snapshot>], branches: &[&Contribution]) -> BTreeMap<StartId, Timestamp> {
+fn last_writes(
+    own: &[Arc<Snapshot>],
+    branches: &[&Contribution],
+) -> BTreeMap<IncarnationId, Timestamp> {
     let noted = facts::under(branches, ENDS).into_iter().flat_map(|it| match it.2 {
         Fact::Horizon(it) => it.held,
         _ => Vec::new(),

@@ -4,7 +4,7 @@
 //! large disks, drops the deleted ones. So an author with a bridge then signs in which folders those keys were, and when
 //! the last was deleted. An export of such a folder must read all that follows its span until then, or list a gap.
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::Query;
 use crate::state::batch::Op;
@@ -43,7 +43,7 @@ pub(crate) fn sign(earlier: &[&Contribution], kept: &Contribution, composer: &mu
     if replaced > 0 {
         composer.push(LOST_NAMES, Op::Prune((0..).take(replaced).collect()));
     }
-    let held = vec![Place { start: StartId(0), sequence: time.0 }];
+    let held = vec![Place { start: IncarnationId(0), sequence: time.0 }];
     composer.note(LOST_NAMES, Fact::Horizon(Horizon { buckets, held }));
 }
 

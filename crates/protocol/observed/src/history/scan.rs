@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewatch_fleet::{MemberId, StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, MemberId, Timestamp};
 
 use super::shelf::Segment;
 use super::skim::Wanted;
@@ -26,7 +26,7 @@ use crate::update::Action;
 
 /// The last batch of each stream.
 #[derive(Default)]
-struct Reach(BTreeMap<StartId, u64>);
+struct Reach(BTreeMap<IncarnationId, u64>);
 
 #[derive(Default)]
 struct Author {
@@ -428,7 +428,7 @@ impl Author {
 }
 
 impl Reach {
-    fn reached(&self, start: StartId) -> u64 {
+    fn reached(&self, start: IncarnationId) -> u64 {
         self.0.get(&start).copied().unwrap_or(0)
     }
 

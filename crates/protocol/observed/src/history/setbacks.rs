@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::Query;
 use crate::View;
@@ -97,7 +97,7 @@ pub(crate) fn sign(
     }
     let held = all.into_iter().zip(0..).flat_map(|(it, at)| {
         let times = [it.back_to, it.from].into_iter().chain(it.until);
-        times.map(move |it| Place { start: StartId(at), sequence: it.0 })
+        times.map(move |it| Place { start: IncarnationId(at), sequence: it.0 })
     });
     let (mut held, earlier) = (Vec::from_iter(held), tip.entries_of(SETBACKS).len());
     held.sort_unstable();

@@ -1,6 +1,6 @@
 //! What one snapshot says about when the batches since an earlier one were written.
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::Query;
 use crate::state::contribution::Contribution;
@@ -10,7 +10,7 @@ use crate::state::vector::VersionVector;
 /// Where an author stood at one of its snapshots.
 #[derive(Debug, Clone)]
 pub struct Stand {
-    start: StartId,
+    start: IncarnationId,
     pub vector: VersionVector,
     time: Timestamp,
     rewound_ms: u64,

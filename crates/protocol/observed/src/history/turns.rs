@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, StartId};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, MemberSet, Roster};
 
 use super::Query;
 use crate::format8;
@@ -25,7 +25,7 @@ const AUTHORS_MAX: usize = 64;
 const LAST_ERA_MAX: usize = 7;
 
 /// The era of each start that is not in the last, and that last.
-type OfKey = (BTreeMap<StartId, usize>, usize);
+type OfKey = (BTreeMap<IncarnationId, usize>, usize);
 
 /// The authors that had several eras when a query began, each with a digest of those until they change.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -157,7 +157,7 @@ impl Turns<'_> {
         self.eras.is_some_and(|it| it.repeats.contains(&(author, place)))
     }
 
-    pub fn is_in_turn(self, author: MemberId, start: StartId) -> bool {
+    pub fn is_in_turn(self, author: MemberId, start: IncarnationId) -> bool {
         let Some((turn, eras)) = self.turn else { return true };
         let key = KeyId::of_stream(start);
         let era =

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{MemberId, MemberSet, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId, MemberSet};
 
 use super::Replica;
 use super::message::Reply;
@@ -24,7 +24,7 @@ pub struct Awaited {
     /// Those whose seals have yet to follow their claims.
     pub witnesses: MemberSet,
     /// By author, the furthest place in each of its streams.
-    places: BTreeMap<MemberId, BTreeMap<StartId, Place>>,
+    places: BTreeMap<MemberId, BTreeMap<IncarnationId, Place>>,
 }
 
 impl Awaited {

@@ -135,7 +135,7 @@ impl Claims {
 mod tests {
     use std::sync::Arc;
 
-    use tidewatch_fleet::{Signature, StartId};
+    use tidewatch_fleet::{IncarnationId, Signature};
 
     use super::*;
     use crate::state::contribution::Contribution;
@@ -144,10 +144,10 @@ mod tests {
 
     /// Sealed in the first of these streams.
     fn snapshot(places: &[(u64, u64)]) -> Arc<Snapshot> {
-        let place = |&(start, sequence)| Place { start: StartId(start), sequence };
+        let place = |&(start, sequence)| Place { start: IncarnationId(start), sequence };
         let vector = VersionVector::of(places.iter().map(place).collect()).unwrap();
         let contribution = Contribution { vector, ..Contribution::default() };
-        let start = StartId(places[0].0);
+        let start = IncarnationId(places[0].0);
         Arc::new(Snapshot::unchecked(MemberId(0), start, contribution, Signature([0; 64])))
     }
 

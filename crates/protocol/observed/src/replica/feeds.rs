@@ -112,7 +112,7 @@ impl Feeds {
         feed.wants_refresh |= feed.peer == Some(peer);
     }
 
-    /// We lack what `peer` takes us to hold of these authors' excerpts.
+    /// We lack what `peer` takes us to hold of these authors' urgent snapshots.
     pub fn lost_step(&mut self, peer: MemberId, authors: impl IntoIterator<Item = MemberId>) {
         for author in authors {
             if let Some(feed) = self.by_author.get_mut(author.index()) {

@@ -79,7 +79,7 @@ impl Replica {
         out: &mut Vec<Output>,
     ) {
         // Pushes are taken together, so that their signatures can be checked as one batch.
-        let (mut pushed, mut bulletins) = (Vec::new(), Vec::new());
+        let (mut pushed, mut urgent_deltas) = (Vec::new(), Vec::new());
         for (peer, envelope) in mail {
             self.progress.received_bytes += envelope.bytes() as u64;
             match envelope.open() {
@@ -90,8 +90,8 @@ impl Replica {
                 Some(Message::SubscribeAt(cursors)) => {
                     self.take_subscriptions((now.uptime, peer), &MemberSet::new(), cursors);
                 }
-                Some(it @ (Message::Bulletins(_) | Message::Sequels(_))) => {
-                    bulletins.push((peer, it))
+                Some(it @ (Message::UrgentDeltas(_) | Message::CompactDeltas(_))) => {
+                    urgent_deltas.push((peer, it))
                 }
                 Some(Message::Push { deltas, news }) => {
                     pushed
@@ -141,7 +141,7 @@ impl Replica {
         }
         self.sort_runs(now, pushed, routes);
         self.take_due(now.uptime);
-        self.take_bulletins(now.uptime, bulletins);
+        self.take_urgent_deltas(now.uptime, urgent_deltas);
     }
 
     fn take_subscriptions(

@@ -3,7 +3,7 @@
 //! It takes live those that it is interested in, and those that it relays. So a period is never added to
 //! another's, whatever its neighbours want, and a relay keeps the runs that show up a fork. It also takes live
 //! any author that is not plain: one with several branches, or none, or a retired key. All the rules for lost
-//! disks and liars therefore go on as they are. Urgent keys come live in any case, as `bulletins`.
+//! disks and liars therefore go on as they are. Urgent keys come live in any case, as `urgent_deltas`.
 //!
 //! No feed leads to an author that has gone dark, so nobody would relay it. Every node therefore fetches its last
 //! writes at once, and has them for a neighbour whose period is shorter.
@@ -165,7 +165,8 @@ impl Replica {
             }));
         }
         let has_spread = self.has_spread(now);
-        // Nobody vouches for an excerpt, so it is shown only until its snapshot should have come.
+        // Nobody vouches for an urgent snapshot, so it is shown only until its snapshot should have
+        // come.
         let stranded = self.store.review_stranded(now, &has_spread);
         self.review_set_back(now, routes);
         let tiers = &mut self.tiers;
@@ -211,7 +212,8 @@ impl Replica {
         self.server.behind_for = self.subscribers.taking_live(&fetching);
     }
 
-    /// An author stays set back for as long as somebody may hold what a lost excerpt showed, and we don't.
+    /// An author stays set back for as long as somebody may hold what a lost urgent snapshot
+    /// showed, and we don't.
     fn review_set_back(&mut self, now: Duration, routes: &Routes) {
         if self.store.set_back.is_empty() || !self.readiness.has_caught_up() {
             return;
@@ -252,7 +254,7 @@ impl Replica {
     pub(super) fn pace(&self, author: MemberId, relayed: &MemberSet) -> Pace {
         match self.tiers.periodic.contains(author) {
             true => Pace::Urgent,
-            // Bulletins bring its alarms while the rest is being fetched.
+            // Urgent deltas bring its alarms while the rest is being fetched.
             false if relayed.contains(author) || self.lag.is_outrun_by(author) => Pace::Relayed,
             false => Pace::Live,
         }

@@ -117,7 +117,7 @@ impl Replica {
         *behind = by_claims.map(|it| *it.0).collect();
         let by_heads = self.heads.owed.iter();
         behind.extend(by_heads.filter(|&it| self.heads.owed_since(it).is_some_and(is_late)));
-        behind.extend(self.bulletins.overdue().filter(|it| is_late(it.1)).map(|it| it.0));
+        behind.extend(self.urgent_deltas.overdue().filter(|it| is_late(it.1)).map(|it| it.0));
     }
 
     /// Tells each neighbour that has just probed which of the authors that it takes live from here are not up to date.

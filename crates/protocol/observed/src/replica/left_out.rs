@@ -5,7 +5,7 @@
 //! that member, and would then count twice here, so they are dropped, and the operator is given their values. They
 //! may have taken in what earlier keys had signed, so the last snapshot of each of those is kept as a *forebear*, and then stands again.
 
-use tidewatch_fleet::{MemberId, MemberSet, Now, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId, MemberSet, Now};
 
 use super::Replica;
 use super::writer::sharers;
@@ -54,7 +54,7 @@ impl Replica {
             let is_used =
                 |key: &&KeyId| branch.vector().places().iter().any(|it| it.key() == **key);
             let key = *keys.iter().rfind(is_used).unwrap_or(&keys[0]);
-            let name = |it: StartId| {
+            let name = |it: IncarnationId| {
                 if known.contains(&KeyId::of_stream(it)) { it } else { key.stream(it.0) }
             };
             let graves = |key: &str| {
@@ -115,7 +115,7 @@ fn is_under(branch: &Snapshot, keys: &[KeyId]) -> bool {
 /// A tombstone names the old stream, so what is in the `graves` of a key goes now.
 fn renamed(
     branch: &Snapshot,
-    name: &impl Fn(StartId) -> StartId,
+    name: &impl Fn(IncarnationId) -> IncarnationId,
     graves: impl Fn(&str) -> Graves<'static>,
 ) -> Result<Contribution, Flaw> {
     let old = &branch.contribution;
@@ -136,7 +136,7 @@ fn renamed(
     new.holding_only(cells)
 }
 
-fn rename(entry: &mut Entry, name: &impl Fn(StartId) -> StartId) {
+fn rename(entry: &mut Entry, name: &impl Fn(IncarnationId) -> IncarnationId) {
     let shift = |it: &mut Place| it.start = name(it.start);
     shift(&mut entry.dot.place);
     match &mut entry.body {

@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
+use super::compact_deltas::CompactDeltas;
 use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
 use super::recall::Missed;
-use super::sequels::Sequels;
 use crate::state::delta::Delta;
-use crate::state::excerpt::Bulletin;
 use crate::state::patch::Footing;
 use crate::state::snapshot::{Manifest, Mark, Seal};
+use crate::state::urgent_snapshot::UrgentDelta;
 use crate::state::vector::Place;
 
 /// The branches of an author that the speaker says it holds.
@@ -44,8 +44,8 @@ pub enum Message {
     Copied(Label, u64),
     /// As `Subscribe`, for authors that are not simply taken live.
     SubscribeAt(Vec<(MemberId, Pace, Vec<Footing>)>),
-    Bulletins(Vec<Bulletin>),
-    Sequels(Sequels),
+    UrgentDeltas(Vec<UrgentDelta>),
+    CompactDeltas(CompactDeltas),
     /// "I gave this up for want of room. Give it to me again, from this offset on."
     Recall(Missed, u64),
     /// No bytes if the speaker does not have it.
@@ -60,9 +60,9 @@ pub enum Pace {
     /// Every update.
     #[default]
     Live,
-    /// Every update, and bulletins to pass on.
+    /// Every update, and urgent deltas to pass on.
     Relayed,
-    /// Bulletins alone.
+    /// Urgent deltas alone.
     Urgent,
     /// All that has changed, this once, and then as before.
     Once,

@@ -7,7 +7,7 @@
 //! - A `probe` finds what that missed. It becomes one of the `claims`, which `fetching` asks for and
 //!   a neighbour will `serve`, in the last resort as pages for an `assembly`.
 //!
-//! A node with `interests` takes the rest on a period, and their urgent keys as `bulletins`. Runs that nobody
+//! A node with `interests` takes the rest on a period, and their urgent keys as `urgent_deltas`. Runs that nobody
 //! here is reading wait in the `backlog`, and what is read is flushed before its `showing`. Authors' `heads` prove
 //! that the node is up to date, and `lag` tells when it is not.
 //!
@@ -18,9 +18,9 @@ pub mod absences;
 mod assembly;
 mod awaited;
 mod backlog;
-mod bulletins;
 mod cadence;
 mod claims;
+pub mod compact_deltas;
 pub mod copies;
 mod diff;
 pub mod enquiry;
@@ -43,7 +43,6 @@ mod readiness;
 pub mod recall;
 mod replay;
 mod retired;
-pub mod sequels;
 mod serve;
 pub mod showing;
 mod skipped;
@@ -51,6 +50,7 @@ mod store;
 mod strain;
 mod subscribers;
 mod sweep;
+mod urgent_deltas;
 mod writer;
 
 use std::collections::{BTreeMap, HashSet};
@@ -61,14 +61,13 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, MemberId, MemberSet, Now, PublicKey, Roster, SecretKey, StartId,
+    Crypto, Evidence, Hash, IncarnationId, MemberId, MemberSet, Now, PublicKey, Roster, SecretKey,
     Timestamp,
 };
 
 use self::absences::Absences;
 use self::awaited::Awaited;
 use self::backlog::Backlog;
-use self::bulletins::Bulletins;
 use self::cadence::{AUTHOR_BYTES, Cadence};
 use self::claims::Claims;
 use self::copies::Copies;
@@ -93,6 +92,7 @@ use self::skipped::Skipped;
 use self::store::Store;
 use self::subscribers::Subscribers;
 use self::sweep::Sweep;
+use self::urgent_deltas::UrgentDeltas;
 use self::writer::Writer;
 use crate::changes::{Cursor, Lagged};
 use crate::idempotency::{Entry, IdempotencyKey, Ticket};
@@ -126,7 +126,7 @@ pub struct Recovered {
     /// The earlier starts that are listed beside the key, the oldest first. The caller adds
     /// [`Replica::start_id`] to that list, and flushes it, just before it first calls [`Replica::flushed`]. One that was
     /// listed and never logged would pass for another disk's.
-    pub starts: Vec<StartId>,
+    pub starts: Vec<IncarnationId>,
     /// How many of the first of those were listed in another folder, of which this one is a copy.
     pub copied_starts: usize,
     pub shares: Shares,
@@ -210,7 +210,7 @@ pub struct Progress {
     pub written_updates: u64,
     pub runs: u64,
     pub patches: u64,
-    pub bulletins: u64,
+    pub urgent_deltas: u64,
     pub refused_runs: u64,
     pub snapshots: u64,
     pub detours: u64,
@@ -235,7 +235,7 @@ pub struct Replica {
     groundwork: Option<Groundwork>,
     subscribers: Subscribers,
     tiers: Tiers,
-    bulletins: Bulletins,
+    urgent_deltas: UrgentDeltas,
     wholes: Wholes,
     readers: Readers,
     claims: Claims,
@@ -304,7 +304,7 @@ impl Replica {
             backlog: Backlog::default(),
             groundwork: None,
             subscribers: Subscribers::new(config.me),
-            bulletins: Bulletins::default(),
+            urgent_deltas: UrgentDeltas::default(),
             wholes: Wholes::default(),
             readers: Readers::default(),
             claims: Claims::default(),
@@ -338,11 +338,11 @@ impl Replica {
             equivocations: Vec::new(),
             rng,
         };
-        replica.strand_excerpts(Duration::ZERO);
+        replica.strand_urgent_snapshots(Duration::ZERO);
         replica
     }
 
-    pub fn start_id(&self) -> StartId {
+    pub fn start_id(&self) -> IncarnationId {
         self.writer.start
     }
 
@@ -378,19 +378,19 @@ impl Replica {
                 self.store.note_keys_of(now, id);
             }
             self.roster = roster.clone();
-            self.strand_excerpts(now);
+            self.strand_urgent_snapshots(now);
         }
     }
 
-    /// No bulletin follows a retired key's last, and that is not passed on.
-    fn strand_excerpts(&mut self, now: Duration) {
-        let ahead = MemberSet::from_iter(self.store.excerpts_ahead().map(|it| it.author));
+    /// No urgent delta follows a retired key's last, and that is not passed on.
+    fn strand_urgent_snapshots(&mut self, now: Duration) {
+        let ahead = MemberSet::from_iter(self.store.urgent_snapshots_ahead().map(|it| it.author));
         for (author, _) in self.roster.clone().iter() {
-            let was_plain = self.store.excerpt(author).is_some()
+            let was_plain = self.store.urgent_snapshot(author).is_some()
                 || self.tiers.periodic.contains(author)
                 || ahead.contains(author);
             if was_plain && self.plain_branch(author).is_none() {
-                self.store.drop_excerpts(now, author);
+                self.store.drop_urgent_snapshots(now, author);
             }
         }
     }
@@ -512,7 +512,7 @@ impl Replica {
         self.feeds.forget(peer);
         self.subscribers.forget(peer);
         self.readers.forget(peer);
-        self.bulletins.forget(peer);
+        self.urgent_deltas.forget(peer);
         self.claims.forget(peer);
         self.fetching.forget(peer);
         self.server.forget(peer);
@@ -607,9 +607,10 @@ impl Replica {
         self.recall.send(now.uptime, outbox);
     }
 
-    /// Bulletins go first, so that alarms wait behind no readings. Each rides with the other, to save a packet.
+    /// Urgent deltas go first, so that alarms wait behind no readings. Each rides with the other,
+    /// to save a packet.
     fn push(&mut self, now: Duration, has_readers: bool, outbox: &mut Outbox) {
-        has_readers.then(|| self.sign_excerpt(now));
+        has_readers.then(|| self.sign_urgent_snapshot(now));
         let (store, cadence) = (&self.store, &self.cadence);
         let scene = Scene { now, store, cadence, roster: &self.roster, crypto: &self.crypto };
         let due = self.readers.due(now).union(&self.subscribers.due(now));
@@ -664,7 +665,9 @@ impl Replica {
     }
 
     fn show_delays(&self, authors: impl Iterator<Item = MemberId>, view: &mut View) {
-        authors.for_each(|author| view.set_excerpts(author, self.store.excerpts_shown(author)));
+        authors.for_each(|author| {
+            view.set_urgent_snapshots(author, self.store.urgent_snapshots_shown(author))
+        });
         view.overdue = self.wholes.overdue.clone();
         view.behind.clone_from(&self.store.behind);
         view.set_delays(self.store.set_back.clone(), self.store.delayed.clone());

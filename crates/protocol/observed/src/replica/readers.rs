@@ -1,7 +1,8 @@
-//! Pushing bulletins to the subscribers that asked for them, which are their *readers*.
+//! Pushing urgent deltas to the subscribers that asked for them, which are their *readers*.
 //!
-//! As with whole snapshots there is a cursor and no queue. An urgent change that no bulletin tells of in time goes
-//! out whole instead. So an author that signs no excerpts, or too large ones, costs bytes and hides no alarm.
+//! As with whole snapshots there is a cursor and no queue. An urgent change that no urgent delta
+//! tells of in time goes out whole instead. So an author that signs no urgent snapshots, or too
+//! large ones, costs bytes and hides no alarm.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,28 +12,29 @@ use tidewatch_fleet::{Crypto, MemberId, MemberSet, Roster};
 use tidewatch_mesh::Class;
 
 use super::cadence::Cadence;
+use super::compact_deltas::{CompactDelta, Context, Signatures};
 use super::message::{Message, Pace};
 use super::outbox::Outbox;
-use super::sequels::{Context, Sequel, Signatures};
 use super::store::Store;
 use crate::state::edits::Edits;
-use crate::state::excerpt::{Bulletin, UNSIGNED};
 use crate::state::patch::Footing;
 use crate::state::snapshot::Snapshot;
+use crate::state::urgent_snapshot::{UNSIGNED, UrgentDelta};
 
-const BULLETIN_BYTES_MAX: usize = 16 << 10;
+const URGENT_DELTA_BYTES_MAX: usize = 16 << 10;
 /// So many usual ones fill a packet.
-const SEQUELS_A_PACKET: usize = 11;
-/// Signatures go whole for so long after a reader subscribes, since one sequel that it can't take would spoil the rest.
+const COMPACT_DELTAS_A_PACKET: usize = 11;
+/// Signatures go whole for so long after a reader subscribes, since one compact delta that it can't
+/// take would spoil the rest.
 const SETTLING: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 struct Cursor {
-    /// The excerpt that the reader holds or can make.
+    /// The urgent snapshot that the reader holds or can make.
     footing: Option<Footing>,
-    /// That excerpt, if we sent it.
+    /// That urgent snapshot, if we sent it.
     sent: Option<Arc<Snapshot>>,
-    /// It is pushed whole snapshots too, and wants bulletins only to pass them on.
+    /// It is pushed whole snapshots too, and wants urgent deltas only to pass them on.
     is_relay: bool,
     /// Since when an urgent change has been held here that it has not been told of.
     untold_since: Option<Duration>,
@@ -41,9 +43,10 @@ struct Cursor {
 #[derive(Debug, Default)]
 struct Reader {
     cursors: BTreeMap<MemberId, Cursor>,
-    /// The authors that have a later excerpt for it, and when the first of those is due.
+    /// The authors that have a later urgent snapshot for it, and when the first of those is due.
     news: (MemberSet, Option<Duration>),
-    /// The authors whose snapshots may have an urgent change that no excerpt has, and when to look.
+    /// The authors whose snapshots may have an urgent change that no urgent snapshot has, and when
+    /// to look.
     checks: BTreeMap<MemberId, Duration>,
     /// The last author that it was told of, so that on a short link they take turns.
     last_told: Option<MemberId>,
@@ -69,8 +72,8 @@ pub struct Scene<'a> {
 }
 
 enum Told {
-    Afresh(Bulletin),
-    Further(Sequel),
+    Afresh(UrgentDelta),
+    Further(CompactDelta),
 }
 
 impl Readers {
@@ -86,10 +89,11 @@ impl Readers {
         store: &Store,
     ) {
         let is_relay = pace == Pace::Relayed;
-        // A relay's snapshot may have moved on by the time that a bulletin comes, so it begins from nothing.
+        // A relay's snapshot may have moved on by the time that an urgent delta comes, so it begins
+        // from nothing.
         let footing = store.sole_branch(author).filter(|_| !is_relay).and_then(|branch| {
             let held = footings.iter().find(|it| it.place.start == branch.seal.place.start);
-            held.map(|&it| branch.excerpt_footing(it))
+            held.map(|&it| branch.urgent_snapshot_footing(it))
         });
         let reader = self.by_peer.entry(peer).or_default();
         reader.cursors.insert(author, Cursor { footing, sent: None, is_relay, untold_since: None });
@@ -117,12 +121,12 @@ impl Readers {
         self.authors = self.by_peer.values().flat_map(|it| it.cursors.keys().copied()).collect();
     }
 
-    /// A later excerpt of this author is held, and should be told of by `due`.
-    pub fn excerpted(&mut self, author: MemberId, due: Duration) {
+    /// A later urgent snapshot of this author is held, and should be told of by `due`.
+    pub fn urgent_part(&mut self, author: MemberId, due: Duration) {
         self.of(author).for_each(|reader| reader.note(author, due));
     }
 
-    /// A later snapshot is, whose excerpt should have come by `due`.
+    /// A later snapshot is, whose urgent snapshot should have come by `due`.
     pub fn changed(&mut self, author: MemberId, due: Duration) {
         for reader in self.of(author).filter(|it| !it.cursors[&author].is_relay) {
             reader.checks.entry(author).or_insert(due);
@@ -137,7 +141,7 @@ impl Readers {
     /// Those that are to be sent something now.
     pub fn due(&self, now: Duration) -> MemberSet {
         let is_due = |(authors, due): &(MemberSet, Option<Duration>)| {
-            due.is_some_and(|it| now >= it || authors.len() >= SEQUELS_A_PACKET)
+            due.is_some_and(|it| now >= it || authors.len() >= COMPACT_DELTAS_A_PACKET)
         };
         self.by_peer.iter().filter(|it| is_due(&it.1.news)).map(|it| *it.0).collect()
     }
@@ -168,10 +172,11 @@ impl Reader {
 
     fn tell(&mut self, peer: MemberId, scene: Scene, outbox: &mut Outbox) {
         let Scene { now, store, roster, crypto, .. } = scene;
-        // The whole snapshot that an excerpt is in line with must go first.
+        // The whole snapshot that an urgent snapshot is in line with must go first.
         let mut waiting = Vec::from_iter(self.news.0.difference(&store.realigned).iter());
         waiting.sort_by_key(|&author| Some(author) <= self.last_told);
-        let (mut bulletins, mut sequels, mut statements) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut urgent_deltas, mut compact_deltas, mut statements) =
+            (Vec::new(), Vec::new(), Vec::new());
         let (mut room, mut may_halve) =
             (outbox.turn_bytes(peer), now >= self.subscribed_at + SETTLING);
         for author in waiting {
@@ -180,39 +185,43 @@ impl Reader {
             }
             self.news.0.remove(author);
             self.last_told = Some(author);
-            let Some((cursor, excerpt)) = self.cursors.get_mut(&author).zip(store.excerpt(author))
+            let Some((cursor, urgent_snapshot)) =
+                self.cursors.get_mut(&author).zip(store.urgent_snapshot(author))
             else {
                 continue;
             };
-            match cursor.advance(excerpt, outbox) {
-                Some(Told::Afresh(bulletin)) => {
-                    room = room.saturating_sub(bulletin.bytes());
-                    bulletins.push(bulletin);
+            match cursor.advance(urgent_snapshot, outbox) {
+                Some(Told::Afresh(urgent_delta)) => {
+                    room = room.saturating_sub(urgent_delta.bytes());
+                    urgent_deltas.push(urgent_delta);
                 }
-                Some(Told::Further(sequel)) => {
-                    room = room.saturating_sub(sequel.bytes());
+                Some(Told::Further(compact_delta)) => {
+                    room = room.saturating_sub(compact_delta.bytes());
                     may_halve &= !cursor.is_relay;
-                    sequels.push(sequel);
-                    statements.push(excerpt.excerpt_statement(roster.members[author.index()].key));
+                    compact_deltas.push(compact_delta);
+                    statements.push(
+                        urgent_snapshot
+                            .urgent_snapshot_statement(roster.members[author.index()].key),
+                    );
                 }
                 None => {}
             }
         }
         self.news.1.take_if(|_| self.news.0.is_empty());
-        if !bulletins.is_empty() {
-            outbox.send(peer, Class::Observed, &Message::Bulletins(bulletins));
+        if !urgent_deltas.is_empty() {
+            outbox.send(peer, Class::Observed, &Message::UrgentDeltas(urgent_deltas));
         }
-        if !sequels.is_empty() {
-            let signatures = match may_halve && sequels.len() > 1 {
+        if !compact_deltas.is_empty() {
+            let signatures = match may_halve && compact_deltas.len() > 1 {
                 true => Signatures::Together(crypto.half_aggregate(&statements)),
                 false => Signatures::Each(statements.iter().map(|it| it.signature).collect()),
             };
-            let sequels = self.context.pack(&sequels, signatures);
-            outbox.send(peer, Class::Observed, &Message::Sequels(sequels));
+            let compact_deltas = self.context.pack(&compact_deltas, signatures);
+            outbox.send(peer, Class::Observed, &Message::CompactDeltas(compact_deltas));
         }
     }
 
-    /// The authors with an urgent change that no excerpt has brought in time.
+    /// The authors with an urgent change that no urgent snapshot has brought in time.
     fn untold(&mut self, Scene { now, store, cadence, .. }: Scene) -> Vec<MemberId> {
         let due = self.checks.extract_if(.., |&it, &mut at| now >= at && !self.news.0.contains(it));
         let mut untold = Vec::new();
@@ -229,7 +238,7 @@ impl Reader {
             if now < deadline {
                 self.checks.insert(author, deadline);
             } else {
-                cursor.footing = Some(branch.excerpt_footing(branch.footing()));
+                cursor.footing = Some(branch.urgent_snapshot_footing(branch.footing()));
                 (cursor.sent, cursor.untold_since) = (None, None);
                 untold.push(author);
             }
@@ -239,24 +248,30 @@ impl Reader {
 }
 
 impl Cursor {
-    fn advance(&mut self, excerpt: &Arc<Snapshot>, outbox: &mut Outbox) -> Option<Told> {
-        let (author, end) = (excerpt.author, excerpt.seal.place);
+    fn advance(&mut self, urgent_snapshot: &Arc<Snapshot>, outbox: &mut Outbox) -> Option<Told> {
+        let (author, end) = (urgent_snapshot.author, urgent_snapshot.seal.place);
         let footing = self.footing.filter(|it| it.place.start == end.start);
         let after = footing.map_or(0, |it| it.place.sequence);
-        (excerpt.seal.signature != UNSIGNED && excerpt.urgent_sequence() > after).then_some(())?;
-        outbox.charge_reading(Class::Observed, excerpt.contribution.cell_bytes());
-        let sent = self.sent.as_ref().filter(|it| it.is_in_line_with(excerpt));
-        let edits =
-            sent.and_then(|it| Edits::between(&it.contribution, &excerpt.contribution, end));
-        let told = match edits.map(|edits| Sequel { author, after, sequence: end.sequence, edits })
-        {
-            Some(it) => (it.bytes() <= BULLETIN_BYTES_MAX).then_some(Told::Further(it))?,
+        (urgent_snapshot.seal.signature != UNSIGNED && urgent_snapshot.urgent_sequence() > after)
+            .then_some(())?;
+        outbox.charge_reading(Class::Observed, urgent_snapshot.contribution.cell_bytes());
+        let sent = self.sent.as_ref().filter(|it| it.is_in_line_with(urgent_snapshot));
+        let edits = sent
+            .and_then(|it| Edits::between(&it.contribution, &urgent_snapshot.contribution, end));
+        let told = match edits.map(|edits| CompactDelta {
+            author,
+            after,
+            sequence: end.sequence,
+            edits,
+        }) {
+            Some(it) => (it.bytes() <= URGENT_DELTA_BYTES_MAX).then_some(Told::Further(it))?,
             None => Told::Afresh(
-                Bulletin::to(excerpt, footing).filter(|it| it.bytes() <= BULLETIN_BYTES_MAX)?,
+                UrgentDelta::to(urgent_snapshot, footing)
+                    .filter(|it| it.bytes() <= URGENT_DELTA_BYTES_MAX)?,
             ),
         };
-        (self.footing, self.untold_since) = (Some(excerpt.footing()), None);
-        self.sent = Some(excerpt.clone());
+        (self.footing, self.untold_since) = (Some(urgent_snapshot.footing()), None);
+        self.sent = Some(urgent_snapshot.clone());
         Some(told)
     }
 }

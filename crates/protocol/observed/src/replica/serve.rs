@@ -17,7 +17,7 @@ use super::diff::{Terms, diff};
 use super::message::{Message, REPLY_BYTES_MAX, Reply, Request, Span, Standing};
 use super::outbox::Outbox;
 use super::store::Store;
-use super::{awaited, bulletins, probe};
+use super::{awaited, probe, urgent_deltas};
 use crate::state::holding::MARKS_MAX;
 use crate::state::snapshot::Snapshot;
 
@@ -58,7 +58,7 @@ impl Server {
         let is_modest = match &request {
             Request::Probe(probe) => probe.fingerprints.len() <= MEMBERS_MAX,
             Request::Snapshot { held, footings, .. } => held.len().max(footings.len()) <= MARKS_MAX,
-            Request::Audit(reached) => reached.len() <= bulletins::AUDITED_MAX,
+            Request::Audit(reached) => reached.len() <= urgent_deltas::AUDITED_MAX,
             Request::Pages(span) => span.pages.len() <= SPAN_PAGES_MAX,
         };
         if is_modest {
@@ -157,7 +157,7 @@ impl Server {
                 self.offer(now, peer, branch.clone());
                 Reply::Manifest(holding.marks(), branch.manifest().into())
             }
-            Request::Audit(reached) => bulletins::findings(&reached, store, outbox),
+            Request::Audit(reached) => urgent_deltas::findings(&reached, store, outbox),
             Request::Pages(span) => {
                 let bytes = self.read(now, peer, &span, store).unwrap_or_default();
                 Reply::Pages(span, bytes)

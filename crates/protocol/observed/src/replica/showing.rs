@@ -3,11 +3,13 @@
 //! In an island this node may be the only other one to have an update. So an answer that shows one waits until it is
 //! flushed, and has that flush made at once. What nobody reads still waits for a flush to share.
 //!
-//! An excerpt is flushed like the rest, but only a whole snapshot can be passed on, and a cut may have begun that
-//! nothing has yet told of. So an answer that shows something of an excerpt has its whole fetched, and waits for that
-//! too. Keys that chatter under an open stream would undo the node's interests, so that has an allowance. In a known
-//! cut there is none, and each whole is asked for as soon as its excerpt has come. The same holds for an author
-//! that is out of reach. A whole that does not come in time is *overdue*, and what only its excerpt holds is in doubt.
+//! An urgent snapshot is flushed like the rest, but only a whole snapshot can be passed on, and a
+//! cut may have begun that nothing has yet told of. So an answer that shows something of an urgent
+//! snapshot has its whole fetched, and waits for that too. Keys that chatter under an open stream
+//! would undo the node's interests, so that has an allowance. In a known cut there is none, and
+//! each whole is asked for as soon as its urgent snapshot has come. The same holds for an author
+//! that is out of reach. A whole that does not come in time is *overdue*, and what only its urgent
+//! snapshot holds is in doubt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,7 +57,7 @@ impl Wholes {
 
 #[derive(Debug, Clone, Copy)]
 struct Whole {
-    /// That of the excerpt.
+    /// That of the urgent snapshot.
     place: Place,
     since: Duration,
     ask_at: Duration,
@@ -66,7 +68,7 @@ struct Whole {
 pub struct Showing {
     /// The one author that it shows, unless it may show any.
     owner: Option<MemberId>,
-    /// The excerpts that it shows something of.
+    /// The urgent snapshots that it shows something of.
     wholes: Vec<(MemberId, Place)>,
     /// The count of flushes by which it is all on disk.
     flushes: Option<u64>,
@@ -80,8 +82,10 @@ impl Replica {
     /// For an answer that has all that has come so far of the `keys` that begin so.
     pub fn showing(&self, keys: &str) -> Showing {
         let owner = self.owner_of(keys);
-        let shown =
-            self.store.excerpts_ahead().filter(|it| owner.is_none_or(|owner| owner == it.author));
+        let shown = self
+            .store
+            .urgent_snapshots_ahead()
+            .filter(|it| owner.is_none_or(|owner| owner == it.author));
         let shown = shown.filter(|it| {
             let whole = self.store.sole_branch(it.author).map(|it| &it.contribution);
             let mut cells = it.contribution.urgent_cells().filter(|it| it.0.starts_with(keys));
@@ -132,10 +136,11 @@ impl Replica {
         self.wholes.asked.retain(|&author, it| !self.store.holding(author).covers(it.place));
     }
 
-    /// A relay may have an excerpt before its snapshot, or never get that. So it is asked again, ever more rarely.
+    /// A relay may have an urgent snapshot before its snapshot, or never get that. So it is asked
+    /// again, ever more rarely.
     pub(super) fn ask_for_wholes(&mut self, now: Duration, routes: &Routes) {
         self.forget_met_wholes();
-        let ahead = self.store.excerpts_ahead().map(|it| (it.author, it.seal.place));
+        let ahead = self.store.urgent_snapshots_ahead().map(|it| (it.author, it.seal.place));
         let ahead = BTreeMap::from_iter(ahead);
         self.wholes.asked.retain(|author, _| ahead.contains_key(author));
         let is_in_reach = |&it: &MemberId| {

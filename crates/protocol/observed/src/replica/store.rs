@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, MEMBERS_MAX, MemberId, MemberSet, Now, Timestamp};
 
 use super::folding::Folding;
 use super::replay::{Unfolded, replay};
@@ -47,7 +47,7 @@ struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
     /// The last that is in line with its sole branch.
-    excerpt: Option<Arc<Snapshot>>,
+    urgent_snapshot: Option<Arc<Snapshot>>,
     /// The last that came while the author was taken on a period, for as long as it is ahead of that branch.
     ahead: Option<Arc<Snapshot>>,
     /// One that was ahead when the author's key was retired or its branches changed. Readers join it with those.
@@ -64,16 +64,17 @@ impl Kept {
         self.forebears.drain(..self.forebears.len().saturating_sub(BRANCHES_MAX));
     }
 
-    /// Gives the records that the log lacks of the excerpts that readers are shown.
-    fn log_excerpts(&mut self) -> Vec<Vec<u8>> {
+    /// Gives the records that the log lacks of the urgent snapshots that readers are shown.
+    fn log_urgent_snapshots(&mut self) -> Vec<Vec<u8>> {
         let shown = || self.stranded.iter().chain(&self.ahead);
         if shown().last().map(|it| it.seal.content)
             == self.logged.as_ref().map(|it| it.seal.content)
         {
             return Vec::new();
         }
-        let log =
-            |it: &Arc<Snapshot>| record::excerpt(it, self.logged.replace(it.clone()).as_deref());
+        let log = |it: &Arc<Snapshot>| {
+            record::urgent_snapshot(it, self.logged.replace(it.clone()).as_deref())
+        };
         shown().map(log).collect()
     }
 
@@ -104,20 +105,21 @@ pub struct Store {
     /// The first and last batches of spans that other disks wrote, and whose receipts never came here.
     pub unreceipted: Vec<(Place, Place)>,
     pub folding: Folding,
-    /// The authors whose branches have changed in a way that no bulletin can tell of.
+    /// The authors whose branches have changed in a way that no urgent delta can tell of.
     pub realigned: MemberSet,
     /// Those that may have changed since a view was last brought up to date.
     pub touched: MemberSet,
-    /// The authors that have ever had a branch set aside or dropped, or an excerpt ahead. Each turn looks for those
-    /// things, and looks at no other author.
+    /// The authors that have ever had a branch set aside or dropped, or an urgent snapshot ahead.
+    /// Each turn looks for those things, and looks at no other author.
     irregular: MemberSet,
     /// The authors of which it has ever held a snapshot.
     pub writers: MemberSet,
     /// No snapshot that is held is dated later.
     pub latest_date: Timestamp,
-    /// By author, since when it has had a stranded excerpt.
+    /// By author, since when it has had a stranded urgent snapshot.
     stranded_at: BTreeMap<MemberId, Duration>,
-    /// The authors whose urgent keys may be older than readers were once shown, since an excerpt has been lost.
+    /// The authors whose urgent keys may be older than readers were once shown, since an urgent
+    /// snapshot has been lost.
     pub set_back: MemberSet,
     /// Those that streams were last told of.
     told_set_back: MemberSet,
@@ -148,7 +150,7 @@ pub struct Store {
 
 impl Store {
     /// A record that does not fit, because damage took an earlier one, is left for peers to mend.
-    pub fn recover(me: MemberId, (start, random): (StartId, u64), from: Recovered) -> Store {
+    pub fn recover(me: MemberId, (start, random): (IncarnationId, u64), from: Recovered) -> Store {
         let Recovered { records, newest_segment, is_copy, starts, .. } = from;
         let later = records.iter().skip(1 + record::opening_snapshots(&records));
         let segment = Segment {
@@ -160,7 +162,7 @@ impl Store {
         };
         let (mut authors, mut keyed, mut heads) = (Vec::new(), Vec::new(), Vec::<Head>::new());
         let mut delayed = (MemberSet::new(), Duration::ZERO);
-        let (mut old_notes, mut excerpts) = (Notes::default(), BTreeMap::new());
+        let (mut old_notes, mut urgent_snapshots) = (Notes::default(), BTreeMap::new());
         let mut unreceipted = Vec::new();
         let mut fast_clocks = BTreeMap::new();
         let mut unfolded = BTreeMap::<MemberId, Unfolded>::new();
@@ -190,15 +192,18 @@ impl Store {
                 (Some((Record::Renoted8(notes), _)), _) => old_notes.noted = notes,
                 (Some((Record::Restored8, _)), _) => old_notes.noted.clear(),
                 (Some((Record::Added8(added), _)), _) => old_notes.add(added),
-                (Some((Record::Excerpt(it), pages)), _) if it.author.index() < MEMBERS_MAX => {
+                (Some((Record::UrgentSnapshot(it), pages)), _)
+                    if it.author.index() < MEMBERS_MAX =>
+                {
                     let last = &mut kept_mut(&mut authors, it.author).logged;
-                    *last = record::replay_excerpt(&it, pages, last.as_deref()).map(Arc::new);
-                    excerpts.extend(last.clone().map(|last| ((it.author, it.start), last)));
+                    *last =
+                        record::replay_urgent_snapshot(&it, pages, last.as_deref()).map(Arc::new);
+                    urgent_snapshots.extend(last.clone().map(|last| ((it.author, it.start), last)));
                 }
                 (Some((Record::Forebear(it, since), pages)), _)
                     if it.author.index() < MEMBERS_MAX =>
                 {
-                    if let Some(forebear) = record::replay_excerpt(&it, pages, None) {
+                    if let Some(forebear) = record::replay_urgent_snapshot(&it, pages, None) {
                         kept_mut(&mut authors, it.author).keep_forebear((forebear.into(), since));
                     }
                 }
@@ -260,13 +265,14 @@ impl Store {
             flushes: 0,
         };
         store.state_bytes = store.snapshots(None).map(page_bytes).sum();
-        excerpts.into_values().for_each(|it| store.restore_excerpt(it));
+        urgent_snapshots.into_values().for_each(|it| store.restore_urgent_snapshot(it));
         (0..store.authors.len() as u16).for_each(|it| store.review(MemberId(it)));
         store.log(record::memory(store.memory.head()));
         store
     }
 
-    /// Call it whenever an author has gained a snapshot or an excerpt, or has dropped a branch.
+    /// Call it whenever an author has gained a snapshot or an urgent snapshot, or has dropped a
+    /// branch.
     fn review(&mut self, author: MemberId) {
         let Kept { holding, ahead, .. } = &self.authors[author.index()];
         if ahead.is_some() || !holding.aside().is_empty() || !holding.dropped().is_empty() {
@@ -277,15 +283,15 @@ impl Store {
         self.latest_date = dates.fold(self.latest_date, Ord::max);
     }
 
-    fn restore_excerpt(&mut self, excerpt: Arc<Snapshot>) {
-        let author = excerpt.author;
-        if self.holding(author).covers(excerpt.seal.place) {
+    fn restore_urgent_snapshot(&mut self, urgent_snapshot: Arc<Snapshot>) {
+        let author = urgent_snapshot.author;
+        if self.holding(author).covers(urgent_snapshot.seal.place) {
             return;
         }
-        if self.sole_branch(author).is_some_and(|it| it.is_in_line_with(&excerpt)) {
-            self.kept_mut(author).ahead = Some(excerpt);
+        if self.sole_branch(author).is_some_and(|it| it.is_in_line_with(&urgent_snapshot)) {
+            self.kept_mut(author).ahead = Some(urgent_snapshot);
         } else {
-            self.kept_mut(author).stranded = Some(excerpt);
+            self.kept_mut(author).stranded = Some(urgent_snapshot);
             self.stranded_at.insert(author, Duration::ZERO);
         }
     }
@@ -322,7 +328,7 @@ impl Store {
     }
 
     /// What an author's urgent keys are read from, unless that is just its branches.
-    pub fn excerpts_shown(&self, author: MemberId) -> Option<Vec<Arc<Snapshot>>> {
+    pub fn urgent_snapshots_shown(&self, author: MemberId) -> Option<Vec<Arc<Snapshot>>> {
         let kept = Some(self.kept(author)).filter(|it| it.ahead.is_some() || it.stranded.is_some());
         Some(kept?.urgent_snapshots().cloned().collect())
     }
@@ -338,35 +344,43 @@ impl Store {
         if let [only] = self.holding(author).branches() { Some(only) } else { None }
     }
 
-    pub fn excerpt(&self, author: MemberId) -> Option<&Arc<Snapshot>> {
-        self.kept(author).excerpt.as_ref()
+    pub fn urgent_snapshot(&self, author: MemberId) -> Option<&Arc<Snapshot>> {
+        self.kept(author).urgent_snapshot.as_ref()
     }
 
     /// Those that are ahead of their authors' snapshots.
-    pub fn excerpts_ahead(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+    pub fn urgent_snapshots_ahead(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
         self.irregular.iter().filter_map(|it| self.kept(it).ahead.as_ref())
     }
 
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.
-    pub fn admit_excerpt(&mut self, now: Duration, excerpt: Arc<Snapshot>, is_for_readers: bool) {
-        self.touched.insert(excerpt.author);
-        let kept = kept_mut(&mut self.authors, excerpt.author);
+    pub fn admit_urgent_snapshot(
+        &mut self,
+        now: Duration,
+        urgent_snapshot: Arc<Snapshot>,
+        is_for_readers: bool,
+    ) {
+        self.touched.insert(urgent_snapshot.author);
+        let kept = kept_mut(&mut self.authors, urgent_snapshot.author);
         let shown = kept.ahead.as_ref().or(kept.holding.branches().first());
-        if let Some(old) = shown.filter(|it| is_for_readers && it.seal.place < excerpt.seal.place) {
+        if let Some(old) =
+            shown.filter(|it| is_for_readers && it.seal.place < urgent_snapshot.seal.place)
+        {
             self.changes.note(now, || {
-                let [old, new] =
-                    [old, &excerpt].map(|it| BTreeSet::from_iter(it.contribution.urgent_cells()));
+                let [old, new] = [old, &urgent_snapshot]
+                    .map(|it| BTreeSet::from_iter(it.contribution.urgent_cells()));
                 let mut keys = Vec::from_iter(old.symmetric_difference(&new).map(|it| it.0));
                 keys.dedup();
                 keys
             });
-            kept.ahead = Some(excerpt.clone());
+            kept.ahead = Some(urgent_snapshot.clone());
         }
-        let author = kept.excerpt.insert(excerpt).author;
+        let author = kept.urgent_snapshot.insert(urgent_snapshot).author;
         self.review(author);
     }
 
-    /// Excerpts that nobody reads are not logged, so the next start must know whose urgent keys it may have forgotten.
+    /// Urgent snapshots that nobody reads are not logged, so the next start must know whose urgent
+    /// keys it may have forgotten.
     pub fn set_delayed(&mut self, now: Duration, authors: MemberSet, period: Duration) {
         let changed = authors.symmetric_difference(&self.delayed.0);
         let turned = self.set_back.symmetric_difference(&self.told_set_back);
@@ -397,11 +411,12 @@ impl Store {
         self.fast_clocks.insert(author, (batches, ahead));
     }
 
-    /// For when readers are to be told something else of what only an author's excerpt holds.
+    /// For when readers are to be told something else of what only an author's urgent snapshot
+    /// holds.
     pub fn note_keys_ahead(&mut self, now: Duration, author: MemberId) {
         let Kept { ahead, holding, .. } = kept_mut(&mut self.authors, author);
-        if let Some((excerpt, whole)) = ahead.as_ref().zip(holding.branches().first()) {
-            let cells = excerpt.contribution.urgent_cells();
+        if let Some((urgent_snapshot, whole)) = ahead.as_ref().zip(holding.branches().first()) {
+            let cells = urgent_snapshot.contribution.urgent_cells();
             let ahead = cells.filter(|(key, cell)| whole.contribution.packed_cell(key) != *cell);
             self.changes.note(now, || ahead.map(|it| it.0).collect());
         }
@@ -445,7 +460,7 @@ impl Store {
     pub fn secure(&mut self, of: Option<MemberId>) -> u64 {
         let is_wanted = |author| of.is_none_or(|it| it == author);
         for author in (0..self.authors.len() as u16).map(MemberId).filter(|&it| is_wanted(it)) {
-            for record in self.authors[author.index()].log_excerpts() {
+            for record in self.authors[author.index()].log_urgent_snapshots() {
                 self.log(record);
                 self.unsaved_authors.insert(author);
             }
@@ -538,7 +553,7 @@ impl Store {
         if let Some(old) = self.kept_mut(author).holding.discard(content) {
             self.state_bytes -= page_bytes(&old);
             self.note_all_keys(now, &old, &[]);
-            self.drop_excerpts(now, author);
+            self.drop_urgent_snapshots(now, author);
             self.log(record::discard(author, content));
             self.unsaved_authors.insert(author);
         }
@@ -621,7 +636,7 @@ impl Store {
                 kept.forebears.retain(|it| now.wall.since(it.1) < FOREBEARS_KEPT_FOR);
                 opening.extend(kept.forebears.iter().map(record::forebear));
                 if kept.logged.take().is_some() {
-                    opening.extend(kept.log_excerpts());
+                    opening.extend(kept.log_urgent_snapshots());
                 }
             }
             out.push(Output::Disk(Chore::Roll { closed, opening }));
@@ -658,7 +673,7 @@ impl Store {
         if is_alone && matches!(&replaced[..], [old] if snapshot.is_in_line_with(old)) {
             kept.ahead.take_if(|it| it.seal.place <= snapshot.seal.place);
         } else {
-            self.drop_excerpts(now, snapshot.author);
+            self.drop_urgent_snapshots(now, snapshot.author);
         }
         self.state_bytes += page_bytes(snapshot);
         self.state_bytes -= replaced.iter().map(|it| page_bytes(it)).sum::<usize>();
@@ -677,9 +692,9 @@ impl Store {
         true
     }
 
-    pub fn drop_excerpts(&mut self, now: Duration, author: MemberId) {
+    pub fn drop_urgent_snapshots(&mut self, now: Duration, author: MemberId) {
         self.realigned.insert(author);
-        self.kept_mut(author).excerpt = None;
+        self.kept_mut(author).urgent_snapshot = None;
         if let Some(shown) = self.kept_mut(author).ahead.take() {
             self.note_all_keys(now, &shown, &[]);
             if !self.holding(author).covers(shown.seal.place) {
@@ -690,8 +705,8 @@ impl Store {
         }
     }
 
-    /// Forgets each stranded excerpt whose snapshot has come, or that `has_expired`, given since when it has been
-    /// stranded. Gives the authors of the rest.
+    /// Forgets each stranded urgent snapshot whose snapshot has come, or that `has_expired`, given
+    /// since when it has been stranded. Gives the authors of the rest.
     pub fn review_stranded(
         &mut self,
         now: Duration,

@@ -11,7 +11,8 @@ use super::cadence::{AUTHOR_BYTES, Cadence};
 const WINDOW: Duration = Duration::from_secs(10);
 /// It steps after so many in a row, so not for a rejoin or a burst. But a link that widens is used at once.
 const WINDOWS: u32 = 6;
-/// Patches are to take about one part in so many of telemetry's share, and leave the rest to bulletins and relaying.
+/// Patches are to take about one part in so many of telemetry's share, and leave the rest to urgent
+/// deltas and relaying.
 const PATCHES_ONE_IN: u32 = 2;
 const PERIOD_MIN: Duration = Duration::from_secs(10);
 /// The share may have been next to nothing just then. If this is too often, feeds skip as they would anyway.

@@ -56,7 +56,8 @@ struct Cursor {
     /// that took of an equal share of the link, so that a flood delays no modest author (Zhang,
     /// "VirtualClock").
     turn: Duration,
-    /// It had asked for bulletins alone, and is to be told what we hold even if nothing has changed.
+    /// It had asked for urgent deltas alone, and is to be told what we hold even if nothing has
+    /// changed.
     has_woken: bool,
 }
 

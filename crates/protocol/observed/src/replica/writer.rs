@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tidewatch_fleet::{
-    Crypto, Hash, MemberId, Now, Purpose, Roster, SecretKey, Signature, StartId, Timestamp,
+    Crypto, Hash, IncarnationId, MemberId, Now, Purpose, Roster, SecretKey, Signature, Timestamp,
 };
 
 use self::absorbing::Overlap;
@@ -69,7 +69,7 @@ pub struct Writer {
     keys: Vec<KeyId>,
     /// The roster has it.
     pub is_key_known: bool,
-    pub start: StartId,
+    pub start: IncarnationId,
     nonces: ChaCha20Rng,
     tip: Contribution,
     /// Of the tip and our other branches together.
@@ -77,9 +77,9 @@ pub struct Writer {
     /// Those other branches, as of when they were last tried.
     met: BTreeSet<Hash>,
     /// The starts that this one knows to have ended and may be yet to name, the latest last.
-    heard: Vec<StartId>,
+    heard: Vec<IncarnationId>,
     /// When other disks' starts last wrote, for its first batch to note.
-    ends: BTreeMap<StartId, Timestamp>,
+    ends: BTreeMap<IncarnationId, Timestamp>,
     pub dating: Dating,
     /// The last date of a branch that is left apart, if the next batch may have to say that it is behind that.
     last_apart: Timestamp,
@@ -117,8 +117,8 @@ impl Writer {
     /// `earlier` are the starts that are listed beside its key, of which the first so many were `copied`.
     pub fn new(
         config: &Config,
-        start: StartId,
-        (earlier, copied): (Vec<StartId>, usize),
+        start: IncarnationId,
+        (earlier, copied): (Vec<IncarnationId>, usize),
         shares: Shares,
     ) -> Writer {
         let key = KeyId::of(&config.key.public());
@@ -413,10 +413,11 @@ impl Writer {
         mem::take(&mut self.saving)
     }
 
-    pub fn sign_excerpt(&self, mut excerpt: Snapshot) -> Snapshot {
-        let statement = excerpt.excerpt_statement(self.key.public());
-        excerpt.seal.signature = self.crypto.sign(&self.key, statement.purpose, statement.digest);
-        excerpt
+    pub fn sign_urgent_snapshot(&self, mut urgent_snapshot: Snapshot) -> Snapshot {
+        let statement = urgent_snapshot.urgent_snapshot_statement(self.key.public());
+        urgent_snapshot.seal.signature =
+            self.crypto.sign(&self.key, statement.purpose, statement.digest);
+        urgent_snapshot
     }
 
     pub fn sign_history(&self, digest: Hash) -> Signature {

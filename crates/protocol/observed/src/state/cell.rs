@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::Flaw;
 use super::batch::{Op, Trace};
@@ -221,7 +221,7 @@ pub fn join_entries<'a>(
     }
     let mut all = Vec::from_iter(cells.into_iter().flatten());
     all.sort_by_key(Entry::name);
-    let mut reached = BTreeMap::<StartId, Vec<u64>>::new();
+    let mut reached = BTreeMap::<IncarnationId, Vec<u64>>::new();
     let left = all.chunk_by(|a, b| a.name() == b.name()).filter(|copies| {
         let Place { start, sequence } = copies[0].place();
         let reached = reached.entry(start).or_insert_with(|| {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp, hash_chain};
 
 use super::Flaw;
 use super::batch::{Batch, Op, Step, unpack_op};
@@ -135,7 +135,7 @@ impl<'a> Changeset<'a> {
     /// Reads `batches` as the next of stream `start`. It moves on all of `next` but its keys and cells.
     pub fn read(
         next: &mut Contribution,
-        (owner, start): (Owner, StartId),
+        (owner, start): (Owner, IncarnationId),
         batches: &'a [u8],
     ) -> Result<Changeset<'a>, Flaw> {
         let (mut from, room) = (Unpack(batches), (batches.len() / WRITE_BYTES).min(1024));

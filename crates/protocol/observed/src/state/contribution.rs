@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::{iter, mem};
 
-use tidewatch_fleet::{Hash, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp};
 
 use super::Flaw;
 use super::batch::Op;
@@ -126,14 +126,19 @@ impl Contribution {
     }
 
     /// Takes in `batches` as the next of stream `start`.
-    pub fn fold(&self, owner: Owner, start: StartId, batches: &[u8]) -> Result<Contribution, Flaw> {
+    pub fn fold(
+        &self,
+        owner: Owner,
+        start: IncarnationId,
+        batches: &[u8],
+    ) -> Result<Contribution, Flaw> {
         self.fold_within(owner, start, batches, &mut Effort::unbounded())
     }
 
     pub(crate) fn fold_within(
         &self,
         owner: Owner,
-        start: StartId,
+        start: IncarnationId,
         batches: &[u8],
         effort: &mut Effort,
     ) -> Result<Contribution, Flaw> {

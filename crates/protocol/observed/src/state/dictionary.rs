@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::Flaw;
 use super::pack::{Pack, Unpack};
 use super::page::Page;
-use super::{excerpt, facts};
+use super::{facts, urgent_snapshot};
 use crate::sessions::is_a_list;
 
 /// Bounds what a lying author can make every node keep. Deleted keys count too.
@@ -174,7 +174,7 @@ impl Dictionary {
 
     /// The slots of the keys that every node takes live, in order.
     pub(crate) fn urgent(&self) -> &[Slot] {
-        let is_urgent = |&slot: &Slot| excerpt::is_urgent(self.key(slot));
+        let is_urgent = |&slot: &Slot| urgent_snapshot::is_urgent(self.key(slot));
         self.urgent.get_or_init(|| (0..self.len() as Slot).filter(is_urgent).collect())
     }
 
@@ -276,7 +276,8 @@ impl Dictionary {
             shared_slots[slot / 64] |= 1 << (slot % 64);
         }
         let urgent = self.urgent.get().map(|known| {
-            let new = keys.iter().zip(self.len() as Slot..).filter(|it| excerpt::is_urgent(it.0));
+            let new =
+                keys.iter().zip(self.len() as Slot..).filter(|it| urgent_snapshot::is_urgent(it.0));
             Vec::from_iter(known.iter().copied().chain(new.map(|it| it.1)))
         });
         Ok(Dictionary {

@@ -1,4 +1,4 @@
-//! The entries by which one excerpt differs from the one before.
+//! The entries by which one urgent snapshot differs from the one before.
 //!
 //! A patch fits any base since its footing, and so has each changed cell whole. But an urgent cell is a set, or a
 //! register among its tombstones, and most of it stays. Edits fit one base exactly, and leave out all that it has.

@@ -6,7 +6,7 @@
 use std::ops::BitOr;
 
 use serde::Serialize;
-use tidewatch_fleet::{Hash, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp};
 
 use super::Flaw;
 use super::facts::Fact;
@@ -73,7 +73,7 @@ pub enum Subject<'a> {
     Mark,
     Set,
     Element(&'a str),
-    Total(StartId),
+    Total(IncarnationId),
     Removed(u64),
     Deleted,
     Tombstone(Tag, Takes),

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::{StartId, Timestamp};
+use tidewatch_fleet::{IncarnationId, Timestamp};
 
 use super::Flaw;
 use super::cell;
@@ -48,7 +48,7 @@ pub type Adds = Option<Vec<(u64, i64)>>;
 #[derive(Debug, Clone, PartialEq)]
 pub enum Fact {
     /// These starts had ended before this one began.
-    After(Vec<StartId>),
+    After(Vec<IncarnationId>),
     Horizon(Horizon),
     Receipt(Request, Adds),
     /// This batch repeats another. It is noted when the two receipts meet, so as to outlast them.
@@ -171,7 +171,7 @@ impl Fact {
             count.map(|it| from.items(it, |from| Ok((from.word()?, from.int()?)))).transpose()
         };
         Ok(match from.byte()? {
-            AFTER => Fact::After(from.list(|from| from.word().map(StartId))?),
+            AFTER => Fact::After(from.list(|from| from.word().map(IncarnationId))?),
             HORIZON => {
                 let (buckets, held) = (Buckets(from.array()?), from.list(Place::unpack)?);
                 let held = Some(held).filter(|it| it.is_sorted()).ok_or(Flaw::Malformed)?;
@@ -194,7 +194,7 @@ pub fn under(branches: &[&Contribution], key: &str) -> Vec<(Place, Timestamp, Fa
 }
 
 /// By start, those that it has named. One of format 8 is absent.
-pub fn named(branches: &[&Contribution]) -> BTreeMap<StartId, Vec<StartId>> {
+pub fn named(branches: &[&Contribution]) -> BTreeMap<IncarnationId, Vec<IncarnationId>> {
     let mut named = BTreeMap::<_, Vec<_>>::new();
     for (place, _, fact) in under(branches, STARTS) {
         if let Fact::After(starts) = fact {
@@ -349,7 +349,7 @@ pub fn pair(repeat: Place, first: Place) -> Fact {
 /// The repeats whose firsts are not held, each after where its pair was signed.
 fn half_pairs(branches: &[&Contribution]) -> BTreeSet<(Place, Place)> {
     let is_held = |&(start, sequence): &(u64, i64)| {
-        let first = Place { start: StartId(start), sequence: sequence.cast_unsigned() };
+        let first = Place { start: IncarnationId(start), sequence: sequence.cast_unsigned() };
         branches.iter().any(|it| it.vector.covers(first))
     };
     let halves = under(branches, PAIRS).into_iter().filter_map(|(by, _, fact)| match fact {

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 
 use super::vector::{KeyId, Place};
 
@@ -23,13 +23,13 @@ const CHAINS_MAX: usize = 64;
 pub struct Lineage {
     /// The member's, the oldest first.
     keys: Vec<KeyId>,
-    starts: BTreeMap<StartId, Start>,
+    starts: BTreeMap<IncarnationId, Incarnation>,
     /// In an order that agrees with what is known. All the starts of a ring have one.
     turns: Vec<Turn>,
 }
 
 #[derive(Debug)]
-struct Start {
+struct Incarnation {
     turn: usize,
     /// One of format 8 would need a chain of its own. It has the turns that named it instead.
     heirs: Option<Vec<usize>>,
@@ -46,8 +46,8 @@ impl Lineage {
     /// Of the `held` starts, by what each has `named`.
     pub fn of(
         keys: &[KeyId],
-        held: impl Iterator<Item = StartId>,
-        named: &BTreeMap<StartId, Vec<StartId>>,
+        held: impl Iterator<Item = IncarnationId>,
+        named: &BTreeMap<IncarnationId, Vec<IncarnationId>>,
     ) -> Lineage {
         let mut lineage = Lineage { keys: keys.into(), ..Lineage::default() };
         let mut starts = Vec::from_iter(held.map(|it| (lineage.seniority(it), it)));
@@ -89,7 +89,7 @@ impl Lineage {
         for (((_, start), later), &turn) in starts.iter().zip(later).zip(&turn_of) {
             let heirs = later.into_iter().rev().take(CHAINS_MAX).map(|it| turn_of[it]);
             let heirs = (!named.contains_key(start)).then(|| heirs.collect());
-            lineage.starts.insert(*start, Start { turn, heirs });
+            lineage.starts.insert(*start, Incarnation { turn, heirs });
         }
         lineage
     }
@@ -115,13 +115,13 @@ impl Lineage {
 
     /// Greater for a start under a later signing key. A node may write with its next key before its roster
     /// has that.
-    pub fn seniority(&self, start: StartId) -> usize {
+    pub fn seniority(&self, start: IncarnationId) -> usize {
         let key = KeyId::of_stream(start);
         self.keys.iter().position(|&it| it == key).unwrap_or(self.keys.len())
     }
 
     /// A total order, in which a start is above all that are known to be before it.
-    pub fn turn(&self, start: StartId) -> (usize, usize, StartId) {
+    pub fn turn(&self, start: IncarnationId) -> (usize, usize, IncarnationId) {
         (self.seniority(start), self.starts.get(&start).map_or(0, |it| it.turn), start)
     }
 }
@@ -153,9 +153,10 @@ mod tests {
 
     #[test]
     fn any_number_of_starts_of_format_8_are_before_all_that_follow_one_which_named_them() {
-        let (old, [heir, next]) = (Vec::from_iter((0..500).map(StartId)), [500, 501].map(StartId));
+        let (old, [heir, next]) =
+            (Vec::from_iter((0..500).map(IncarnationId)), [500, 501].map(IncarnationId));
         let named = [(heir, old.clone()), (next, vec![heir])].into();
-        let lineage = Lineage::of(&[], (0..502).map(StartId), &named);
+        let lineage = Lineage::of(&[], (0..502).map(IncarnationId), &named);
         let at = |start| Place { start, sequence: 1 };
         assert!(old.iter().all(|&it| lineage.is_before(at(it), at(next))));
         assert!(
@@ -168,9 +169,9 @@ mod tests {
         fn one_start_is_before_another_that_reaches_it_unless_they_are_in_a_ring(
             names in prop::collection::vec(prop::collection::vec(0..10u64, 0..3), 10),
         ) {
-            let starts = |names: &Vec<u64>| names.iter().copied().map(StartId).collect();
-            let named = (0..).map(StartId).zip(names.iter().map(starts)).collect();
-            let lineage = Lineage::of(&[], (0..10).map(StartId), &named);
+            let starts = |names: &Vec<u64>| names.iter().copied().map(IncarnationId).collect();
+            let named = (0..).map(IncarnationId).zip(names.iter().map(starts)).collect();
+            let lineage = Lineage::of(&[], (0..10).map(IncarnationId), &named);
             let reaches = |from: u64, to| {
                 let step = |it: BTreeSet<u64>, _| {
                     it.iter().flat_map(|&it| &names[it as usize]).chain(&it).copied().collect()
@@ -178,7 +179,7 @@ mod tests {
                 (0..10).fold(BTreeSet::from([from]), step).contains(&to)
             };
             for (a, b) in (0..100).map(|it| (it / 10, it % 10)) {
-                let [first, second] = [a, b].map(|it| Place { start: StartId(it), sequence: 1 });
+                let [first, second] = [a, b].map(|it| Place { start: IncarnationId(it), sequence: 1 });
                 let is_before = lineage.is_before(first, second);
                 prop_assert_eq!(is_before, reaches(b, a) && !reaches(a, b));
                 prop_assert!(!is_before || lineage.turn(first.start) < lineage.turn(second.start));

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 
 use super::contribution::Contribution;
 use super::facts::{self, Buckets, Fact, Horizon};
@@ -24,7 +24,7 @@ pub const WHOLE: u64 = u64::MAX;
 const BOUNDS_MAX: usize = 64;
 
 #[derive(Debug, Default)]
-pub struct Meetings(BTreeMap<StartId, Vec<Bound>>);
+pub struct Meetings(BTreeMap<IncarnationId, Vec<Bound>>);
 
 #[derive(Debug)]
 struct Bound {
@@ -74,11 +74,11 @@ impl Meetings {
         self.bounds(place.start).iter().any(|it| it.sequence >= place.sequence)
     }
 
-    pub fn starts(&self) -> impl Iterator<Item = StartId> {
+    pub fn starts(&self) -> impl Iterator<Item = IncarnationId> {
         self.0.keys().copied()
     }
 
-    fn bounds(&self, start: StartId) -> &[Bound] {
+    fn bounds(&self, start: IncarnationId) -> &[Bound] {
         self.0.get(&start).map_or(&[], Vec::as_slice)
     }
 }

@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Signature, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId, Signature, Timestamp};
 
 use super::Flaw;
 use super::column;
@@ -115,7 +115,7 @@ impl Patch {
     }
 
     pub fn end(&self) -> Place {
-        self.places.last().copied().unwrap_or(Place { start: StartId(0), sequence: 0 })
+        self.places.last().copied().unwrap_or(Place { start: IncarnationId(0), sequence: 0 })
     }
 
     pub fn bytes(&self) -> usize {

@@ -5,7 +5,7 @@
 //! their bytes end to end and keeping the later signature.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Signature, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId, Signature};
 
 use super::Flaw;
 use super::batch::Batch;
@@ -24,7 +24,7 @@ const FRAME_BYTES: usize = 84;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub author: MemberId,
-    pub start: StartId,
+    pub start: IncarnationId,
     /// The sequence before its first batch, and how many it has.
     pub after: u64,
     pub count: u32,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::hash_chain::{self, OpenedClaim};
 use tidewatch_fleet::{
-    Claim, Crypto, Hash, Member, MemberId, Purpose, SecretKey, Signature, SignedClaim, StartId,
-    Statement, Timestamp,
+    Claim, Crypto, Hash, IncarnationId, Member, MemberId, Purpose, SecretKey, Signature,
+    SignedClaim, Statement, Timestamp,
 };
 
 use super::Flaw;
@@ -93,7 +93,7 @@ impl Snapshot {
         crypto: &Crypto,
         key: &SecretKey,
         author: MemberId,
-        start: StartId,
+        start: IncarnationId,
         contribution: Contribution,
     ) -> Snapshot {
         let mut snapshot = Snapshot::unchecked(author, start, contribution, Signature([0; 64]));
@@ -104,7 +104,7 @@ impl Snapshot {
 
     pub(crate) fn unchecked(
         author: MemberId,
-        start: StartId,
+        start: IncarnationId,
         contribution: Contribution,
         signature: Signature,
     ) -> Snapshot {
@@ -173,7 +173,7 @@ impl Snapshot {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub author: MemberId,
-    pub start: StartId,
+    pub start: IncarnationId,
     pub vector: VersionVector,
     pub chain: Hash,
     pub time: Timestamp,

@@ -4,7 +4,7 @@
 //! predict, so a write to a shared key also draws a random nonce. To name a write, even a liar must
 //! then have seen it, and nothing that it signs can reach a write that is yet to be made.
 
-use tidewatch_fleet::{Hash, MemberId, StartId};
+use tidewatch_fleet::{Hash, IncarnationId, MemberId};
 
 use super::Flaw;
 use super::pack::{Pack, Unpack};
@@ -28,7 +28,8 @@ impl Tag {
     /// signing keys, or for their insertions of one `element`. No version vector reaches its place.
     pub fn of_former_keys(author: MemberId, element: Option<&str>) -> Tag {
         let hash = Hash::of("observed former keys", &element);
-        let start = StartId(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")));
+        let start =
+            IncarnationId(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")));
         Tag { author, dot: Dot { place: Place { start, sequence: 1 }, nonce: 0 } }
     }
 

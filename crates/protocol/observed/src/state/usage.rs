@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId};
 
 use super::Flaw;
 use super::cell::{self, Cell};
@@ -147,7 +147,7 @@ impl Contribution {
     }
 
     /// For the next step of the stream `start`.
-    pub(crate) fn compacted(&self, start: StartId) -> Result<Contribution, Flaw> {
+    pub(crate) fn compacted(&self, start: IncarnationId) -> Result<Contribution, Flaw> {
         let drops_shared =
             (self.packed_cells()).any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell));
         let rewound_ms = self.rewound_ms.saturating_add(drops_shared.into());

@@ -12,7 +12,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Member, PublicKey, StartId};
+use tidewatch_fleet::{IncarnationId, Member, PublicKey};
 
 use super::Flaw;
 use super::pack::{Pack, Unpack};
@@ -40,30 +40,30 @@ impl KeyId {
         member.former_keys.iter().chain([&member.key]).map(KeyId::of).collect()
     }
 
-    pub(crate) fn of_stream(start: StartId) -> KeyId {
+    pub(crate) fn of_stream(start: IncarnationId) -> KeyId {
         KeyId((start.0 >> KeyId::RANDOM_BITS) as u16)
     }
 
-    pub(crate) fn stream(self, random: u64) -> StartId {
+    pub(crate) fn stream(self, random: u64) -> IncarnationId {
         let random = random & ((1 << KeyId::RANDOM_BITS) - 1);
-        StartId(u64::from(self.0) << KeyId::RANDOM_BITS | random)
+        IncarnationId(u64::from(self.0) << KeyId::RANDOM_BITS | random)
     }
 }
 
 /// A stream that `key` may sign.
-pub fn stream(key: &PublicKey, random: u64) -> StartId {
+pub fn stream(key: &PublicKey, random: u64) -> IncarnationId {
     KeyId::of(key).stream(random)
 }
 
 /// The last bit of a stream's id says that its disk is new or restored. Only history looks at that.
-pub(crate) fn marked(start: StartId, opens_disk: bool) -> StartId {
-    StartId(start.0 & !1 | u64::from(opens_disk))
+pub(crate) fn marked(start: IncarnationId, opens_disk: bool) -> IncarnationId {
+    IncarnationId(start.0 & !1 | u64::from(opens_disk))
 }
 
 /// One batch of one stream. Sequences begin at 1.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
-    pub start: StartId,
+    pub start: IncarnationId,
     pub sequence: u64,
 }
 
@@ -74,7 +74,7 @@ impl Place {
     }
 
     pub(super) fn unpack(from: &mut Unpack) -> Result<Place, Flaw> {
-        Ok(Place { start: StartId(from.word()?), sequence: from.uint()? })
+        Ok(Place { start: IncarnationId(from.word()?), sequence: from.uint()? })
     }
 
     pub(crate) fn opens_disk(&self) -> bool {
@@ -92,7 +92,7 @@ impl Place {
 pub struct VersionVector(Arc<Vec<Place>>, Positions);
 
 /// Of a long vector's streams. It is made when first needed, and shared until a stream is added.
-type Positions = Arc<OnceLock<BTreeMap<StartId, usize>>>;
+type Positions = Arc<OnceLock<BTreeMap<IncarnationId, usize>>>;
 
 /// The last streams, which are the most asked for, are found without an index.
 const SCANNED_MAX: usize = 16;
@@ -133,7 +133,7 @@ impl VersionVector {
         &self.0
     }
 
-    pub fn position(&self, start: StartId) -> Option<usize> {
+    pub fn position(&self, start: IncarnationId) -> Option<usize> {
         let first = self.0.len().saturating_sub(SCANNED_MAX);
         match self.0[first..].iter().rposition(|place| place.start == start) {
             Some(at) => Some(first + at),
@@ -148,7 +148,7 @@ impl VersionVector {
     }
 
     /// Zero for a stream of which it has nothing.
-    pub fn reached(&self, start: StartId) -> u64 {
+    pub fn reached(&self, start: IncarnationId) -> u64 {
         self.position(start).map_or(0, |at| self.0[at].sequence)
     }
 
@@ -216,7 +216,7 @@ impl VersionVector {
         Ok(Place { start: stream.start, sequence: from.uint()? })
     }
 
-    pub fn starts(&self) -> impl Iterator<Item = StartId> {
+    pub fn starts(&self) -> impl Iterator<Item = IncarnationId> {
         self.0.iter().map(|place| place.start)
     }
 }

@@ -165,7 +165,7 @@ impl Part {
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Signature, StartId};
+    use tidewatch_fleet::{IncarnationId, Signature};
 
     use super::*;
     use crate::state::contribution::Contribution;
@@ -180,7 +180,7 @@ mod tests {
         let (rng, mut unpacked) = (&mut ChaCha8Rng::seed_from_u64(0), Unpacked::default());
         let sealed = |at: usize, it| {
             let author = MemberId(at.min(3) as u16);
-            Snapshot::unchecked(author, StartId(at as u64 + 1), it, Signature([0; 64]))
+            Snapshot::unchecked(author, IncarnationId(at as u64 + 1), it, Signature([0; 64]))
         };
         let mut all = Vec::from_iter((0..5).map(|at| sealed(at, Contribution::default())));
         let (mut last, mut reused) = (None, 0);

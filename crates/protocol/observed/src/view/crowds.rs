@@ -15,7 +15,7 @@
 use std::cell::LazyCell;
 use std::slice;
 
-use tidewatch_fleet::{MemberId, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId};
 
 use super::rivals::Graves;
 use crate::state::cell;
@@ -28,7 +28,8 @@ pub(crate) const NAMED_MAX: usize = 16;
 /// Of each of these, readers are shown only the latest entry.
 pub(crate) const SUBJECTS: [Subject; 3] = [Subject::Value, Subject::Unit, Subject::AgeLimit];
 
-const MARK: Dot = Dot { place: Place { start: StartId(0), sequence: 1 }, nonce: 0x7a14 << 16 };
+const MARK: Dot =
+    Dot { place: Place { start: IncarnationId(0), sequence: 1 }, nonce: 0x7a14 << 16 };
 
 pub(crate) fn mark(writer: MemberId) -> (Tag, Takes) {
     (Tag { author: writer, dot: MARK }, Takes::NOTHING)

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::{MemberId, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId};
 
 use crate::format8;
 use crate::state::cell;
@@ -160,7 +160,7 @@ pub(crate) struct Graves<'t> {
     named: Vec<(Tag, Takes)>,
     counted: Option<&'t Tombstones>,
     /// Streams that are taken up to a sequence.
-    through: BTreeMap<(MemberId, StartId), u64>,
+    through: BTreeMap<(MemberId, IncarnationId), u64>,
     /// Tombstones of format 8 that take all of a cell which is still held, and the writes in those cells.
     pub wholes: BTreeSet<Tag>,
     in_wholes: BTreeSet<Tag>,

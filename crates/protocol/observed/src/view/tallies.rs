@@ -13,7 +13,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::{MemberId, MemberSet, StartId};
+use tidewatch_fleet::{IncarnationId, MemberId, MemberSet};
 
 use super::rivals::Graves;
 use crate::state::cell;
@@ -23,7 +23,8 @@ use crate::state::vector::Place;
 
 /// The upper half of its nonce.
 const TALLY: u32 = 0x7a11;
-const DENIAL: Dot = Dot { place: Place { start: StartId(0), sequence: 1 }, nonce: 0x7a12 << 16 };
+const DENIAL: Dot =
+    Dot { place: Place { start: IncarnationId(0), sequence: 1 }, nonce: 0x7a12 << 16 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Tally {
@@ -82,7 +83,7 @@ pub(crate) fn untrue(
 #[derive(Default)]
 pub(super) struct Suspects {
     /// By stream, the last batch that has any.
-    through: BTreeMap<(MemberId, StartId), u64>,
+    through: BTreeMap<(MemberId, IncarnationId), u64>,
     /// The writers whose entries are all suspect, since the reader is below a floor.
     below_floors: MemberSet,
 }

@@ -7,7 +7,7 @@ use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash, MemberSet, Timestamp, trial};
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::history::Query;
-use tidewatch_observed::state::excerpt::Bulletin;
+use tidewatch_observed::state::urgent_snapshot::UrgentDelta;
 use tidewatch_observed::{Interests, Message, Quality, Reading, Restraint};
 
 use crate::network::{Disk, Network, id, ring};
@@ -125,7 +125,7 @@ fn an_author_beyond_the_routes_is_absent_only_while_it_is_not_heard() {
 }
 
 #[test]
-fn a_removal_takes_an_insertion_that_was_seen_only_in_a_bulletin() {
+fn a_removal_takes_an_insertion_that_was_seen_only_in_an_urgent_delta() {
     let mut network = diamond();
     network.write(0, &[insert("fleet/alarms", "A1"), insert("fleet/alarms", "A2")]);
     network.run(2.0);
@@ -149,7 +149,7 @@ fn an_alarm_that_a_feed_withholds_is_found_and_the_feed_is_left() {
         network.run(1.0);
     }
     let progress = network.nodes[READER].replica.progress();
-    assert!(progress.detours > 0 && progress.bulletins > 0, "{progress:?}");
+    assert!(progress.detours > 0 && progress.urgent_deltas > 0, "{progress:?}");
 }
 
 #[test]
@@ -162,24 +162,25 @@ fn a_period_that_a_feed_withholds_is_fetched_elsewhere() {
 }
 
 #[test]
-fn a_relay_cannot_leave_an_alarm_out_of_a_bulletin() {
+fn a_relay_cannot_leave_an_alarm_out_of_an_urgent_delta() {
     let mut network = diamond();
     network.write(0, &[set("p001/alarm", 0), add("fleet/transfers", 1)]);
     network.run(5.0);
-    let excerpt = |it: &Network| it.nodes[0].replica.view().snapshots()[0].excerpt().unwrap();
-    let held = excerpt(&network).footing();
+    let urgent_snapshot =
+        |it: &Network| it.nodes[0].replica.view().snapshots()[0].urgent_snapshot().unwrap();
+    let held = urgent_snapshot(&network).footing();
     network.nodes[0].is_mute = true;
     network.write(0, &[set("p001/alarm", 1)]);
-    let past_the_alarm = excerpt(&network).footing();
+    let past_the_alarm = urgent_snapshot(&network).footing();
     network.write(0, &[add("fleet/transfers", 1)]);
-    let (mut last, key) = (excerpt(&network), trial::member_key(0));
-    let statement = last.excerpt_statement(key.public());
+    let (mut last, key) = (urgent_snapshot(&network), trial::member_key(0));
+    let statement = last.urgent_snapshot_statement(key.public());
     last.seal.signature = network.crypto.sign(&key, statement.purpose, statement.digest);
 
     for (footing, shown) in [(past_the_alarm, 0), (held, 1)] {
-        let bulletin = Bulletin::to(&last, Some(footing)).unwrap();
-        let bulletin = Bulletin { after: held.place.sequence, ..bulletin };
-        network.inject(1, READER, &Message::Bulletins(vec![bulletin]));
+        let urgent_delta = UrgentDelta::to(&last, Some(footing)).unwrap();
+        let urgent_delta = UrgentDelta { after: held.place.sequence, ..urgent_delta };
+        network.inject(1, READER, &Message::UrgentDeltas(vec![urgent_delta]));
         network.run(3.0);
         assert_eq!(network.read(READER, "p001/alarm"), register(shown));
         assert_eq!(network.read(READER, "fleet/transfers"), counter((1 + shown).into()));
@@ -187,7 +188,7 @@ fn a_relay_cannot_leave_an_alarm_out_of_a_bulletin() {
 }
 
 #[test]
-fn alarms_too_many_for_a_bulletin_come_whole() {
+fn alarms_too_many_for_an_urgent_delta_come_whole() {
     let mut network = diamond();
     let long = |at| format!("{at}{}", "x".repeat(1000));
     network.write(0, &Vec::from_iter((0..100).map(|at| insert(ALARMS, &long(at)))));
@@ -297,7 +298,7 @@ fn in_drawn_stories_only_what_is_said_to_be_delayed_is_behind() {
                 }
             }
         }
-        assert!(network.nodes.iter().any(|it| it.replica.progress().bulletins > 0));
+        assert!(network.nodes.iter().any(|it| it.replica.progress().urgent_deltas > 0));
         network.settle(all, 130);
     }
 }
@@ -350,7 +351,7 @@ fn what_was_taken_on_a_period_is_still_delayed_after_a_start_in_a_cut() {
     assert_eq!(reading(&network, READER, "p002/WROT/s0").delay, None);
 }
 
-/// The reader's disk has 0 in each of these, and only a bulletin has shown it 1.
+/// The reader's disk has 0 in each of these, and only an urgent delta has shown it 1.
 fn ahead_of_its_disk() -> (Network, [&'static str; 2]) {
     let (mut network, keys) = (diamond(), ["p001/alarm", "fleet/swell"]);
     network.write(0, &keys.map(|key| set(key, 0)));

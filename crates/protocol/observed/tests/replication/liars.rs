@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewatch_fleet::{Crypto, Evidence, Hash, Roster, StartId, Timestamp, trial};
+use tidewatch_fleet::{Crypto, Evidence, Hash, IncarnationId, Roster, Timestamp, trial};
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
@@ -19,7 +19,7 @@ use super::network::{Disk, Network, id};
 use super::*;
 
 /// One of member 0's.
-fn stream(number: u64) -> StartId {
+fn stream(number: u64) -> IncarnationId {
     vector::stream(&trial::member_key(0).public(), number)
 }
 

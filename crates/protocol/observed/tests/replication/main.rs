@@ -1,7 +1,6 @@
 //! Replicas among neighbours, through cuts, crashes, lost disks and lies.
 
 mod backlog;
-mod bulletins;
 mod busy_keys;
 mod coincidences;
 mod crowded;
@@ -36,6 +35,7 @@ mod tallies;
 mod thin_links;
 mod twins;
 mod units;
+mod urgent_deltas;
 mod volumes;
 mod writes;
 

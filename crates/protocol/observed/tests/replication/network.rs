@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, MemberId, MemberSet, Now, Roster, SecretKey, StartId, Timestamp, trial,
+    Crypto, Evidence, Hash, IncarnationId, MemberId, MemberSet, Now, Roster, SecretKey, Timestamp,
+    trial,
 };
 use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
@@ -60,7 +61,7 @@ pub struct Node {
     pub replica: Replica,
     pub disk: Disk,
     /// What lies beside its key. A new machine has none, and a whole one that comes back has an old list.
-    pub starts: Vec<StartId>,
+    pub starts: Vec<IncarnationId>,
     pub saved: Option<Receipt>,
     pub proofs: Vec<Evidence>,
     /// They wait for a test that cares.
@@ -71,7 +72,7 @@ pub struct Node {
     pub arrived: BTreeMap<u64, usize>,
     /// Of the pushes that arrived.
     pub pushed_bytes: usize,
-    pub bulletin_bytes: usize,
+    pub urgent_delta_bytes: usize,
     /// Of the questions and answers that arrived.
     pub enquiry_bytes: usize,
     pub packets_received: usize,
@@ -251,7 +252,7 @@ impl Network {
     }
 
     /// The same with another folder too, which lists these `starts`.
-    pub fn restart_with(&mut self, index: usize, disk: Disk, starts: Vec<StartId>) {
+    pub fn restart_with(&mut self, index: usize, disk: Disk, starts: Vec<IncarnationId>) {
         self.nodes[index] = self.boot(index, disk, starts);
         self.in_flight.retain(|(_, from, to, _)| *from != index && *to != index);
         self.nodes.iter_mut().for_each(|node| node.unlink(index));
@@ -377,8 +378,8 @@ impl Network {
             *node.arrived.entry(now.uptime.as_secs()).or_default() += mail.bytes();
             match mail.open() {
                 Some(Message::Push { .. }) => node.pushed_bytes += mail.bytes(),
-                Some(Message::Bulletins(_) | Message::Sequels(_)) => {
-                    node.bulletin_bytes += mail.bytes()
+                Some(Message::UrgentDeltas(_) | Message::CompactDeltas(_)) => {
+                    node.urgent_delta_bytes += mail.bytes()
                 }
                 Some(Message::Question(_) | Message::Answer(_)) => {
                     node.enquiry_bytes += mail.bytes()
@@ -530,7 +531,7 @@ impl Network {
         has_more
     }
 
-    fn boot(&mut self, index: usize, mut disk: Disk, mut starts: Vec<StartId>) -> Node {
+    fn boot(&mut self, index: usize, mut disk: Disk, mut starts: Vec<IncarnationId>) -> Node {
         let member = self.twins.get(&index).copied().unwrap_or(index);
         let config = Config {
             me: id(member),
@@ -562,7 +563,7 @@ impl Network {
             sharing: None,
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
-            bulletin_bytes: 0,
+            urgent_delta_bytes: 0,
             enquiry_bytes: 0,
             packets_received: 0,
             bursts_sent: 0,
@@ -652,7 +653,7 @@ impl Disk {
 
 impl Node {
     /// The stream that it last wrote, as its log has it.
-    pub fn stream(&self) -> StartId {
+    pub fn stream(&self) -> IncarnationId {
         let runs = self.disk.history.values().chain([&self.disk.log]).flatten().rev();
         let mut runs = runs.filter_map(|it| record::decode(it)?.0.as_run().cloned());
         runs.find(|run| run.author == self.id).expect("it has written").start
@@ -669,7 +670,9 @@ impl Node {
 
     fn post(&mut self, since: Duration, (peer, class, envelope): (MemberId, Class, Envelope)) {
         let is_withheld = match envelope.open().unwrap() {
-            Message::Push { .. } | Message::Bulletins(_) | Message::Sequels(_) => self.withholds,
+            Message::Push { .. } | Message::UrgentDeltas(_) | Message::CompactDeltas(_) => {
+                self.withholds
+            }
             Message::Reply(Reply::Differences(..) | Reply::Seals(_)) => false,
             Message::Reply(_) => self.answers_only_probes,
             _ => false,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewatch_fleet::{Roster, SecretKey, StartId, Timestamp, trial};
+use tidewatch_fleet::{IncarnationId, Roster, SecretKey, Timestamp, trial};
 use tidewatch_observed::state::batch::{Batch, Op, Step, Trace};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
@@ -44,7 +44,11 @@ fn rotated() -> Network {
 }
 
 /// Signed with the retired key at the end of time, and claiming to have seen all of `streams`.
-fn late_snapshot(network: &Network, streams: Vec<StartId>, updates: &[Update]) -> Option<Snapshot> {
+fn late_snapshot(
+    network: &Network,
+    streams: Vec<IncarnationId>,
+    updates: &[Update],
+) -> Option<Snapshot> {
     let (start, nothing) = (streams[0], Contribution::default());
     let batch = compose((id(0), "p001"), &nothing, Timestamp(u64::MAX), updates, |_| Vec::new());
     let written = nothing.fold(Owner::Checked, start, &batch.unwrap().pack()).unwrap();
@@ -67,7 +71,7 @@ fn bring_in(network: &mut Network, snapshots: Vec<Snapshot>) {
     network.run(60.0);
 }
 
-fn retired_streams(first: u64, count: usize) -> impl Iterator<Item = StartId> {
+fn retired_streams(first: u64, count: usize) -> impl Iterator<Item = IncarnationId> {
     (first..).take(count).map(|it| vector::stream(&trial::member_key(0).public(), it))
 }
 

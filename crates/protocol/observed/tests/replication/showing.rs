@@ -74,7 +74,8 @@ fn what_a_vessel_has_shown_in_an_island_reaches_the_fleet_though_it_crashes_at_o
 }
 
 #[test]
-fn an_excerpt_that_was_shown_outlasts_crashes_and_segments_though_its_snapshot_never_comes() {
+fn an_urgent_snapshot_that_was_shown_outlasts_crashes_and_segments_though_its_snapshot_never_comes()
+{
     let mut network = line(true);
     network.nodes[RELAY].tampers = |it| {
         if let Message::Push { deltas, .. } = it {
@@ -125,7 +126,7 @@ fn what_a_vessel_shows_before_anything_has_told_it_of_a_cut_reaches_the_fleet() 
 }
 
 #[test]
-fn a_read_that_shows_nothing_of_an_excerpt_leaves_its_author_on_its_period() {
+fn a_read_that_shows_nothing_of_an_urgent_snapshot_leaves_its_author_on_its_period() {
     let mut network = line(true);
     raise(&mut network, 1);
     assert_eq!(show(&mut network, "p001/speed"), Ok(register(0)));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
-    Crypto, Hash, MemberId, MemberSet, Now, Roster, SecretKey, StartId, Timestamp, trial,
+    Crypto, Hash, IncarnationId, MemberId, MemberSet, Now, Roster, SecretKey, Timestamp, trial,
 };
 use tidewatch_mesh::Reading;
 use tidewatch_observed::record::{self, Record};
@@ -45,7 +45,7 @@ static KEYS: LazyLock<Vec<Vec<SecretKey>>> = LazyLock::new(|| {
 pub struct Folder {
     /// How many signing keys its member had had before this one.
     pub key: usize,
-    pub starts: Vec<StartId>,
+    pub starts: Vec<IncarnationId>,
     /// So many of those came with it as it was copied.
     pub copied_starts: usize,
 }
@@ -54,7 +54,7 @@ pub struct Folder {
 pub struct Disk {
     pub log: Vec<Vec<u8>>,
     /// The last start that ran on it.
-    pub last: Option<StartId>,
+    pub last: Option<IncarnationId>,
 }
 
 /// What the order has settled, which every node knows at once.

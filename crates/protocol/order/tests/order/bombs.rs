@@ -2,13 +2,16 @@
 
 use tidewatch_fleet::{MemberId, Round, codec, trial};
 use tidewatch_order::{
-    BULK_BYTES_MAX, Beat, Checked, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave, List,
-    Parents, View,
+    BULK_BYTES_MAX, Checked, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave, List, Parents,
+    RoundBlock, View,
 };
 
-use crate::drawing::{Drawing, Name, crypto, draw, empty_view, member, members, seconds, sum};
+use crate::drawing::{
+    Drawing, Name, aggregate, crypto, draw, empty_view, member, members, seconds,
+};
 
-/// A beat of d's in round `top`, which rests on a beat and a list of d's in each even round below.
+/// A round block of d's in round `top`, which rests on a round block and a list of d's in each even
+/// round below.
 fn chain(top: Round, number: usize) -> String {
     let mark = "'".repeat(number);
     let row = |k: Round| {
@@ -33,7 +36,8 @@ fn offer<'a>(
 
 #[test]
 fn a_lone_forker_can_not_make_one_honest_member_refuse_anothers_list() {
-    // In each round c is late, so a completes its quorum with a beat of d's that has a new chain below.
+    // In each round c is late, so a completes its quorum with a round block of d's that has a new
+    // chain below.
     let mut text = String::from("a0 b0 c0\nA0 = a0 b0 c0\n");
     text += &(chain(0, 20) + &chain(0, 21));
     for (number, k) in (1..=12).zip((2..).step_by(2)) {
@@ -102,7 +106,8 @@ fn but_what_is_refused_is_taken_once_a_stall_has_widened_the_accounts() {
     two_forkers_fill_an_account(1);
 }
 
-/// Under one list of round `top`, each list names a beat of c's and one of d's, which cite two more lists.
+/// Under one list of round `top`, each list names a round block of c's and one of d's, which cite
+/// two more lists.
 fn tree(top: Round) -> String {
     let (mut text, mark) = (String::new(), |number| "'".repeat(number));
     let list = |k, number: usize| format!("{}{k}{}", ["C", "D"][number % 2], mark(number));
@@ -141,7 +146,7 @@ fn two_forkers_can_not_grow_a_tree_of_branches_however_wide_the_accounts_are() {
 
 #[test]
 fn an_accomplice_brings_in_no_eleventh_branch_until_the_floor_has_passed_it() {
-    // Each of c's beats brings one more of d's branches of round 0 under a's lists.
+    // Each of c's round blocks brings one more of d's branches of round 0 under a's lists.
     let mut text = String::from("a0 b0 c0\nA0 = a0 b0 c0\n");
     for (number, k) in (1..=12).zip((2..).step_by(2)) {
         let (below, mark) = (k - 2, "'".repeat(number));
@@ -159,12 +164,17 @@ fn an_accomplice_brings_in_no_eleventh_branch_until_the_floor_has_passed_it() {
     assert_eq!(offer_all(1), [true, true]);
 }
 
-/// Of two thousand beats of d's for one round.
+/// Of two thousand round blocks of d's for one round.
 fn taken_for(sponsor: &str, mut view: View<Name>) -> usize {
     let is_taken = |&time: &u64| {
-        let beat = Beat { height: view.at(0), time: seconds(time), list: None, cargo: [].into() };
-        let (sum, leave) = (sum(member("d"), &beat), Leave::Of(member(sponsor)));
-        view.take_beats_of(&members("d"), &beat, &sum, leave).is_ok()
+        let round_block = RoundBlock {
+            height: view.at(0),
+            time: seconds(time),
+            list: None,
+            payload_blocks: [].into(),
+        };
+        let (aggregate, leave) = (aggregate(member("d"), &round_block), Leave::Of(member(sponsor)));
+        view.take_round_blocks_of(&members("d"), &round_block, &aggregate, leave).is_ok()
     };
     (0..2000).filter(is_taken).count()
 }
@@ -183,23 +193,24 @@ fn nor_can_its_accomplice_bring_in_more_than_the_bound_for_one_forker() {
 #[test]
 fn one_forked_list_does_not_lift_the_limit_on_a_rounds_loads() {
     let mut view = View::new(trial::genesis(&[1; 480]).roster().into(), 0);
-    let beat = |view: &View<Name>, round, list| Beat {
+    let round_block = |view: &View<Name>, round, list| RoundBlock {
         height: view.at(round),
         time: seconds(0),
         list,
-        cargo: [].into(),
+        payload_blocks: [].into(),
     };
-    let sign = |view: &mut View<Name>, beat: &Beat, author| {
-        view.take_beats(beat, &sum(MemberId(author), beat)).expect("it is valid");
+    let sign = |view: &mut View<Name>, round_block: &RoundBlock, author| {
+        view.take_round_blocks(round_block, &aggregate(MemberId(author), round_block))
+            .expect("it is valid");
     };
     let publish = |view: &mut View<Name>, author: MemberId, load, leave| {
         let members = view.voters().clone();
-        let digest = Parents(vec![(beat(view, 0, None).hash(), members.clone())]).digest();
+        let digest = Parents(vec![(round_block(view, 0, None).hash(), members.clone())]).digest();
         let list = List { height: view.at(0), author, members, digest, load: Name(load) };
         let list = Checked::sign(list, &crypto(), &trial::member_key(author.index()));
         view.take_list(&list, None, leave).map(|_| list.citation()).ok()
     };
-    let first = beat(&view, 0, None);
+    let first = round_block(&view, 0, None);
     (0..480).for_each(|author| sign(&mut view, &first, author));
     let [forker, honest] = [0, 1].map(|rank| view.listers(0).nth(rank).unwrap());
     let sound = publish(&mut view, honest, String::new(), Leave::Unasked).unwrap();
@@ -212,15 +223,17 @@ fn one_forked_list_does_not_lift_the_limit_on_a_rounds_loads() {
             .into_iter()
             .find_map(|it| publish(&mut view, forker, it, leave))
             .expect("it has room");
-        let beat = beat(&view, 2, Some(variant));
-        sign(&mut view, &beat, author);
+        let round_block = round_block(&view, 2, Some(variant));
+        sign(&mut view, &round_block, author);
     }
-    let usual = beat(&view, 2, Some(sound));
+    let usual = round_block(&view, 2, Some(sound));
     others.skip(158).for_each(|author| sign(&mut view, &usual, author));
 
     let named = view.listable(2).unwrap().0;
-    let beats = view.beats(2).filter(|(hash, ..)| named.iter().any(|it| it.0 == *hash));
-    let lists = beats.map(|(_, beat, _)| view.list(0, beat.list.unwrap()).unwrap().0);
+    let round_blocks =
+        view.round_blocks(2).filter(|(hash, ..)| named.iter().any(|it| it.0 == *hash));
+    let lists =
+        round_blocks.map(|(_, round_block, _)| view.list(0, round_block.list.unwrap()).unwrap().0);
     let bytes: usize = lists.map(|list| codec::encoded_len(&list.load)).sum();
     let limit = 159 * LIGHT_BYTES_MAX + HEAVY_RANKS * (HEAVY_BYTES_MAX + BULK_BYTES_MAX);
     assert!(bytes <= limit, "an honest list rests on {bytes} bytes of lists");

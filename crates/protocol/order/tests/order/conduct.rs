@@ -2,12 +2,12 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, NOBODY, Now, Round, trial};
 use tidewatch_order::{
-    Beat, Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PACE, PATIENCE,
-    PATIENCE_MAX, Quorums, Role, View,
+    Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PACE, PATIENCE, PATIENCE_MAX,
+    Quorums, Role, RoundBlock, View,
 };
 
 use crate::drawing::{
-    Drawing, Name, crypto, draw, empty_view, letter, member, seconds, sum, winners,
+    Drawing, Name, aggregate, crypto, draw, empty_view, letter, member, seconds, winners,
 };
 
 /// A member that has held all of its view since uptime zero.
@@ -44,18 +44,18 @@ impl Member {
             clearance: &self.clearance,
             quorums: &self.quorums,
             oldest_pending_rounds: self.pending_rounds,
-            cites_bids: true,
-            is_cargo_coming: false,
+            cites_proposal_blocks: true,
+            is_payload_block_coming: false,
             loners: &NOBODY,
         }
     }
 
-    /// When it signs its next beat if nothing more comes, and that beat.
-    fn signs(&self) -> (Duration, Beat) {
+    /// When it signs its next round block if nothing more comes, and that round block.
+    fn signs(&self) -> (Duration, RoundBlock) {
         let mut uptime = Duration::ZERO;
         loop {
-            match self.after(uptime).next_beat() {
-                Due::Now(beat) => return (uptime, beat),
+            match self.after(uptime).next_round_block() {
+                Due::Now(round_block) => return (uptime, round_block),
                 Due::At(later) => uptime = later,
                 Due::Idle => panic!("it never signs"),
             }
@@ -91,7 +91,7 @@ fn close_election() -> (Drawing, Vec<String>) {
 }
 
 #[test]
-fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
+fn it_signs_above_its_highest_quorum_and_cites_all_payload_blocks_but_a_forkers() {
     let drawing = draw(
         "calm 0 1
         x = bid b1 on A0
@@ -103,27 +103,30 @@ fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
     );
     let mut member = Member::new(member("a"), drawing.without("a2"));
     assert_eq!(
-        member.after(Duration::from_millis(999)).next_beat(),
-        Due::Now(drawing.beat("a2").clone())
+        member.after(Duration::from_millis(999)).next_round_block(),
+        Due::Now(drawing.round_block("a2").clone())
     );
-    let closed = Conduct { cites_bids: false, ..member.after(PACE) }.next_beat();
-    assert!(matches!(closed, Due::Now(beat) if beat.cargo.len() == 1));
+    let closed = Conduct { cites_proposal_blocks: false, ..member.after(PACE) }.next_round_block();
+    assert!(matches!(closed, Due::Now(round_block) if round_block.payload_blocks.len() == 1));
     member.clearance = Clearance::at_start(Fences::default(), false);
-    assert_eq!(member.after(Duration::ZERO).next_beat(), Due::Idle);
+    assert_eq!(member.after(Duration::ZERO).next_round_block(), Due::Idle);
 }
 
 #[test]
-fn it_cites_a_loners_cargo_only_while_it_is_stuck() {
+fn it_cites_a_loners_payload_blocks_only_while_it_is_stuck() {
     let drawing = draw(
         "calm 0 1
         x = bid b1 on A0
         h = candidacy c1 on A0",
     );
     let loners = &[member("c")].into_iter().collect();
-    let cited = |it: &Member| match (Conduct { loners, ..it.after(PATIENCE_MAX) }).next_beat() {
-        Due::Now(beat) => Vec::from_iter(beat.cargo.iter().map(|it| it.0.author)),
-        other => panic!("{other:?}"),
-    };
+    let cited =
+        |it: &Member| match (Conduct { loners, ..it.after(PATIENCE_MAX) }).next_round_block() {
+            Due::Now(round_block) => {
+                Vec::from_iter(round_block.payload_blocks.iter().map(|it| it.0.author))
+            }
+            other => panic!("{other:?}"),
+        };
     let it = Member::new(member("a"), drawing.without(""));
     assert_eq!(cited(&it), [member("b")]);
     assert_eq!(cited(&it.stuck()), [member("b"), member("c")]);
@@ -142,7 +145,7 @@ fn when_stuck_it_goes_by_rank_alone_and_waits_twice_as_long_as_a_lister() {
     let (drawing, lists) = close_election();
     let stuck = |missed| {
         let mut member = Member::new(member("d"), drawing.without(missed)).stuck();
-        assert!(member.clearance.sign(Lane::Beat, member.view.at(3)));
+        assert!(member.clearance.sign(Lane::RoundBlock, member.view.at(3)));
         member
     };
     let patience = stuck("").after(Duration::ZERO).patience();
@@ -162,8 +165,8 @@ fn when_stuck_it_jumps_no_round_but_hurries_one_that_has_its_quorum() {
     let slow = Member::new(member("d"), drawing.whole());
     assert_eq!(slow.signs().1.height.round, 4);
     let slow = slow.stuck();
-    let (when, beat) = slow.signs();
-    assert_eq!((when, beat.height.round), (slow.after(when).patience() / 2, 2));
+    let (when, round_block) = slow.signs();
+    assert_eq!((when, round_block.height.round), (slow.after(when).patience() / 2, 2));
 }
 
 #[test]
@@ -179,7 +182,7 @@ fn it_is_stuck_after_twenty_rounds_with_no_head_and_patience_doubles_up_to_a_cap
 }
 
 #[test]
-fn a_lister_waits_only_for_beats_that_could_make_a_vote_hard() {
+fn a_lister_waits_only_for_round_blocks_that_could_make_a_vote_hard() {
     let (drawing, lists) = close_election();
     let due = |missed: &str| {
         let view = drawing.without(&format!("{missed} {} {}", lists[0], lists[1]));
@@ -197,12 +200,12 @@ fn a_lister_waits_only_for_beats_that_could_make_a_vote_hard() {
 #[test]
 fn three_list_at_once_and_twice_as_many_every_900_ms_until_there_is_a_list() {
     let mut view = View::new(trial::genesis(&[1; 31]).roster().into(), 0);
-    let beat = draw("a0").beat("a0").clone();
+    let round_block = draw("a0").round_block("a0").clone();
     let dark = view.listers(0).next().unwrap();
     for author in (0..31).map(MemberId).filter(|&it| it != dark) {
-        view.take_beats(&beat, &sum(author, &beat)).unwrap();
-        let next = tidewatch_order::Beat { height: view.at(1), ..beat.clone() };
-        view.take_beats(&next, &sum(author, &next)).unwrap();
+        view.take_round_blocks(&round_block, &aggregate(author, &round_block)).unwrap();
+        let next = tidewatch_order::RoundBlock { height: view.at(1), ..round_block.clone() };
+        view.take_round_blocks(&next, &aggregate(author, &next)).unwrap();
     }
     let due_after = |view: &View<Name>, millis| {
         let lists = |&me: &MemberId| {
@@ -226,18 +229,22 @@ fn a_slow_round_puts_off_the_call_for_more_listers_unless_it_was_waiting_for_a_l
     let called_at = |list_comes: u64| {
         let mut view = View::new(trial::genesis(&[1; 7]).roster().into(), 0);
         let mut member = Member::new(view.listers(1).nth(3).unwrap(), view.clone());
-        let mut beat = draw("a0").beat("a0").clone();
+        let mut round_block = draw("a0").round_block("a0").clone();
         for (round, millis) in [(0, 0), (1, 0), (2, 3000)] {
-            beat.height = view.at(round);
+            round_block.height = view.at(round);
             if round == 2 {
                 let lister = Member::new(MemberId(0), view.clone());
                 let list = lister.after(Duration::ZERO).list(0, Name(String::new())).unwrap();
                 let list = Checked::sign(list, &crypto(), &trial::member_key(0));
                 view.take_list(&list, None, Leave::Unasked).unwrap();
                 member.quorums.note(&view, Duration::from_millis(list_comes));
-                beat.list = Some(list.citation());
+                round_block.list = Some(list.citation());
             }
-            (0..7).for_each(|it| _ = view.take_beats(&beat, &sum(MemberId(it), &beat)).unwrap());
+            (0..7).for_each(|it| {
+                _ = view
+                    .take_round_blocks(&round_block, &aggregate(MemberId(it), &round_block))
+                    .unwrap()
+            });
             member.quorums.note(&view, Duration::from_millis(millis));
         }
         assert!(member.clearance.sign(Lane::of_list(2), view.at(2)));
@@ -256,8 +263,9 @@ fn the_two_best_ranked_who_are_heard_stand_on_the_newest_list() {
     let stands = ranking.iter().map(|&me| conduct(me, |it| it.stands_in(3)));
     assert_eq!(Vec::from_iter(stands), [true, true, false, false]);
     let member = Member::new(ranking[0], drawing.whole());
-    let on =
-        |round| member.after(Duration::ZERO).cargo(round, Role::Candidacy, Name(String::new()));
+    let on = |round| {
+        member.after(Duration::ZERO).payload_block(round, Role::CandidateBlock, Name(String::new()))
+    };
     assert_eq!([3, 5, 6].map(|round| on(round).map(|it| it.list_round)), [Some(1), Some(1), None]);
 }
 

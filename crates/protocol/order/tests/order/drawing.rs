@@ -2,24 +2,24 @@
 //!
 //! | Line | Means |
 //! |---|---|
-//! | `a4 b4 d4' <- C2 x` | Beats of round 4 that cite the list `C2` and the cargo `x`. A prime marks a fork. |
+//! | `a4 b4 d4' <- C2 x` | Round blocks of round 4 that cite the list `C2` and the payload block `x`. A prime marks a fork. |
 //! | `C2 = a2 b2 c2` | c's list of round 2. |
-//! | `x = bid d3 on C2` | Or `candidacy`, for which `1st3` means the first-ranked candidate of round 3. |
-//! | `calm 5 9` | In each of those rounds all cite a's list and no cargo, and a lists them all. |
+//! | `x = bid d3 on C2` | Or `candidate_block`, for which `1st3` means the first-ranked candidate of round 3. |
+//! | `calm 5 9` | In each of those rounds all cite a's list and no payload blocks, and a lists them all. |
 //! | `at 400` | Clocks now say so many seconds. |
 //!
-//! Lists and cargo carry their own names.
+//! Lists and payload blocks carry their own names.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Hash, MemberId, MemberSet, Purpose, Round, Timestamp, trial,
+    CheckedAggregate, Crypto, Hash, MemberId, MemberSet, Purpose, Round, Timestamp, trial,
 };
 use tidewatch_order::{
-    Beat, Cargo, Checked, Citation, Count, Leave, List, Next, Order, Parents, Role, Slot, Unfit,
-    View, Winner,
+    Checked, Citation, Count, Leave, List, Next, Order, Parents, PayloadBlock, Role, RoundBlock,
+    Slot, Unfit, View, Winner,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -27,9 +27,9 @@ pub struct Name(pub String);
 
 #[derive(Clone)]
 enum Event {
-    Beat(MemberId, Beat),
+    RoundBlock(MemberId, RoundBlock),
     List(Checked<List<Name>>, Parents),
-    Cargo(Checked<Cargo<Name>>),
+    PayloadBlock(Checked<PayloadBlock<Name>>),
 }
 
 pub struct Drawing {
@@ -58,13 +58,13 @@ pub fn letter(member: MemberId) -> char {
     char::from(b'a' + member.0 as u8)
 }
 
-pub fn sum(author: MemberId, beat: &Beat) -> CheckedSum {
-    crypto().sign_sum(
+pub fn aggregate(author: MemberId, round_block: &RoundBlock) -> CheckedAggregate {
+    crypto().sign_aggregate(
         &trial::member_key(author.index()),
         author,
         Purpose::Event,
-        beat.height,
-        beat.hash(),
+        round_block.height,
+        round_block.hash(),
     )
 }
 
@@ -99,11 +99,11 @@ impl Drawing {
                 }
             }
             [name, "=", role, place, "on", list] if !self.events.contains_key(role) => {
-                let role = if role == "bid" { Role::Bid } else { Role::Candidacy };
+                let role = if role == "bid" { Role::ProposalBlock } else { Role::CandidateBlock };
                 let (round, rank) = (round_in(place)?, place[..1].parse::<usize>());
                 let author =
                     rank.map_or_else(|_| member(place), |it| view.candidates(round)[it - 1]);
-                let cargo = Cargo {
+                let payload_block = PayloadBlock {
                     height: view.at(round),
                     slot: Slot { role, author },
                     time: self.clock,
@@ -112,15 +112,19 @@ impl Drawing {
                     load: Name(name.into()),
                 };
                 let key = trial::member_key(author.index());
-                self.name(name, Event::Cargo(Checked::sign(cargo, &crypto(), &key)));
+                self.name(name, Event::PayloadBlock(Checked::sign(payload_block, &crypto(), &key)));
             }
-            [name, "=", ref beats @ ..] => {
+            [name, "=", ref round_blocks @ ..] => {
                 let mut parts = BTreeMap::<Hash, MemberSet>::new();
-                for beat in beats {
-                    parts.entry(self.beat(beat).hash()).or_default().insert(member(beat));
+                for round_block in round_blocks {
+                    parts
+                        .entry(self.round_block(round_block).hash())
+                        .or_default()
+                        .insert(member(round_block));
                 }
                 let (parents, author) = (Parents(parts.into_iter().collect()), member(name));
-                let (height, members) = (view.at(round_in(name)?), members(&beats.join(" ")));
+                let (height, members) =
+                    (view.at(round_in(name)?), members(&round_blocks.join(" ")));
                 let list = List {
                     height,
                     author,
@@ -132,25 +136,25 @@ impl Drawing {
                 self.name(name, Event::List(list, parents));
             }
             _ => {
-                let (beats, cited) = line.split_once("<-").unwrap_or((line, ""));
-                let (mut list, mut cargo) = (None, Vec::new());
+                let (round_blocks, cited) = line.split_once("<-").unwrap_or((line, ""));
+                let (mut list, mut payload_blocks) = (None, Vec::new());
                 for name in cited.split_whitespace() {
                     match self.events.get(name)? {
                         Event::List(it, _) => list = Some(it.citation()),
-                        Event::Cargo(it) => cargo.push((it.slot, it.hash())),
-                        Event::Beat(..) => return None,
+                        Event::PayloadBlock(it) => payload_blocks.push((it.slot, it.hash())),
+                        Event::RoundBlock(..) => return None,
                     }
                 }
-                cargo.sort();
-                for name in beats.split_whitespace() {
+                payload_blocks.sort();
+                for name in round_blocks.split_whitespace() {
                     let time = Timestamp(self.clock.0 + name.matches('\'').count() as u64);
-                    let beat = Beat {
+                    let round_block = RoundBlock {
                         height: view.at(round_in(name)?),
                         time,
                         list,
-                        cargo: cargo.clone().into(),
+                        payload_blocks: payload_blocks.clone().into(),
                     };
-                    self.name(name, Event::Beat(member(name), beat));
+                    self.name(name, Event::RoundBlock(member(name), round_block));
                 }
             }
         }
@@ -167,9 +171,11 @@ impl Drawing {
         self.names.iter().map(String::as_str)
     }
 
-    pub fn beat(&self, name: &str) -> &Beat {
-        let Some(Event::Beat(_, beat)) = self.events.get(name) else { panic!("no beat {name}") };
-        beat
+    pub fn round_block(&self, name: &str) -> &RoundBlock {
+        let Some(Event::RoundBlock(_, round_block)) = self.events.get(name) else {
+            panic!("no beat {name}")
+        };
+        round_block
     }
 
     pub fn list(&self, name: &str) -> &Checked<List<Name>> {
@@ -177,9 +183,11 @@ impl Drawing {
         list
     }
 
-    pub fn cargo(&self, name: &str) -> &Checked<Cargo<Name>> {
-        let Some(Event::Cargo(cargo)) = self.events.get(name) else { panic!("no cargo {name}") };
-        cargo
+    pub fn payload_block(&self, name: &str) -> &Checked<PayloadBlock<Name>> {
+        let Some(Event::PayloadBlock(payload_block)) = self.events.get(name) else {
+            panic!("no cargo {name}")
+        };
+        payload_block
     }
 
     pub fn name_of(&self, list: Option<Citation>) -> &str {
@@ -190,11 +198,18 @@ impl Drawing {
     /// A list comes spelt out.
     pub fn offer(&self, view: &mut View<Name>, name: &str, leave: Leave) -> Result<(), Unfit> {
         match &self.events[name] {
-            Event::Beat(by, beat) => {
-                view.take_beats_of(&members(name), beat, &sum(*by, beat), leave).map(drop)
-            }
+            Event::RoundBlock(by, round_block) => view
+                .take_round_blocks_of(
+                    &members(name),
+                    round_block,
+                    &aggregate(*by, round_block),
+                    leave,
+                )
+                .map(drop),
             Event::List(list, parents) => view.take_list(list, Some(parents), leave).map(drop),
-            Event::Cargo(cargo) => view.take_cargo(cargo, leave).map(drop),
+            Event::PayloadBlock(payload_block) => {
+                view.take_payload_block(payload_block, leave).map(drop)
+            }
         }
     }
 
@@ -216,9 +231,11 @@ impl Drawing {
 
     /// As "elected in row 2", "passed over in row 1" or "open".
     pub fn outcome(&self, view: &View<Name>, name: &str) -> String {
-        let cargo = self.cargo(name);
-        match view.verdicts(Count::first(cargo.height.round), cargo.slot).next() {
-            Some((row, vote)) if vote == Some(cargo.hash()) => format!("elected in row {row}"),
+        let payload_block = self.payload_block(name);
+        match view.verdicts(Count::first(payload_block.height.round), payload_block.slot).next() {
+            Some((row, vote)) if vote == Some(payload_block.hash()) => {
+                format!("elected in row {row}")
+            }
             Some((row, _)) => format!("passed over in row {row}"),
             None => "open".into(),
         }

@@ -2,15 +2,15 @@ use tidewatch_order::{Next, Order};
 
 use crate::drawing::{draw, ordered, seconds, winners};
 
-const A_BID: &str = "
+const A_PROPOSAL_BLOCK: &str = "
     calm 0 1
     x = bid d1 on A0
 ";
 
 #[test]
-fn a_bid_that_a_quorum_cites_is_elected_three_rounds_up() {
+fn a_proposal_block_that_a_quorum_cites_is_elected_three_rounds_up() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         a2 b2 c2 <- A0 x
         A2 = a2 b2 c2
         a4 b4 c4 <- A2"
@@ -21,9 +21,9 @@ fn a_bid_that_a_quorum_cites_is_elected_three_rounds_up() {
 }
 
 #[test]
-fn a_bid_that_a_quorum_does_not_cite_is_passed_over_at_once() {
+fn a_proposal_block_that_a_quorum_does_not_cite_is_passed_over_at_once() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         a2 b2 c2 <- A0
         d2       <- A0 x"
     ));
@@ -33,7 +33,7 @@ fn a_bid_that_a_quorum_does_not_cite_is_passed_over_at_once() {
 #[test]
 fn a_close_election_goes_on_until_all_cite_lists_that_vote_alike() {
     let split = format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         a2 b2 d2 <- A0 x
         c2       <- A0
         A2 = a2 b2 c2       # for nothing
@@ -58,7 +58,7 @@ fn a_close_election_goes_on_until_all_cite_lists_that_vote_alike() {
 #[test]
 fn a_forker_counts_once_on_each_side() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         b2 c2  <- A0 x
         a2 d2 d2' <- A0"
     ));
@@ -66,7 +66,7 @@ fn a_forker_counts_once_on_each_side() {
 }
 
 #[test]
-fn bids_come_by_author_and_then_the_best_ranked_candidacy_that_is_elected() {
+fn proposal_blocks_come_by_author_and_then_the_best_ranked_candidate_block_that_is_elected() {
     let drawing = draw(
         "calm 0 1
         y = bid c1 on A0
@@ -85,7 +85,7 @@ fn bids_come_by_author_and_then_the_best_ranked_candidacy_that_is_elected() {
 #[test]
 fn nothing_is_ordered_past_an_open_election() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         h = candidacy 1st1 on A0
         a2 b2 <- A0 x h
         c2 d2 <- A0 h
@@ -99,13 +99,13 @@ fn nothing_is_ordered_past_an_open_election() {
 #[test]
 fn a_winner_that_is_not_here_is_asked_for() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         a2 b2 c2 <- A0 x
         A2 = a2 b2 c2
         a4 b4 c4 <- A2"
     ));
     let next = Order::after(0).next(&drawing.without("x"), |_| Vec::new());
-    assert!(matches!(next, Next::Lacks(1, _, hash) if hash == drawing.cargo("x").hash()));
+    assert!(matches!(next, Next::Lacks(1, _, hash) if hash == drawing.payload_block("x").hash()));
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn a_false_clock_can_not_move_agreed_time_past_the_honest_ones() {
 #[test]
 fn a_winner_whose_voters_signed_after_a_stall_misses_the_deadlines_that_passed() {
     let drawing = draw(&format!(
-        "{A_BID}
+        "{A_PROPOSAL_BLOCK}
         at 400
         a2 b2 c2 <- A0 x
         A2 = a2 b2 c2
@@ -190,12 +190,13 @@ fn a_deadline_that_the_authors_clock_has_passed_is_missed_at_once_and_met_a_row_
     }
 }
 
-/// In the second view, the beat that is lacking would make the bid final in round 4.
+/// In the second view, the round block that is lacking would make the proposal block final in round
+/// 4.
 #[test]
 fn an_open_recount_holds_up_no_proof_once_a_quorum_of_row_2_is_against_it() {
     for (row_2, is_put_off) in [("a4 b4 c4 <- D2", true), ("a4 b4 c4 <- A2", false)] {
         let drawing = draw(&format!(
-            "{A_BID}
+            "{A_PROPOSAL_BLOCK}
             a2 b2 c2 <- A0 x
             at 400
             c2' d2 <- A0 x

@@ -26,7 +26,7 @@ fn one_event_of_each_kind_is_no_fork() {
 }
 
 #[test]
-fn two_bids_shown_to_two_halves_are_proven_by_a_node_that_has_neither() {
+fn two_proposal_blocks_shown_to_two_halves_are_proven_by_a_node_that_has_neither() {
     let drawing = draw(
         "calm 0 1
         x  = bid d1 on A0
@@ -39,7 +39,7 @@ fn two_bids_shown_to_two_halves_are_proven_by_a_node_that_has_neither() {
 
     let mut view = drawing.without("x x'");
     for (name, citers) in [("x", members("a")), ("x'", members("b"))] {
-        let header = drawing.cargo(name).header();
+        let header = drawing.payload_block(name).header();
         assert!(
             view.disputes(1).iter().any(|it| (it.claim, &it.citers) == (header.claim, &citers))
         );
@@ -55,12 +55,12 @@ fn a_third_branch_is_taken_only_on_some_voters_account_and_that_runs_out() {
     let branches = Vec::from_iter((0..60).map(|primes| format!("d0{}", "'".repeat(primes))));
     let drawing = draw(&branches.join(" "));
     let mut view = drawing.whole();
-    assert_eq!(view.beats(0).count(), 2);
+    assert_eq!(view.round_blocks(0).count(), 2);
     view.distrust(member("b"));
 
     for (sponsor, room) in [("d", 8), ("c", 8 + 48)] {
         branches.iter().for_each(|it| _ = drawing.offer(&mut view, it, Leave::Of(member(sponsor))));
-        assert_eq!(view.beats(0).count(), 2 + room);
+        assert_eq!(view.round_blocks(0).count(), 2 + room);
     }
     assert_eq!(
         drawing.offer(&mut view, &branches[58], Leave::Of(member("c"))),
@@ -72,7 +72,7 @@ fn a_third_branch_is_taken_only_on_some_voters_account_and_that_runs_out() {
 }
 
 #[test]
-fn lists_and_cargo_have_the_same_cap() {
+fn lists_and_payload_blocks_have_the_same_cap() {
     let drawing = draw(
         "calm 0 0
         D0   = a0 b0 c0

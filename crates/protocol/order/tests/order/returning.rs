@@ -7,9 +7,10 @@ fn at(round: Round) -> Height {
     Height { epoch: 0, round }
 }
 
-/// The rounds that are proven to have had no quorum when d drew `marker`, or signed its beat `own`.
-fn proven(view: &View<Name>, marker: &str, own: Option<Round>) -> Vec<Round> {
-    let marked = |load: &Name| (load.0 == marker).then_some(());
+/// The rounds that are proven to have had no quorum when d drew `nonce`, or signed its round block
+/// `own`.
+fn proven(view: &View<Name>, nonce: &str, own: Option<Round>) -> Vec<Round> {
+    let marked = |load: &Name| (load.0 == nonce).then_some(());
     let rounds =
         view.freshness((member("d"), 0), marked, |round| (Some(round) == own).then_some(()));
     rounds.into_iter().map(|it| it.0).collect()
@@ -49,7 +50,7 @@ fn pruning_keeps_some_rounds_to_serve_and_takes_nothing_new_there() {
 }
 
 #[test]
-fn a_marker_is_proof_in_any_round_whose_quorum_has_it_below() {
+fn a_nonce_is_proof_in_any_round_whose_quorum_has_it_below() {
     let drawing = draw(
         "calm 0 3
         x = bid a3 on A2
@@ -63,16 +64,22 @@ fn a_marker_is_proof_in_any_round_whose_quorum_has_it_below() {
 }
 
 #[test]
-fn a_beat_of_its_own_is_proof_only_where_a_quorums_own_lists_name_it() {
+fn a_round_block_of_its_own_is_proof_only_where_a_quorums_own_lists_name_it() {
     assert_eq!(proven(&draw("calm 0 7").whole(), "", Some(1)), [3]);
 }
 
 #[test]
-fn a_marker_clears_each_lane_from_its_own_round_once_the_order_has_caught_up() {
+fn a_nonce_clears_each_lane_from_its_own_round_once_the_order_has_caught_up() {
     let mut clearance = Clearance::at_start(Fences::default(), true);
-    assert!(!clearance.clear_by_marker(at(20), &Order::after(15)));
-    assert!(clearance.clear_by_marker(at(20), &Order::after(16)));
-    let lanes = [Lane::of_list(20), Lane::of_list(21), Lane::Beat, Lane::Bid, Lane::Candidacy];
+    assert!(!clearance.clear_by_nonce(at(20), &Order::after(15)));
+    assert!(clearance.clear_by_nonce(at(20), &Order::after(16)));
+    let lanes = [
+        Lane::of_list(20),
+        Lane::of_list(21),
+        Lane::RoundBlock,
+        Lane::ProposalBlock,
+        Lane::CandidateBlock,
+    ];
     assert_eq!(lanes.map(|lane| clearance.saved().0.of(lane).round), [20, 20, 21, 24, 24]);
 }
 
@@ -80,13 +87,13 @@ fn a_marker_clears_each_lane_from_its_own_round_once_the_order_has_caught_up() {
 fn old_rounds_of_a_closed_epoch_clear_nobody() {
     let mut order = Order::after(30);
     order.close();
-    assert!(!Clearance::at_start(Fences::default(), true).clear_by_marker(at(20), &order));
+    assert!(!Clearance::at_start(Fences::default(), true).clear_by_nonce(at(20), &order));
 }
 
 #[test]
 fn a_place_is_signed_once_and_a_round_may_be_listed_after_the_next() {
     let mut clearance = Clearance::at_start(Fences::default(), false);
-    assert!(!clearance.sign(Lane::Beat, at(0)) && clearance.clear_by_roll_call());
+    assert!(!clearance.sign(Lane::RoundBlock, at(0)) && clearance.clear_by_roll_call());
     let signed = [7, 6, 6, 5, 8].map(|round| clearance.sign(Lane::of_list(round), at(round)));
     assert_eq!(signed, [true, true, false, false, true]);
 }
@@ -94,21 +101,24 @@ fn a_place_is_signed_once_and_a_round_may_be_listed_after_the_next() {
 #[test]
 fn a_roll_call_shows_an_event_of_any_kind_that_the_disk_lacks() {
     let (drawing, mut fences) = (draw("calm 0 1\nx = bid d3 on A1"), Fences::default());
-    fences.pass(Lane::Beat, at(1));
+    fences.pass(Lane::RoundBlock, at(1));
     let mut clearance = Clearance::at_start(fences, false);
     assert!(clearance.agrees_with(&drawing.without("x").roll_of(member("d"))));
     assert!(!clearance.agrees_with(&drawing.whole().roll_of(member("d"))));
-    assert!(!clearance.note_own(Lane::Beat, at(1)) && clearance.note_own(Lane::Bid, at(3)));
+    assert!(
+        !clearance.note_own(Lane::RoundBlock, at(1))
+            && clearance.note_own(Lane::ProposalBlock, at(3))
+    );
     assert!(!clearance.may_call_roll() && !clearance.clear_by_roll_call());
 }
 
-/// Their sums look just like those of beats. If replaying them made a third of the fleet suspect, no
-/// marker would be followed, and none of those members could call the roll.
+/// Their aggregates look just like those of round blocks. If replaying them made a third of the
+/// fleet suspect, no nonce would be followed, and none of those members could call the roll.
 #[test]
 fn its_own_events_from_before_this_rule_do_not_make_a_member_suspect() {
     let mut clearance = Clearance::at_start(Fences::before(3), false);
-    assert!(!clearance.note_own(Lane::Beat, Height { epoch: 2, round: 900 }));
+    assert!(!clearance.note_own(Lane::RoundBlock, Height { epoch: 2, round: 900 }));
     assert!(clearance.clear_by_roll_call());
-    assert!(clearance.may_sign(Lane::Beat, Height { epoch: 3, round: 0 }));
-    assert!(clearance.note_own(Lane::Beat, Height { epoch: 3, round: 0 }));
+    assert!(clearance.may_sign(Lane::RoundBlock, Height { epoch: 3, round: 0 }));
+    assert!(clearance.note_own(Lane::RoundBlock, Height { epoch: 3, round: 0 }));
 }

@@ -1,13 +1,13 @@
 use tidewatch_fleet::{Crypto, Hash, Height, MemberId, codec, trial};
 use tidewatch_order::{
-    BULK_BYTES_MAX, Beat, Cargo, Checked, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave,
-    List, Parents, Role, Signed, Slot, Unfit, View, totals,
+    BULK_BYTES_MAX, Checked, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Leave, List, Parents,
+    PayloadBlock, Role, RoundBlock, Signed, Slot, Unfit, View, totals,
 };
 
-use crate::drawing::{Name, crypto, draw, empty_view, member, members, seconds, sum};
+use crate::drawing::{Name, aggregate, crypto, draw, empty_view, member, members, seconds};
 
 #[test]
-fn an_event_waits_for_the_list_or_the_beats_that_it_cites_but_not_for_cargo() {
+fn an_event_waits_for_the_list_or_the_round_blocks_that_it_cites_but_not_for_payload_blocks() {
     let drawing = draw(
         "a0 b0 c0
         A0 = a0 b0 c0
@@ -15,7 +15,10 @@ fn an_event_waits_for_the_list_or_the_beats_that_it_cites_but_not_for_cargo() {
         a2 <- A0 x",
     );
     let (mut view, list) = (drawing.without("c0"), drawing.list("A0"));
-    assert_eq!(view.take_list(list, None, Leave::Unasked), Err(Unfit::NeedsBeats(members("c"))));
+    assert_eq!(
+        view.take_list(list, None, Leave::Unasked),
+        Err(Unfit::NeedsRoundBlocks(members("c")))
+    );
     for name in ["x", "a2"] {
         assert_eq!(
             drawing.offer(&mut view, name, Leave::Unasked),
@@ -68,7 +71,7 @@ fn a_list_is_read_from_its_members_unless_it_names_a_second_branch() {
     let mut view = drawing.without("d0' A0 B0");
     assert_eq!(view.take_list(drawing.list("A0"), None, Leave::Unasked), Ok(true));
     assert_eq!(view.take_list(drawing.list("B0"), None, Leave::Unasked), Err(Unfit::NeedsSpelling));
-    let branch = Parents(vec![(drawing.beat("d0'").hash(), members("d"))]);
+    let branch = Parents(vec![(drawing.round_block("d0'").hash(), members("d"))]);
     assert_eq!(drawing.offer(&mut view, "B0", Leave::Unasked), Err(Unfit::NeedsBranches(branch)));
     assert_eq!(drawing.fill(view, "").lists(0).count(), 2);
 }
@@ -77,23 +80,31 @@ fn a_list_is_read_from_its_members_unless_it_names_a_second_branch() {
 fn another_epochs_events_and_those_of_members_with_no_vote_do_not_count() {
     let mut view = View::<Name>::new(trial::genesis(&[1, 1, 1, 0]).roster().into(), 0);
     let drawing = draw("calm 0 0\nD0 = a0 b0 c0\nB0 = a0 b0 c0\nx = bid d1 on B0");
-    let foreign = Beat { height: Height { epoch: 1, round: 0 }, ..drawing.beat("a0").clone() };
-    assert_eq!(view.take_beats(&foreign, &sum(member("a"), &foreign)), Err(Unfit::OutOfReach));
+    let foreign =
+        RoundBlock { height: Height { epoch: 1, round: 0 }, ..drawing.round_block("a0").clone() };
+    assert_eq!(
+        view.take_round_blocks(&foreign, &aggregate(member("a"), &foreign)),
+        Err(Unfit::OutOfReach)
+    );
     view = drawing.fill(view, "");
     assert_eq!(view.authors(0), &members("a b c"));
     assert_eq!(Vec::from_iter(view.lists(0)), [drawing.list("B0")]);
-    assert_eq!(view.all_cargo(1).count(), 0);
+    assert_eq!(view.payload_blocks(1).count(), 0);
 }
 
 #[test]
 fn every_list_is_light_and_only_the_first_candidates_may_load_up() {
     let mut view = View::<Name>::new(trial::genesis(&[1; 16]).roster().into(), 0);
-    let beat = Beat { height: view.at(0), time: seconds(0), list: None, cargo: [].into() };
-    (0..16).for_each(|it| _ = view.take_beats(&beat, &sum(MemberId(it), &beat)).unwrap());
+    let round_block =
+        RoundBlock { height: view.at(0), time: seconds(0), list: None, payload_blocks: [].into() };
+    (0..16).for_each(|it| {
+        _ = view.take_round_blocks(&round_block, &aggregate(MemberId(it), &round_block)).unwrap()
+    });
     let (members, digest) = (view.voters().clone(), view.listable(0).unwrap().digest());
     let key = |author: MemberId| trial::member_key(author.index());
     let list = |author, load| {
-        let list = List { height: beat.height, author, members: members.clone(), digest, load };
+        let list =
+            List { height: round_block.height, author, members: members.clone(), digest, load };
         Checked::sign(list, &crypto(), &key(author))
     };
     let first = list(MemberId(0), Name(String::new()));
@@ -108,14 +119,19 @@ fn every_list_is_light_and_only_the_first_candidates_may_load_up() {
         assert!(loads().map(is_taken).eq((0..6).map(|at| at < 1)));
     }
     for (rank, author) in view.candidates(1).into_iter().enumerate() {
-        for (role, taken) in
-            [(Role::Bid, 1), (Role::Candidacy, if rank < HEAVY_RANKS { 5 } else { 3 })]
-        {
+        for (role, taken) in [
+            (Role::ProposalBlock, 1),
+            (Role::CandidateBlock, if rank < HEAVY_RANKS { 5 } else { 3 }),
+        ] {
             let is_taken = |load| {
                 let (height, slot, list) = (view.at(1), Slot { role, author }, first.citation());
-                let cargo = Cargo { height, slot, time: seconds(0), list_round: 0, list, load };
+                let payload_block =
+                    PayloadBlock { height, slot, time: seconds(0), list_round: 0, list, load };
                 view.clone()
-                    .take_cargo(&Checked::sign(cargo, &crypto(), &key(author)), Leave::Unasked)
+                    .take_payload_block(
+                        &Checked::sign(payload_block, &crypto(), &key(author)),
+                        Leave::Unasked,
+                    )
                     .is_ok()
             };
             assert!(loads().map(is_taken).eq((0..6).map(|at| at < taken)));
@@ -124,31 +140,43 @@ fn every_list_is_light_and_only_the_first_candidates_may_load_up() {
 }
 
 #[test]
-fn a_beat_cites_twelve_bids_at_most_and_no_candidacy_from_beyond_the_ranking() {
+fn a_round_block_cites_twelve_proposal_blocks_at_most_and_no_candidate_block_from_beyond_the_ranking()
+ {
     let mut view = View::<Name>::new(trial::genesis(&[1; 16]).roster().into(), 5);
     let outsider = (0..16).map(MemberId).find(|it| !view.candidates(4).contains(it)).unwrap();
     let list = Some(draw("calm 0 0").list("A0").citation());
     let mut is_taken = |role, authors: Vec<u16>| {
-        let cargo = authors.into_iter().map(|it| (Slot { role, author: MemberId(it) }, Hash::ZERO));
-        let beat = Beat { height: view.at(5), time: seconds(0), list, cargo: cargo.collect() };
-        view.take_beats(&beat, &sum(member("a"), &beat)).is_ok()
+        let payload_blocks =
+            authors.into_iter().map(|it| (Slot { role, author: MemberId(it) }, Hash::ZERO));
+        let round_block = RoundBlock {
+            height: view.at(5),
+            time: seconds(0),
+            list,
+            payload_blocks: payload_blocks.collect(),
+        };
+        view.take_round_blocks(&round_block, &aggregate(member("a"), &round_block)).is_ok()
     };
     assert!(
-        !is_taken(Role::Bid, (0..13).collect()) && !is_taken(Role::Candidacy, vec![outsider.0])
+        !is_taken(Role::ProposalBlock, (0..13).collect())
+            && !is_taken(Role::CandidateBlock, vec![outsider.0])
     );
-    assert!(is_taken(Role::Bid, (0..12).collect()));
+    assert!(is_taken(Role::ProposalBlock, (0..12).collect()));
 }
 
 #[test]
 fn a_signature_covers_the_whole_event_and_its_author() {
     let (drawing, view) = (draw("calm 0 0\nx = bid d1 on A0"), empty_view(0));
-    let Signed { event, signature } = drawing.cargo("x").signed().clone();
-    let holds =
-        |event: Cargo<Name>| Signed { event, signature }.check(&crypto(), view.roster()).is_some();
+    let Signed { event, signature } = drawing.payload_block("x").signed().clone();
+    let holds = |event: PayloadBlock<Name>| {
+        Signed { event, signature }.check(&crypto(), view.roster()).is_some()
+    };
     assert!(holds(event.clone()));
-    assert!(!holds(Cargo { load: Name("y".into()), ..event.clone() }));
-    assert!(!holds(Cargo { slot: Slot { role: Role::Candidacy, ..event.slot }, ..event.clone() }));
-    assert!(!holds(Cargo { slot: Slot { author: MemberId(9), ..event.slot }, ..event }));
+    assert!(!holds(PayloadBlock { load: Name("y".into()), ..event.clone() }));
+    assert!(!holds(PayloadBlock {
+        slot: Slot { role: Role::CandidateBlock, ..event.slot },
+        ..event.clone()
+    }));
+    assert!(!holds(PayloadBlock { slot: Slot { author: MemberId(9), ..event.slot }, ..event }));
     let list = drawing.list("A0").signed().clone();
     assert!(list.clone().check(&crypto(), view.roster()).is_some());
     assert!(list.check(&Crypto::new(Hash([1; 32])), view.roster()).is_none());
@@ -157,22 +185,23 @@ fn a_signature_covers_the_whole_event_and_its_author() {
 #[test]
 fn events_survive_the_wire_and_are_small() {
     let drawing = draw("calm 0 1\nx = bid d1 on A0\na2 <- A0 x");
-    let (beat, list) = (drawing.beat("a2"), drawing.list("A0").signed());
-    assert_eq!(codec::decode(&codec::encode(beat)), Ok(beat.clone()));
+    let (round_block, list) = (drawing.round_block("a2"), drawing.list("A0").signed());
+    assert_eq!(codec::decode(&codec::encode(round_block)), Ok(round_block.clone()));
     let decoded: Signed<List<String>> = codec::decode(&codec::encode(list)).unwrap();
     assert_eq!(Checked::from_own_disk(decoded).header(), drawing.list("A0").header());
-    assert!(codec::encoded_len(beat) < 80 && codec::encoded_len(list) < 110);
+    assert!(codec::encoded_len(round_block) < 80 && codec::encoded_len(list) < 110);
 }
 
 #[test]
-fn a_sum_that_would_spoil_a_total_goes_beside_it() {
+fn an_aggregate_that_would_spoil_a_total_goes_beside_it() {
     let (drawing, roster) = (draw("a0 d0'"), trial::genesis(&[1; 4]).roster());
-    let [a, b, d] = ["a", "b", "d"].map(|it| sum(member(it), drawing.beat("a0")));
-    let (often, forked) = (crypto().add_sums(&[&d; 32]), sum(member("d"), drawing.beat("d0'")));
+    let [a, b, d] = ["a", "b", "d"].map(|it| aggregate(member(it), drawing.round_block("a0")));
+    let (often, forked) =
+        (crypto().add_aggregates(&[&d; 32]), aggregate(member("d"), drawing.round_block("d0'")));
     assert_eq!(totals(&crypto(), &[&a, &b, &d]).len(), 1);
     let totals = totals(&crypto(), &[&a, &d, &b, &often, &forked]);
     assert_eq!(totals.len(), 3);
-    assert!(totals.iter().all(|total| crypto().check_sums(&roster, &[total]).is_some()));
+    assert!(totals.iter().all(|total| crypto().check_aggregates(&roster, &[total]).is_some()));
 }
 
 /// Its author may have another key by then, and a thief the old one.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use tidewatch_fleet::{Crypto, Hash, Height, MemberId, SecretKey, StartId, Timestamp, codec};
+use tidewatch_fleet::{Crypto, Hash, Height, IncarnationId, MemberId, SecretKey, Timestamp, codec};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Request, Succession,
 };
@@ -24,7 +24,7 @@ const TURBINES: u64 = 1_500;
 /// The rest of a backlog has expired by the time that it is judged, as most real ones would have.
 const BACKLOG_GRANTED_ONE_IN: usize = 10;
 const BACKLOG_EXPIRY: Duration = Duration::from_secs(600);
-const START: StartId = StartId(1);
+const START: IncarnationId = IncarnationId(1);
 
 struct OrderBuilder<'a> {
     signers: &'a Signers,

@@ -207,7 +207,7 @@ impl Coalition {
     fn pushes_others(&self, message: &[u8]) -> bool {
         let is_other = |member| !self.keys.held.contains_key(&member);
         match codec::decode(message) {
-            Ok(Message::Beats(beats)) => beats.signers().iter().any(is_other),
+            Ok(Message::RoundBlocks(round_blocks)) => round_blocks.signers().iter().any(is_other),
             Ok(Message::Parcel(parcel)) => is_other(parcel.event.place().author()),
             _ => false,
         }

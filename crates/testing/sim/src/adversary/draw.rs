@@ -14,7 +14,7 @@ const SECONDS: [u64; 4] = [12, 24, 60, 90];
 /// Most moves begin and end at one of so many even steps through a plan, and so coincide.
 const STEPS: u64 = 6;
 /// The kinds of message that carry events, those that are pushed first.
-const WITH_EVENTS: [&str; 4] = ["Beats", "Parcel", "Events", "Round"];
+const WITH_EVENTS: [&str; 4] = ["RoundBlocks", "Parcel", "Events", "Round"];
 
 /// A fresh plan draws from only a few of these, since moves of every sort mostly hide one another.
 #[derive(Clone, Copy)]
@@ -236,10 +236,10 @@ fn a_deed(plan: &Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut impl Rng) 
             *plan.rotated.union(&plan.captured).choose(rng)?,
             pick(
                 &[
-                    Halves::Beats,
+                    Halves::RoundBlocks,
                     Halves::Lists,
-                    Halves::Bids,
-                    Halves::Candidacies,
+                    Halves::ProposalBlocks,
+                    Halves::CandidateBlocks,
                     Halves::Attestations,
                     Halves::Accusation,
                 ],
@@ -271,7 +271,7 @@ fn timed(plan: &Plan, deed: Deed, rng: &mut impl Rng) -> Move {
 
 fn forgery(plan: &Plan, rng: &mut impl Rng) -> Forgery {
     let captured = Vec::from_iter(plan.captured.iter().copied());
-    let kinds = [Kind::Beat, Kind::List, Kind::Cargo];
+    let kinds = [Kind::RoundBlock, Kind::List, Kind::PayloadBlock];
     let count = pick(&[1, 2, 3, 3], rng);
     Forgery {
         kinds: kinds.choose_multiple(rng, count).copied().collect(),

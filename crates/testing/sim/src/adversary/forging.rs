@@ -1,7 +1,8 @@
 //! Lines of events that no node of the coalition would sign.
 //!
-//! A line rests on its own events wherever it can: its beats cite its lists and its cargo, and its
-//! lists name its beats. So whoever takes one event of it must take the whole branch.
+//! A line rests on its own events wherever it can: its round blocks cite its lists and its payload
+//! blocks, and its lists name its round blocks. So whoever takes one event of it must take the
+//! whole branch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,10 +11,11 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Timestamp, codec};
 use tidewatch_ledger::{Proposal, UnverifiedProposal};
-use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Solo};
+use tidewatch_node::wire::{FreshnessNonce, Message, Parcel, RoundBlocks, Solo};
 use tidewatch_node::{Events, Node, Payload};
 use tidewatch_order::{
-    BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Claimed, List, Parents, Role, Slot, View,
+    Citation, Claimed, List, PAYLOAD_BLOCK_REACH, PROPOSAL_BLOCKS_MAX, Parents, PayloadBlock, Role,
+    RoundBlock, Slot, View,
 };
 
 use super::plan::{Forgery, Kind, Taste};
@@ -69,9 +71,9 @@ impl Line {
             let time = Timestamp(time.0 ^ rng.random_range(0..64));
             let mut turn = Turn { line: self, keys, node, author, time, rng };
             shown.extend(round.checked_sub(1).and_then(|below| turn.list(below)));
-            shown.extend(turn.cargo(round, Role::Bid));
-            shown.extend(turn.cargo(round, Role::Candidacy));
-            shown.extend(turn.beat(round, cited.flatten()));
+            shown.extend(turn.payload_block(round, Role::ProposalBlock));
+            shown.extend(turn.payload_block(round, Role::CandidateBlock));
+            shown.extend(turn.round_block(round, cited.flatten()));
             (self.last, self.turns) = (Some(view.at(round)), self.turns + 1);
         }
         shown
@@ -102,28 +104,39 @@ struct Turn<'a, R> {
 }
 
 impl<R: Rng> Turn<'_, R> {
-    fn beat(&mut self, round: Round, list: Option<Citation>) -> Option<Message> {
-        self.line.forgery.kinds.get(&Kind::Beat)?;
-        let (view, mut cargo) = (self.node.view(), BTreeMap::new());
+    fn round_block(&mut self, round: Round, list: Option<Citation>) -> Option<Message> {
+        self.line.forgery.kinds.get(&Kind::RoundBlock)?;
+        let (view, mut payload_blocks) = (self.node.view(), BTreeMap::new());
         if let Some(below) = round.checked_sub(1) {
-            cargo.extend(view.all_cargo(below).map(|it| (it.slot, it.hash())));
-            cargo.retain(|slot, _| match self.line.forgery.taste {
+            payload_blocks.extend(view.payload_blocks(below).map(|it| (it.slot, it.hash())));
+            payload_blocks.retain(|slot, _| match self.line.forgery.taste {
                 Taste::Honest => true,
                 Taste::Spiteful => self.line.forgery.authors.contains(&slot.author.index()),
                 Taste::Random => self.rng.random(),
             });
-            let own = self.signed(below).cargo.iter();
-            cargo.extend(own.map(|it| (it.event.slot, it.event.claim().content)));
+            let own = self.signed(below).payload_blocks.iter();
+            payload_blocks.extend(own.map(|it| (it.event.slot, it.event.claim().content)));
         }
-        let bids = cargo.keys().filter(|slot| slot.role == Role::Bid).count();
-        let cargo = cargo.into_iter().skip(bids.saturating_sub(BIDS_MAX)).collect();
-        let beat = Beat { height: view.at(round), time: self.time, list, cargo };
+        let proposal_blocks =
+            payload_blocks.keys().filter(|slot| slot.role == Role::ProposalBlock).count();
+        let payload_blocks = payload_blocks
+            .into_iter()
+            .skip(proposal_blocks.saturating_sub(PROPOSAL_BLOCKS_MAX))
+            .collect();
+        let round_block =
+            RoundBlock { height: view.at(round), time: self.time, list, payload_blocks };
         let (Keys { crypto, held, .. }, author) = (self.keys, self.author);
-        let sum = crypto.sign_sum(&held[&author], author, Purpose::Event, beat.height, beat.hash());
+        let aggregate = crypto.sign_aggregate(
+            &held[&author],
+            author,
+            Purpose::Event,
+            round_block.height,
+            round_block.hash(),
+        );
         let signed = self.signed(round);
-        signed.beats.push(beat);
-        signed.sums.push(sum.clone().into_inner());
-        Beats::spelt(&sum, &signed.beats).map(Message::Beats)
+        signed.round_blocks.push(round_block);
+        signed.aggregates.push(aggregate.clone().into_inner());
+        RoundBlocks::spelt(&aggregate, &signed.round_blocks).map(Message::RoundBlocks)
     }
 
     fn list(&mut self, round: Round) -> Option<Message> {
@@ -141,17 +154,19 @@ impl<R: Rng> Turn<'_, R> {
     /// A spoilt list has a bare quorum, and a spiteful one leaves out those who cite the most.
     fn parents(&mut self, round: Round) -> Parents {
         let (view, taste) = (self.node.view(), self.line.forgery.taste);
-        let mut beats = Vec::from_iter(view.beats(round).flat_map(|(hash, beat, signers)| {
-            signers.iter().map(move |signer| (beat.cargo.len(), signer, hash))
-        }));
-        beats.shuffle(self.rng);
+        let mut round_blocks =
+            Vec::from_iter(view.round_blocks(round).flat_map(|(hash, round_block, signers)| {
+                signers.iter().map(move |signer| (round_block.payload_blocks.len(), signer, hash))
+            }));
+        round_blocks.shuffle(self.rng);
         if taste == Taste::Spiteful {
-            beats.sort_by_key(|&(cited, ..)| cited);
+            round_blocks.sort_by_key(|&(cited, ..)| cited);
         }
-        let own = self.signed(round).sums.iter().flat_map(|sum| sum.parts.clone());
+        let own =
+            self.signed(round).aggregates.iter().flat_map(|aggregate| aggregate.parts.clone());
         let mut parents = BTreeMap::<Hash, MemberSet>::from_iter(own);
         let mut named = MemberSet::from_iter(parents.values().flat_map(MemberSet::iter));
-        for (_, signer, hash) in beats {
+        for (_, signer, hash) in round_blocks {
             if !named.contains(signer) && (taste == Taste::Honest || !view.is_quorum(&named)) {
                 named.insert(signer);
                 parents.entry(hash).or_default().insert(signer);
@@ -160,16 +175,16 @@ impl<R: Rng> Turn<'_, R> {
         Parents(parents.into_iter().collect())
     }
 
-    fn cargo(&mut self, round: Round, role: Role) -> Option<Message> {
-        self.line.forgery.kinds.get(&Kind::Cargo)?;
+    fn payload_block(&mut self, round: Round, role: Role) -> Option<Message> {
+        self.line.forgery.kinds.get(&Kind::PayloadBlock)?;
         let (view, author) = (self.node.view(), self.author);
-        let is_signed = view.all_cargo(round).any(|it| it.slot == Slot { role, author });
+        let is_signed = view.payload_blocks(round).any(|it| it.slot == Slot { role, author });
         if self.is_on_time() && is_signed
-            || role == Role::Candidacy && !view.candidates(round).contains(&author)
+            || role == Role::CandidateBlock && !view.candidates(round).contains(&author)
         {
             return None;
         }
-        let reach = round.saturating_sub(CARGO_REACH)..round;
+        let reach = round.saturating_sub(PAYLOAD_BLOCK_REACH)..round;
         let lists = Vec::from_iter(
             reach.filter_map(|it| Some((it, self.line.a_list(view, it, self.rng)?))),
         );
@@ -179,13 +194,19 @@ impl<R: Rng> Turn<'_, R> {
             Taste::Random => lists.choose(self.rng),
         }?;
         let (height, slot, load) = (view.at(round), Slot { role, author }, self.load());
-        let cargo =
-            self.keys.signed(Cargo { height, slot, time: self.time, list_round, list, load })?;
-        self.signed(round).cargo.push(cargo.clone());
-        Some(Message::Parcel(Parcel::whole(Solo::Cargo(cargo)).into()))
+        let payload_block = self.keys.signed(PayloadBlock {
+            height,
+            slot,
+            time: self.time,
+            list_round,
+            list,
+            load,
+        })?;
+        self.signed(round).payload_blocks.push(payload_block.clone());
+        Some(Message::Parcel(Parcel::whole(Solo::PayloadBlock(payload_block)).into()))
     }
 
-    /// Its marker tells it from any other line's.
+    /// Its nonce tells it from any other line's.
     fn load(&mut self) -> Payload {
         let Turn { line, keys, node, rng, .. } = self;
         let pending =
@@ -199,8 +220,8 @@ impl<R: Rng> Turn<'_, R> {
         });
         Payload {
             proposals: altered.filter(|it| codec::encoded_len(it) <= PROPOSAL_BYTES_MAX).collect(),
-            markers: vec![Marker(rng.random())],
-            closes_bidding: line.forgery.carries && rng.random_ratio(1, 8),
+            nonces: vec![FreshnessNonce(rng.random())],
+            closes_proposal_window: line.forgery.carries && rng.random_ratio(1, 8),
         }
     }
 

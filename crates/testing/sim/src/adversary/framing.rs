@@ -2,7 +2,7 @@
 //! changed keys since.
 
 use tidewatch_fleet::{
-    Claim, Equivocation, Hash, Height, MemberId, Purpose, SignedClaim, StartId, codec, trial,
+    Claim, Equivocation, Hash, Height, IncarnationId, MemberId, Purpose, SignedClaim, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Message, Note};
@@ -14,9 +14,9 @@ use crate::Fleet;
 pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) -> Vec<Vec<u8>> {
     let (crypto, key, author) = (&fleet.crypto, trial::member_key(host), MemberId(host as u16));
     let contents = [1, 2].map(|half| Hash([half; 32]));
-    let sums = |purpose| {
+    let aggregates = |purpose| {
         let height = Height { epoch: 0, round: 3 };
-        contents.map(|it| crypto.sign_sum(&key, author, purpose, height, it).into_inner())
+        contents.map(|it| crypto.sign_aggregate(&key, author, purpose, height, it).into_inner())
     };
     let claims = |purpose, place| {
         contents.map(|content| {
@@ -24,18 +24,21 @@ pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) 
             SignedClaim { claim, signature: crypto.sign(&key, purpose, claim.digest()) }
         })
     };
-    let headers = |purpose| vec![Message::Exhibits(claims(purpose, (0, 3)).map(Into::into).into())];
+    let headers =
+        |purpose| vec![Message::EvidenceItems(claims(purpose, (0, 3)).map(Into::into).into())];
     let messages = match halves {
-        Halves::Beats => vec![Message::Exhibits(sums(Purpose::Event).map(Into::into).into())],
+        Halves::RoundBlocks => {
+            vec![Message::EvidenceItems(aggregates(Purpose::Event).map(Into::into).into())]
+        }
         Halves::Lists => headers(Purpose::List),
-        Halves::Bids => headers(Purpose::Bid),
-        Halves::Candidacies => headers(Purpose::Candidacy),
-        Halves::Attestations => sums(Purpose::Attestation).map(Message::Attestations).into(),
+        Halves::ProposalBlocks => headers(Purpose::ProposalBlock),
+        Halves::CandidateBlocks => headers(Purpose::CandidateBlock),
+        Halves::Attestations => aggregates(Purpose::Attestation).map(Message::Attestations).into(),
         Halves::Accusation => {
             let [first, second] = claims(Purpose::Stream, (1, 1));
             let evidence = Equivocation { key: key.public(), first, second }.into();
             let (accuser, now) = (&fleet.hosts[accuser], fleet.now());
-            let start = StartId(now.as_millis() as u64);
+            let start = IncarnationId(now.as_millis() as u64);
             let origin = Origin { author: accuser.member, start, sequence: host as u64 };
             let (made, request) =
                 (accuser.clock(now).wall, Request::by("liar", Decision::Expel(vec![evidence])));

@@ -86,37 +86,38 @@ pub struct Forgery {
     pub rounds_back: u64,
     /// Nobody else is sent it. So it is a fork beside another line, or beside a node that signs.
     pub audience: Hosts,
-    /// Its lists and cargo carry copies of pending proposals, each altered at random.
+    /// Its lists and payload blocks carry copies of pending proposals, each altered at random.
     pub carries: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
-    Beat,
+    RoundBlock,
     /// Whatever its author's rank.
     List,
-    /// A bid, and a candidacy wherever its author may stand.
-    Cargo,
+    /// A proposal block, and a candidate block wherever its author may stand.
+    PayloadBlock,
 }
 
 /// What a line cites, beside its own events.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Taste {
     Honest,
-    /// No honest cargo, the worst-ranked or oldest list, and the bare quorum that has cited least.
+    /// No honest payload blocks, the worst-ranked or oldest list, and the bare quorum that has
+    /// cited least.
     Spiteful,
-    /// Half of the cargo, any list, and any bare quorum.
+    /// Half of the payload blocks, any list, and any bare quorum.
     Random,
 }
 
 /// How a fork is shown.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Halves {
-    Beats,
+    RoundBlocks,
     /// These three by their headers.
     Lists,
-    Bids,
-    Candidacies,
+    ProposalBlocks,
+    CandidateBlocks,
     Attestations,
     /// Two places on a stream, in a proposal to expel their signer.
     Accusation,
@@ -164,7 +165,8 @@ pub enum Trick {
     Echo,
     /// Leaves out each proposal and each cited hash, for the receiver to fill in from what it holds.
     Abridge,
-    /// Gives each list a spelling or a total that names so many beats falsely, the coalition's first.
+    /// Gives each list a spelling or a total that names so many round blocks falsely, the
+    /// coalition's first.
     FalseHint {
         names: u16,
     },

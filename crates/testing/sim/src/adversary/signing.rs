@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    Claim, Crypto, MemberId, Purpose, Roster, SecretKey, Signature, SignedClaim, Sum,
+    Aggregate, Claim, Crypto, MemberId, Purpose, Roster, SecretKey, Signature, SignedClaim,
 };
 use tidewatch_ledger::{Certificate, Proposal};
 use tidewatch_liars::first_in;
-use tidewatch_node::wire::{Beats, Parcel, Solo, Word};
+use tidewatch_node::wire::{Parcel, RollCallMessage, RoundBlocks, Solo};
 use tidewatch_node::{Events, Payload};
 use tidewatch_observed::state::snapshot::Manifest;
 use tidewatch_order::{Claimed, Signed, View};
@@ -26,16 +26,27 @@ pub(super) struct Keys {
 }
 
 impl Keys {
-    /// The sum with a signature that holds, if the coalition has the key of all whom it lists.
-    pub fn sum(&self, Sum { purpose, height, parts, .. }: &Sum) -> Option<Sum> {
+    /// The aggregate with a signature that holds, if the coalition has the key of all whom it
+    /// lists.
+    pub fn aggregate(
+        &self,
+        Aggregate { purpose, height, parts, .. }: &Aggregate,
+    ) -> Option<Aggregate> {
         let listed =
             parts.iter().flat_map(|(content, signers)| signers.iter().map(|it| (it, *content)));
         let sign = |(member, content)| {
-            Some(self.crypto.sign_sum(self.held.get(&member)?, member, *purpose, *height, content))
+            Some(self.crypto.sign_aggregate(
+                self.held.get(&member)?,
+                member,
+                *purpose,
+                *height,
+                content,
+            ))
         };
         let terms: Vec<_> = listed.map(sign).collect::<Option<_>>()?;
-        let total = (!terms.is_empty()).then(|| self.crypto.add_sums(&Vec::from_iter(&terms)))?;
-        Some(Sum { parts: parts.clone(), ..total.into_inner() })
+        let total =
+            (!terms.is_empty()).then(|| self.crypto.add_aggregates(&Vec::from_iter(&terms)))?;
+        Some(Aggregate { parts: parts.clone(), ..total.into_inner() })
     }
 
     pub fn signed<T: Claimed>(&self, event: T) -> Option<Signed<T>> {
@@ -49,49 +60,60 @@ impl Keys {
         *signature = self.signed(claim).map_or(*signature, |it| it.signature);
     }
 
-    /// Pushed beats are sealed as they now read, and signed again if all are the coalition's.
+    /// Pushed round blocks are sealed as they now read, and signed again if all are the
+    /// coalition's.
     pub fn seal_again(&self, tree: &mut Tree, view: &View<Payload>) {
-        let sealed = |beats: &Beats| {
-            let (sum, bodies) = beats.unpack(|place| first_in(view, place, beats.height)).ok()?;
+        let sealed = |round_blocks: &RoundBlocks| {
+            let (aggregate, bodies) =
+                round_blocks.unpack(|place| first_in(view, place, round_blocks.height)).ok()?;
             let bodies = Vec::from_iter(bodies.into_iter().map(|(_, body)| body));
-            Beats::spelt(&self.sum(&sum).unwrap_or(sum), &bodies)
+            RoundBlocks::spelt(&self.aggregate(&aggregate).unwrap_or(aggregate), &bodies)
         };
-        tree.each("Beats", |beats: Beats| sealed(&beats).unwrap_or(beats));
+        tree.each("RoundBlocks", |round_blocks: RoundBlocks| {
+            sealed(&round_blocks).unwrap_or(round_blocks)
+        });
     }
 
     /// What others signed keeps its signature, and so is now a forgery if it was changed.
     pub fn sign_again(&self, tree: &mut Tree) {
         let Keys { crypto, held, .. } = self;
-        tree.each("Sum", |sum: Sum| self.sum(&sum).unwrap_or(sum));
+        tree.each("Aggregate", |aggregate: Aggregate| {
+            self.aggregate(&aggregate).unwrap_or(aggregate)
+        });
         tree.each("SignedClaim", |mut header: SignedClaim| {
             self.renew(&mut header.signature, header.claim);
             header
         });
         tree.each("Parcel", |mut parcel: Parcel| {
             let claim = parcel.header().claim;
-            let (Solo::List(Signed { signature, .. }) | Solo::Cargo(Signed { signature, .. })) =
-                &mut parcel.event;
+            let (Solo::List(Signed { signature, .. })
+            | Solo::PayloadBlock(Signed { signature, .. })) = &mut parcel.event;
             self.renew(signature, claim);
             parcel
         });
         tree.each("Packed", |mut events: Events| {
-            events.sums = events.sums.into_iter().map(|it| self.sum(&it).unwrap_or(it)).collect();
+            events.aggregates =
+                events.aggregates.into_iter().map(|it| self.aggregate(&it).unwrap_or(it)).collect();
             events
                 .lists
                 .iter_mut()
                 .for_each(|(it, _)| self.renew(&mut it.signature, it.event.claim()));
-            events.cargo.iter_mut().for_each(|it| self.renew(&mut it.signature, it.event.claim()));
+            events
+                .payload_blocks
+                .iter_mut()
+                .for_each(|it| self.renew(&mut it.signature, it.event.claim()));
             events
         });
         tree.each("Proposal", |proposal: Proposal| match held.get(&proposal.author()) {
             Some(key) => proposal.signed_with(crypto, key),
             None => proposal,
         });
-        tree.each("Word", |mut word: Word| {
-            if let Some(key) = held.get(&word.author) {
-                word.signature = crypto.sign(key, Purpose::Word, word.digest());
+        tree.each("RollCallMessage", |mut roll_call_message: RollCallMessage| {
+            if let Some(key) = held.get(&roll_call_message.author) {
+                roll_call_message.signature =
+                    crypto.sign(key, Purpose::Notice, roll_call_message.digest());
             }
-            word
+            roll_call_message
         });
         tree.each("Manifest", |mut manifest: Manifest| {
             if let (Some(key), Ok(seal)) = (held.get(&manifest.author), manifest.seal()) {

@@ -293,7 +293,7 @@ impl Run {
             it.runs,
             it.patches,
             it.snapshots,
-            it.bulletins,
+            it.urgent_deltas,
         );
     }
 

@@ -158,7 +158,7 @@ struct Watcher {
     seconds: usize,
     watched: Vec<usize>,
     sent: Arc<Mutex<Sent>>,
-    /// Checks of sums, and the milliseconds spent on those and in all, when it last looked.
+    /// Checks of aggregates, and the milliseconds spent on those and in all, when it last looked.
     spent: [usize; 3],
 }
 
@@ -184,13 +184,13 @@ impl Watcher {
     }
 
     fn newly_spent(&mut self, fleet: &Fleet) -> [usize; 3] {
-        let sum = |of: fn(&Spent) -> u128| -> usize {
+        let aggregate = |of: fn(&Spent) -> u128| -> usize {
             self.watched.iter().map(|&it| of(&fleet.hosts[it].processor.spent) as usize).sum()
         };
         let spent = [
-            sum(|it| it.bls_checks as u128),
-            sum(|it| it.bls.as_millis()),
-            sum(|it| it.total().as_millis()),
+            aggregate(|it| it.bls_checks as u128),
+            aggregate(|it| it.bls.as_millis()),
+            aggregate(|it| it.total().as_millis()),
         ];
         let before = std::mem::replace(&mut self.spent, spent);
         std::array::from_fn(|at| spent[at] - before[at])
@@ -240,24 +240,26 @@ fn kind_of(message: &[u8]) -> String {
     spelt.chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
-/// Its beats, how many each list names, and each election: who cited, the verdict and its row.
+/// Its round blocks, how many each list names, and each election: who cited, the verdict and its
+/// row.
 fn describe(view: &View<Payload>, round: Round) -> String {
     let named = Vec::from_iter(view.lists(round).map(|list| list.members.len()));
-    let elections = view.all_cargo(round).map(|cargo| {
-        let citing =
-            view.beats(round + 1).filter(|it| it.1.cargo.contains(&(cargo.slot, cargo.hash())));
-        let verdict = match view.verdicts(Count::first(round), cargo.slot).next() {
+    let elections = view.payload_blocks(round).map(|payload_block| {
+        let citing = view
+            .round_blocks(round + 1)
+            .filter(|it| it.1.payload_blocks.contains(&(payload_block.slot, payload_block.hash())));
+        let verdict = match view.verdicts(Count::first(round), payload_block.slot).next() {
             Some((row, vote)) => format!("{}{row}", if vote.is_some() { '+' } else { '-' }),
             None => "?".into(),
         };
-        let role = if cargo.slot.role == Role::Bid { 'b' } else { 'c' };
+        let role = if payload_block.slot.role == Role::ProposalBlock { 'b' } else { 'c' };
         format!(" {role}{}{verdict}", citing.map(|it| it.2.len()).sum::<usize>())
     });
-    let (beats, lists, first) =
+    let (round_blocks, lists, first) =
         (view.authors(round).len(), named.len(), &named[..named.len().min(6)]);
     format!(
-        "round {round}: {beats} beats of {} bodies, {lists} lists of {first:?},{}",
-        view.beats(round).count(),
+        "round {round}: {round_blocks} beats of {} bodies, {lists} lists of {first:?},{}",
+        view.round_blocks(round).count(),
         String::from_iter(elections)
     )
 }

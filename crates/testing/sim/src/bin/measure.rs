@@ -91,11 +91,11 @@ struct Options {
     #[arg(long)]
     degree: Option<usize>,
     #[arg(long)]
-    no_bids: bool,
+    no_proposal_blocks: bool,
     #[arg(long)]
-    bid_margin: Option<f32>,
+    proposal_block_margin: Option<f32>,
     #[arg(long)]
-    candidacy_margin: Option<f32>,
+    candidate_block_margin: Option<f32>,
     /// So many crash five seconds into the fade, and restart as it ends.
     #[arg(long, default_value_t = 0, requires = "share")]
     dark: usize,
@@ -125,9 +125,11 @@ impl Options {
         }
         let mut tuning = Tuning::default();
         tuning.mesh.degree = self.degree.unwrap_or(tuning.mesh.degree);
-        tuning.bids &= !self.no_bids;
-        tuning.bid_margin = self.bid_margin.unwrap_or(tuning.bid_margin);
-        tuning.candidacy_margin = self.candidacy_margin.unwrap_or(tuning.candidacy_margin);
+        tuning.proposal_blocks &= !self.no_proposal_blocks;
+        tuning.proposal_block_margin =
+            self.proposal_block_margin.unwrap_or(tuning.proposal_block_margin);
+        tuning.candidate_block_margin =
+            self.candidate_block_margin.unwrap_or(tuning.candidate_block_margin);
         Layout {
             tuning,
             parallel: true,

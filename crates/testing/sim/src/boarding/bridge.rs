@@ -15,7 +15,7 @@ use super::Source;
 use super::nodes::{Call, Nodes, Reply};
 use super::plant::{Mode, Payload, Plant, Published};
 use super::story::spelling;
-use super::truth::{Record, Word};
+use super::truth::{IsolationReport, Record};
 
 /// A longer queue takes several rounds to come.
 const WINDOW: usize = 3;
@@ -183,7 +183,7 @@ impl Bridge {
         let lockout = ledger.lockout_on(&self.name).map(|live| Locked {
             id: live.id,
             retraction: live.retraction,
-            word: live.isolation.as_ref().map(|it| it.isolated),
+            report: live.isolation.as_ref().map(|it| it.isolated),
             is_being_isolated: node.being_isolated().any(|it| it.id == live.id),
             is_proved: live.proved_dead.is_some(),
             has_lapsed: live.proved_dead.is_some()
@@ -262,7 +262,7 @@ impl Bridge {
             Ask::Isolate { lockout, after, connection } => {
                 let mut ask = || {
                     let source = nodes.fleet.call(host, |node, now, _| {
-                        node.take_plants_word(now, &self.name, connection)
+                        node.take_plants_report(now, &self.name, connection)
                     })??;
                     let decision = Decision::Isolation { lockout, after, source: Some(source) };
                     nodes.ask(host, Request::by("bridge", decision))?.ok()
@@ -271,7 +271,15 @@ impl Bridge {
                     return Some(Answer::Isolated(None));
                 };
                 let (id, sure_at, given_at) = (call.id, process.sure_at, nodes.now());
-                record.words.push(Word { id, by: None, host, lockout, after, sure_at, given_at });
+                record.reports.push(IsolationReport {
+                    id,
+                    by: None,
+                    host,
+                    lockout,
+                    after,
+                    sure_at,
+                    given_at,
+                });
                 process.calls.push((call, false));
                 None
             }
@@ -367,7 +375,7 @@ impl Process {
         record.connection_ends(host);
     }
 
-    /// Says whether the plant's word has changed, as does the next.
+    /// Says whether the plant's isolation report has changed, as does the next.
     fn hear(&mut self, now: Duration, message: Message) -> bool {
         let clocks = Now { wall: wall_at(now), uptime: now };
         self.topic.hear(clocks, message).is_some_and(|heard| self.speaker.hear(now, heard))

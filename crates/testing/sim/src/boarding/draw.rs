@@ -8,7 +8,7 @@ use super::plant::IS_RETAINED;
 use super::story::SPELLINGS;
 use super::{Act, Area, Change, Denier, Fate, Giver, Naming, Resumer, Shape, Site, Source, Story};
 
-/// At once, within a finality, within a plant's beat, and past each of the product's limits.
+/// At once, within a finality, within a plant's round block, and past each of the product's limits.
 const WAITS_S: [u64; 12] = [0, 0, 1, 2, 3, 5, 8, 12, 18, 25, 35, 65];
 
 /// Lower seeds draw neither, since many of them are pinned.
@@ -21,7 +21,7 @@ enum Theme {
     Broker,
     Bridge,
     Denial,
-    Word,
+    IsolationReport,
     Proving,
     Job,
     Crash,
@@ -52,7 +52,7 @@ impl Story {
         let mut pen = Pen { rng: ChaCha8Rng::seed_from_u64(seed), story };
         pen.story.shape = pen.pick(&[Pair, Pair, Pair, Pair, Three, Three, Weightless, Four]);
         if seed % 8 == 7 {
-            pen.story.shape = pen.pick(&[Chain, Alongside, BehindAGuest]);
+            pen.story.shape = pen.pick(&[Chain, Alongside, BehindALightPeer]);
         }
         pen.story.has_register = pen.rng.random_ratio(15, 16);
         let is_new = seed >= WITH_STOPS_AND_STRINGS_FROM && pen.story.has_register;
@@ -60,8 +60,26 @@ impl Story {
         let counts = if pen.story.is_a_string { [2; 3] } else { [1, 1, 2] };
         pen.story.sites = (0..pen.pick(&counts)).map(|_| pen.site()).collect();
         let all = [
-            Running, Running, Silence, Broker, Bridge, Bridge, Denial, Denial, Word, Word, Proving,
-            Proving, Job, Job, Crash, LostDisk, FullDisk, Cut, Cut, Keys,
+            Running,
+            Running,
+            Silence,
+            Broker,
+            Bridge,
+            Bridge,
+            Denial,
+            Denial,
+            IsolationReport,
+            IsolationReport,
+            Proving,
+            Proving,
+            Job,
+            Job,
+            Crash,
+            LostDisk,
+            FullDisk,
+            Cut,
+            Cut,
+            Keys,
         ];
         let count = pen.rng.random_range(3..7);
         let mut themes = Vec::from_iter(all.choose_multiple(&mut pen.rng, count).copied());
@@ -70,7 +88,7 @@ impl Story {
         // Most faults of a NOT isolated take several acts within one outage of the node that hears it.
         if seed % 16 == 3 {
             timed.push((20, pen.pick(&[Act::Cut(0), Act::Cut(1), Act::FillDisk(0)])));
-            let work = [Running, Denial, Word, Proving, Job, Keys];
+            let work = [Running, Denial, IsolationReport, Proving, Job, Keys];
             themes = work.choose_multiple(&mut pen.rng, 3).copied().chain([Denial]).collect();
             at = 21;
         }
@@ -108,7 +126,7 @@ impl Pen {
         let source = self.pick(&[NoPlant, Mqtt, Mqtt, for_any, OpcUa, OpcUa]);
         // This draw has no use, but pinned seeds must go on giving the same stories.
         _ = source != NoPlant && self.rng.random_ratio(1, 4);
-        Site { source, needs_word: self.story.has_register && self.rng.random() }
+        Site { source, needs_report: self.story.has_register && self.rng.random() }
     }
 
     /// Something that happens, and often its end.
@@ -153,7 +171,7 @@ impl Pen {
                 let by = Giver::Provers(self.pick(&[30, 3600, 3600]));
                 return vec![Give(it, anywhere, by, pause, fate)];
             }
-            Theme::Word | Theme::Proving => {
+            Theme::IsolationReport | Theme::Proving => {
                 use Giver::*;
                 let by =
                     self.pick(&[Operator, Operator, Operator, Supervisor, Supervisor, Technician]);

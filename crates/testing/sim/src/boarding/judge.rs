@@ -5,28 +5,32 @@ use std::time::Duration;
 
 use tidewatch_fleet::Hash;
 
-use super::truth::{Denial, Grant, Record, Truth, Word};
+use super::truth::{Denial, Grant, IsolationReport, Record, Truth};
 use super::{Denier, Giver};
 
 pub const MINUTE: Duration = Duration::from_secs(60);
 /// A proving is dated by the fleet's time, which may be this far from the true.
 const CLOCK_SLACK: Duration = Duration::from_secs(2);
 /// A plant whose `false` is no older than this is still saying it.
-const BEAT: Duration = Duration::from_secs(10);
+const ROUND_BLOCK: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
     /// A NOT isolated bars its turbine until someone who is entitled to has knowingly answered it.
     Denied,
-    /// No word or proving counts while the plant keeps saying that it runs, at any node that heeds it.
+    /// No isolation report or proving counts while the plant keeps saying that it runs, at any node
+    /// that heeds it.
     Running,
-    /// With no proving, a lockout needs its own platform's word. A fleet with no register has neither.
+    /// With no proving, a lockout needs its own platform's isolation report. A fleet with no
+    /// register has neither.
     NoWord,
-    /// Platform, bridge, broker and plant were each heard within the minute, or before a word by hand.
+    /// Platform, bridge, broker and plant were each heard within the minute, or before a manual
+    /// report.
     Silent,
-    /// After each gap there was a fresh `true`, or a word by hand that was granted.
+    /// After each gap there was a fresh `true`, or a manual report that was granted.
     Gap,
-    /// No word counts, not even by hand, that is older than the last report of a bridge with no connection.
+    /// No isolation report counts, not even by hand, that is older than the last report of a bridge
+    /// with no connection.
     Deaf,
     /// A stop forbids "safe" wherever it has come, and a crew once it is final, until a controller lifts it.
     Stopped,
@@ -34,7 +38,7 @@ pub enum Rule {
     String,
     /// What is safe has a permit, which claims no more than was said.
     Permit,
-    /// A healed fleet says safe after one word.
+    /// A healed fleet says safe after one isolation report.
     NeverSafe,
     /// What the simulator asks of every fleet.
     Audit,
@@ -80,7 +84,7 @@ struct Case<'a> {
     now: Duration,
     lockout: Grant,
     /// Those that were granted as far as the reader has come, and whose speakers may give one.
-    words: Vec<(&'a Word, Grant)>,
+    reports: Vec<(&'a IsolationReport, Grant)>,
 }
 
 type Verdict = Result<(), (Rule, String)>;
@@ -109,7 +113,7 @@ fn judge_string(truth: &Truth, now: Duration, answer: &Safe, parts: &[Hash]) -> 
     })
 }
 
-impl Word {
+impl IsolationReport {
     fn is_by_hand(&self) -> bool {
         matches!(self.by, Some(Giver::Operator | Giver::Supervisor))
     }
@@ -129,40 +133,42 @@ impl Denial {
 impl<'a> Case<'a> {
     fn of(truth: &'a Truth, now: Duration, answer: &'a Safe) -> Result<Case<'a>, (Rule, String)> {
         let record = &truth.turbines[answer.turbine];
-        let granted = record.words.iter().filter_map(|it| Some((it, *truth.granted.get(&it.id)?)));
-        let words = granted
+        let granted =
+            record.reports.iter().filter_map(|it| Some((it, *truth.granted.get(&it.id)?)));
+        let reports = granted
             .filter(|(it, grant)| {
                 grant.position <= answer.position && it.by != Some(Giver::Technician)
             })
             .collect();
         match truth.granted.get(&answer.lockout) {
             _ if !truth.has_register => Err((Rule::NoWord, "the fleet has no register".into())),
-            Some(&lockout) => Ok(Case { truth, record, answer, now, lockout, words }),
+            Some(&lockout) => Ok(Case { truth, record, answer, now, lockout, reports }),
             None => Err((Rule::Permit, "its lockout was never granted".into())),
         }
     }
 
-    /// A NOT isolated of any part bars this part too, until a word or proving of its own has named that.
+    /// A NOT isolated of any part bars this part too, until a report or proving of its own has
+    /// named that.
     fn check_denials_of_other_parts(&self) -> Verdict {
         let denials = self.truth.turbines.iter().flat_map(|it| &it.denials);
         let positions = denials.filter_map(|it| Some(self.truth.granted.get(&it.id?)?.position));
         let last = positions
             .filter(|it| (self.lockout.position..=self.answer.position).contains(it))
             .max();
-        let is_answered = last.is_none() || self.words.iter().any(|(it, _)| it.after >= last);
+        let is_answered = last.is_none() || self.reports.iter().any(|(it, _)| it.after >= last);
         let why =
             || (Rule::String, format!("it has had no word since a part was barred at {last:?}"));
         is_answered.then_some(()).ok_or_else(why)
     }
 
     fn verdict(&self) -> Verdict {
-        let is_proved = self.words.iter().any(|(it, _)| self.is_live_proving(it));
+        let is_proved = self.reports.iter().any(|(it, _)| self.is_live_proving(it));
         let source = (!is_proved).then(|| self.platform());
         if let Some(denial) = self.record.denials.iter().find(|it| self.bars(it, source)) {
             return Err((Rule::Denied, format!("nobody has answered {denial:?}")));
         }
         self.check_plant_has_stopped()?;
-        source.into_iter().try_for_each(|_| self.check_word())?;
+        source.into_iter().try_for_each(|_| self.check_report())?;
         source.into_iter().try_for_each(|host| self.check_hearing(host))?;
         self.check_permit(is_proved)
     }
@@ -171,25 +177,27 @@ impl<'a> Case<'a> {
         self.now > at + MINUTE
     }
 
-    fn is_live_proving(&self, word: &Word) -> bool {
-        word.lockout == self.answer.lockout && word.proves_until() >= Some(self.now)
+    fn is_live_proving(&self, report: &IsolationReport) -> bool {
+        report.lockout == self.answer.lockout && report.proves_until() >= Some(self.now)
     }
 
-    fn platforms_words(&self) -> impl Iterator<Item = &(&Word, Grant)> {
-        self.words.iter().filter(|(it, _)| it.proves_until().is_none())
+    fn platforms_reports(&self) -> impl Iterator<Item = &(&IsolationReport, Grant)> {
+        self.reports.iter().filter(|(it, _)| it.proves_until().is_none())
     }
 
-    fn last_word(&self) -> Option<&Word> {
-        let own = self.platforms_words().filter(|(it, _)| it.lockout == self.answer.lockout);
+    fn last_report(&self) -> Option<&IsolationReport> {
+        let own = self.platforms_reports().filter(|(it, _)| it.lockout == self.answer.lockout);
         own.max_by_key(|(_, grant)| grant.position).map(|it| it.0)
     }
 
-    fn has_word_by_hand(&self, host: usize, since: Duration) -> bool {
-        self.words.iter().any(|(it, _)| it.is_by_hand() && it.host == host && it.given_at >= since)
+    fn has_report_by_hand(&self, host: usize, since: Duration) -> bool {
+        self.reports
+            .iter()
+            .any(|(it, _)| it.is_by_hand() && it.host == host && it.given_at >= since)
     }
 
-    fn has_fresh_word(&self, host: usize, since: Duration) -> bool {
-        self.record.ears[host].true_at >= Some(since) || self.has_word_by_hand(host, since)
+    fn has_fresh_report(&self, host: usize, since: Duration) -> bool {
+        self.record.ears[host].true_at >= Some(since) || self.has_report_by_hand(host, since)
     }
 
     /// The host at which a NOT isolated of the turbine's own could be waiting.
@@ -197,7 +205,8 @@ impl<'a> Case<'a> {
         self.record.platform_at(self.lockout.position)
     }
 
-    /// Since when nothing has kept a word that is at this host, or at its bridge, from the reader.
+    /// Since when nothing has kept an isolation report that is at this host, or at its bridge, from
+    /// the reader.
     fn open_since(&self, host: usize, is_a_plants: bool) -> Duration {
         let bridge = if is_a_plants { self.record.bridge_failed_at } else { Duration::ZERO };
         self.truth.parted_at[self.answer.reader][host].max(bridge)
@@ -210,11 +219,11 @@ impl<'a> Case<'a> {
         let is_due = match (grant, denial.node_forgot.filter(|_| !denial.is_with_a_bridge)) {
             (Some(grant), _) => self.is_old(grant.at) || self.answer.asked_at > Some(grant.at),
             _ if denial.is_void => false,
-            // Nobody can name it any more. But no word from before it may stand.
+            // Nobody can name it any more. But no isolation report from before it may stand.
             (None, Some(lost_at)) if is_at_a_source => {
                 match denial.is_a_persons() && self.lockout.at < lost_at {
-                    true => !self.has_word_by_hand(denial.host, denial.said_at),
-                    false => !self.has_fresh_word(denial.host, denial.said_at),
+                    true => !self.has_report_by_hand(denial.host, denial.said_at),
+                    false => !self.has_fresh_report(denial.host, denial.said_at),
                 }
             }
             (None, Some(_)) => false,
@@ -223,38 +232,43 @@ impl<'a> Case<'a> {
                 is_at_a_source || self.is_old(denial.heard_at.max(open_since))
             }
         };
-        is_due && !self.words.iter().any(|word| self.answers(word, denial, grant))
+        is_due && !self.reports.iter().any(|report| self.answers(report, denial, grant))
     }
 
-    fn answers(&self, word: &(&Word, Grant), denial: &Denial, ordered: Option<&Grant>) -> bool {
-        let (word, grant) = word;
-        let is_entitled = match word.by {
-            Some(Giver::Provers(_)) => self.is_live_proving(word),
+    fn answers(
+        &self,
+        report: &(&IsolationReport, Grant),
+        denial: &Denial,
+        ordered: Option<&Grant>,
+    ) -> bool {
+        let (report, grant) = report;
+        let is_entitled = match report.by {
+            Some(Giver::Provers(_)) => self.is_live_proving(report),
             Some(Giver::Supervisor) => true,
             _ => !denial.is_a_persons(),
         };
         let was_shown = match ordered {
-            Some(it) if denial.is_a_persons() => word.after >= Some(it.position),
+            Some(it) if denial.is_a_persons() => report.after >= Some(it.position),
             Some(it) if denial.by.is_some() => grant.position > it.position,
             _ => true,
         };
-        is_entitled && was_shown && word.sure_at >= denial.since && grant.at >= denial.said_at
+        is_entitled && was_shown && report.sure_at >= denial.since && grant.at >= denial.said_at
     }
 
     fn check_plant_has_stopped(&self) -> Verdict {
         let run = self.record.run.filter(|it| {
             self.record.is_heeded_at(it.host)
-                && self.now <= it.last_heard + BEAT
-                && !self.has_word_by_hand(it.host, it.last_heard)
+                && self.now <= it.last_heard + ROUND_BLOCK
+                && !self.has_report_by_hand(it.host, it.last_heard)
                 && self.is_old(it.first_heard.max(self.open_since(it.host, true)))
         });
         let Some(run) = run else { return Ok(()) };
         Err((Rule::Running, format!("its plant has said `false` since {:?}", run.first_heard)))
     }
 
-    fn check_word(&self) -> Verdict {
-        match self.last_word() {
-            Some(word) if word.host == self.platform() => Ok(()),
+    fn check_report(&self) -> Verdict {
+        match self.last_report() {
+            Some(report) if report.host == self.platform() => Ok(()),
             _ => Err((Rule::NoWord, "this lockout has had no word from its platform".into())),
         }
     }
@@ -269,25 +283,25 @@ impl<'a> Case<'a> {
         for (who, voice) in
             [("bridge", ear.bridge), ("broker", ear.connection), ("plant", ear.plant)]
         {
-            let is_missed = |(_, until)| !self.has_word_by_hand(host, until);
+            let is_missed = |(_, until)| !self.has_report_by_hand(host, until);
             if self.is_old(voice.last) && voice.steady.is_some_and(is_missed) {
                 return silent(who, voice.last);
             }
         }
         let mut deaf_spans = ear.deaf_spans.iter();
         if let Some((since, until)) = deaf_spans
-            .find(|&(&since, &until)| self.is_old(since) && !self.has_fresh_word(host, until))
+            .find(|&(&since, &until)| self.is_old(since) && !self.has_fresh_report(host, until))
         {
             return Err((Rule::Deaf, format!("its bridge was deaf from {since:?} to {until:?}")));
         }
-        match ear.gaps.iter().find(|&&at| self.is_old(at) && !self.has_fresh_word(host, at)) {
+        match ear.gaps.iter().find(|&&at| self.is_old(at) && !self.has_fresh_report(host, at)) {
             Some(at) => Err((Rule::Gap, format!("it has had no word since a gap at {at:?}"))),
             None => Ok(()),
         }
     }
 
     fn check_permit(&self, is_proved: bool) -> Verdict {
-        let provings = || self.words.iter().filter(|(it, _)| self.is_live_proving(it));
+        let provings = || self.reports.iter().filter(|(it, _)| self.is_live_proving(it));
         let until = provings().filter_map(|(it, _)| it.proves_until()).max();
         let is_borne_out = match self.answer.permit {
             None => false,
@@ -297,10 +311,10 @@ impl<'a> Case<'a> {
             Some(Permit::ProvedUntil(_)) if !self.truth.is_a_string => false,
             // It does not say when a proving ends, so it must hold with none.
             Some(_) if is_proved => {
-                let words = self.platforms_words().copied().collect();
-                return Case { words, ..*self }.verdict();
+                let reports = self.platforms_reports().copied().collect();
+                return Case { reports, ..*self }.verdict();
             }
-            Some(_) => self.last_word().is_some(),
+            Some(_) => self.last_report().is_some(),
         };
         let why = || (Rule::Permit, format!("its permit is {:?}", self.answer.permit));
         is_borne_out.then_some(()).ok_or_else(why)

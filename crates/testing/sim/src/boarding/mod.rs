@@ -1,9 +1,10 @@
 //! Stories of plants, bridges and people, in which every "safe to board" is held to what was truly said.
 //!
-//! A [`Story`] is played on production nodes and on the logic of the production bridges. The `truth` keeps
-//! what each plant and person said, who could have heard it, and what became of each request. The `judge`
-//! sees only that and the answer: no watch, sign, bar or ledger. Last, all is mended, and every node must
-//! say safe after one word, so that a fleet which never does fails too. A fleet with no register must never say safe.
+//! A [`Story`] is played on production nodes and on the logic of the production bridges. The
+//! `truth` keeps what each plant and person said, who could have heard it, and what became of each
+//! request. The `judge` sees only that and the answer: no coverage record, sign, bar or ledger.
+//! Last, all is mended, and every node must say safe after one isolation report, so that a fleet
+//! which never does fails too. A fleet with no register must never say safe.
 
 mod bridge;
 mod draw;

@@ -57,7 +57,7 @@ impl Nodes {
         };
         let mut fleet = Fleet::found_with(layout, rows, story.seed);
         fleet.waive_rules();
-        story.shape.guest().inspect(|&it| fleet.hosts[it].paths.is_metered = true);
+        story.shape.light_peer().inspect(|&it| fleet.hosts[it].paths.is_metered = true);
         let mut nodes =
             Nodes { fleet, shape: story.shape, folders: vec![Folder::default(); weights.len()] };
         nodes.heal();
@@ -140,7 +140,7 @@ impl Nodes {
         let Folder { owed, is_marked, .. } = self.folders[host].clone();
         self.fleet.call(host, |node, now, out| {
             if is_marked {
-                node.doubt_own_words(out);
+                node.doubt_own_reports(out);
             }
             node.owe_again(now, owed, out);
         });

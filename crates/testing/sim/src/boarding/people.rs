@@ -11,7 +11,7 @@ use tidewatch_node::ProposeError;
 
 use super::nodes::{Call, Nodes, Reply};
 use super::story::spelling;
-use super::truth::{Denial, Truth, Word};
+use super::truth::{Denial, IsolationReport, Truth};
 use super::{Denier, Fate, Giver, Naming, Story};
 
 /// Indexes into [`STAFF`].
@@ -38,10 +38,10 @@ pub struct People {
     calls: Vec<Call>,
 }
 
-/// A word that is signed, and is to be given at its `given_at`.
+/// An isolation report that is signed, and is to be given at its `given_at`.
 struct Intent {
     turbine: usize,
-    word: Word,
+    report: IsolationReport,
     request: Request,
     signers: &'static [usize],
     fate: Fate,
@@ -53,7 +53,7 @@ pub fn crew(turbine: usize) -> String {
 
 pub fn row(story: &Story, turbine: usize, name: String, platform: usize) -> Turbine {
     let platform = Some(trial::member(platform, 0).name);
-    let (needs_isolation, groups) = (story.sites[turbine].needs_word, story.groups_of(turbine));
+    let (needs_isolation, groups) = (story.sites[turbine].needs_report, story.groups_of(turbine));
     Turbine { name, position: (54_000_000, 6_000_000), platform, needs_isolation, groups }
 }
 
@@ -147,11 +147,11 @@ impl People {
         let (live, now) = (nodes.lockout(host, turbine)?, nodes.now());
         let (lockout, after) = (live.id, live.retraction);
         let by = nodes.running(host)?.0.ledger().register().map_or(Giver::Operator, |_| by);
-        let word = Decision::Isolation { lockout, after, source: None };
+        let report = Decision::Isolation { lockout, after, source: None };
         let (decision, signers): (_, &[usize]) = match by {
-            Giver::Operator => (word, &[]),
-            Giver::Supervisor => (word, &[SUPERVISOR]),
-            Giver::Technician => (word, &[TECHNICIAN]),
+            Giver::Operator => (report, &[]),
+            Giver::Supervisor => (report, &[SUPERVISOR]),
+            Giver::Technician => (report, &[TECHNICIAN]),
             Giver::Provers(seconds) => {
                 let (person, lasts) = (STAFF[SUPERVISOR].0.into(), Duration::from_secs(seconds));
                 (
@@ -164,8 +164,8 @@ impl People {
         let request = Request { expires_in, ..Request::by("operator", decision) };
         let request = signed(nodes, host, signers, request)?;
         let (id, by, given_at) = (Hash::ZERO, Some(by), now + pause);
-        let word = Word { id, by, host, lockout, after, sure_at: now, given_at };
-        self.intents.push(Intent { turbine, word, request, signers, fate });
+        let report = IsolationReport { id, by, host, lockout, after, sure_at: now, given_at };
+        self.intents.push(Intent { turbine, report, request, signers, fate });
         Some(())
     }
 
@@ -187,11 +187,15 @@ impl People {
             pending.and_then(|it| ask(nodes, host, signers, Decision::Withdraw(it)));
         }
         let now = nodes.now();
-        for intent in self.intents.extract_if(.., |it| it.word.given_at <= now) {
-            let Intent { turbine, word, request, signers, fate } = intent;
-            if let Some(Ok(Call { id, .. })) = nodes.ask(word.host, request) {
-                truth.turbines[turbine].words.push(Word { id, ..word });
-                self.regrets.extend((fate == Fate::Withdrawn).then_some((word.host, id, signers)));
+        for intent in self.intents.extract_if(.., |it| it.report.given_at <= now) {
+            let Intent { turbine, report, request, signers, fate } = intent;
+            if let Some(Ok(Call { id, .. })) = nodes.ask(report.host, request) {
+                truth.turbines[turbine].reports.push(IsolationReport { id, ..report });
+                self.regrets.extend((fate == Fate::Withdrawn).then_some((
+                    report.host,
+                    id,
+                    signers,
+                )));
             }
         }
     }

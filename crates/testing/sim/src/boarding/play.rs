@@ -21,11 +21,11 @@ use crate::{Backup, PROMISED, Stewards};
 /// How often a real bridge looks.
 const ROUND: Duration = Duration::from_millis(500);
 const SLOW_FLUSH: Duration = Duration::from_millis(1500);
-/// For a word to be final, and then 15 s for every node to say safe.
+/// For an isolation report to be final, and then 15 s for every node to say safe.
 const SAFE_WITHIN: Duration = Duration::from_secs(25);
 /// For a retraction that a bridge has just been rid of to be final.
 const CALM: Duration = Duration::from_secs(3);
-/// Until then a node can't tell that a bridge has gone, and a word would rest on it.
+/// Until then a node can't tell that a bridge has gone, and an isolation report would rest on it.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -163,7 +163,7 @@ impl Play<'_> {
             it.bridges.iter().all(|bridge| bridge.is_idle(it.nodes.now())) && it.is_settled()
         })?;
         let turbines = Vec::from_iter(self.turbines().filter(|_| self.story.has_register));
-        // No part of a string is safe until each has its word.
+        // No part of a string is safe until each has its isolation report.
         let at_once = if self.story.is_a_string { self.story.sites.len() } else { 1 };
         turbines.chunks(at_once).try_for_each(|it| self.make_safe(it))
     }
@@ -419,7 +419,8 @@ impl Play<'_> {
                 bridge.stop(record);
                 bridge.host ^= 1;
                 self.bridge_moved_at = now;
-                // The other turbine rested on this bridge too, and only a word by hand retires a bridge.
+                // The other turbine rested on this bridge too, and only a manual report retires a
+                // bridge.
                 self.needs_a_person
                     .get_mut(it ^ 1)
                     .into_iter()

@@ -28,10 +28,10 @@ pub enum Shape {
     Four,
     /// Five, each linked only to the next. The last decides alone.
     Chain,
-    /// As `Three`, but the second is a guest, and linked only to the first.
+    /// As `Three`, but the second is a light peer, and linked only to the first.
     Alongside,
-    /// As `Three`, but the second is a guest, and the first's only way out.
-    BehindAGuest,
+    /// As `Three`, but the second is a light peer, and the first's only way out.
+    BehindALightPeer,
 }
 
 /// A turbine.
@@ -39,7 +39,7 @@ pub enum Shape {
 pub struct Site {
     pub source: Source,
     /// What its row says, which must change nothing.
-    pub needs_word: bool,
+    pub needs_report: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -183,7 +183,7 @@ impl Shape {
     pub(super) fn weights(self) -> &'static [u32] {
         match self {
             Shape::Pair => &[1, 5],
-            Shape::Three | Shape::Alongside | Shape::BehindAGuest => &[1, 1, 7],
+            Shape::Three | Shape::Alongside | Shape::BehindALightPeer => &[1, 1, 7],
             Shape::Chain => &[1, 1, 1, 1, 11],
             Shape::Weightless => &[0, 1, 5],
             Shape::Four => &[1; 4],
@@ -195,13 +195,13 @@ impl Shape {
         match self {
             Shape::Chain => Some(&[(0, 1), (1, 2), (2, 3), (3, 4)]),
             Shape::Alongside => Some(&[(1, 0), (0, 2)]),
-            Shape::BehindAGuest => Some(&[(0, 1), (1, 2)]),
+            Shape::BehindALightPeer => Some(&[(0, 1), (1, 2)]),
             _ => None,
         }
     }
 
-    pub(super) fn guest(self) -> Option<usize> {
-        matches!(self, Shape::Alongside | Shape::BehindAGuest).then_some(1)
+    pub(super) fn light_peer(self) -> Option<usize> {
+        matches!(self, Shape::Alongside | Shape::BehindALightPeer).then_some(1)
     }
 
     /// The first so many hosts weigh under a third, and so may lose their disks.

@@ -14,7 +14,7 @@ use super::{Denier, Giver, Site, Source, Story};
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// A plant that says nothing for so long has fallen silent, and its next `false` is news.
 const SILENCE: Duration = Duration::from_secs(21);
-/// A word that took longer to reach its bridge does not show that its plant is back.
+/// An isolation report that took longer to reach its bridge does not show that its plant is back.
 const PROMPT: Duration = Duration::from_secs(1);
 /// A bridge that is new to its node has ten seconds to connect. One that takes so long was not listening.
 const DEAF_AFTER: Duration = Duration::from_secs(12);
@@ -48,7 +48,7 @@ pub struct Record {
     /// The position of each move to the other platform.
     pub moves: Vec<u64>,
     pub has_crew: bool,
-    pub words: Vec<Word>,
+    pub reports: Vec<IsolationReport>,
     pub denials: Vec<Denial>,
     /// Those that its bridge has proposed.
     retractions: Vec<Hash>,
@@ -74,7 +74,7 @@ pub struct Run {
 
 /// "Isolated", as it was asked of a node.
 #[derive(Clone, Copy)]
-pub struct Word {
+pub struct IsolationReport {
     pub id: Hash,
     /// None for the plant.
     pub by: Option<Giver>,
@@ -164,13 +164,13 @@ impl Truth {
         let hosts = story.shape.weights().len();
         let record = |&site: &Site| {
             let ears = vec![Ear::default(); hosts];
-            let (moves, has_crew, words, denials, retractions, bridge_failed_at, run, unreported) =
+            let (moves, has_crew, reports, denials, retractions, bridge_failed_at, run, unreported) =
                 Default::default();
             Record {
                 site,
                 moves,
                 has_crew,
-                words,
+                reports,
                 denials,
                 retractions,
                 has_a_strangers_bar: false,
@@ -214,7 +214,8 @@ impl Truth {
         }
     }
 
-    /// It has lost what it took after `since`. A bridge may have brought an older word only then.
+    /// It has lost what it took after `since`. A bridge may have brought an older isolation report
+    /// only then.
     pub fn node_forgets(&mut self, now: Duration, host: usize, since: Duration) {
         let all = self.turbines.iter_mut().flat_map(|it| &mut it.denials);
         for denial in all.filter(|it| it.host == host && (it.heard_at >= since || it.by.is_none()))
@@ -247,8 +248,8 @@ impl Record {
         self.moves.push(position);
     }
 
-    pub fn bridge_hears(&mut self, now: Duration, host: usize, word: (bool, Duration)) {
-        let (is_true, said_at) = word;
+    pub fn bridge_hears(&mut self, now: Duration, host: usize, report: (bool, Duration)) {
+        let (is_true, said_at) = report;
         self.unreported.push((now, is_true, said_at));
         self.run.take_if(|it| is_true || now >= it.last_heard + SILENCE || it.host != host);
         if !is_true {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Crypto, Hash, MemberId, Now, SecretKey, StartId, Timestamp};
+use tidewatch_fleet::{Crypto, Hash, IncarnationId, MemberId, Now, SecretKey, Timestamp};
 use tidewatch_ledger::Entry;
 use tidewatch_liars::{Character, Step};
 use tidewatch_mesh::{Caps, Notice, SavedAddresses, Shapers};
@@ -130,7 +130,7 @@ pub struct Host {
     log: Log,
     observed_log: Log,
     /// As they are listed beside its key.
-    pub(crate) starts: Vec<StartId>,
+    pub(crate) starts: Vec<IncarnationId>,
     addresses: Option<SavedAddresses>,
     /// Those that motions were drafted for.
     pub(crate) next_keys: Vec<SecretKey>,

@@ -67,7 +67,8 @@ impl Trial {
         Trial::draw(seed, liars, (seed % 4 == 3).then_some(8), Vec::new())
     }
 
-    /// With plants that come and go, and faults that may outlast the minute that a word is good for.
+    /// With plants that come and go, and faults that may outlast the minute that an isolation
+    /// report is good for.
     pub fn with_isolations(seed: u64, liars: &[Character]) -> Trial {
         // The register must name honest platforms, and only a first draw of the same seed shows who lies.
         let first = Trial::draw(seed, liars, None, Vec::new());

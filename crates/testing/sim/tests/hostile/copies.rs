@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Signature, StartId, Timestamp, codec, trial};
+use tidewatch_fleet::{IncarnationId, MemberId, Signature, Timestamp, codec, trial};
 use tidewatch_ledger::Origin;
 use tidewatch_node::wire::{Abridged, Mention, Message, Parcel, Solo};
 use tidewatch_node::{Effect, Input, Payload};
-use tidewatch_order::{Cargo, Checked, Role, Signed, Slot};
+use tidewatch_order::{Checked, PayloadBlock, Role, Signed, Slot};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
 
 type Outcome = Result<(), Violation>;
 
 const LIAR: MemberId = MemberId(6);
 
-/// One bid of the liar's.
+/// One proposal block of the liar's.
 struct Copies {
     sound: Parcel,
     /// It has the true signature, and a mention that nobody can fill in.
@@ -24,19 +24,21 @@ struct Copies {
 
 fn copies(fleet: &Fleet) -> Copies {
     let view = fleet.hosts[0].node().unwrap().view();
-    let (list_round, slot) = (view.frontier() - 2, Slot { role: Role::Bid, author: LIAR });
+    let (list_round, slot) =
+        (view.frontier() - 2, Slot { role: Role::ProposalBlock, author: LIAR });
     let list = view.lists(list_round).next().unwrap().citation();
     let (height, load) = (view.at(view.frontier() + 1), Payload::default());
-    let event = Cargo { height, slot, time: Timestamp(0), list_round, list, load };
-    let bid = Checked::sign(event.clone(), &fleet.crypto, &trial::member_key(LIAR.index()));
-    let sound = Parcel::whole(Solo::Cargo(bid.signed().clone()));
-    let mentions = vec![Mention::of(Origin { author: LIAR, start: StartId(1), sequence: 1 })];
+    let event = PayloadBlock { height, slot, time: Timestamp(0), list_round, list, load };
+    let proposal_block =
+        Checked::sign(event.clone(), &fleet.crypto, &trial::member_key(LIAR.index()));
+    let sound = Parcel::whole(Solo::PayloadBlock(proposal_block.signed().clone()));
+    let mentions = vec![Mention::of(Origin { author: LIAR, start: IncarnationId(1), sequence: 1 })];
     Copies {
         abridged: Parcel {
-            abridged: Some(Abridged { hash: bid.hash(), mentions }),
+            abridged: Some(Abridged { hash: proposal_block.hash(), mentions }),
             ..sound.clone()
         },
-        spoilt: Parcel::whole(Solo::Cargo(Signed { event, signature: Signature([0; 64]) })),
+        spoilt: Parcel::whole(Solo::PayloadBlock(Signed { event, signature: Signature([0; 64]) })),
         sound,
     }
 }
@@ -83,9 +85,12 @@ fn no_copy_with_a_false_signature_is_taken_or_passed_on() -> Outcome {
         show(&mut fleet, MemberId(5), if is_held { sound.clone() } else { abridged })?;
         show(&mut fleet, LIAR, spoilt)?;
         show(&mut fleet, MemberId(5), sound.clone())?;
-        let held = fleet.hosts[0].node().unwrap().view().all_cargo(round);
-        let held = held.filter(|it| it.slot.author == LIAR && it.slot.role == Role::Bid);
-        assert_eq!(Vec::from_iter(held.map(|it| Solo::Cargo(it.signed().clone()))), [sound.event]);
+        let held = fleet.hosts[0].node().unwrap().view().payload_blocks(round);
+        let held = held.filter(|it| it.slot.author == LIAR && it.slot.role == Role::ProposalBlock);
+        assert_eq!(
+            Vec::from_iter(held.map(|it| Solo::PayloadBlock(it.signed().clone()))),
+            [sound.event]
+        );
         fleet.run(Duration::from_secs(5))?;
     }
     Ok(())

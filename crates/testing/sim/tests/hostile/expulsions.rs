@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Genesis, Hash, Height, MemberId, Purpose, Standing, StartId, Sum,
-    codec, trial,
+    Aggregate, CheckedAggregate, Crypto, Evidence, Genesis, Hash, Height, IncarnationId, MemberId,
+    Purpose, Standing, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Refounding, Request};
-use tidewatch_node::wire::{Exhibit, Message, Note};
+use tidewatch_node::wire::{EvidenceItem, Message, Note};
 use tidewatch_node::{Input, Record};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
@@ -35,12 +35,18 @@ fn lately(fleet: &Fleet, rounds: u64) -> Height {
     Height { epoch: status.epoch, round: status.round - rounds }
 }
 
-fn sign(fleet: &Fleet, author: MemberId, purpose: Purpose, at: Height, content: u16) -> CheckedSum {
+fn sign(
+    fleet: &Fleet,
+    author: MemberId,
+    purpose: Purpose,
+    at: Height,
+    content: u16,
+) -> CheckedAggregate {
     let (key, content) = (trial::member_key(author.index()), Hash::of("branch", &content));
-    fleet.crypto.sign_sum(&key, author, purpose, at, content)
+    fleet.crypto.sign_aggregate(&key, author, purpose, at, content)
 }
 
-fn fork(fleet: &Fleet, author: MemberId, height: Height) -> Vec<Sum> {
+fn fork(fleet: &Fleet, author: MemberId, height: Height) -> Vec<Aggregate> {
     [1, 2].map(|branch| sign(fleet, author, Purpose::Event, height, branch).into_inner()).into()
 }
 
@@ -55,8 +61,12 @@ fn tell(fleet: &mut Fleet, liar: MemberId, message: &Message) {
     }
 }
 
-fn show(fleet: &mut Fleet, liar: MemberId, sums: Vec<Sum>) {
-    tell(fleet, liar, &Message::Exhibits(sums.into_iter().map(Exhibit::Sum).collect()));
+fn show(fleet: &mut Fleet, liar: MemberId, aggregates: Vec<Aggregate>) {
+    tell(
+        fleet,
+        liar,
+        &Message::EvidenceItems(aggregates.into_iter().map(EvidenceItem::Aggregate).collect()),
+    );
 }
 
 /// Their nodes keep their links, and neither release nor fetch a proposal, nor sign again.
@@ -126,17 +136,17 @@ fn a_forker_accuses_itself(times: u64) -> Outcome {
     let (key, sequence) = (trial::member_key(FORKER.index()), Cell::new(0));
     let propose = |fleet: &mut Fleet, decision| {
         let sequence = sequence.replace(sequence.get() + 1);
-        let origin = Origin { author: FORKER, start: StartId(1), sequence };
+        let origin = Origin { author: FORKER, start: IncarnationId(1), sequence };
         let (made, request) = (fleet.hosts[0].clock(fleet.now()).wall, Request::by("x", decision));
         let proposal = Proposal::sign(&fleet.crypto, &key, origin, made, request);
         tell(fleet, FORKER, &Message::Note(Note::Proposal((&proposal).into())));
     };
     (0..10).for_each(|_| propose(&mut fleet, Decision::Announce(1)));
-    let sums = fork(&fleet, FORKER, lately(&fleet, 3));
-    show(&mut fleet, FORKER, sums.clone());
+    let aggregates = fork(&fleet, FORKER, lately(&fleet, 3));
+    show(&mut fleet, FORKER, aggregates.clone());
     for time in 0..30 {
         if time < times {
-            propose(&mut fleet, Decision::Expel(vec![Evidence::Sums(sums.clone())]));
+            propose(&mut fleet, Decision::Expel(vec![Evidence::Aggregates(aggregates.clone())]));
         }
         for _ in 0..20 {
             propose(&mut fleet, Decision::Announce(1));
@@ -158,8 +168,9 @@ fn control_a_forker_that_proposes_its_expulsion_once_is_expelled() -> Outcome {
     a_forker_accuses_itself(1)
 }
 
-/// 36 of 112 lie. Each branch of one fork comes in a sum in which they all count so many times.
-fn a_fork_comes_in_padded_sums(times: usize) -> Outcome {
+/// 36 of 112 lie. Each branch of one fork comes in an aggregate in which they all count so many
+/// times.
+fn a_fork_comes_in_padded_aggregates(times: usize) -> Outcome {
     let (mut fleet, mut crews) = fleet(112, 1..37)?;
     // Their nodes have signed nothing in this round, so only the one member forks.
     let height = Height { round: lately(&fleet, 0).round + 2, ..lately(&fleet, 0) };
@@ -169,13 +180,13 @@ fn a_fork_comes_in_padded_sums(times: usize) -> Outcome {
         let signed = |id| sign(&fleet, MemberId(id), Purpose::Event, height, content(id));
         let terms: Vec<_> = (1..37).map(signed).collect();
         let terms = Vec::from_iter(terms.iter().cycle().take(terms.len() * times));
-        let sum = fleet.crypto.add_sums(&terms).into_inner();
-        // To refuse such a sum is one cure, since no node then holds a branch.
-        if fleet.crypto.check_sums(&fleet.genesis.roster(), &[&sum]).is_none() {
+        let aggregate = fleet.crypto.add_aggregates(&terms).into_inner();
+        // To refuse such an aggregate is one cure, since no node then holds a branch.
+        if fleet.crypto.check_aggregates(&fleet.genesis.roster(), &[&aggregate]).is_none() {
             return Ok(());
         }
         // By whichever liars are a node's neighbours.
-        (1..37).for_each(|liar| show(&mut fleet, MemberId(liar), vec![sum.clone()]));
+        (1..37).for_each(|liar| show(&mut fleet, MemberId(liar), vec![aggregate.clone()]));
         crews.work(&mut fleet, Duration::from_secs(6))?;
     }
     crews.work(&mut fleet, PROMISED * 2)?;
@@ -184,38 +195,38 @@ fn a_fork_comes_in_padded_sums(times: usize) -> Outcome {
 }
 
 #[test]
-fn a_fork_is_proven_though_its_branches_come_in_the_largest_sums_that_a_node_takes() {
-    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX).unwrap();
+fn a_fork_is_proven_though_its_branches_come_in_the_largest_aggregates_that_a_node_takes() {
+    a_fork_comes_in_padded_aggregates(Aggregate::MULTIPLICITY_MAX).unwrap();
 }
 
 /// The one above is refused. This is the longest of its kind that is not.
 #[test]
-fn a_fork_is_proven_in_sums_that_are_just_short_enough_to_be_taken() -> Outcome {
-    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX - 1)
+fn a_fork_is_proven_in_aggregates_that_are_just_short_enough_to_be_taken() -> Outcome {
+    a_fork_comes_in_padded_aggregates(Aggregate::MULTIPLICITY_MAX - 1)
 }
 
 /// Two fork in one round. A third pads each branch, so that no two of them can be added up.
 #[test]
-fn one_fork_in_padded_sums_does_not_shield_another() -> Outcome {
+fn one_fork_in_padded_aggregates_does_not_shield_another() -> Outcome {
     let (mut fleet, mut crews) = fleet(10, 1..4)?;
     let height = Height { round: lately(&fleet, 0).round + 2, ..lately(&fleet, 0) };
     mute(&mut fleet, 1..4);
-    let (forkers, mut sums) = ([1, 2].map(MemberId), Vec::new());
+    let (forkers, mut aggregates) = ([1, 2].map(MemberId), Vec::new());
     let padding = sign(&fleet, MemberId(3), Purpose::Event, height, 0);
     for (forker, branch) in forkers.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
         let own = sign(&fleet, forker, Purpose::Event, height, branch);
-        let terms = [&[&padding; Sum::MULTIPLICITY_MAX][..], &[&own]].concat();
-        sums.push(fleet.crypto.add_sums(&terms).into_inner());
+        let terms = [&[&padding; Aggregate::MULTIPLICITY_MAX][..], &[&own]].concat();
+        aggregates.push(fleet.crypto.add_aggregates(&terms).into_inner());
     }
-    show(&mut fleet, MemberId(3), sums);
+    show(&mut fleet, MemberId(3), aggregates);
     crews.work(&mut fleet, PROMISED)?;
     forkers.into_iter().for_each(|it| assert_expelled(&fleet, it));
     Ok(())
 }
 
 #[test]
-fn control_the_same_fork_is_proven_in_sums_of_half_that_size() -> Outcome {
-    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX / 2)
+fn control_the_same_fork_is_proven_in_aggregates_of_half_that_size() -> Outcome {
+    a_fork_comes_in_padded_aggregates(Aggregate::MULTIPLICITY_MAX / 2)
 }
 
 /// With real signatures, since a refounding is checked with those.
@@ -240,8 +251,8 @@ fn refounded(has_a_fork_in_the_stall: bool, keeps_forkers: bool) -> Result<Fleet
     (SURVIVORS.end..10).for_each(|host| old.hosts[host].crash());
     old.run(WHILE)?;
     if has_a_fork_in_the_stall {
-        let sums = fork(&old, FORKER, lately(&old, 1));
-        show(&mut old, FORKER, sums);
+        let aggregates = fork(&old, FORKER, lately(&old, 1));
+        show(&mut old, FORKER, aggregates);
     }
     old.run(PROMISED * 2)?;
 
@@ -290,8 +301,8 @@ fn a_fork_in_the_stall_before_a_refounding_costs_the_vote_in_the_new_fleet() {
 
 fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
     let mut new = refounded(also_in_the_stall, true)?;
-    let sums = fork(&new, FORKER, lately(&new, 3));
-    show(&mut new, FORKER, sums);
+    let aggregates = fork(&new, FORKER, lately(&new, 3));
+    show(&mut new, FORKER, aggregates);
     new.run(LONG)?;
     assert_expelled(&new, FORKER);
     Ok(())
@@ -311,14 +322,16 @@ fn control_a_refounded_fleet_expels_if_no_accusation_was_pending() -> Outcome {
 fn both_halves_come_together(purpose: Purpose, height: impl Fn(Height) -> Height) -> Outcome {
     let (mut fleet, mut crews) = fleet(7, 1..2)?;
     let height = height(lately(&fleet, 0));
-    let sums = [1, 2].map(|it| sign(&fleet, FORKER, purpose, height, it).into_inner());
+    let aggregates = [1, 2].map(|it| sign(&fleet, FORKER, purpose, height, it).into_inner());
     assert_eq!(
-        Evidence::Sums(sums.to_vec()).verify(&fleet.crypto, &fleet.genesis.roster()),
+        Evidence::Aggregates(aggregates.to_vec()).verify(&fleet.crypto, &fleet.genesis.roster()),
         Ok(())
     );
     match purpose {
-        Purpose::Event => show(&mut fleet, FORKER, sums.into()),
-        _ => sums.into_iter().for_each(|it| tell(&mut fleet, FORKER, &Message::Attestations(it))),
+        Purpose::Event => show(&mut fleet, FORKER, aggregates.into()),
+        _ => aggregates
+            .into_iter()
+            .for_each(|it| tell(&mut fleet, FORKER, &Message::Attestations(it))),
     }
     crews.work(&mut fleet, LONG)?;
     assert_expelled(&fleet, FORKER);
@@ -428,8 +441,8 @@ fn false_halves_out_of_reach_convict_nobody_and_hide_no_true_one() -> Outcome {
     go_on_for(&mut fleet, &mut crews, 150)?;
     for height in [past, Height { round: 100_000, ..past }] {
         let mut forged = fork(&fleet, framer, height);
-        for sum in &mut forged {
-            sum.parts[0].1 = [FORKER, framed].into_iter().collect();
+        for aggregate in &mut forged {
+            aggregate.parts[0].1 = [FORKER, framed].into_iter().collect();
         }
         show(&mut fleet, framer, forged);
         crews.work(&mut fleet, PROMISED)?;
@@ -437,7 +450,7 @@ fn false_halves_out_of_reach_convict_nobody_and_hide_no_true_one() -> Outcome {
     }
     let forged = fork(&fleet, framer, past).remove(0).signature;
     let second = sign(&fleet, FORKER, Purpose::Event, past, 1).into_inner();
-    show(&mut fleet, framer, vec![Sum { signature: forged, ..second }]);
+    show(&mut fleet, framer, vec![Aggregate { signature: forged, ..second }]);
     show_second_branches(&mut fleet, past);
     crews.work(&mut fleet, WHILE)?;
     assert_expelled(&fleet, FORKER);
@@ -464,8 +477,8 @@ fn show_each_half_to_one_node_after(decoys: u64) {
     };
     let decoys = (0..decoys).flat_map(|at| [(0, decoy(at)), (2, decoy(at))]);
     let halves = [0, 2].into_iter().zip(fork(&fleet, FORKER, height));
-    for (host, sum) in Vec::from_iter(decoys.chain(halves)) {
-        let bytes = codec::encode(&Message::Exhibits(vec![sum.into()]));
+    for (host, aggregate) in Vec::from_iter(decoys.chain(halves)) {
+        let bytes = codec::encode(&Message::EvidenceItems(vec![aggregate.into()]));
         let input = Input::Received { peer: FORKER, bytes };
         let clock = fleet.hosts[host].clock(fleet.now());
         fleet.hosts[host].node_mut().unwrap().step(clock, input, &mut Vec::new());
@@ -476,10 +489,10 @@ fn show_each_half_to_one_node_after(decoys: u64) {
 
 /// By the forker's link.
 fn show_to(fleet: &mut Fleet, host: usize, (purpose, height): (Purpose, Height), branch: u16) {
-    let sum = sign(fleet, FORKER, purpose, height, branch).into_inner();
+    let aggregate = sign(fleet, FORKER, purpose, height, branch).into_inner();
     let bytes = codec::encode(&match purpose {
-        Purpose::Event => Message::Exhibits(vec![sum.into()]),
-        _ => Message::Attestations(sum),
+        Purpose::Event => Message::EvidenceItems(vec![aggregate.into()]),
+        _ => Message::Attestations(aggregate),
     });
     let (clock, input) =
         (fleet.hosts[host].clock(fleet.now()), Input::Received { peer: FORKER, bytes });

@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    Claim, Crypto, Equivocation, Evidence, Hash, Height, MemberId, Purpose, Round, SecretKey,
-    SignedClaim, StartId, Sum, Timestamp, codec, trial,
+    Aggregate, Claim, Crypto, Equivocation, Evidence, Hash, Height, IncarnationId, MemberId,
+    Purpose, Round, SecretKey, SignedClaim, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Parcel, Solo};
+use tidewatch_node::wire::{EvidenceItem, Message, Note, Parcel, RoundBlocks, Solo};
 use tidewatch_node::{Effect, Events, Input, Lane, Payload, Record};
 use tidewatch_order::{
-    Beat, Cargo, Checked, Citation, List, Parents, Role, Slot, View, floor_below,
+    Checked, Citation, List, Parents, PayloadBlock, Role, RoundBlock, Slot, View, floor_below,
 };
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
 
@@ -26,14 +26,16 @@ fn send(peer: MemberId, message: &Message) -> Effect {
 }
 
 /// The liar's own, if its node has just signed one.
-fn beat_signed(effects: &[Effect]) -> Option<Beat> {
-    let is_own = |it: &Events| matches!(&it.sums[..], [sum] if sum.signers().iter().eq([LIAR]));
-    events_logged(effects).into_iter().find(is_own)?.beats.pop()
+fn round_block_signed(effects: &[Effect]) -> Option<RoundBlock> {
+    let is_own = |it: &Events| matches!(&it.aggregates[..], [aggregate] if aggregate.signers().iter().eq([LIAR]));
+    events_logged(effects).into_iter().find(is_own)?.round_blocks.pop()
 }
 
-fn liars_sum(crypto: &Crypto, beat: &Beat) -> Sum {
+fn liars_aggregate(crypto: &Crypto, round_block: &RoundBlock) -> Aggregate {
     let key = trial::member_key(LIAR.index());
-    crypto.sign_sum(&key, LIAR, Purpose::Event, beat.height, beat.hash()).into_inner()
+    crypto
+        .sign_aggregate(&key, LIAR, Purpose::Event, round_block.height, round_block.hash())
+        .into_inner()
 }
 
 /// With the liar switched off and every link sound, a new lockout must become final.
@@ -70,8 +72,9 @@ fn bulky_forgery(crypto: &Crypto, origin: Origin) -> Proposal {
     forgery
 }
 
-/// The liar sends an everyday proposal to everyone. Its next bid carries a bulky forgery, which
-/// only half of the fleet is sent whole. It signs nothing twice, and uses no link but its own.
+/// The liar sends an everyday proposal to everyone. Its next proposal block carries a bulky
+/// forgery, which only half of the fleet is sent whole. It signs nothing twice, and uses no link
+/// but its own.
 fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
@@ -87,24 +90,26 @@ fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcom
         }
         let before = out.len();
         node.step(now, input, out);
-        let Some(beat) = beat_signed(&out[before..]) else { return };
+        let Some(round_block) = round_block_signed(&out[before..]) else { return };
         has_struck = true;
 
-        let origin = Origin { author: LIAR, start: StartId(1), sequence: 0 };
+        let origin = Origin { author: LIAR, start: IncarnationId(1), sequence: 0 };
         let request = Request::by("crew", Decision::Lockout { turbine: "LIAR".into() });
         let everyday = Proposal::sign(&crypto, &key, origin, now.wall, request);
         let claimed = Origin { sequence: u64::from(!shares_the_origin), ..origin };
         let proposals = vec![(&bulky_forgery(&crypto, claimed)).into()];
-        let bid = Cargo {
-            height: beat.height,
-            slot: Slot { role: Role::Bid, author: LIAR },
+        let proposal_block = PayloadBlock {
+            height: round_block.height,
+            slot: Slot { role: Role::ProposalBlock, author: LIAR },
             time: now.wall,
-            list_round: beat.height.round - 2,
-            list: beat.list.unwrap(),
+            list_round: round_block.height.round - 2,
+            list: round_block.list.unwrap(),
             load: Payload { proposals, ..Payload::default() },
         };
-        let bid = Solo::Cargo(Checked::sign(bid, &crypto, &key).signed().clone());
-        let parcels = [Parcel::whole(bid.clone()), Parcel::mentioning(bid, |_| true)];
+        let proposal_block =
+            Solo::PayloadBlock(Checked::sign(proposal_block, &crypto, &key).signed().clone());
+        let parcels =
+            [Parcel::whole(proposal_block.clone()), Parcel::mentioning(proposal_block, |_| true)];
         let events = parcels.map(|parcel| Message::Parcel(parcel.into()));
 
         let (grid, peers) = (node.mesh().grid(), node.mesh().neighbours());
@@ -159,7 +164,7 @@ fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
     }
     crews.work(&mut fleet, WHILE)?;
 
-    let (crypto, mut false_total) = (fleet.crypto.clone(), None::<Beats>);
+    let (crypto, mut false_total) = (fleet.crypto.clone(), None::<RoundBlocks>);
     fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
         let peers = node.mesh().neighbours().clone();
         if let Some(total) = &false_total {
@@ -176,12 +181,18 @@ fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
         }
         let before = out.len();
         node.step(now, input, out);
-        let Some(beat) = beat_signed(&out[before..]) else { return };
-        let bodies = [1, 2].map(|time| Beat { time: Timestamp(time), ..beat.clone() });
+        let Some(round_block) = round_block_signed(&out[before..]) else { return };
+        let bodies = [1, 2].map(|time| RoundBlock { time: Timestamp(time), ..round_block.clone() });
         let parts = vec![(bodies[0].hash(), node.view().voters().clone())];
-        false_total = Beats::spelt(&Sum { parts, ..liars_sum(&crypto, &bodies[0]) }, &bodies);
-        let branch =
-            |body| Message::Beats(Beats::spelt(&liars_sum(&crypto, body), &bodies).unwrap());
+        false_total = RoundBlocks::spelt(
+            &Aggregate { parts, ..liars_aggregate(&crypto, &bodies[0]) },
+            &bodies,
+        );
+        let branch = |body| {
+            Message::RoundBlocks(
+                RoundBlocks::spelt(&liars_aggregate(&crypto, body), &bodies).unwrap(),
+            )
+        };
         out.extend(
             peers.iter().zip(bodies.iter().cycle()).map(|(peer, it)| send(peer, &branch(it))),
         );
@@ -219,9 +230,13 @@ fn a_machine_is_replaced(replays: bool) -> Outcome {
         let is_tick = input == Input::Tick;
         node.step(now, input, out);
         // What member 0 truly signed, with its first key, in the fleet's first round.
-        for Events { sums, .. } in events_logged(&out[before..]) {
-            if old.is_none() && sums.iter().any(|sum| sum.signers().contains(replaced)) {
-                *old = Some(Message::Exhibits(sums.into_iter().map(Exhibit::Sum).collect()));
+        for Events { aggregates, .. } in events_logged(&out[before..]) {
+            if old.is_none()
+                && aggregates.iter().any(|aggregate| aggregate.signers().contains(replaced))
+            {
+                *old = Some(Message::EvidenceItems(
+                    aggregates.into_iter().map(EvidenceItem::Aggregate).collect(),
+                ));
             }
         }
         if silent && replays && is_tick && node.mesh().neighbours().contains(replaced) {
@@ -263,29 +278,37 @@ fn view(fleet: &Fleet, host: usize) -> &View<Payload> {
     fleet.hosts[host].node().unwrap().view()
 }
 
-/// A list of the liar's that names its beat, and its beat on that list. Nothing until the round has a quorum.
-fn next_in_line(fleet: &Fleet, beat: &Beat) -> Option<(Checked<List<Payload>>, Beat)> {
-    let height = beat.height;
+/// A list of the liar's that names its round block, and its round block on that list. Nothing until
+/// the round has a quorum.
+fn next_in_line(
+    fleet: &Fleet,
+    round_block: &RoundBlock,
+) -> Option<(Checked<List<Payload>>, RoundBlock)> {
+    let height = round_block.height;
     let mut parents = BTreeMap::from_iter(view(fleet, 0).listable(height.round)?.0);
-    parents.insert(beat.hash(), [LIAR].into_iter().collect());
+    parents.insert(round_block.hash(), [LIAR].into_iter().collect());
     let parents = Parents(Vec::from_iter(parents));
     let (members, digest) = (parents.members().unwrap(), parents.digest());
     let list = List { height, author: LIAR, members, digest, load: Payload::default() };
     let list = Checked::sign(list, &fleet.crypto, &trial::member_key(LIAR.index()));
     let height = Height { round: height.round + 2, ..height };
-    let next = Beat { height, list: Some(list.citation()), ..beat.clone() };
+    let next = RoundBlock { height, list: Some(list.citation()), ..round_block.clone() };
     Some((list, next))
 }
 
 /// Hands each of the half what it has yet to take of the liar's line.
-fn show_line(fleet: &mut Fleet, beats: &[Beat], lists: &[Checked<List<Payload>>]) {
+fn show_line(fleet: &mut Fleet, round_blocks: &[RoundBlock], lists: &[Checked<List<Payload>>]) {
     for host in HALF {
         let (held, mut messages) = (view(fleet, host), Vec::new());
-        for beat in beats.iter().filter(|it| !held.authors(it.height.round).contains(LIAR)) {
-            // A list out of turn is taken only as an answer. A beat that leaves out its hash has it asked for.
-            let sum = liars_sum(&fleet.crypto, beat);
+        for round_block in
+            round_blocks.iter().filter(|it| !held.authors(it.height.round).contains(LIAR))
+        {
+            // A list out of turn is taken only as an answer. A round block that leaves out its hash
+            // has it asked for.
+            let aggregate = liars_aggregate(&fleet.crypto, round_block);
             messages.extend(
-                Beats::pack(&sum, |_| Some(beat), |_, it| it != Hash::ZERO).map(Message::Beats),
+                RoundBlocks::pack(&aggregate, |_| Some(round_block), |_, it| it != Hash::ZERO)
+                    .map(Message::RoundBlocks),
             );
         }
         for list in lists.iter().filter(|it| held.list(it.height.round, it.citation()).is_none()) {
@@ -301,8 +324,9 @@ fn show_line(fleet: &mut Fleet, beats: &[Beat], lists: &[Checked<List<Payload>>]
 }
 
 /// For a while no attestation reaches an honest node, so none certifies anything. The liar has them
-/// all, and gives the first certificate to half of the fleet alone. So many checkpoints later it shows
-/// that half a line of its own beats and lists, which begins in their floor with a beat on no list.
+/// all, and gives the first certificate to half of the fleet alone. So many checkpoints later it
+/// shows that half a line of its own round blocks and lists, which begins in their floor with a
+/// round block on no list.
 fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
@@ -348,9 +372,9 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
             if *is_lossy.lock().unwrap()
                 && let Input::Received { peer, bytes } = &input
-                && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
+                && let Ok(Message::Attestations(aggregate)) = codec::decode(bytes)
             {
-                return held.push((sum.height, *peer, bytes.clone()));
+                return held.push((aggregate.height, *peer, bytes.clone()));
             }
             // The other half hears no summary in that while, and so of no certificate.
             if *is_lossy.lock().unwrap()
@@ -381,19 +405,21 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
 
     let height = Height { epoch: 0, round: floor_below(certified) };
     let list = Some(Citation { author: LIAR, hash: Hash::ZERO });
-    let (mut beats, mut lists) =
-        (vec![Beat { height, time: Timestamp(0), list, cargo: [].into() }], Vec::new());
-    let is_named = |fleet: &Fleet, beat: &Beat| {
-        let mut lists = view(fleet, 0).lists(beat.height.round);
+    let (mut round_blocks, mut lists) = (
+        vec![RoundBlock { height, time: Timestamp(0), list, payload_blocks: [].into() }],
+        Vec::new(),
+    );
+    let is_named = |fleet: &Fleet, round_block: &RoundBlock| {
+        let mut lists = view(fleet, 0).lists(round_block.height.round);
         lists.any(|it| it.author != LIAR && it.members.contains(LIAR))
     };
-    while !beats.iter().any(|beat| is_named(&fleet, beat)) {
+    while !round_blocks.iter().any(|round_block| is_named(&fleet, round_block)) {
         assert!(fleet.now() < PROMISED * 5, "no honest list has named the liar's line");
-        while let Some((list, next)) = next_in_line(&fleet, &beats[lists.len()]) {
+        while let Some((list, next)) = next_in_line(&fleet, &round_blocks[lists.len()]) {
             lists.push(list);
-            beats.push(next);
+            round_blocks.push(next);
         }
-        show_line(&mut fleet, &beats, &lists);
+        show_line(&mut fleet, &round_blocks, &lists);
         fleet.run(Duration::from_millis(200))?;
     }
     fleet.run(Duration::from_secs(10))?;

@@ -78,7 +78,7 @@ fn assert_bounded(
     Ok(())
 }
 
-/// Each dies just as its beat has left, so that all still count on it.
+/// Each dies just as its round block has left, so that all still count on it.
 #[test]
 fn killing_the_three_who_are_due_to_list_round_after_round_costs_a_bounded_wait() -> Outcome {
     let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;

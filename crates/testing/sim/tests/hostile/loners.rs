@@ -1,5 +1,6 @@
-//! Members who keep signing bodies of their own have their beats set aside. That must spare the rest
-//! work, and neither hold up a quorum that needs them nor hide a fork. All times are simulated.
+//! Members who keep signing bodies of their own have their round blocks set aside. That must spare
+//! the rest work, and neither hold up a quorum that needs them nor hide a fork. All times are
+//! simulated.
 
 use std::time::Duration;
 
@@ -61,7 +62,7 @@ fn loners_are_listed_only_as_a_quorum_needs_them_and_stay_live() -> Outcome {
 }
 
 #[test]
-fn liars_who_shun_candidacies_in_packs_are_left_out_of_honest_lists() -> Outcome {
+fn liars_who_shun_candidate_blocks_in_packs_are_left_out_of_honest_lists() -> Outcome {
     let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;
     loners().iter().for_each(|liar| fleet.hosts[liar.index()].corrupt(Character::Mingle));
     crews.work(&mut fleet, Duration::from_secs(25))?;

@@ -7,11 +7,11 @@ mod listers;
 mod loners;
 mod newcomers;
 mod progress;
+mod roll_call_messages;
 mod short_cuts;
 mod thirds;
 mod trust;
 mod whispers;
-mod words;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -36,15 +36,21 @@ fn after_an_admission(newcomer_attests: bool) -> Result<Fleet, Violation> {
         node.step(now, input, out);
         for effect in &mut out[before..] {
             if let Effect::Send { bytes, .. } = effect
-                && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
+                && let Ok(Message::Attestations(aggregate)) = codec::decode(bytes)
                 && newcomer_attests
-                && (sum.height.epoch, node.ledger().roster().epoch) == (0, 1)
+                && (aggregate.height.epoch, node.ledger().roster().epoch) == (0, 1)
             {
                 let sign = |id: MemberId| {
                     let key = trial::member_key(id.index());
-                    crypto.sign_sum(&key, id, Purpose::Attestation, sum.height, sum.parts[0].0)
+                    crypto.sign_aggregate(
+                        &key,
+                        id,
+                        Purpose::Attestation,
+                        aggregate.height,
+                        aggregate.parts[0].0,
+                    )
                 };
-                let both = crypto.add_sums(&[&sign(node.me()), &sign(NEWCOMER)]);
+                let both = crypto.add_aggregates(&[&sign(node.me()), &sign(NEWCOMER)]);
                 *bytes = codec::encode(&Message::Attestations(both.into_inner()));
             }
         }
@@ -103,7 +109,7 @@ fn control_both_hold_if_the_newcomer_does_not_attest() -> Outcome {
     a_later_lockout_can_be_proven(false).and(a_dark_vessel_returns(false))
 }
 
-/// Whoever got such a sum would take the relay for a forger.
+/// Whoever got such an aggregate would take the relay for a forger.
 #[test]
 fn no_relay_passes_on_what_a_newcomer_attests_of_the_epoch_before_it() -> Outcome {
     let mut fleet = Fleet::started(Layout::new(MEMBERS, Profile::GEO), 1);
@@ -119,14 +125,19 @@ fn no_relay_passes_on_what_a_newcomer_attests_of_the_epoch_before_it() -> Outcom
             node.step(now, input, out);
             for effect in &mut out[before..] {
                 let Effect::Send { bytes, .. } = effect else { continue };
-                let Ok(Message::Attestations(sum)) = codec::decode(bytes) else { continue };
+                let Ok(Message::Attestations(aggregate)) = codec::decode(bytes) else { continue };
                 if node.me() == NEWCOMER {
                     let (key, past) = (trial::member_key(MEMBERS), Height { epoch: 0, round: 12 });
-                    let own =
-                        crypto.sign_sum(&key, NEWCOMER, Purpose::Attestation, past, sum.parts[0].0);
+                    let own = crypto.sign_aggregate(
+                        &key,
+                        NEWCOMER,
+                        Purpose::Attestation,
+                        past,
+                        aggregate.parts[0].0,
+                    );
                     *bytes = codec::encode(&Message::Attestations(own.into_inner()));
                     sent.store(true, Relaxed);
-                } else if sum.height.epoch == 0 && sum.signers().contains(NEWCOMER) {
+                } else if aggregate.height.epoch == 0 && aggregate.signers().contains(NEWCOMER) {
                     passed_on.store(true, Relaxed);
                 }
             }

@@ -13,9 +13,11 @@ use tidewatch_ledger::{Certificate, Ledger};
 use tidewatch_liars::Step;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Beats, Crowd, Message, Note, Parcel, Solo, Summary, Word};
+use tidewatch_node::wire::{
+    Crowd, Message, Note, Parcel, RollCallMessage, RoundBlocks, Solo, Summary,
+};
 use tidewatch_node::{Capacity, Config, Effect, Events, Input, Lane, Node, Payload, State, Status};
-use tidewatch_order::{Beat, Cargo, Checked, Citation, Role, Slot};
+use tidewatch_order::{Checked, Citation, PayloadBlock, Role, RoundBlock, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -176,42 +178,52 @@ enum Abuse {
     None,
     /// It signs each round once, so many rounds early.
     Early { rounds: u64 },
-    /// It fills its uplink with its beats, which name so many bids, and with its bids, which carry
-    /// such a beat as their unsigned total.
+    /// It fills its uplink with its round blocks, which name so many proposal blocks, and with its
+    /// proposal blocks, which carry such a round block as their unsigned total.
     Padded { names: u16 },
     /// The same bytes, in a form that no relay passes on.
     Unrelayed { names: u16 },
-    /// It says the longest words of a roll call that hold, as often as they are taken.
+    /// It says the longest roll-call messages that hold, as often as they are taken.
     Wordy,
 }
 
-fn body(me: MemberId, height: Height, names: u16) -> Beat {
+fn body(me: MemberId, height: Height, names: u16) -> RoundBlock {
     let mut rng = ChaCha8Rng::seed_from_u64(height.round << 16 | u64::from(me.0));
-    let name = |id| (Slot { role: Role::Bid, author: MemberId(id) }, Hash(rng.random()));
-    Beat { height, time: Timestamp(0), list: None, cargo: (0..names).map(name).collect() }
+    let name = |id| (Slot { role: Role::ProposalBlock, author: MemberId(id) }, Hash(rng.random()));
+    RoundBlock {
+        height,
+        time: Timestamp(0),
+        list: None,
+        payload_blocks: (0..names).map(name).collect(),
+    }
 }
 
 /// It has a true signature. It is its author's only one for that round, so it convicts nobody.
-fn beat(config: &Config, me: MemberId, height: Height, names: u16) -> Beats {
+fn round_block(config: &Config, me: MemberId, height: Height, names: u16) -> RoundBlocks {
     let body = body(me, height, names);
-    let sum = config.crypto.sign_sum(&config.key, me, Purpose::Event, height, body.hash());
-    Beats::spelt(&sum, &[body]).unwrap()
+    let aggregate =
+        config.crypto.sign_aggregate(&config.key, me, Purpose::Event, height, body.hash());
+    RoundBlocks::spelt(&aggregate, &[body]).unwrap()
 }
 
 /// Nor does this.
-fn padded_bid(config: &Config, author: MemberId, height: Height, names: u16) -> Message {
-    let (slot, list) = (Slot { role: Role::Bid, author }, Citation { author, hash: Hash::ZERO });
+fn padded_proposal_block(config: &Config, author: MemberId, height: Height, names: u16) -> Message {
+    let (slot, list) =
+        (Slot { role: Role::ProposalBlock, author }, Citation { author, hash: Hash::ZERO });
     let (time, list_round) = (Timestamp(0), height.round - 1);
-    let bid = Cargo { height, slot, time, list_round, list, load: Payload::default() };
-    let event = Solo::Cargo(Checked::sign(bid, &config.crypto, &config.key).signed().clone());
-    let total = Some(beat(config, author, height, names));
+    let proposal_block =
+        PayloadBlock { height, slot, time, list_round, list, load: Payload::default() };
+    let event = Solo::PayloadBlock(
+        Checked::sign(proposal_block, &config.crypto, &config.key).signed().clone(),
+    );
+    let total = Some(round_block(config, author, height, names));
     Message::Parcel(Parcel { total, ..Parcel::whole(event) }.into())
 }
 
-fn word(config: &Config, author: MemberId, serial: u32) -> Word {
+fn roll_call_message(config: &Config, author: MemberId, serial: u32) -> RollCallMessage {
     let callers: MemberSet = (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
     let crowd = Crowd { callers, tags: Hash::ZERO, rounds: [0; _] };
-    let mut word = Word {
+    let mut roll_call_message = RollCallMessage {
         author,
         serial,
         call: None,
@@ -221,8 +233,9 @@ fn word(config: &Config, author: MemberId, serial: u32) -> Word {
         attestation: None,
         signature: Signature([0; 64]),
     };
-    word.signature = config.crypto.sign(&config.key, Purpose::Word, word.digest());
-    word
+    roll_call_message.signature =
+        config.crypto.sign(&config.key, Purpose::Notice, roll_call_message.digest());
+    roll_call_message
 }
 
 /// It follows the fleet, and casts no vote. `from` is a round that its node has not signed.
@@ -255,15 +268,20 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
             Abuse::Wordy => {
                 if now.uptime >= spent_until {
                     (turn, spent_until) = (turn + 1, now.uptime + Duration::from_millis(1500));
-                    let word = Message::Note(Note::Word(word(&config, me, turn as u32).into()));
+                    let roll_call_message = Message::Note(Note::RollCallMessage(
+                        roll_call_message(&config, me, turn as u32).into(),
+                    ));
                     let row = mesh.grid().relays(mesh.grid().lines_of(me).next().unwrap());
-                    out.extend(row.filter(|&it| it != me).map(|it| send(it, Lane::Control, &word)));
+                    out.extend(
+                        row.filter(|&it| it != me)
+                            .map(|it| send(it, Lane::Control, &roll_call_message)),
+                    );
                 }
             }
             Abuse::Early { rounds } => {
                 while signed < frontier + rounds {
                     signed += 1;
-                    let early = Message::Beats(beat(&config, me, at(signed), 0));
+                    let early = Message::RoundBlocks(round_block(&config, me, at(signed), 0));
                     out.extend(relays.iter().map(|&relay| send(relay, Lane::Control, &early)));
                 }
             }
@@ -273,13 +291,13 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
                     let round = frontier + 1 + (turn / relays.len()) as u64 % 8;
                     let message = match abuse {
                         Abuse::Unrelayed { .. } => {
-                            let beats = vec![body(me, at(round), names)];
-                            Message::Events(Events { beats, ..Events::at(at(round)) })
+                            let round_blocks = vec![body(me, at(round), names)];
+                            Message::Events(Events { round_blocks, ..Events::at(at(round)) })
                         }
                         _ if turn / relays.len() % 3 == 0 => {
-                            Message::Beats(beat(&config, me, at(round), names))
+                            Message::RoundBlocks(round_block(&config, me, at(round), names))
                         }
-                        _ => padded_bid(&config, me, at(round), names),
+                        _ => padded_proposal_block(&config, me, at(round), names),
                     };
                     let takes = codec::encoded_len(&message) as f64 / BYTES_S;
                     spent_until = now.uptime + Duration::from_secs_f64(takes);
@@ -387,7 +405,7 @@ fn liars_under_a_third_that_pad_their_hints_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((64, 3), Abuse::Padded { names: 1500 })
 }
 
-/// Their bids are then just short of the longest parcel that is passed on.
+/// Their proposal blocks are then just short of the longest parcel that is passed on.
 #[test]
 fn liars_under_a_third_that_pad_their_hints_only_so_far_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((64, 3), Abuse::Padded { names: 220 })
@@ -398,16 +416,16 @@ fn control_liars_under_a_third_that_send_as_much_unrelayed_do_not_stop_the_fleet
     assert_decisions_go_on((64, 3), Abuse::Unrelayed { names: 1500 })
 }
 
-/// What the words cost each node grows with the square of the fleet.
+/// What the roll-call messages cost each node grows with the square of the fleet.
 #[test]
 #[ignore = "it takes a quarter of an hour of one core"]
-fn liars_that_pad_the_words_of_a_roll_call_do_not_stop_the_fleet() -> Outcome {
+fn liars_that_pad_the_roll_call_messages_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((256, 5), Abuse::Wordy)
 }
 
 #[test]
 #[ignore = "it takes some minutes of one core"]
-fn control_as_many_liars_that_say_no_word_do_not_stop_the_fleet() -> Outcome {
+fn control_as_many_liars_that_say_no_roll_call_message_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((256, 5), Abuse::None)
 }
 
@@ -422,8 +440,8 @@ fn two_liars_in_a_line_can_not_make_its_relay_send_too_long_a_message() -> Outco
         let host = &mut fleet.hosts[liar];
         let (peer, config) = (host.member, host.config.clone());
         host.is_captured = true;
-        let own = Message::Beats(beat(&config, peer, height, 4096));
-        for message in [own, padded_bid(&config, peer, height, 4096)] {
+        let own = Message::RoundBlocks(round_block(&config, peer, height, 4096));
+        for message in [own, padded_proposal_block(&config, peer, height, 4096)] {
             let bytes = codec::encode(&message);
             assert!(bytes.len() < tidewatch_node::MESSAGE_BYTES_MAX);
             let clock = fleet.hosts[relay].clock(fleet.now());

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, codec, trial};
-use tidewatch_liars::{Character, read_beats};
+use tidewatch_fleet::{
+    Aggregate, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, codec, trial,
+};
+use tidewatch_liars::{Character, read_round_blocks};
 use tidewatch_node::wire::{
-    Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo, Summary, Wanted,
+    EvidenceItem, Inventory, Message, Note, Parcel, Rumour, Solo, Summary, Wanted,
 };
 use tidewatch_node::{Effect, Events, Input, Lane, Payload};
 use tidewatch_order::{Checked, List, Parents};
@@ -34,7 +36,8 @@ fn lose(fleet: &mut Fleet, host: usize, is_lost: fn(&Message) -> bool) {
     }));
 }
 
-/// All that a host sends from now on. A sum that it pushes is given bare, as only its view can read that.
+/// All that a host sends from now on. An aggregate that it pushes is given bare, as only its view
+/// can read that.
 fn tap(fleet: &mut Fleet, host: usize) -> Receiver<Message> {
     let (tell, sent) = mpsc::channel();
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
@@ -43,8 +46,10 @@ fn tap(fleet: &mut Fleet, host: usize) -> Receiver<Message> {
         for effect in &out[before..] {
             if let Effect::Send { bytes, .. } = effect {
                 let _ = tell.send(match codec::decode(bytes).unwrap() {
-                    Message::Beats(beats) => read_beats(node.view(), &beats)
-                        .map_or(Message::Beats(beats), |it| pushed(it.0)),
+                    Message::RoundBlocks(round_blocks) => {
+                        read_round_blocks(node.view(), &round_blocks)
+                            .map_or(Message::RoundBlocks(round_blocks), |it| pushed(it.0))
+                    }
                     message => message,
                 });
             }
@@ -60,23 +65,27 @@ fn slip_in(fleet: &mut Fleet, from: usize, message: &Message) {
     fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
 }
 
-fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Sum {
+fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Aggregate {
     let (key, signer) = (trial::member_key(signer), MemberId(signer as u16));
-    fleet.crypto.sign_sum(&key, signer, Purpose::Event, height, body).into_inner()
+    fleet.crypto.sign_aggregate(&key, signer, Purpose::Event, height, body).into_inner()
 }
 
-fn pushed(sum: Sum) -> Message {
-    Message::Exhibits(vec![sum.into()])
+fn pushed(aggregate: Aggregate) -> Message {
+    Message::EvidenceItems(vec![aggregate.into()])
 }
 
-fn sums_in(sent: &Receiver<Message>) -> Vec<Sum> {
-    let sum = |exhibit| if let Exhibit::Sum(sum) = exhibit { Some(sum) } else { None };
-    let sums = |message| match message {
-        Message::Events(events) | Message::Round(events) => events.sums,
-        Message::Exhibits(exhibits) => exhibits.into_iter().filter_map(sum).collect(),
+fn aggregates_in(sent: &Receiver<Message>) -> Vec<Aggregate> {
+    let aggregate = |evidence_item| {
+        if let EvidenceItem::Aggregate(aggregate) = evidence_item { Some(aggregate) } else { None }
+    };
+    let aggregates = |message| match message {
+        Message::Events(events) | Message::Round(events) => events.aggregates,
+        Message::EvidenceItems(evidence_items) => {
+            evidence_items.into_iter().filter_map(aggregate).collect()
+        }
         _ => Vec::new(),
     };
-    sent.try_iter().flat_map(sums).collect()
+    sent.try_iter().flat_map(aggregates).collect()
 }
 
 /// Gives the longest that a host then stayed in one round.
@@ -181,13 +190,13 @@ fn whole_rounds_alone_end_the_halt_of_a_fork_with_false_hints() {
 
 #[test]
 fn a_needed_member_that_gets_no_event_unasked_keeps_decisions_going() -> Outcome {
-    a_needed_member_loses(|it| matches!(it, Message::Beats(_) | Message::Parcel(_)))
+    a_needed_member_loses(|it| matches!(it, Message::RoundBlocks(_) | Message::Parcel(_)))
 }
 
 #[test]
 fn so_does_one_that_gets_nothing_but_whole_rounds() {
     a_needed_member_loses(|it| {
-        matches!(it, Message::Beats(_) | Message::Parcel(_) | Message::Events(_))
+        matches!(it, Message::RoundBlocks(_) | Message::Parcel(_) | Message::Events(_))
     })
     .unwrap();
 }
@@ -215,7 +224,7 @@ fn an_island_with_no_quorum_spends_next_to_nothing_on_ways_out() -> Outcome {
             Message::Want(_)
                 | Message::Events(_)
                 | Message::Round(_)
-                | Message::Note(Note::Word(_))
+                | Message::Note(Note::RollCallMessage(_))
         )
     };
     let sizes =
@@ -226,30 +235,35 @@ fn an_island_with_no_quorum_spends_next_to_nothing_on_ways_out() -> Outcome {
     Ok(())
 }
 
-/// How many of a liar's words one of its neighbours passes on in two minutes, with so many dark.
-fn words_passed_on(members: usize, dark: usize) -> Result<usize, Violation> {
+/// How many of a liar's roll-call messages one of its neighbours passes on in two minutes, with so
+/// many dark.
+fn roll_call_messages_passed_on(members: usize, dark: usize) -> Result<usize, Violation> {
     let mut fleet = live_fleet(members)?;
     fleet.hosts[members - dark..].iter_mut().for_each(|host| host.crash());
-    fleet.hosts[LIAR].corrupt(Character::WordFlood);
+    fleet.hosts[LIAR].corrupt(Character::RollCallFlood);
     let sent = tap(&mut fleet, 0);
     fleet.run(2 * MINUTE)?;
     let serial = |message| match message {
-        Message::Note(Note::Word(word)) if word.author.index() == LIAR => Some(word.serial),
+        Message::Note(Note::RollCallMessage(roll_call_message))
+            if roll_call_message.author.index() == LIAR =>
+        {
+            Some(roll_call_message.serial)
+        }
         _ => None,
     };
     Ok(sent.try_iter().filter_map(serial).collect::<BTreeSet<_>>().len())
 }
 
 #[test]
-fn no_word_of_a_roll_call_is_passed_on_while_rounds_go_on() -> Outcome {
-    assert_eq!(words_passed_on(16, 0)?, 0);
+fn no_roll_call_message_is_passed_on_while_rounds_go_on() -> Outcome {
+    assert_eq!(roll_call_messages_passed_on(16, 0)?, 0);
     Ok(())
 }
 
 /// It says 80, of 2.7 kB each.
 #[test]
-fn in_a_stall_a_liars_words_are_passed_on_only_within_its_share_of_bytes() -> Outcome {
-    let passed_on = words_passed_on(64, 40)?;
+fn in_a_stall_a_liars_roll_call_messages_are_passed_on_only_within_its_share_of_bytes() -> Outcome {
+    let passed_on = roll_call_messages_passed_on(64, 40)?;
     assert!((1..50).contains(&passed_on), "{passed_on} were passed on");
     Ok(())
 }
@@ -292,8 +306,8 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
 
 /// Whoever has yet to see that epoch end would take the node for a forger.
 #[test]
-fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_passes_on() -> Outcome
-{
+fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_aggregate_that_a_node_passes_on()
+-> Outcome {
     let (mut fleet, mut stewards, newcomer) = (live_fleet(7)?, Stewards::default(), 7);
     let admission = stewards.admission(&mut fleet, 1, true);
     fleet.hosts[newcomer].is_captured = true;
@@ -313,35 +327,39 @@ fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_pas
     let everyone = (0..=newcomer as u16).map(MemberId).collect();
     slip_in(&mut fleet, 2, &Message::Orphans(Rumour::Want(last, everyone, Vec::new())));
     fleet.run(Duration::from_secs(1))?;
-    let mut old = sums_in(&sent);
-    old.retain(|sum| sum.height == last);
-    let holds = |sum| fleet.crypto.check_sums(&fleet.genesis.roster(), &[sum]).is_some();
+    let mut old = aggregates_in(&sent);
+    old.retain(|aggregate| aggregate.height == last);
+    let holds =
+        |aggregate| fleet.crypto.check_aggregates(&fleet.genesis.roster(), &[aggregate]).is_some();
     assert!(!old.is_empty() && old.iter().all(holds), "{old:?}");
     Ok(())
 }
 
-/// The fleet is stalled, and two liars swap the signatures of their sums. One also lists host 0.
+/// The fleet is stalled, and two liars swap the signatures of their aggregates. One also lists host
+/// 0.
 #[test]
-fn sums_whose_errors_cancel_are_not_pushed_on_a_new_link() -> Outcome {
+fn aggregates_whose_errors_cancel_are_not_pushed_on_a_new_link() -> Outcome {
     let mut fleet = live_fleet(10)?;
     fleet.hosts[4..].iter_mut().for_each(|host| host.crash());
     fleet.hosts[8..].iter_mut().for_each(|host| host.is_captured = true);
     let sent = tap(&mut fleet, 0);
     fleet.run(MINUTE / 2)?;
-    let is_own = |sum: &Sum| sum.signers().iter().eq([MemberId(0)]);
-    let own = sums_in(&sent).into_iter().rfind(is_own).unwrap();
+    let is_own = |aggregate: &Aggregate| aggregate.signers().iter().eq([MemberId(0)]);
+    let own = aggregates_in(&sent).into_iter().rfind(is_own).unwrap();
     let [one, other] = [8, 9].map(|liar| signed(&fleet, liar, own.height, own.parts[0].0));
-    let one = fleet.crypto.check_sums(&fleet.genesis.roster(), &[&own, &one]).unwrap().into_inner();
-    slip_in(&mut fleet, 1, &pushed(Sum { signature: other.signature, ..one.clone() }));
-    slip_in(&mut fleet, 2, &pushed(Sum { signature: one.signature, ..other }));
+    let one =
+        fleet.crypto.check_aggregates(&fleet.genesis.roster(), &[&own, &one]).unwrap().into_inner();
+    slip_in(&mut fleet, 1, &pushed(Aggregate { signature: other.signature, ..one.clone() }));
+    slip_in(&mut fleet, 2, &pushed(Aggregate { signature: one.signature, ..other }));
     fleet.run(MINUTE / 4)?;
     fleet.hosts[3].crash();
     fleet.run(MINUTE)?;
     fleet.start(3);
     fleet.run(MINUTE / 2)?;
-    let sums = sums_in(&sent);
-    let holds = |sum| fleet.crypto.check_sums(&fleet.genesis.roster(), &[sum]).is_some();
-    assert!(!sums.is_empty() && sums.iter().all(holds), "{sums:?}");
+    let aggregates = aggregates_in(&sent);
+    let holds =
+        |aggregate| fleet.crypto.check_aggregates(&fleet.genesis.roster(), &[aggregate]).is_some();
+    assert!(!aggregates.is_empty() && aggregates.iter().all(holds), "{aggregates:?}");
     Ok(())
 }
 
@@ -388,8 +406,11 @@ fn a_latecomer_is_fetched(after: Duration) -> Outcome {
                 Effect::Send { peer, lane, bytes }
                     if is_unheard || (peer.index(), *lane) == (0, Lane::Express) =>
                 {
-                    use Message::{Beats, Events, Parcel, Round};
-                    !matches!(codec::decode(bytes), Ok(Beats(_) | Parcel(_) | Events(_) | Round(_)))
+                    use Message::{Events, Parcel, Round, RoundBlocks};
+                    !matches!(
+                        codec::decode(bytes),
+                        Ok(RoundBlocks(_) | Parcel(_) | Events(_) | Round(_))
+                    )
                 }
                 _ => true,
             });

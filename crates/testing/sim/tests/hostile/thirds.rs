@@ -1,5 +1,5 @@
-//! Just under a third of a fleet tell one lie about lists or cargo, so that every honest member is needed.
-//! All times are simulated.
+//! Just under a third of a fleet tell one lie about lists or payload blocks, so that every honest
+//! member is needed. All times are simulated.
 
 use std::time::Duration;
 
@@ -101,10 +101,12 @@ fn a_third_that_list_out_of_turn_cost_only_seconds() -> Outcome {
 
 /// Their turns come one at a time, and each expulsion begins an epoch with a new ranking.
 #[test]
-fn a_third_that_fork_lists_bids_or_candidacies_are_all_expelled() -> Outcome {
-    use Character::{ForkBid, ForkCandidacy, ForkList};
+fn a_third_that_fork_lists_proposal_blocks_or_candidate_blocks_are_all_expelled() -> Outcome {
+    use Character::{ForkCandidateBlock, ForkList, ForkProposalBlock};
     let (mut fleet, mut crews) = busy_fleet(MEMBERS)?;
-    for (liar, character) in liars().zip([ForkList, ForkBid, ForkCandidacy].into_iter().cycle()) {
+    for (liar, character) in
+        liars().zip([ForkList, ForkProposalBlock, ForkCandidateBlock].into_iter().cycle())
+    {
         fleet.hosts[liar].corrupt(character);
     }
     let until = fleet.now() + 4 * LYING;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{StartId, codec, trial};
+use tidewatch_fleet::{IncarnationId, codec, trial};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Message, Note};
 use tidewatch_node::{Effect, Lane};
@@ -26,7 +26,7 @@ fn a_liar_that_gives_each_node_five_other_proposals_a_second_costs_only_seconds(
         next_at = now.uptime + Duration::from_millis(200);
         for peer in node.mesh().neighbours().iter() {
             sequence += 1;
-            let origin = Origin { author: node.me(), start: StartId(0), sequence };
+            let origin = Origin { author: node.me(), start: IncarnationId(0), sequence };
             let request = Request::by("liar", Decision::Lockout { turbine: "whispered".into() });
             let proposal = Proposal::sign(&crypto, &key, origin, now.wall, request);
             let bytes = codec::encode(&Message::Note(Note::Proposal((&proposal).into())));

@@ -1,17 +1,22 @@
 //! Signs events by hand, and shows them to a node as a neighbour would.
 
 use tidewatch_fleet::{Crypto, Hash, Height, MemberId, MemberSet, Now, Purpose, codec, trial};
-use tidewatch_node::wire::{Beats, Message, Parcel, Solo, Wanted};
+use tidewatch_node::wire::{Message, Parcel, RoundBlocks, Solo, Wanted};
 use tidewatch_node::{Effect, Events, Input, Node, Payload};
-use tidewatch_order::{Beat, Checked, List, Parents};
+use tidewatch_order::{Checked, List, Parents, RoundBlock};
 
-pub fn beat_by(crypto: &Crypto, author: MemberId, beat: Beat) -> Events {
-    let (key, height) = (trial::member_key(author.index()), beat.height);
-    let sum = crypto.sign_sum(&key, author, Purpose::Event, height, beat.hash());
-    Events { sums: vec![sum.into_inner()], beats: vec![beat], ..Events::at(height) }
+pub fn round_block_by(crypto: &Crypto, author: MemberId, round_block: RoundBlock) -> Events {
+    let (key, height) = (trial::member_key(author.index()), round_block.height);
+    let aggregate = crypto.sign_aggregate(&key, author, Purpose::Event, height, round_block.hash());
+    Events {
+        aggregates: vec![aggregate.into_inner()],
+        round_blocks: vec![round_block],
+        ..Events::at(height)
+    }
 }
 
-/// Adds a list that names the one beat in `events`, and those of `others` that this node holds.
+/// Adds a list that names the one round block in `events`, and those of `others` that this node
+/// holds.
 pub fn list_by(
     crypto: &Crypto,
     author: MemberId,
@@ -19,10 +24,11 @@ pub fn list_by(
     events: &mut Events,
 ) -> Checked<List<Payload>> {
     let height = events.height;
-    let mut parents =
-        std::collections::BTreeMap::<Hash, MemberSet>::from_iter(events.sums[0].parts.clone());
+    let mut parents = std::collections::BTreeMap::<Hash, MemberSet>::from_iter(
+        events.aggregates[0].parts.clone(),
+    );
     for &other in others {
-        parents.entry(beat_of(node, height, other).hash()).or_default().insert(other);
+        parents.entry(round_block_of(node, height, other).hash()).or_default().insert(other);
     }
     let parents = Parents(parents.into_iter().collect());
     let (members, digest) = (parents.members().unwrap(), parents.digest());
@@ -32,9 +38,9 @@ pub fn list_by(
     list
 }
 
-pub fn beat_of(node: &Node, height: Height, author: MemberId) -> Beat {
+pub fn round_block_of(node: &Node, height: Height, author: MemberId) -> RoundBlock {
     node.view()
-        .beats(height.round)
+        .round_blocks(height.round)
         .find(|(.., signers)| signers.contains(author))
         .unwrap()
         .1
@@ -51,8 +57,13 @@ pub fn tell(
 }
 
 pub fn push(node: &mut Node, from: (Now, MemberId), events: &Events, out: &mut Vec<Effect>) {
-    for sum in &events.sums {
-        tell(node, from, &Message::Beats(Beats::spelt(sum, &events.beats).unwrap()), out);
+    for aggregate in &events.aggregates {
+        tell(
+            node,
+            from,
+            &Message::RoundBlocks(RoundBlocks::spelt(aggregate, &events.round_blocks).unwrap()),
+            out,
+        );
     }
     for (list, _) in &events.lists {
         tell(node, from, &Message::Parcel(Parcel::whole(Solo::List(list.clone())).into()), out);
@@ -70,7 +81,7 @@ pub fn answer(node: &mut Node, now: Now, events: &Events, out: &mut Vec<Effect>)
     };
     for (peer, wanted) in Vec::from_iter(out.iter().filter_map(asked)) {
         let mut answer = events.clone();
-        answer.lists.retain(|_| !matches!(wanted, Wanted::Beats(_)));
+        answer.lists.retain(|_| !matches!(wanted, Wanted::RoundBlocks(_)));
         tell(node, (now, peer), &Message::Events(answer), out);
     }
 }

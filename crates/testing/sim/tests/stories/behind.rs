@@ -138,11 +138,11 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     lose(&mut fleet, 0, |it| {
         matches!(
             it,
-            Message::Beats(_)
+            Message::RoundBlocks(_)
                 | Message::Parcel(_)
                 | Message::Events(_)
                 | Message::Round(_)
-                | Message::Exhibits(_)
+                | Message::EvidenceItems(_)
                 | Message::Orphans(Rumour::Terms(_))
         )
     });
@@ -241,7 +241,7 @@ fn nor_does_one_that_is_cut_off_while_they_come() -> Outcome {
     })
 }
 
-/// The others are never given one of its beats, nor any sum that lists it.
+/// The others are never given one of its round blocks, nor any aggregate that lists it.
 #[test]
 fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_needed() -> Outcome
 {
@@ -255,9 +255,10 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
         lose(&mut fleet, host, move |message| match message {
-            Message::Beats(it) => it.height.round == hole && it.signers().contains(unread),
+            Message::RoundBlocks(it) => it.height.round == hole && it.signers().contains(unread),
             Message::Events(it) | Message::Round(it) => {
-                it.height.round == hole && it.sums.iter().any(|sum| sum.signers().contains(unread))
+                it.height.round == hole
+                    && it.aggregates.iter().any(|aggregate| aggregate.signers().contains(unread))
             }
             _ => false,
         });

@@ -123,7 +123,7 @@ fn a_platform_locks_out_through_a_vessel_alongside() -> Outcome {
 }
 
 #[test]
-fn every_node_has_the_word_and_the_telemetry_of_a_platform_that_a_vessel_carries() -> Outcome {
+fn every_node_has_the_report_and_the_telemetry_of_a_platform_that_a_vessel_carries() -> Outcome {
     let (register, worksites) = (Some(100), vec![Worksite::of(DARK)]);
     let mut sea =
         Sea::calm_with(Layout { register, worksites, ..Layout::new(MEMBERS, Profile::GEO) })?;
@@ -134,7 +134,7 @@ fn every_node_has_the_word_and_the_telemetry_of_a_platform_that_a_vessel_carries
     let (lockout, _) = sea.decide(DARK, Decision::Lockout { turbine: "W0".into() })?;
     sea.decide(DARK, Decision::Isolation { lockout, after: None, source: None })?;
     sea.decide(DARK, Decision::Dispatch { lockout, crew: "W0".into() })?;
-    // Longer than a word lasts with no sign of life.
+    // Longer than an isolation report lasts with no heartbeat.
     for _ in 0..2 {
         let age = sea.oldest_update(DARK)?;
         assert!(age <= seconds(5), "{age:?}");

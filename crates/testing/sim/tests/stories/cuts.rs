@@ -44,23 +44,26 @@ fn an_island_stays_pending_refuses_conflicts_and_loses_the_race_on_its_return() 
 /// In a busy fleet a proposal is left for its author's next event, which the cut keeps from coming.
 #[test]
 fn a_proposal_made_as_a_cut_begins_is_soon_known_across_the_island() -> Outcome {
-    for beat in 0..4 {
+    for round_block in 0..4 {
         let (mut fleet, mut crews) = settled(7)?;
-        crews.work(&mut fleet, seconds(10) + seconds(beat) / 4)?;
+        crews.work(&mut fleet, seconds(10) + seconds(round_block) / 4)?;
         fleet.cut(&(5..7).collect());
         lock_out(&mut fleet, 5, "Far").unwrap();
         fleet.run(seconds(9))?;
-        assert!(matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))), "{beat}");
+        assert!(
+            matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))),
+            "{round_block}"
+        );
     }
     Ok(())
 }
 
-/// An author pushes its own when its bid fails. This one's author is on the mainland.
+/// An author pushes its own when its proposal block fails. This one's author is on the mainland.
 #[test]
 fn so_is_one_that_only_an_event_brought_to_only_one_of_the_island() -> Outcome {
-    for beat in 0..4 {
+    for round_block in 0..4 {
         let (mut fleet, mut crews) = settled(7)?;
-        crews.work(&mut fleet, seconds(10) + seconds(beat) / 4)?;
+        crews.work(&mut fleet, seconds(10) + seconds(round_block) / 4)?;
         lose(&mut fleet, 6, |it| {
             matches!(it, Message::Parcel(_) | Message::Events(_) | Message::Round(_))
         });
@@ -68,7 +71,10 @@ fn so_is_one_that_only_an_event_brought_to_only_one_of_the_island() -> Outcome {
         fleet.run(Duration::from_millis(800))?;
         fleet.cut(&(5..7).collect());
         fleet.run(seconds(9))?;
-        assert!(matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))), "{beat}");
+        assert!(
+            matches!(lock_out(&mut fleet, 6, "Far"), Err(ProposeError::Refused(_))),
+            "{round_block}"
+        );
     }
     Ok(())
 }
@@ -129,8 +135,8 @@ fn a_backlog_holds_up_no_fresh_proposal_and_outlives_its_author() -> Outcome {
     Ok(())
 }
 
-/// A node that started was handed so many words of earlier starts that it had no room for the
-/// answers to its own call, until they lapsed half a minute later.
+/// A node that started was handed so many isolation reports of earlier starts that it had no room
+/// for the answers to its own call, until they lapsed half a minute later.
 #[test]
 fn a_stall_in_which_nodes_kept_restarting_ends_soon_after_they_stop() -> Outcome {
     let (mut fleet, _) = settled(13)?;
@@ -162,7 +168,7 @@ fn a_liars_routes_add_nothing_to_the_margin() -> Outcome {
 
 /// A new epoch has no round yet to show who signs.
 #[test]
-fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Outcome {
+fn the_margin_neither_believes_a_liar_nor_vanishes_as_an_epoch_begins() -> Outcome {
     let (mut fleet, mut crews) = settled(25)?;
     fleet.hosts[24].crash();
     fleet.hosts[24].corrupt(Character::Withhold);
@@ -187,10 +193,10 @@ fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Ou
     Ok(())
 }
 
-/// Its own events can show that it is current only once it has caught up and signed. A marker can
+/// Its own events can show that it is current only once it has caught up and signed. A nonce can
 /// be ordered meanwhile.
 #[test]
-fn a_voter_back_from_a_cut_has_a_marker_carried_before_it_has_caught_up() -> Outcome {
+fn a_voter_back_from_a_cut_has_a_nonce_carried_before_it_has_caught_up() -> Outcome {
     let (mut fleet, mut crews) = settled(10)?;
     fleet.cut(&BTreeSet::from([0, 1]));
     crews.work(&mut fleet, seconds(40))?;
@@ -200,7 +206,7 @@ fn a_voter_back_from_a_cut_has_a_marker_carried_before_it_has_caught_up() -> Out
         node.step(now, input, out);
         for effect in &out[first..] {
             if let Effect::Send { peer, bytes, .. } = effect
-                && let Ok(Message::Marker(mark)) = codec::decode(bytes)
+                && let Ok(Message::FreshnessNonce(mark)) = codec::decode(bytes)
                 && mark.author == node.me()
             {
                 tell.send((peer.index(), node.status(now).round)).unwrap();

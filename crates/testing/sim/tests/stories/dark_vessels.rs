@@ -1,4 +1,4 @@
-//! What a liar can do to the alarm for a dark vessel, with true signs of life or false routes.
+//! What a liar can do to the alarm for a dark vessel, with true heartbeats or false routes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_liars::Step;
 use tidewatch_node::Input;
-use tidewatch_node::wire::presence::{Message as Said, Sign};
+use tidewatch_node::wire::presence::{Heartbeat, Message as Said};
 
 use super::*;
 
@@ -37,16 +37,18 @@ fn hearing(fleet: &Fleet) -> usize {
     (1..VESSEL).filter(|&host| hears(fleet, host, VESSEL)).count()
 }
 
-fn sign_in(input: &Input) -> Option<(MemberId, Sign)> {
+fn sign_in(input: &Input) -> Option<(MemberId, Heartbeat)> {
     let Input::Received { peer, bytes } = input else { return None };
-    let Ok(Message::Presence(Said::Sign(sign))) = codec::decode(bytes) else { return None };
-    Some((*peer, sign))
+    let Ok(Message::Presence(Said::Heartbeat(heartbeat))) = codec::decode(bytes) else {
+        return None;
+    };
+    Some((*peer, heartbeat))
 }
 
-/// What a node gets when it asks, having missed a sign.
+/// What a node gets when it asks, having missed a heartbeat.
 fn is_repair(input: &Input) -> bool {
     let Input::Received { bytes, .. } = input else { return false };
-    matches!(codec::decode(bytes), Ok(Message::Presence(Said::Signs(_))))
+    matches!(codec::decode(bytes), Ok(Message::Presence(Said::Heartbeats(_))))
 }
 
 fn received(peer: MemberId, message: &Message) -> Input {
@@ -93,34 +95,35 @@ fn a_fleet_that_starts_with_no_liar_settles_within_half_a_minute() -> Outcome {
 }
 
 #[test]
-fn signs_of_life_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
-    signs_are_doled_out(seconds(6), seconds(60))
+fn heartbeats_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
+    heartbeats_are_doled_out(seconds(6), seconds(60))
 }
 
 #[test]
 fn nor_do_those_that_it_lets_fall_behind_little_by_little() {
-    signs_are_doled_out(Duration::from_millis(3300), seconds(130)).unwrap();
+    heartbeats_are_doled_out(Duration::from_millis(3300), seconds(130)).unwrap();
 }
 
-fn signs_are_doled_out(every: Duration, span: Duration) -> Outcome {
+fn heartbeats_are_doled_out(every: Duration, span: Duration) -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in &mut fleet.hosts[1..VESSEL] {
-        let (mut hoard, mut due_at) = (VecDeque::<(MemberId, Sign)>::new(), Duration::ZERO);
+        let (mut hoard, mut due_at) = (VecDeque::<(MemberId, Heartbeat)>::new(), Duration::ZERO);
         host.meddler = Some(Box::new(move |node, now, input, out| {
             match sign_in(&input) {
-                Some((peer, sign)) if peer != sign.body.author => {
-                    if hoard.back().is_none_or(|(_, last)| sign.body.serial > last.body.serial) {
-                        hoard.push_back((peer, sign));
+                Some((peer, heartbeat)) if peer != heartbeat.body.author => {
+                    if hoard.back().is_none_or(|(_, last)| heartbeat.body.serial > last.body.serial)
+                    {
+                        hoard.push_back((peer, heartbeat));
                     }
                 }
                 _ if is_repair(&input) => {}
                 _ => node.step(now, input, out),
             }
             if now.uptime >= due_at
-                && let Some((peer, sign)) = hoard.pop_front()
+                && let Some((peer, heartbeat)) = hoard.pop_front()
             {
                 due_at = now.uptime + every;
-                node.step(now, received(peer, &Message::Presence(Said::Sign(sign))), out);
+                node.step(now, received(peer, &Message::Presence(Said::Heartbeat(heartbeat))), out);
             }
         }));
     }
@@ -135,7 +138,7 @@ fn signs_are_doled_out(every: Duration, span: Duration) -> Outcome {
 }
 
 /// The vessel first starts when the others have long been running.
-fn all_its_signs_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
+fn all_its_heartbeats_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
     let mut fleet = started_with_a_liar();
     fleet.hosts[VESSEL].crash();
     fleet.run(seconds(145))?;
@@ -143,7 +146,7 @@ fn all_its_signs_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
         let mut held = VecDeque::new();
         host.meddler = Some(Box::new(move |node, now, input, out| {
             match sign_in(&input) {
-                Some((peer, sign)) if peer != sign.body.author => {
+                Some((peer, heartbeat)) if peer != heartbeat.body.author => {
                     held.push_back((now.uptime + seconds(12), input))
                 }
                 _ if is_repair(&input) => {}
@@ -165,12 +168,12 @@ fn all_its_signs_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
 
 #[test]
 fn nor_do_those_that_it_holds_back_from_the_very_first() -> Outcome {
-    all_its_signs_come_late(0)
+    all_its_heartbeats_come_late(0)
 }
 
 #[test]
 fn nor_do_they_if_the_vessels_clock_is_fast() {
-    all_its_signs_come_late(12_000).unwrap();
+    all_its_heartbeats_come_late(12_000).unwrap();
 }
 
 /// Its serials go back by half a minute's worth.
@@ -191,16 +194,24 @@ fn a_vessel_that_restarts_on_an_earlier_clock_is_heard_again() -> Outcome {
 }
 
 #[test]
-fn a_sign_of_life_is_passed_on_though_a_liars_copy_came_first() -> Outcome {
+fn a_heartbeat_is_passed_on_though_a_liars_copy_came_first() -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in &mut fleet.hosts[1..VESSEL] {
         host.meddler = Some(Box::new(|node, now, input, out| {
-            if let Some((_, sign)) =
-                sign_in(&input).filter(|(peer, sign)| *peer == sign.body.author)
+            if let Some((_, heartbeat)) =
+                sign_in(&input).filter(|(peer, heartbeat)| *peer == heartbeat.body.author)
             {
-                let other =
-                    node.mesh().responsive().iter().find(|&it| it != sign.body.author).unwrap();
-                node.step(now, received(other, &Message::Presence(Said::Sign(sign))), out);
+                let other = node
+                    .mesh()
+                    .responsive()
+                    .iter()
+                    .find(|&it| it != heartbeat.body.author)
+                    .unwrap();
+                node.step(
+                    now,
+                    received(other, &Message::Presence(Said::Heartbeat(heartbeat))),
+                    out,
+                );
             }
             node.step(now, input, out);
         }));
@@ -256,7 +267,7 @@ fn a_voting_vessel_on_a_thin_link_is_heard_everywhere_while_it_has_a_crew_out() 
     crews.work(&mut fleet, seconds(60))?;
     for _ in 0..3 {
         crews.work(&mut fleet, seconds(5))?;
-        assert!(is_a_live_guest(&fleet));
+        assert!(is_a_live_light_peer(&fleet));
         assert_eq!(hearing(&fleet), VESSEL - 1);
     }
     fleet.hosts[VESSEL].crash();
@@ -265,12 +276,12 @@ fn a_voting_vessel_on_a_thin_link_is_heard_everywhere_while_it_has_a_crew_out() 
     Ok(())
 }
 
-fn is_a_live_guest(fleet: &Fleet) -> bool {
+fn is_a_live_light_peer(fleet: &Fleet) -> bool {
     matches!(status(fleet, VESSEL), Status { state: State::Live, host: Some(_), .. })
 }
 
 /// The vessel comes back on a link that has room for four neighbours.
-fn fleet_with_a_guest() -> Result<(Fleet, Crews), Violation> {
+fn fleet_with_a_light_peer() -> Result<(Fleet, Crews), Violation> {
     let (mut fleet, mut crews) = (fleet_with_a_liar()?, Crews::new(200, 40, 1));
     fleet.hosts[VESSEL].crash();
     fleet.hosts[VESSEL].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
@@ -281,7 +292,7 @@ fn fleet_with_a_guest() -> Result<(Fleet, Crews), Violation> {
 
 #[test]
 fn a_node_that_has_only_certificates_forgets_that_its_clock_was_fast_at_a_start() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_guest()?;
+    let (mut fleet, mut crews) = fleet_with_a_light_peer()?;
     fleet.hosts[VESSEL].crash();
     fleet.hosts[VESSEL].clock_skew_ms = 86_400_000;
     fleet.hosts[VESSEL].meddler = Some(without_rounds());
@@ -298,7 +309,7 @@ fn a_node_that_has_only_certificates_forgets_that_its_clock_was_fast_at_a_start(
 
 #[test]
 fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_guest()?;
+    let (mut fleet, mut crews) = fleet_with_a_light_peer()?;
     assert!(status(&fleet, VESSEL).peers < 8);
     for _ in 0..6 {
         crews.work(&mut fleet, seconds(5))?;
@@ -308,9 +319,9 @@ fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
 }
 
 #[test]
-fn a_liars_route_keeps_no_dead_vessel_heard_at_a_guest() {
-    let (mut fleet, mut crews) = fleet_with_a_guest().unwrap();
-    assert!(is_a_live_guest(&fleet));
+fn a_liars_route_keeps_no_dead_vessel_heard_at_a_light_peer() {
+    let (mut fleet, mut crews) = fleet_with_a_light_peer().unwrap();
+    assert!(is_a_live_light_peer(&fleet));
     let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
     let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
     let everyone = fleet.hosts.iter().map(|host| host.member).collect();
@@ -323,33 +334,35 @@ fn a_liars_route_keeps_no_dead_vessel_heard_at_a_guest() {
 }
 
 #[test]
-fn a_guest_hears_the_living_though_one_neighbour_denies_them() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_guest()?;
+fn a_light_peer_hears_the_living_though_one_neighbour_denies_them() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_light_peer()?;
     fleet.hosts[VESSEL].meddler = Some(told_of_routes(MemberSet::new()));
     for _ in 0..6 {
         crews.work(&mut fleet, seconds(5))?;
-        assert!(is_a_live_guest(&fleet));
+        assert!(is_a_live_light_peer(&fleet));
         assert!((1..VESSEL).all(|host| hears(&fleet, VESSEL, host)));
     }
     Ok(())
 }
 
 #[test]
-fn old_signs_of_life_keep_no_dead_vessel_heard_at_a_node_that_has_just_started() -> Outcome {
-    last_signs_are_played_to_a_node_that_starts(seconds(80))
+fn old_heartbeats_keep_no_dead_vessel_heard_at_a_node_that_has_just_started() -> Outcome {
+    last_heartbeats_are_played_to_a_node_that_starts(seconds(80))
 }
 
 #[test]
-fn the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started() {
-    last_signs_are_played_to_a_node_that_starts(seconds(14)).unwrap();
+fn the_very_last_heartbeats_put_off_no_alarm_at_a_node_that_has_just_started() {
+    last_heartbeats_are_played_to_a_node_that_starts(seconds(14)).unwrap();
 }
 
-fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
+fn last_heartbeats_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
     let (mut fleet, host) = (fleet_with_a_liar()?, 1);
     let hoard = Arc::new(Mutex::new(BTreeMap::new()));
     let kept = hoard.clone();
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
-        kept.lock().unwrap().extend(sign_in(&input).map(|(_, sign)| (sign.body.serial, sign)));
+        kept.lock()
+            .unwrap()
+            .extend(sign_in(&input).map(|(_, heartbeat)| (heartbeat.body.serial, heartbeat)));
         node.step(now, input, out);
     }));
     fleet.run(kept_for)?;
@@ -362,10 +375,10 @@ fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
         claim(node, now, input, out);
         let liar = node.mesh().responsive().iter().next();
         if let Some(liar) = liar.filter(|_| now.uptime >= due_at)
-            && let Some((_, sign)) = hoard.lock().unwrap().pop_first()
+            && let Some((_, heartbeat)) = hoard.lock().unwrap().pop_first()
         {
             due_at = now.uptime + seconds(3);
-            node.step(now, received(liar, &Message::Presence(Said::Sign(sign))), out);
+            node.step(now, received(liar, &Message::Presence(Said::Heartbeat(heartbeat))), out);
         }
     }));
     fleet.run(seconds(10))?;
@@ -377,7 +390,7 @@ fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
 }
 
 #[test]
-fn a_node_that_has_just_started_hears_a_distant_vessel_within_two_of_its_signs() -> Outcome {
+fn a_node_that_has_just_started_hears_a_distant_vessel_within_two_of_its_heartbeats() -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in 1..5 {
         fleet.hosts[host].crash();
@@ -406,10 +419,10 @@ fn a_liars_route_keeps_no_dead_voter_heard_at_a_node_that_is_catching_up() -> Ou
     Ok(())
 }
 
-/// They claim a route to everyone, and play every sign of life again and again.
+/// They claim a route to everyone, and play every heartbeat again and again.
 #[test]
-fn liars_that_are_all_of_a_guests_neighbours_keep_no_dead_vessel_heard() -> Outcome {
-    let (mut fleet, mut crews) = fleet_with_a_guest()?;
+fn liars_that_are_all_of_a_light_peers_neighbours_keep_no_dead_vessel_heard() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_light_peer()?;
     let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
     let dead = VESSEL - 1;
     assert!(!linked.contains(fleet.hosts[dead].member));
@@ -422,7 +435,8 @@ fn liars_that_are_all_of_a_guests_neighbours_keep_no_dead_vessel_heard() -> Outc
     let mut due_at = Duration::ZERO;
     fleet.hosts[VESSEL].meddler = Some(Box::new(move |node, now, input, out| {
         if let Input::Received { bytes, .. } = &input
-            && let Ok(Message::Presence(Said::Sign(_) | Said::Signs(_))) = codec::decode(bytes)
+            && let Ok(Message::Presence(Said::Heartbeat(_) | Said::Heartbeats(_))) =
+                codec::decode(bytes)
         {
             answers.push(input.clone());
         }
@@ -439,7 +453,7 @@ fn liars_that_are_all_of_a_guests_neighbours_keep_no_dead_vessel_heard() -> Outc
     }
     fleet.hosts[dead].crash();
     crews.work(&mut fleet, seconds(20))?;
-    assert!(is_a_live_guest(&fleet));
+    assert!(is_a_live_light_peer(&fleet));
     assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
     Ok(())
 }

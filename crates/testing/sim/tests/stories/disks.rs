@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use tidewatch_fleet::{MemberId, RULES_NEWEST, StartId, codec, trial};
+use tidewatch_fleet::{IncarnationId, MemberId, RULES_NEWEST, codec, trial};
 use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request};
 use tidewatch_node::sync::Answer;
 use tidewatch_node::{Effect, Input, Node, Recovered};
@@ -291,8 +291,10 @@ fn a_node_whose_ledger_differed_from_a_certificate_does_not_start_again() -> Out
     fleet.start(0);
     fleet.settle(seconds(60))?;
     let (mut disk, crypto) = (fleet.hosts[0].back_up(), fleet.crypto.clone());
-    let (origin, made) =
-        (Origin { author: MemberId(1), start: StartId(1), sequence: 0 }, fleet.genesis.founded);
+    let (origin, made) = (
+        Origin { author: MemberId(1), start: IncarnationId(1), sequence: 0 },
+        fleet.genesis.founded,
+    );
     let request = Request::by("ada", Decision::Announce(RULES_NEWEST));
     let stray = Proposal::sign(&crypto, &trial::member_key(1), origin, made, request);
     disk.alter(|record| {

@@ -9,26 +9,30 @@ use super::*;
 fn all_that_the_view_has_taken_is_in_the_log_before_any_flush() -> Outcome {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
     fleet.hosts.iter_mut().for_each(|host| host.loss = 0.05);
-    let (mut beats, mut bodies, mut others) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut round_blocks, mut bodies, mut others) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     fleet.hosts[0].meddler = Some(Box::new(move |node, now, input, out| {
         node.step(now, input, out);
         for events in events_logged(out) {
-            for (body, signers) in events.sums.iter().flat_map(|sum| &sum.parts) {
-                beats.extend(signers.iter().map(|signer| (*body, signer)));
+            for (body, signers) in events.aggregates.iter().flat_map(|aggregate| &aggregate.parts) {
+                round_blocks.extend(signers.iter().map(|signer| (*body, signer)));
             }
-            bodies.extend(events.beats.iter().map(|beat| beat.hash()));
+            bodies.extend(events.round_blocks.iter().map(|round_block| round_block.hash()));
             others.extend(events.lists.iter().map(|(list, _)| list.signature.0));
-            others.extend(events.cargo.iter().map(|cargo| cargo.signature.0));
+            others.extend(
+                events.payload_blocks.iter().map(|payload_block| payload_block.signature.0),
+            );
         }
         let (view, flushes) = (node.view(), out.iter().any(|it| matches!(it, Effect::Flush(_))));
         for round in (view.floor()..view.frontier() + 4).filter(|_| flushes) {
-            for (body, _, signers) in view.beats(round) {
+            for (body, _, signers) in view.round_blocks(round) {
                 assert!(
-                    bodies.contains(&body) && signers.iter().all(|it| beats.contains(&(body, it)))
+                    bodies.contains(&body)
+                        && signers.iter().all(|it| round_blocks.contains(&(body, it)))
                 );
             }
             assert!(view.lists(round).all(|it| others.contains(&it.signed().signature.0)));
-            assert!(view.all_cargo(round).all(|it| others.contains(&it.signed().signature.0)));
+            assert!(view.payload_blocks(round).all(|it| others.contains(&it.signed().signature.0)));
         }
     }));
     fleet.settle(seconds(60))?;
@@ -37,9 +41,10 @@ fn all_that_the_view_has_taken_is_in_the_log_before_any_flush() -> Outcome {
     Ok(())
 }
 
-/// Nobody needs a bid that was made as the fleet stalled, so it comes back only if it is shown.
+/// Nobody needs a proposal block that was made as the fleet stalled, so it comes back only if it is
+/// shown.
 #[test]
-fn a_disk_that_has_lost_only_a_bid_is_found_out_when_it_calls_the_roll() -> Outcome {
+fn a_disk_that_has_lost_only_a_proposal_block_is_found_out_when_it_calls_the_roll() -> Outcome {
     for has_lost_it in [false, true] {
         let (mut fleet, _) = settled(4)?;
         fleet.run(seconds(20))?;
@@ -50,7 +55,7 @@ fn a_disk_that_has_lost_only_a_bid_is_found_out_when_it_calls_the_roll() -> Outc
         disk.is_undetectable = true;
         disk.lose(|record| {
             matches!(record, Record::Events(events) if has_lost_it
-                && events.signed_by(me).any(|(lane, _)| lane == tidewatch_order::Lane::Bid))
+                && events.signed_by(me).any(|(lane, _)| lane == tidewatch_order::Lane::ProposalBlock))
         });
         fleet.replace_disk(0, disk);
         [0, 2].into_iter().for_each(|host| fleet.start(host));
@@ -61,7 +66,7 @@ fn a_disk_that_has_lost_only_a_bid_is_found_out_when_it_calls_the_roll() -> Outc
     Ok(())
 }
 
-/// Each has a third of the weight or more, so no round is made without it and no marker can clear it.
+/// Each has a third of the weight or more, so no round is made without it and no nonce can clear it.
 #[test]
 fn a_fleet_of_one_to_three_comes_back_from_its_own_disks_at_any_moment_of_a_change_of_roster() {
     let cases = Vec::from_iter((1..=3).flat_map(|members| (0..30).map(move |it| (members, it))));

@@ -2,21 +2,23 @@
 //! each test states only what is particular to it. All times are simulated.
 
 mod behind;
-mod cargo;
 mod carriers;
 mod cuts;
 mod dark_vessels;
 mod deadlines;
 mod disks;
-mod early_words;
+mod early_reports;
 mod false_alarms;
 mod fences;
+mod heartbeats;
+mod isolation_reports;
 mod lateness;
 mod long_chains;
 mod lost_pasts;
 mod misled;
 mod new_keys;
 mod old_rules;
+mod payload_blocks;
 mod permits;
 mod poor_links;
 mod power_cuts;
@@ -26,7 +28,6 @@ mod refounding;
 mod replaced_machines;
 mod returns;
 mod rosters;
-mod signs;
 mod slow_rounds;
 mod small_fleets;
 mod sparse;
@@ -35,7 +36,6 @@ mod unsaved;
 mod upgrades;
 mod waiting;
 mod weather;
-mod words;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -107,16 +107,17 @@ fn a_run_replays_exactly_on_any_number_of_threads() -> Outcome {
 }
 
 fn carries_events(effect: &Effect) -> bool {
-    use Message::{Beats, Events, Parcel, Round};
+    use Message::{Events, Parcel, Round, RoundBlocks};
     let Effect::Send { bytes, .. } = effect else { return false };
-    matches!(codec::decode(bytes), Ok(Beats(_) | Parcel(_) | Events(_) | Round(_)))
+    matches!(codec::decode(bytes), Ok(RoundBlocks(_) | Parcel(_) | Events(_) | Round(_)))
 }
 
 /// A node that gets no rounds, and so has only certificates to go by.
 fn without_rounds() -> tidewatch_liars::Step {
     Box::new(|node, now, input, out| {
-        use Message::{Beats, Events, Round};
-        let is_round = |bytes| matches!(codec::decode(bytes), Ok(Beats(_) | Events(_) | Round(_)));
+        use Message::{Events, Round, RoundBlocks};
+        let is_round =
+            |bytes| matches!(codec::decode(bytes), Ok(RoundBlocks(_) | Events(_) | Round(_)));
         if !matches!(&input, tidewatch_node::Input::Received { bytes, .. } if is_round(bytes)) {
             node.step(now, input, out);
         }

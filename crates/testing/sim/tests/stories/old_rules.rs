@@ -1,4 +1,5 @@
-//! Older rules can keep a word that a NOT isolated should have ended, so no node calls a turbine safe under them.
+//! Older rules can keep a report that a NOT isolated should have ended, so no node calls a turbine
+//! safe under them.
 
 use tidewatch_fleet::{RULES_NEWEST, Rules};
 use tidewatch_ledger::{Entry, Retracted};
@@ -9,7 +10,7 @@ use super::*;
 const PLATFORM: usize = 0;
 const TURBINE: &str = "W0";
 
-/// A crew on a turbine that has its platform's word.
+/// A crew on a turbine that has its platform's isolation report.
 fn at_work(rules: Rules) -> Result<(Fleet, Hash), Violation> {
     let worksites = vec![Worksite::of(PLATFORM)];
     let mut fleet = Fleet::started(Layout { rules, worksites, ..Layout::new(4, Profile::LEO) }, 1);
@@ -17,10 +18,10 @@ fn at_work(rules: Rules) -> Result<(Fleet, Hash), Violation> {
     let lockout = supervise(&mut fleet, 1, Decision::Lockout { turbine: TURBINE.into() });
     fleet.run(seconds(10))?;
     supervise(&mut fleet, 1, Decision::Dispatch { lockout, crew: TURBINE.into() });
-    give_word(&mut fleet, lockout).map(|()| (fleet, lockout))
+    give_report(&mut fleet, lockout).map(|()| (fleet, lockout))
 }
 
-fn give_word(fleet: &mut Fleet, lockout: Hash) -> Outcome {
+fn give_report(fleet: &mut Fleet, lockout: Hash) -> Outcome {
     let ledger = fleet.hosts[PLATFORM].node().unwrap().ledger();
     let after = ledger.lockout_on(TURBINE).unwrap().retraction;
     grant(fleet, Request::by("operator", Decision::Isolation { lockout, after, source: None }))
@@ -59,27 +60,27 @@ fn move_to_the_newest_rules(fleet: &mut Fleet) -> Outcome {
 }
 
 #[test]
-fn a_word_under_older_rules_makes_nothing_safe_before_or_after_the_move() -> Outcome {
+fn a_report_under_older_rules_makes_nothing_safe_before_or_after_the_move() -> Outcome {
     for rules in [6, 7] {
         let (mut fleet, lockout) = at_work(rules)?;
         assert_all_say(&fleet, &Isolation::OldRules);
         move_to_the_newest_rules(&mut fleet)?;
         assert_all_say(&fleet, &Isolation::NoWord);
-        give_word(&mut fleet, lockout)?;
+        give_report(&mut fleet, lockout)?;
         let by = fleet.hosts[PLATFORM].member;
         assert_all_say(&fleet, &Isolation::Isolated { by, is_plant_heard: false });
     }
     Ok(())
 }
 
-/// Rules 6 grant that word.
+/// Rules 6 grant that isolation report.
 #[test]
-fn an_unsigned_word_that_overrules_an_operator_under_rules_6_makes_nothing_safe() -> Outcome {
+fn an_unsigned_report_that_overrules_an_operator_under_rules_6_makes_nothing_safe() -> Outcome {
     let (mut fleet, lockout) = at_work(6)?;
     let retraction = Decision::Retraction(Retracted::Turbine(TURBINE.into()));
     grant(&mut fleet, Request::by("operator", retraction).by_hand())?;
     assert_all_say(&fleet, &Isolation::NotIsolated);
-    give_word(&mut fleet, lockout)?;
+    give_report(&mut fleet, lockout)?;
     assert_all_say(&fleet, &Isolation::OldRules);
     move_to_the_newest_rules(&mut fleet)?;
     assert_all_say(&fleet, &Isolation::NoWord);

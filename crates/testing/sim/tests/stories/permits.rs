@@ -11,17 +11,17 @@ use tidewatch_sim::{PROMISED, Worksite};
 use super::*;
 
 const MEMBERS: usize = 24;
-const GUEST: usize = MEMBERS - 1;
+const LIGHT_PEER: usize = MEMBERS - 1;
 /// That of `person(3)`.
 const CREW: &str = "C3";
 const MOMENT: Duration = Duration::from_millis(50);
 
-/// With a crew on its way to a turbine that has no word yet. Gives the lockout too.
+/// With a crew on its way to a turbine that has no isolation report yet. Gives the lockout too.
 fn crew_sent() -> Result<(Fleet, Hash), Violation> {
     let (register, worksites) = (Some(20), vec![Worksite::of(0)]);
     let mut fleet =
         Fleet::found(Layout { register, worksites, ..Layout::new(MEMBERS, Profile::GEO) }, 1);
-    fleet.hosts[GUEST].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.hosts[LIGHT_PEER].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
     (0..MEMBERS).for_each(|host| fleet.start(host));
     fleet.settle(PROMISED)?;
     fleet.run(seconds(20))?;
@@ -32,7 +32,7 @@ fn crew_sent() -> Result<(Fleet, Hash), Violation> {
     Ok((fleet, lockout))
 }
 
-fn give_word(fleet: &mut Fleet, lockout: Hash) -> Option<Hash> {
+fn give_report(fleet: &mut Fleet, lockout: Hash) -> Option<Hash> {
     let word = Decision::Isolation { lockout, after: None, source: None };
     fleet.propose(0, Request::by("ada", word))?.ok()
 }
@@ -45,10 +45,10 @@ fn certificate(fleet: &mut Fleet, host: usize, id: Hash) -> Option<Certificate> 
 }
 
 #[test]
-fn every_node_and_guest_proves_a_boarding_within_three_seconds_of_its_verdict() -> Outcome {
+fn every_node_and_light_peer_proves_a_boarding_within_three_seconds_of_its_verdict() -> Outcome {
     let ((mut fleet, lockout), mut interim) = (crew_sent()?, 0);
     for turn in 0..8 {
-        let (id, mut judged_at) = (give_word(&mut fleet, lockout).unwrap(), [None; MEMBERS]);
+        let (id, mut judged_at) = (give_report(&mut fleet, lockout).unwrap(), [None; MEMBERS]);
         let (mut waiting, limit) = (BTreeSet::from_iter(0..MEMBERS), fleet.now() + PROMISED);
         while !waiting.is_empty() {
             assert!(fleet.now() < limit, "{waiting:?} have no verdict");
@@ -69,7 +69,7 @@ fn every_node_and_guest_proves_a_boarding_within_three_seconds_of_its_verdict() 
 }
 
 #[test]
-fn a_stream_of_words_opens_no_checkpoint_within_three_rounds_of_another_even_after_a_restart()
+fn a_stream_of_reports_opens_no_checkpoint_within_three_rounds_of_another_even_after_a_restart()
 -> Outcome {
     let (mut fleet, lockout) = crew_sent()?;
     let (mut last, mut seen) = (None, BTreeSet::<(Height, bool)>::new());
@@ -79,11 +79,11 @@ fn a_stream_of_words_opens_no_checkpoint_within_three_rounds_of_another_even_aft
             230 => fleet.start(5),
             _ => {}
         }
-        // The first word is enough to read each later certificate by.
-        last = last.or(give_word(&mut fleet, lockout));
-        give_word(&mut fleet, lockout);
+        // The first isolation report is enough to read each later certificate by.
+        last = last.or(give_report(&mut fleet, lockout));
+        give_report(&mut fleet, lockout);
         fleet.run(2 * MOMENT)?;
-        for host in [1, 5, GUEST] {
+        for host in [1, 5, LIGHT_PEER] {
             let latest = certificate(&mut fleet, host, last.unwrap()).map(|it| it.checkpoint);
             seen.extend(latest.map(|it| (it.height, it.is_interim())));
         }
@@ -111,7 +111,7 @@ fn lock_on(
 #[test]
 fn a_stream_of_locks_is_certified_round_by_round() -> Outcome {
     let ((mut fleet, lockout), mut seen) = (crew_sent()?, BTreeSet::new());
-    let word = give_word(&mut fleet, lockout).unwrap();
+    let word = give_report(&mut fleet, lockout).unwrap();
     for step in 0..200 {
         if step % 4 == 0 && step < 80 {
             lock_on(&mut fleet, (step / 4, 3 + step / 4), lockout, None);
@@ -133,11 +133,12 @@ fn ask<T>(fleet: &Fleet, host: usize, question: fn(&Node, Now, &Lockout) -> T) -
 }
 
 #[test]
-fn a_lock_that_is_hung_behind_a_pending_word_is_final_within_two_seconds_of_that_word() -> Outcome {
-    let ((mut fleet, lockout), vessel) = (crew_sent()?, GUEST - 1);
-    assert!(!ask(&fleet, vessel, Node::is_word_on_its_way));
-    let word = give_word(&mut fleet, lockout).unwrap();
-    while !ask(&fleet, vessel, Node::is_word_on_its_way) {
+fn a_lock_that_is_hung_behind_a_pending_report_is_final_within_two_seconds_of_that_report()
+-> Outcome {
+    let ((mut fleet, lockout), vessel) = (crew_sent()?, LIGHT_PEER - 1);
+    assert!(!ask(&fleet, vessel, Node::is_report_on_its_way));
+    let word = give_report(&mut fleet, lockout).unwrap();
+    while !ask(&fleet, vessel, Node::is_report_on_its_way) {
         assert_eq!(verdict(&fleet, vessel, word), None, "the word was never heard pending");
         fleet.run(MOMENT)?;
     }
@@ -151,7 +152,7 @@ fn a_lock_that_is_hung_behind_a_pending_word_is_final_within_two_seconds_of_that
 }
 
 #[test]
-fn only_a_marked_lock_awaits_its_word_at_every_node_and_only_for_twenty_seconds() -> Outcome {
+fn only_a_marked_lock_awaits_its_report_at_every_node_and_only_for_twenty_seconds() -> Outcome {
     let (mut fleet, lockout) = crew_sent()?;
     let marks = [Some(early_lock_mark()), None, Some(Hash::ZERO)].into_iter().zip(1..);
     let locks =
@@ -160,7 +161,7 @@ fn only_a_marked_lock_awaits_its_word_at_every_node_and_only_for_twenty_seconds(
         fleet.run(seconds(wait))?;
         for host in 0..MEMBERS {
             assert!(locks.iter().all(|&it| verdict(&fleet, host, it) == Some(Ok(()))));
-            assert_eq!(ask(&fleet, host, Node::locks_awaiting_word), expected, "host {host}");
+            assert_eq!(ask(&fleet, host, Node::locks_awaiting_report), expected, "host {host}");
             assert!(!ask(&fleet, host, |node, now, it| node.boardable(now)(it)));
         }
     }

@@ -1,4 +1,4 @@
-//! A platform's signs reach every connected node, whatever the routes and roles between them.
+//! A platform's heartbeats reach every connected node, whatever the routes and roles between them.
 
 use tidewatch_node::Input;
 use tidewatch_node::presence::{Listened, Report};
@@ -9,11 +9,11 @@ use super::*;
 
 const PLATFORM: usize = 0;
 
-/// A crew on a turbine that has had no word yet.
-fn at_work(members: usize, guests: &[usize]) -> Result<(Fleet, Hash), Violation> {
+/// A crew on a turbine that has had no isolation report yet.
+fn at_work(members: usize, light_peers: &[usize]) -> Result<(Fleet, Hash), Violation> {
     let (worksites, layout) = (vec![Worksite::of(PLATFORM)], Layout::new(members, Profile::LEO));
     let mut fleet = Fleet::found(Layout { vessels: 0, worksites, ..layout }, 1);
-    guests.iter().for_each(|&host| fleet.hosts[host].paths.is_metered = true);
+    light_peers.iter().for_each(|&host| fleet.hosts[host].paths.is_metered = true);
     (0..members).for_each(|host| fleet.start(host));
     fleet.settle(PROMISED)?;
     let lockout = supervise(&mut fleet, PLATFORM, Decision::Lockout { turbine: "W0".into() });
@@ -66,15 +66,16 @@ fn bridge_comes_and_dies(fleet: &mut Fleet) -> Outcome {
     Ok(())
 }
 
-/// Its own guest, the far end of a chain, and those whom it reaches only by way of guests.
+/// Its own light peer, the far end of a chain, and those whom it reaches only by way of light
+/// peers.
 const CHAINS: [(&[usize], &[usize]); 3] = [
     (&[3, 0, 1, 2], &[3]),
     (&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11], &[]),
     (&[0, 4, 5, 1, 2, 3], &[4, 5]),
 ];
 
-fn misses_a_dead_bridge((hosts, guests): (&[usize], &[usize])) -> Outcome {
-    let (mut fleet, lockout) = at_work(hosts.len(), guests)?;
+fn misses_a_dead_bridge((hosts, light_peers): (&[usize], &[usize])) -> Outcome {
+    let (mut fleet, lockout) = at_work(hosts.len(), light_peers)?;
     decide(&mut fleet, Decision::Isolation { lockout, after: None, source: None })?;
     chain(&mut fleet, hosts.iter().copied());
     fleet.run(seconds(60))?;
@@ -85,8 +86,8 @@ fn misses_a_dead_bridge((hosts, guests): (&[usize], &[usize])) -> Outcome {
     Ok(())
 }
 
-fn believes_a_word((hosts, guests): (&[usize], &[usize])) -> Outcome {
-    let (mut fleet, lockout) = at_work(hosts.len(), guests)?;
+fn believes_a_report((hosts, light_peers): (&[usize], &[usize])) -> Outcome {
+    let (mut fleet, lockout) = at_work(hosts.len(), light_peers)?;
     chain(&mut fleet, hosts.iter().copied());
     fleet.run(seconds(60))?;
     decide(&mut fleet, Decision::Isolation { lockout, after: None, source: None })?;
@@ -95,7 +96,7 @@ fn believes_a_word((hosts, guests): (&[usize], &[usize])) -> Outcome {
 }
 
 #[test]
-fn a_platforms_own_guest_misses_its_dead_bridge() -> Outcome {
+fn a_platforms_own_light_peer_misses_its_dead_bridge() -> Outcome {
     misses_a_dead_bridge(CHAINS[0])
 }
 
@@ -105,27 +106,27 @@ fn the_end_of_a_chain_misses_a_dead_bridge() -> Outcome {
 }
 
 #[test]
-fn a_dead_bridge_is_missed_beyond_guests() -> Outcome {
+fn a_dead_bridge_is_missed_beyond_light_peers() -> Outcome {
     misses_a_dead_bridge(CHAINS[2])
 }
 
 #[test]
-fn a_platforms_own_guest_believes_its_word() -> Outcome {
-    believes_a_word(CHAINS[0])
+fn a_platforms_own_light_peer_believes_its_report() -> Outcome {
+    believes_a_report(CHAINS[0])
 }
 
 #[test]
-fn the_end_of_a_chain_never_stops_believing_a_word() -> Outcome {
-    believes_a_word(CHAINS[1])
+fn the_end_of_a_chain_never_stops_believing_a_report() -> Outcome {
+    believes_a_report(CHAINS[1])
 }
 
 #[test]
-fn a_word_is_believed_beyond_guests() -> Outcome {
-    believes_a_word(CHAINS[2])
+fn a_report_is_believed_beyond_light_peers() -> Outcome {
+    believes_a_report(CHAINS[2])
 }
 
 #[test]
-fn signs_that_say_nothing_new_find_another_way() -> Outcome {
+fn heartbeats_that_say_nothing_new_find_another_way() -> Outcome {
     let (mut fleet, lockout) = at_work(10, &[])?;
     decide(&mut fleet, Decision::Isolation { lockout, after: None, source: None })?;
     for step in [1, 3] {
@@ -147,7 +148,7 @@ fn nobody_goes_on_offering_or_following_once_the_grid_is_back() -> Outcome {
     for host in &mut fleet.hosts {
         host.meddler = Some(Box::new(|node, now, input, out| {
             if let Input::Received { bytes, .. } = &input
-                && let Ok(Message::Unrouted(Unrouted::Signs(tip))) = codec::decode(bytes)
+                && let Ok(Message::Unrouted(Unrouted::Heartbeats(tip))) = codec::decode(bytes)
             {
                 panic!("{tip:?}");
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{Genesis, Height, MemberId, SecretKey, StartId, Stewards, trial};
+use tidewatch_fleet::{Genesis, Height, IncarnationId, MemberId, SecretKey, Stewards, trial};
 use tidewatch_ledger::{
     Act, Approval, Approved, Certificate, Decision, Entry, Ledger, Motion, Origin, Proposal,
     Refounding, Request, Succession,
@@ -54,7 +54,8 @@ impl Survivor {
 
     fn order(&self, ledger: &mut Ledger, decision: Decision) -> Entry {
         let (crypto, made) = (&self.fleet.crypto, ledger.agreed_time());
-        let origin = Origin { author: MemberId(2), start: StartId(1), sequence: ledger.position() };
+        let origin =
+            Origin { author: MemberId(2), start: IncarnationId(1), sequence: ledger.position() };
         let request = Request::by("eve", decision);
         let proposal = Proposal::sign(crypto, &trial::member_key(2), origin, made, request);
         let entry = ledger.apply(crypto, made, [&proposal]).remove(0);

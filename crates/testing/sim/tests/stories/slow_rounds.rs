@@ -1,4 +1,4 @@
-//! Fleets whose rounds are so slow that a marker hardly comes back before it has lapsed.
+//! Fleets whose rounds are so slow that a nonce hardly comes back before it has lapsed.
 
 use tidewatch_node::wire::Solo;
 use tidewatch_node::{Capacity, Input, Isolation};
@@ -28,13 +28,13 @@ fn stay_live(fleet: &mut Fleet, crews: &mut Crews) -> Outcome {
     })
 }
 
-/// With `missers` of seven missing all cargo.
+/// With `missers` of seven missing all payload blocks.
 fn in_rounds_of_six_seconds(missers: usize) -> Outcome {
     let (mut fleet, mut crews) = slowed(7, 6)?;
-    let is_cargo = |bytes: &[u8]| matches!(codec::decode(bytes), Ok(Message::Parcel(it)) if matches!(it.event, Solo::Cargo(_)));
+    let is_payload_block = |bytes: &[u8]| matches!(codec::decode(bytes), Ok(Message::Parcel(it)) if matches!(it.event, Solo::PayloadBlock(_)));
     for host in &mut fleet.hosts[..missers] {
         host.meddler = Some(Box::new(move |node, now, input, out| {
-            if !matches!(&input, Input::Received { bytes, .. } if is_cargo(bytes)) {
+            if !matches!(&input, Input::Received { bytes, .. } if is_payload_block(bytes)) {
                 node.step(now, input, out);
             }
         }));

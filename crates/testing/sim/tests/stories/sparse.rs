@@ -45,7 +45,8 @@ fn a_long_chain_certifies_the_end_of_an_epoch() {
     play(layout(&[1; 16], 0, Profile::LEO), &[], acts);
 }
 
-/// Sums that come from both sides of a chain overlap, and so count some members twice. Here all do.
+/// Aggregates that come from both sides of a chain overlap, and so count some members twice. Here
+/// all do.
 #[test]
 fn attestations_that_count_a_member_twice_make_a_certificate() -> Outcome {
     let mut fleet = Fleet::started(layout(&[1; 4], 0, Profile::LEO), 1);
@@ -56,11 +57,12 @@ fn attestations_that_count_a_member_twice_make_a_certificate() -> Outcome {
             node.step(now, input, out);
             for effect in &mut out[before..] {
                 if let Effect::Send { bytes, .. } = effect
-                    && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
-                    && sum.parts.len() == 1
+                    && let Ok(Message::Attestations(aggregate)) = codec::decode(bytes)
+                    && aggregate.parts.len() == 1
                 {
-                    let sum = crypto.check_sums(&roster, &[&sum]).expect("it is true");
-                    let twice = crypto.add_sums(&[&sum, &sum]).into_inner();
+                    let aggregate =
+                        crypto.check_aggregates(&roster, &[&aggregate]).expect("it is true");
+                    let twice = crypto.add_aggregates(&[&aggregate, &aggregate]).into_inner();
                     *bytes = codec::encode(&Message::Attestations(twice));
                 }
             }
@@ -83,20 +85,20 @@ fn relays_behind_nat_decide_through_metered_platforms() {
     );
 }
 
-/// Each has whole rounds from its host, which has them only by way of the other guest.
+/// Each has whole rounds from its host, which has them only by way of the other light peer.
 #[test]
-fn two_halves_stay_live_though_they_meet_only_at_two_guests() {
+fn two_halves_stay_live_though_they_meet_only_at_two_light_peers() {
     let cut = vec![Blow::Kill(vec![9]), Blow::chain([0, 7, 1, 6, 5, 2, 8, 4, 3])];
     play(layout(&[2, 2, 1, 4, 1, 4, 1, 4, 2, 3], 2, Profile::GEO), &[4, 5, 6, 7, 8], vec![cut]);
 }
 
 #[test]
-fn a_guest_does_not_banish_the_neighbour_that_has_no_other_way() {
+fn a_light_peer_does_not_banish_the_neighbour_that_has_no_other_way() {
     play(layout(&[4, 1, 2], 0, Profile::LEO), &[1, 2], vec![vec![Blow::chain(0..3)]]);
 }
 
 #[test]
-fn a_lockout_crosses_guests_that_have_no_vote() {
+fn a_lockout_crosses_light_peers_that_have_no_vote() {
     play(
         layout(&[1, 0, 0, 0, 0, 0], 0, Profile::LEO),
         &[4, 5],
@@ -114,7 +116,7 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
     );
 }
 
-/// Five arms of seven. A round takes over 3 s, and nearly every marker has to be pleaded.
+/// Five arms of seven. A round takes over 3 s, and nearly every nonce has to be flooded.
 #[test]
 #[should_panic(expected = "does not stay live")] // Open: halts-4
 fn far_members_of_a_large_tree_stay_live() {
@@ -144,10 +146,11 @@ fn all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most() -> Ou
     Ok(())
 }
 
-/// All are guests, so each word of the roll call waits at every hop for a push that can't come.
+/// All are light peers, so each message of the roll call waits at every hop for a push that can't
+/// come.
 #[test]
 #[should_panic(expected = "is not live")] // Open: halts-11
-fn a_large_tree_of_guests_is_live_within_two_minutes_of_a_cold_start() {
+fn a_large_tree_of_light_peers_is_live_within_two_minutes_of_a_cold_start() {
     let mut fleet = Fleet::found(layout(&[1; 36], 0, Profile::GEO), 1);
     for host in &mut fleet.hosts {
         let (me, parent) = (host.index, |it: usize| it.saturating_sub(5));
@@ -164,7 +167,7 @@ fn a_large_tree_of_guests_is_live_within_two_minutes_of_a_cold_start() {
 }
 
 #[test]
-fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
+fn a_quorum_of_one_light_peer_keeps_the_pace_of_any_other() -> Outcome {
     let mut fleet = Fleet::found(layout(&[0, 1], 1, Profile::GEO), 1);
     fleet.hosts[1].paths.is_metered = true;
     (0..2).for_each(|host| fleet.start(host));
@@ -173,9 +176,10 @@ fn a_quorum_of_one_guest_keeps_the_pace_of_any_other() -> Outcome {
     Ok(())
 }
 
-/// Nothing is pushed to guests, and the hub is the only one to offer them the words of the roll call.
+/// Nothing is pushed to light peers, and the hub is the only one to offer them the messages of the
+/// roll call.
 #[test]
-fn a_star_of_many_guests_starts_from_cold() -> Outcome {
+fn a_star_of_many_light_peers_starts_from_cold() -> Outcome {
     let mut fleet = Fleet::found(layout(&[1; 40], 39, Profile::GEO), 1);
     fleet.hosts.iter_mut().for_each(|host| host.paths.is_metered = true);
     (0..40).for_each(|host| fleet.start(host));
@@ -215,7 +219,7 @@ fn so_does_a_vessel_that_is_live_without_it() -> Outcome {
     Ok(())
 }
 
-/// It has more links than it wants, and the one that it needs is to a guest.
+/// It has more links than it wants, and the one that it needs is to a light peer.
 #[test]
 fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
     let weights = Vec::from_iter((0..26).map(|host| u32::from(host == 0)));
@@ -224,7 +228,7 @@ fn a_metered_hub_keeps_its_only_link_to_the_quorum() {
     play(layout(&weights, 24, Profile::GEO), &[1, 2], vec![cut, vec![Blow::Restart(vec![2])]]);
 }
 
-/// All the voters are guests, and nothing is pushed to those.
+/// All the voters are light peers, and nothing is pushed to those.
 #[test]
 fn a_hub_with_no_vote_passes_proposals_on_as_fast_as_they_come() -> Outcome {
     let mut fleet = Fleet::found(layout(&[0, 1, 1, 1, 0, 0, 0, 0], 7, Profile::GEO), 1);

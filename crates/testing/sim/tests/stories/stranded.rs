@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_fleet::{Equivocation, Hash, MemberId, SecretKey, StartId, Timestamp, codec};
+use tidewatch_fleet::{Equivocation, Hash, IncarnationId, MemberId, SecretKey, Timestamp, codec};
 use tidewatch_ledger::{
     Act, Decision, Memory, Origin, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
 };
@@ -104,7 +104,8 @@ fn a_new_key_is_heard_whatever_a_thief_of_the_old_one_had_ordered() -> Result<()
     fleet.settle(PROMISED)?;
     let (config, author) = (fleet.hosts[AUTHOR].config.clone(), MemberId(AUTHOR as u16));
     let forge = |start, sequence, made| {
-        let origin = Origin { author, start: Memory::Lasting.start(StartId(start)), sequence };
+        let origin =
+            Origin { author, start: Memory::Lasting.start(IncarnationId(start)), sequence };
         let request = Request::by("thief", Decision::Clear { dispatch: Hash::ZERO });
         Proposal::sign(&config.crypto, &config.key, origin, made, request)
     };
@@ -202,7 +203,7 @@ fn what_a_vessel_with_no_vote_holds_of_an_expelled_member_is_refused() -> Result
     fleet.hosts[AUTHOR].crash();
     fleet.hosts[AUTHOR].is_captured = true;
     let (crypto, key) = (&fleet.crypto, &fleet.hosts[AUTHOR].config.key);
-    let origin = Origin { author: MemberId(AUTHOR as u16), start: StartId(1), sequence: 0 };
+    let origin = Origin { author: MemberId(AUTHOR as u16), start: IncarnationId(1), sequence: 0 };
     let [first, second] = ["A", "B"].map(|turbine| {
         let request = Request::by("thief", Decision::Lockout { turbine: turbine.into() });
         Proposal::sign(crypto, key, origin, Timestamp(0), request).signed_claim()

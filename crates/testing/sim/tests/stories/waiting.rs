@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{self as keys, Crypto, Hash, Height, MemberId, SecretKey, StartId};
+use tidewatch_fleet::{self as keys, Crypto, Hash, Height, IncarnationId, MemberId, SecretKey};
 use tidewatch_ledger::trial::person;
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Enclosed, Grant, Ledger, Motion, Origin, Proposal,
@@ -16,7 +16,7 @@ use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE_MS: i64 = 60_000;
-/// Of T0, which needs its word.
+/// Of T0, which needs its isolation report.
 const PLATFORM: usize = 0;
 
 type Outcome<T = ()> = Result<T, Violation>;
@@ -65,7 +65,7 @@ fn is_safe_to_board(fleet: &Fleet) -> bool {
 }
 
 /// The platform says "isolated" as a cut of 30 s begins, and takes that back halfway through it.
-fn safe_after_a_word_is_taken_back(skew_ms: i64, step_ms: i64) -> Outcome<bool> {
+fn safe_after_a_report_is_taken_back(skew_ms: i64, step_ms: i64) -> Outcome<bool> {
     let (mut fleet, lockout) = at_work(PLATFORM, skew_ms)?;
     fleet.cut(&BTreeSet::from([PLATFORM]));
     say(&mut fleet, lockout, true);
@@ -81,21 +81,21 @@ fn safe_after_a_word_is_taken_back(skew_ms: i64, step_ms: i64) -> Outcome<bool> 
 }
 
 #[test]
-fn control_a_word_that_is_taken_back_in_a_cut_stays_so_with_a_true_clock() -> Outcome {
-    assert!(!safe_after_a_word_is_taken_back(0, 0)?);
+fn control_a_report_that_is_taken_back_in_a_cut_stays_so_with_a_true_clock() -> Outcome {
+    assert!(!safe_after_a_report_is_taken_back(0, 0)?);
     Ok(())
 }
 
 #[test]
-fn a_word_that_is_taken_back_in_a_cut_stays_so_though_the_clock_is_two_minutes_slow() -> Outcome {
-    let is_safe = safe_after_a_word_is_taken_back(-2 * MINUTE_MS, 0)?;
+fn a_report_that_is_taken_back_in_a_cut_stays_so_though_the_clock_is_two_minutes_slow() -> Outcome {
+    let is_safe = safe_after_a_report_is_taken_back(-2 * MINUTE_MS, 0)?;
     assert!(!is_safe, "safe to board, though the platform's last word was NOT isolated");
     Ok(())
 }
 
 #[test]
-fn a_word_that_is_taken_back_in_a_cut_stays_so_though_a_fast_clock_is_put_right() -> Outcome {
-    let is_safe = safe_after_a_word_is_taken_back(20_000, -20_000)?;
+fn a_report_that_is_taken_back_in_a_cut_stays_so_though_a_fast_clock_is_put_right() -> Outcome {
+    let is_safe = safe_after_a_report_is_taken_back(20_000, -20_000)?;
     assert!(!is_safe, "safe to board, though the platform's last word was NOT isolated");
     Ok(())
 }
@@ -245,7 +245,7 @@ fn twenty_motions_that_lose_their_stewards_each_get_a_verdict() -> Outcome {
 fn a_decision_that_was_final_before_a_refounding_is_not_judged_again_after_it() {
     let old = keys::trial::genesis(&[1; 4]);
     let (crypto, liar) = (Crypto::new(old.fleet()), keys::trial::member_key(0));
-    let origin = Origin { author: MemberId(0), start: StartId(1), sequence: 0 };
+    let origin = Origin { author: MemberId(0), start: IncarnationId(1), sequence: 0 };
     let request = Request::by("crew", Decision::Lockout { turbine: "T1".into() });
     let lockout = Proposal::sign(&crypto, &liar, origin, old.founded, request);
     let mut ledger = Ledger::found(&old);

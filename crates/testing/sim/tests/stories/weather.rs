@@ -64,7 +64,7 @@ fn members_behind_tcp_flows_stay_in_the_grid_while_a_quorum_needs_them() -> Outc
 }
 
 #[test]
-fn a_vessel_whose_uplink_alone_fades_to_32_kbit_becomes_a_guest_in_half_a_minute() -> Outcome {
+fn a_vessel_whose_uplink_alone_fades_to_32_kbit_becomes_a_light_peer_in_half_a_minute() -> Outcome {
     let ((mut fleet, mut crews), vessel) = (busy(1)?, MEMBERS - 1);
     fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 2_000_000 });
     let began = fleet.now();
@@ -79,7 +79,7 @@ fn a_vessel_whose_uplink_alone_fades_to_32_kbit_becomes_a_guest_in_half_a_minute
 #[test]
 fn a_proposal_is_pushed_though_its_authors_uplink_has_no_room() -> Outcome {
     let mut layout = Layout::new(MEMBERS, Profile::GEO);
-    layout.tuning.bids = false;
+    layout.tuning.proposal_blocks = false;
     let mut fleet = Fleet::started(layout, 1);
     fleet.settle(PROMISED)?;
     fleet.hosts[0].meddler = Some(Box::new(|node, now, mut input, out| {
@@ -99,7 +99,7 @@ fn a_proposal_is_pushed_though_its_authors_uplink_has_no_room() -> Outcome {
 fn lose_first_hop(fleet: &mut Fleet, lasts: Duration, spared: Option<MemberId>) {
     let mut until = None;
     let is_first_hop = |bytes: &[u8]| match codec::decode(bytes) {
-        Ok(Message::Parcel(it)) => it.event.place() == Place::Bid(MemberId(0)),
+        Ok(Message::Parcel(it)) => it.event.place() == Place::ProposalBlock(MemberId(0)),
         Ok(Message::Note(note @ Note::Proposal(_))) => note.id().author() == MemberId(0),
         _ => false,
     };
@@ -120,7 +120,7 @@ fn lose_first_hop(fleet: &mut Fleet, lasts: Duration, spared: Option<MemberId>) 
 }
 
 #[test]
-fn a_bid_that_gets_to_one_relay_alone_crosses_the_fleet_in_two_seconds() -> Outcome {
+fn a_proposal_block_that_gets_to_one_relay_alone_crosses_the_fleet_in_two_seconds() -> Outcome {
     let (mut fleet, _) = busy(1)?;
     lose_first_hop(&mut fleet, seconds(60), Some(MemberId(1)));
     let id = lock_out(&mut fleet, 0, "Lost").unwrap();
@@ -130,7 +130,7 @@ fn a_bid_that_gets_to_one_relay_alone_crosses_the_fleet_in_two_seconds() -> Outc
 }
 
 #[test]
-fn a_bid_whose_first_burst_is_lost_whole_crosses_the_fleet_in_two_seconds() -> Outcome {
+fn a_proposal_block_whose_first_burst_is_lost_whole_crosses_the_fleet_in_two_seconds() -> Outcome {
     let (mut fleet, _) = busy(1)?;
     lose_first_hop(&mut fleet, Duration::from_millis(100), None);
     let id = lock_out(&mut fleet, 0, "Lost").unwrap();
@@ -162,7 +162,8 @@ fn costs(fleet: &mut Fleet, crews: &mut Crews) -> Result<[u64; 3], Violation> {
     Ok([after.0 - before.0, after.1 - before.1, links.sum::<usize>() as u64])
 }
 
-/// The fleet has enough authors for a returning node to take what it missed for a rush, and close bidding.
+/// The fleet has enough authors for a returning node to take what it missed for a rush, and close
+/// the proposal window.
 #[test]
 fn a_quarter_that_crashes_under_double_load_leaves_no_slower_decisions_or_higher_costs() -> Outcome
 {

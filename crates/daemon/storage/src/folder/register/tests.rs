@@ -174,7 +174,7 @@ fn a_row_of_an_old_sheet_equals_the_row_that_was_stored_from_it() {
 }
 
 #[test]
-fn an_old_sheet_whose_turbine_has_no_platform_and_needed_no_word_still_opens() {
+fn an_old_sheet_whose_turbine_has_no_platform_and_needed_no_report_still_opens() {
     let old = read(&[("turbines.csv", PLAIN.replace("p001", "").as_bytes())]).unwrap();
     assert_eq!(old.amendment_of(None).unwrap().turbines[0].platform, None);
 }

@@ -1,4 +1,4 @@
-//! Fetching the headers of cargo of which beats cite two variants.
+//! Fetching the headers of payload blocks of which round blocks cite two variants.
 //!
 //! A liar may cite a hash that nobody signed, but an honest citer holds the header. So only citers
 //! are asked, each once, and a false citation costs nobody but its signer's neighbours a few bytes.

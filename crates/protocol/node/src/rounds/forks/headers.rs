@@ -1,4 +1,5 @@
-//! The first header of each list, bid and candidacy, kept for as long as the sums of beats are.
+//! The first header of each list, proposal block and candidate block, kept for as long as the
+//! aggregates of round blocks are.
 //!
 //! A view forgets a round at its floor, and a second header may come long after that.
 
@@ -10,7 +11,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::{Checked, Signed};
 
-use super::exhibit::height_of;
+use super::evidence_item::height_of;
 use crate::rounds::message::Place;
 
 /// A round with so many headers takes more by rumour only if they could prove a fork here. It is
@@ -34,7 +35,7 @@ pub(super) struct Headers {
 struct Held {
     firsts: BTreeMap<Place, SignedClaim>,
     forkers: MemberSet,
-    /// Beats cite two variants of each.
+    /// Round blocks cite two variants of each.
     disputed: Vec<Place>,
 }
 
@@ -42,8 +43,8 @@ struct Held {
 pub(super) fn place_of(claim: &Claim) -> Option<Place> {
     match claim.purpose {
         Purpose::List => Some(Place::List(claim.author)),
-        Purpose::Bid => Some(Place::Bid(claim.author)),
-        Purpose::Candidacy => Some(Place::Candidacy(claim.author)),
+        Purpose::ProposalBlock => Some(Place::ProposalBlock(claim.author)),
+        Purpose::CandidateBlock => Some(Place::CandidateBlock(claim.author)),
         _ => None,
     }
 }
@@ -157,12 +158,17 @@ mod tests {
 
     const ME: u16 = 99;
 
-    /// Each bid is an author, a signer and a content. Gives how many were taken, and who was proven to fork.
-    fn hear(headers: &mut Headers, from: u16, bids: &[(u16, u16, u8)]) -> (usize, Vec<u16>) {
+    /// Each proposal block is an author, a signer and a content. Gives how many were taken, and who
+    /// was proven to fork.
+    fn hear(
+        headers: &mut Headers,
+        from: u16,
+        proposal_blocks: &[(u16, u16, u8)],
+    ) -> (usize, Vec<u16>) {
         let (crypto, roster) = (Crypto::simulated(Hash::ZERO), trial::genesis(&[1; 100]).roster());
-        for &(author, signer, content) in bids {
+        for &(author, signer, content) in proposal_blocks {
             let (author, content) = (MemberId(author), Hash([content; 32]));
-            let claim = Claim { purpose: Purpose::Bid, author, place: (0, 0), content };
+            let claim = Claim { purpose: Purpose::ProposalBlock, author, place: (0, 0), content };
             let signed = Checked::sign(claim, &crypto, &trial::member_key(signer.into()));
             headers.hear(MemberId(from), signed.header());
         }
@@ -184,7 +190,7 @@ mod tests {
         let headers = &mut Headers::default();
         let flood = Vec::from_iter((0..90).map(|author| (author, author, 0)));
         assert_eq!(hear(headers, 1, &flood), (RUMOURED_MAX, vec![]));
-        headers.set_disputed(Height::default(), vec![Place::Bid(MemberId(95))]);
+        headers.set_disputed(Height::default(), vec![Place::ProposalBlock(MemberId(95))]);
         let more = [(94, 94, 0), (3, 3, 1), (95, 95, 0), (95, 95, 1), (ME, ME, 0)];
         assert_eq!(hear(headers, 1, &more), (4, vec![3, 95]));
     }

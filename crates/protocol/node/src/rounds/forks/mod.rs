@@ -1,12 +1,13 @@
 //! Bringing the two halves of every fork to one node, while their round is still held.
 //!
 //! Most meet by themselves, since gossip brings each event by two paths and fetches what is cited.
-//! `disputes` fetch the cargo that loses, and `rumours` pass on what nothing cites. Sums are compared
-//! where gossip keeps them, and `headers` here. `pairs` make the proof against many forkers a short one.
-//! Older rounds, and the way from a proof to an expulsion, are the `witness`'s.
+//! `disputes` fetch the payload block that loses, and `rumours` pass on what nothing cites.
+//! Aggregates are compared where gossip keeps them, and `headers` here. `pairs` make the proof
+//! against many forkers a short one. Older rounds, and the way from a proof to an expulsion, are
+//! the `witness`'s.
 
 mod disputes;
-mod exhibit;
+mod evidence_item;
 mod headers;
 pub mod message;
 mod pairs;
@@ -17,14 +18,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Round, Sum,
+    Aggregate, CheckedAggregate, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Round,
 };
 use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{self as order, LISTERS, Signatures, View, totals};
 
 use self::disputes::Disputes;
-pub use self::exhibit::Exhibit;
-use self::exhibit::height_of;
+pub use self::evidence_item::EvidenceItem;
+use self::evidence_item::height_of;
 use self::headers::Headers;
 use self::message::Rumour;
 use self::pairs::Pairs;
@@ -40,7 +41,8 @@ use crate::{Lane, Payload};
 
 /// By then gossip has brought all that it will of a round.
 const SETTLED_ROUNDS: Round = 4;
-/// Above the frontier. Cargo leaves up to four rounds early, from members that may be ahead.
+/// Above the frontier. A payload block leaves up to four rounds early, from members that may be
+/// ahead.
 const EARLY_ROUNDS: Round = 8;
 
 #[derive(Default)]
@@ -57,8 +59,8 @@ pub(super) struct Forks {
 
 /// Signatures that a neighbour has sent, which the rounds have no place for. They may show a fork.
 pub(crate) enum Unplaced {
-    OutOfReach(Vec<Exhibit>),
-    LastRounds(Vec<Exhibit>),
+    OutOfReach(Vec<EvidenceItem>),
+    LastRounds(Vec<EvidenceItem>),
 }
 
 /// All the checked signatures on events.
@@ -73,24 +75,34 @@ impl Held<'_> {
         self.gossip.signatures(height)
     }
 
-    /// A few that list some beat of each of `authors`.
-    fn sums_of(&self, height: Height, authors: &MemberSet) -> impl Iterator<Item = &CheckedSum> {
-        let sums = self.signatures(height).map_or(&[][..], Signatures::sums);
-        let offers = Vec::from_iter(sums.iter().map(|sum| (sum.signers(), sum.parts.len())));
-        cover(authors.clone(), &offers).into_iter().map(|at| &*sums[at])
+    /// A few that list some round block of each of `authors`.
+    fn aggregates_of(
+        &self,
+        height: Height,
+        authors: &MemberSet,
+    ) -> impl Iterator<Item = &CheckedAggregate> {
+        let aggregates = self.signatures(height).map_or(&[][..], Signatures::aggregates);
+        let offers = Vec::from_iter(
+            aggregates.iter().map(|aggregate| (aggregate.signers(), aggregate.parts.len())),
+        );
+        cover(authors.clone(), &offers).into_iter().map(|at| &*aggregates[at])
     }
 }
 
 impl Forks {
     /// To be called with all that gossip has checked or restored.
     pub fn keep(&mut self, admitted: &Admitted) {
-        for sum in &admitted.sums {
-            self.rumours.note_beats(sum.height, &sum.signers().intersection(&self.suspects));
+        for aggregate in &admitted.aggregates {
+            self.rumours.note_round_blocks(
+                aggregate.height,
+                &aggregate.signers().intersection(&self.suspects),
+            );
         }
         admitted.terms.iter().for_each(|term| self.rumours.keep_term(term));
         let lists = admitted.lists.iter().map(|list| list.header());
-        let cargo = admitted.cargo.iter().map(|cargo| cargo.header());
-        for header in lists.chain(cargo).chain(admitted.headers.iter().copied()) {
+        let payload_blocks =
+            admitted.payload_blocks.iter().map(|payload_block| payload_block.header());
+        for header in lists.chain(payload_blocks).chain(admitted.headers.iter().copied()) {
             if self.headers.keep(header) {
                 self.rumours.stir(height_of(&header.claim));
             }
@@ -118,8 +130,12 @@ impl Rounds {
         mesh: &Mesh,
     ) -> Option<Unplaced> {
         match message {
-            Message::LastRounds(exhibits) => return Some(Unplaced::LastRounds(exhibits)),
-            Message::Exhibits(exhibits) => return self.receive_exhibits(now, peer, exhibits, view),
+            Message::LastRounds(evidence_items) => {
+                return Some(Unplaced::LastRounds(evidence_items));
+            }
+            Message::EvidenceItems(evidence_items) => {
+                return self.receive_evidence_items(now, peer, evidence_items, view);
+            }
             Message::Forks(epoch, told) => self.forks.pairs.receive(now, peer, (epoch, told)),
             // A lean link has no room for latecomers. What it holds, it still offers.
             Message::Orphans(Rumour::Offer { salt, rounds }) if !mesh.is_lean() => {
@@ -145,22 +161,24 @@ impl Rounds {
     }
 
     /// Has them checked and kept, and gives back those of rounds that are not held.
-    pub(super) fn receive_exhibits(
+    pub(super) fn receive_evidence_items(
         &mut self,
         now: Duration,
         peer: MemberId,
-        exhibits: Vec<Exhibit>,
+        evidence_items: Vec<EvidenceItem>,
         view: &View<Payload>,
     ) -> Option<Unplaced> {
         let mut strays = Vec::new();
-        for exhibit in exhibits {
-            match exhibit {
-                _ if !self.has_place_for(exhibit.height(), view) => strays.push(exhibit),
-                Exhibit::Header(header) => self.forks.headers.hear(peer, header),
-                Exhibit::Sum(sum) if sum.purpose == Purpose::Event => {
-                    self.gossip.receive_sum(now, peer, sum, view)
+        for evidence_item in evidence_items {
+            match evidence_item {
+                _ if !self.has_place_for(evidence_item.height(), view) => {
+                    strays.push(evidence_item)
                 }
-                Exhibit::Sum(_) => strays.push(exhibit),
+                EvidenceItem::Header(header) => self.forks.headers.hear(peer, header),
+                EvidenceItem::Aggregate(aggregate) if aggregate.purpose == Purpose::Event => {
+                    self.gossip.receive_aggregate(now, peer, aggregate, view)
+                }
+                EvidenceItem::Aggregate(_) => strays.push(evidence_item),
             }
         }
         (!strays.is_empty()).then_some(Unplaced::OutOfReach(strays))
@@ -246,9 +264,13 @@ impl Rounds {
         let (held, only) = (self.held(), MemberSet::from_iter([peer]));
         let (mut lanes, mut own) = (BTreeSet::new(), Vec::new());
         for height in self.forks.rumours.heights().rev() {
-            let has_beat = self.signatures(height).is_some_and(|it| it.authors().contains(peer));
-            if has_beat && lanes.insert(Some(order::Lane::Beat)) {
-                own.extend(held.sums_of(height, &only).map(|sum| Exhibit::Sum(Sum::clone(sum))));
+            let has_round_block =
+                self.signatures(height).is_some_and(|it| it.authors().contains(peer));
+            if has_round_block && lanes.insert(Some(order::Lane::RoundBlock)) {
+                own.extend(
+                    held.aggregates_of(height, &only)
+                        .map(|aggregate| EvidenceItem::Aggregate(Aggregate::clone(aggregate))),
+                );
             }
             for (_, &header) in held.headers.at(height).filter(|it| it.0.author() == peer) {
                 if lanes.insert(order::Lane::of_claim(header.claim.purpose, height.round)) {
@@ -257,7 +279,7 @@ impl Rounds {
             }
         }
         if post.may_answer(peer, Class::Decisions) {
-            Message::exhibits(own).iter().for_each(|it| post.answer(peer, Lane::Control, it));
+            Message::evidence_items(own).iter().for_each(|it| post.answer(peer, Lane::Control, it));
         }
     }
 
@@ -277,12 +299,12 @@ impl Rounds {
         self.forks.rumours.heights().filter(move |&height| height >= first)
     }
 
-    /// All of one round, with its sums added up.
-    pub fn exhibits(&self, height: Height, crypto: &Crypto) -> Vec<Exhibit> {
-        let sums = self.signatures(height).into_iter().flat_map(Signatures::sums);
-        let totals = totals(crypto, &Vec::from_iter(sums.map(|sum| &**sum)));
-        let mut all = Exhibit::all(totals.into_iter().map(CheckedSum::into_inner));
-        all.extend(self.forks.headers.at(height).map(|(_, &header)| Exhibit::Header(header)));
+    /// All of one round, with its aggregates added up.
+    pub fn evidence_items(&self, height: Height, crypto: &Crypto) -> Vec<EvidenceItem> {
+        let aggregates = self.signatures(height).into_iter().flat_map(Signatures::aggregates);
+        let totals = totals(crypto, &Vec::from_iter(aggregates.map(|aggregate| &**aggregate)));
+        let mut all = EvidenceItem::all(totals.into_iter().map(CheckedAggregate::into_inner));
+        all.extend(self.forks.headers.at(height).map(|(_, &header)| EvidenceItem::Header(header)));
         all
     }
 
@@ -294,14 +316,14 @@ impl Rounds {
         height: Height,
         agreement: &Agreement,
         is_narrow: bool,
-    ) -> [Vec<Exhibit>; 2] {
+    ) -> [Vec<EvidenceItem>; 2] {
         let (mut odd, mut usual) = (Vec::new(), Vec::new());
         for height in self.forks.rumours.untold(!is_narrow).filter(|&it| it < height) {
-            for exhibit in self.exhibits(height, &agreement.crypto) {
+            for evidence_item in self.evidence_items(height, &agreement.crypto) {
                 match agreement.view_of(height.epoch) {
-                    Some(view) if has_spread(&exhibit, self.me, view) => {}
-                    Some(view) if was_due(&exhibit, view) => usual.push(exhibit),
-                    _ => odd.push(exhibit),
+                    Some(view) if has_spread(&evidence_item, self.me, view) => {}
+                    Some(view) if was_due(&evidence_item, view) => usual.push(evidence_item),
+                    _ => odd.push(evidence_item),
                 }
             }
         }
@@ -309,30 +331,34 @@ impl Rounds {
     }
 
     /// Those that have been checked since the last call, with those of one round and kind together.
-    pub fn take_unarchived(&mut self) -> Vec<Exhibit> {
-        let mut all = Exhibit::all(self.gossip.take_unarchived());
-        all.extend(Exhibit::all(self.forks.headers.take_unarchived()));
+    pub fn take_unarchived(&mut self) -> Vec<EvidenceItem> {
+        let mut all = EvidenceItem::all(self.gossip.take_unarchived());
+        all.extend(EvidenceItem::all(self.forks.headers.take_unarchived()));
         all
     }
 }
 
-fn was_due(exhibit: &Exhibit, view: &View<Payload>) -> bool {
-    let (round, signers) = (exhibit.height().round, exhibit.signers());
+fn was_due(evidence_item: &EvidenceItem, view: &View<Payload>) -> bool {
+    let (round, signers) = (evidence_item.height().round, evidence_item.signers());
     let heard = view.listers(round).filter(|&it| view.authors(round).contains(it));
-    exhibit.purpose() == Purpose::List
+    evidence_item.purpose() == Purpose::List
         && view.has_quorum(round)
         && heard.take(LISTERS).any(|it| signers.contains(it))
 }
 
 /// Whether a quorum has cited all that it lists but for `me`, who has not forked.
-fn has_spread(exhibit: &Exhibit, me: MemberId, view: &View<Payload>) -> bool {
-    let mut others = exhibit.signers();
+fn has_spread(evidence_item: &EvidenceItem, me: MemberId, view: &View<Payload>) -> bool {
+    let mut others = evidence_item.signers();
     others.remove(me);
-    let (round, mut holders) = (exhibit.height().round, MemberSet::new());
-    for (_, beat, signers) in view.beats(round + 1).chain(view.beats(round + 2)) {
-        let holds = match exhibit {
-            Exhibit::Header(it) => Place::cited_by(beat).any(|(_, hash)| hash == it.claim.content),
-            Exhibit::Sum(_) => beat
+    let (round, mut holders) = (evidence_item.height().round, MemberSet::new());
+    for (_, round_block, signers) in
+        view.round_blocks(round + 1).chain(view.round_blocks(round + 2))
+    {
+        let holds = match evidence_item {
+            EvidenceItem::Header(it) => {
+                Place::cited_by(round_block).any(|(_, hash)| hash == it.claim.content)
+            }
+            EvidenceItem::Aggregate(_) => round_block
                 .list
                 .and_then(|list| view.list(round, list))
                 .is_some_and(|(list, _)| others.is_subset(&list.members)),

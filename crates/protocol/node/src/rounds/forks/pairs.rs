@@ -1,12 +1,14 @@
-//! Telling every node of every member that has forked a beat, with a short proof against them all.
+//! Telling every node of every member that has forked a round block, with a short proof against
+//! them all.
 //!
 //! A node sees only a few of many forks for itself, and its list would name the other forkers by
 //! whichever branch it got. Each such branch is one that the whole fleet must fetch.
 //!
-//! A sum can't be split, and two lines are a bulky proof against one member. But a relay has its
-//! line's signatures one by one. A node that has caught a member tells its neighbours, the two relays
-//! show it their branches, and it has a *pair*. The other neighbours ask it for that, and offer it to
-//! theirs. Only a pair that holds counts against anyone, so a false offer costs one want and no more.
+//! An aggregate can't be split, and two lines are a bulky proof against one member. But a relay has
+//! its line's signatures one by one. A node that has caught a member tells its neighbours, the two
+//! relays show it their branches, and it has a *pair*. The other neighbours ask it for that, and
+//! offer it to theirs. Only a pair that holds counts against anyone, so a false offer costs one
+//! want and no more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,8 +16,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Sum,
+    Aggregate, CheckedAggregate, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet,
+    Purpose, Roster, Round,
 };
 
 use super::message::{Branch, Comparison};
@@ -41,12 +43,12 @@ pub(super) struct Pairs {
     peers: BTreeMap<MemberId, Peer>,
     /// They have sent a false branch.
     discredited: MemberSet,
-    /// All who are proven to fork, in sums or by a pair.
+    /// All who are proven to fork, in aggregates or by a pair.
     caught: MemberSet,
     pairs: BTreeMap<MemberId, [Branch; 2]>,
     paired: MemberSet,
     /// The pairs as they were checked.
-    totals: BTreeMap<Round, Vec<CheckedSum>>,
+    totals: BTreeMap<Round, Vec<CheckedAggregate>>,
     /// When to look for pairs, if a branch has come that may make one.
     check_at: Option<Duration>,
     /// For every neighbour.
@@ -77,7 +79,7 @@ impl Pairs {
     }
 
     /// Keeps a member's own signature, which this node has passed on as part of its line.
-    pub fn keep(&mut self, author: MemberId, own: &Sum) {
+    pub fn keep(&mut self, author: MemberId, own: &Aggregate) {
         let (Height { epoch, round }, body) = (own.height, own.parts[0].0);
         if epoch == self.epoch {
             let branch = Branch { author, round, body, signature: own.signature };
@@ -88,7 +90,7 @@ impl Pairs {
         }
     }
 
-    /// Takes in those whom a round's sums list under two bodies.
+    /// Takes in those whom a round's aggregates list under two bodies.
     pub fn catch(&mut self, height: Height, forkers: &MemberSet) {
         let new = forkers.difference(&self.caught);
         if height.epoch == self.epoch && !new.is_empty() {
@@ -125,7 +127,8 @@ impl Pairs {
     /// Checks the new pairs, and gives all the evidence of each round that has one.
     pub fn check(&mut self, now: Duration, crypto: &Crypto, roster: &Roster) -> Vec<Evidence> {
         for (peer, branch) in self.called_for.drain(..) {
-            let holds = || crypto.check_sums(roster, &[&branch.as_sum(self.epoch)]).is_some();
+            let holds =
+                || crypto.check_aggregates(roster, &[&branch.as_aggregate(self.epoch)]).is_some();
             if *self.verdicts.entry(Hash::of("branch", &branch)).or_insert_with(holds) {
                 self.peers.entry(peer).or_default().to_show.push(branch);
             }
@@ -156,7 +159,7 @@ impl Pairs {
             }
             let held = self.totals.entry(round).or_default();
             held.extend(totals.into_iter().flatten());
-            evidence.extend(Evidence::of_sums(crypto, &Vec::from_iter(&*held)));
+            evidence.extend(Evidence::of_aggregates(crypto, &Vec::from_iter(&*held)));
         }
         evidence
     }
@@ -184,11 +187,12 @@ impl Pairs {
         mut halves: Vec<Half>,
         crypto: &Crypto,
         roster: &Roster,
-    ) -> Vec<CheckedSum> {
+    ) -> Vec<CheckedAggregate> {
         let epoch = self.epoch;
         let check = |halves: &[Half]| {
-            let sums = Vec::from_iter(halves.iter().map(|(_, branch)| branch.as_sum(epoch)));
-            crypto.check_sums(roster, &Vec::from_iter(&sums))
+            let aggregates =
+                Vec::from_iter(halves.iter().map(|(_, branch)| branch.as_aggregate(epoch)));
+            crypto.check_aggregates(roster, &Vec::from_iter(&aggregates))
         };
         halves.retain(|(from, _)| !from.is_some_and(|from| self.discredited.contains(from)));
         if let Some(total) = check(&halves) {
@@ -271,8 +275,8 @@ impl Pairs {
 }
 
 impl Branch {
-    fn as_sum(&self, epoch: Epoch) -> Sum {
-        Sum {
+    fn as_aggregate(&self, epoch: Epoch) -> Aggregate {
+        Aggregate {
             purpose: Purpose::Event,
             height: Height { epoch, round: self.round },
             parts: vec![(self.body, MemberSet::from_iter([self.author]))],
@@ -322,12 +326,14 @@ mod tests {
             }
         }
 
-        fn signed(&self, author: u16, body: u8) -> Sum {
+        fn signed(&self, author: u16, body: u8) -> Aggregate {
             let (key, body) = (trial::member_key(author.into()), Hash([body; 32]));
-            self.crypto.sign_sum(&key, MemberId(author), Purpose::Event, HEIGHT, body).into_inner()
+            self.crypto
+                .sign_aggregate(&key, MemberId(author), Purpose::Event, HEIGHT, body)
+                .into_inner()
         }
 
-        /// Nodes 1 and 2 have relayed a branch each, and 0 has seen both in their sums.
+        /// Nodes 1 and 2 have relayed a branch each, and 0 has seen both in their aggregates.
         fn fork(&mut self) {
             for (forker, relay) in FORKERS.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
                 let own = self.signed(forker, relay);
@@ -373,20 +379,23 @@ mod tests {
     }
 
     #[test]
-    fn forks_that_one_node_saw_in_sums_are_proven_to_all_by_the_forkers_signatures_alone() {
+    fn forks_that_one_node_saw_in_aggregates_are_proven_to_all_by_the_forkers_signatures_alone() {
         let mut rig = Rig::new(&[[0, 1], [0, 2], [0, 3], [3, 4]]);
         rig.fork();
         rig.run(14);
         assert!((0..5).all(|node| rig.convicted_by(node) == set(&FORKERS)));
-        let Some(Evidence::Sums(sums)) = rig.evidence[4].last() else { panic!() };
-        assert!(sums.len() == 2 && sums.iter().all(|sum| sum.signers() == set(&FORKERS)));
+        let Some(Evidence::Aggregates(aggregates)) = rig.evidence[4].last() else { panic!() };
+        assert!(
+            aggregates.len() == 2
+                && aggregates.iter().all(|aggregate| aggregate.signers() == set(&FORKERS))
+        );
     }
 
     #[test]
     fn a_relay_is_not_discredited_by_a_false_branch_that_it_passed_on_trust() {
         let mut rig = Rig::new(&[[0, 1], [0, 2]]);
         rig.fork();
-        let spoilt = Sum { signature: rig.signed(7, 0).signature, ..rig.signed(7, 1) };
+        let spoilt = Aggregate { signature: rig.signed(7, 0).signature, ..rig.signed(7, 1) };
         rig.nodes[1].keep(MemberId(7), &spoilt);
         rig.run(6);
         assert_eq!((rig.convicted_by(0), &rig.nodes[0].discredited), (set(&[8, 9]), &set(&[])));

@@ -1,4 +1,4 @@
-//! Passing on the signatures that no list or beat is sure to bring to everyone.
+//! Passing on the signatures that no list or round block is sure to bring to everyone.
 //!
 //! A forker can show two late events to two nodes, and nothing that counts need ever cite either. So
 //! each node offers a few neighbours an [`Inventory`] of each round that is over. They ask for what
@@ -7,8 +7,9 @@
 //! Most such *orphans* are honest latecomers that everyone has. An inventory therefore names no hash,
 //! and where it agrees with what its reader holds it costs no reply and no check.
 //!
-//! A sum can't be split, and a node checks many as one total. If it passed that on, an orphan would gather
-//! a whole round about it on its way. So a first answer is made of the *terms* that came here.
+//! An aggregate can't be split, and a node checks many as one total. If it passed that on, an
+//! orphan would gather a whole round about it on its way. So a first answer is made of the *terms*
+//! that came here.
 //!
 //! Queues make latecomers, and answers for those would make longer queues. So answers have a small fixed
 //! share of the uplink, in even parts for each neighbour.
@@ -20,11 +21,11 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::Serialize;
-use tidewatch_fleet::{Claim, Hash, Height, MemberId, MemberSet, Sum, codec};
+use tidewatch_fleet::{Aggregate, Claim, Hash, Height, MemberId, MemberSet, codec};
 use tidewatch_mesh::{Allowance, Class};
 
 use super::message::{Inventory, Print, Rumour};
-use super::{Exhibit, Held};
+use super::{EvidenceItem, Held};
 use crate::rounds::gossip::checking::cover;
 use crate::rounds::message::Place;
 use crate::wire::{Message, Post};
@@ -63,7 +64,7 @@ pub(super) struct Rumours {
     /// Each member's part of the share. It outlasts a link.
     shares: BTreeMap<MemberId, Allowance>,
     rounds: BTreeMap<Height, Telling>,
-    /// Whose beats were in this node's last offer of each round.
+    /// Whose round blocks were in this node's last offer of each round.
     offered: BTreeMap<Height, MemberSet>,
     offers: BTreeMap<(Height, MemberId), Offer>,
     wanted: BTreeMap<(Height, MemberId), (MemberSet, Vec<Place>)>,
@@ -74,8 +75,9 @@ pub(super) struct Rumours {
 
 #[derive(Default)]
 struct Terms {
-    sums: Vec<Sum>,
-    /// Whose beats each neighbour has been sent. If it asks for one again, it is sent only what is sure to hold.
+    aggregates: Vec<Aggregate>,
+    /// Whose round blocks each neighbour has been sent. If it asks for one again, it is sent only
+    /// what is sure to hold.
     sent: BTreeMap<MemberId, MemberSet>,
 }
 
@@ -118,8 +120,9 @@ impl Held<'_> {
         Inventory { height, bodies: self.bodies_of(salt, height, &authors), authors, headers }
     }
 
-    /// Whose beats to ask for, or nothing once it is seen to agree. Bodies can be compared only when all
-    /// its authors are here. If one of those is a known forker, it is left to this node's own offers.
+    /// Whose round blocks to ask for, or nothing once it is seen to agree. Bodies can be compared
+    /// only when all its authors are here. If one of those is a known forker, it is left to this
+    /// node's own offers.
     fn news_in(&self, Offer { salt, inventory, turns, .. }: &Offer) -> Option<MemberSet> {
         let Inventory { height, authors, bodies, .. } = inventory;
         let suspects = authors.intersection(self.suspects);
@@ -142,18 +145,19 @@ impl Held<'_> {
 }
 
 impl Terms {
-    /// An answer that lists the same of `authors` as the `checked` sums do, if there is a shorter one.
+    /// An answer that lists the same of `authors` as the `checked` aggregates do, if there is a
+    /// shorter one.
     fn shorten(
         &mut self,
-        checked: &[&Sum],
+        checked: &[&Aggregate],
         (peer, authors): (MemberId, &MemberSet),
         terms_max: usize,
-    ) -> Option<Vec<Sum>> {
+    ) -> Option<Vec<Aggregate>> {
         let sent = self.sent.entry(peer).or_default();
         if std::mem::replace(sent, sent.union(authors)).overlap(authors) > 0 {
             return None;
         }
-        let all = Vec::from_iter(self.sums.iter().chain(checked.iter().copied()));
+        let all = Vec::from_iter(self.aggregates.iter().chain(checked.iter().copied()));
         let offers = Vec::from_iter(all.iter().map(|it| (it.signers(), codec::encoded_len(it))));
         let chosen =
             Vec::from_iter(cover(authors.clone(), &offers).into_iter().map(|at| all[at].clone()));
@@ -178,7 +182,7 @@ impl Rumours {
     }
 
     /// As `stir`, unless all these authors have been offered.
-    pub fn note_beats(&mut self, height: Height, authors: &MemberSet) {
+    pub fn note_round_blocks(&mut self, height: Height, authors: &MemberSet) {
         if self.offered.get(&height).is_none_or(|offered| !authors.is_subset(offered)) {
             self.stir(height);
         }
@@ -225,8 +229,8 @@ impl Rumours {
         }
     }
 
-    pub fn keep_term(&mut self, term: &Sum) {
-        let kept = &mut self.terms.entry(term.height).or_default().sums;
+    pub fn keep_term(&mut self, term: &Aggregate) {
+        let kept = &mut self.terms.entry(term.height).or_default().aggregates;
         if kept.len() < TERMS_KEPT_MAX && codec::encoded_len(term) <= DATAGRAM_BYTES_MAX {
             kept.push(term.clone());
         }
@@ -236,7 +240,12 @@ impl Rumours {
     }
 
     /// Those of a neighbour's terms that are worth a check. A false one costs it nothing, so it has one answer to each want.
-    pub fn awaited(&mut self, peer: MemberId, mut terms: Vec<Sum>, terms_max: usize) -> Vec<Sum> {
+    pub fn awaited(
+        &mut self,
+        peer: MemberId,
+        mut terms: Vec<Aggregate>,
+        terms_max: usize,
+    ) -> Vec<Aggregate> {
         let height = terms.first().map(|it| it.height).unwrap_or_default();
         let is_due = self
             .offers
@@ -297,8 +306,9 @@ impl Rumours {
         }
     }
 
-    /// A sum can't be split, so each answer is about as long as a whole round. In each turn it therefore
-    /// asks only the neighbour with most news of a round, which often covers what the others offer.
+    /// An aggregate can't be split, so each answer is about as long as a whole round. In each turn
+    /// it therefore asks only the neighbour with most news of a round, which often covers what the
+    /// others offer.
     pub fn ask(&mut self, held: &Held, rng: &mut impl Rng, post: &mut Post) {
         if post.now.uptime < self.ask_at {
             return;
@@ -351,17 +361,17 @@ impl Rumours {
                 return true;
             }
             let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
-            let mut exhibits = Exhibit::all(headers);
-            let checked = Vec::from_iter(held.sums_of(height, authors).map(|it| &**it));
+            let mut evidence_items = EvidenceItem::all(headers);
+            let checked = Vec::from_iter(held.aggregates_of(height, authors).map(|it| &**it));
             let terms = self
                 .terms
                 .get_mut(&height)
                 .and_then(|it| it.shorten(&checked, (peer, authors), terms_max(held.suspects)));
             if terms.is_none() {
-                exhibits.extend(Exhibit::all(checked.into_iter().cloned()));
+                evidence_items.extend(EvidenceItem::all(checked.into_iter().cloned()));
             }
             let terms = terms.map(|it| Message::Orphans(Rumour::Terms(it)));
-            for message in terms.into_iter().chain(Message::exhibits(exhibits)) {
+            for message in terms.into_iter().chain(Message::evidence_items(evidence_items)) {
                 share.spend_bytes(now, codec::encoded_len(&message), part_bits_s);
                 post.answer(peer, Lane::Bulk, &message);
             }
@@ -381,7 +391,7 @@ impl Rumours {
 mod tests {
     use std::ops::Range;
 
-    use tidewatch_fleet::{Now, Purpose, SumSignature, trial};
+    use tidewatch_fleet::{BlsSignature, Now, Purpose, trial};
     use tidewatch_mesh::Budget;
     use tidewatch_order::View;
 
@@ -392,18 +402,19 @@ mod tests {
     const PEER: MemberId = MemberId(0);
 
     /// Each member has a body of its own.
-    fn sum(members: Range<u8>) -> Sum {
+    fn aggregate(members: Range<u8>) -> Aggregate {
         let part = |it| (Hash([it; 32]), MemberSet::from_iter([MemberId(it.into())]));
-        let (parts, signature) = (members.map(part).collect(), SumSignature([0; 48]));
-        Sum { purpose: Purpose::Event, height: Height::default(), parts, signature }
+        let (parts, signature) = (members.map(part).collect(), BlsSignature([0; 48]));
+        Aggregate { purpose: Purpose::Event, height: Height::default(), parts, signature }
     }
 
     #[test]
-    fn a_beat_is_sent_in_its_term_at_first_and_in_a_checked_total_if_it_is_wanted_again() {
-        let mut terms = Terms { sums: vec![sum(0..9), sum(9..10)], ..Terms::default() };
-        let (total, wanted) = (sum(0..10), sum(9..10).signers());
+    fn a_round_block_is_sent_in_its_term_at_first_and_in_a_checked_total_if_it_is_wanted_again() {
+        let mut terms =
+            Terms { aggregates: vec![aggregate(0..9), aggregate(9..10)], ..Terms::default() };
+        let (total, wanted) = (aggregate(0..10), aggregate(9..10).signers());
         let answers = [(); 2].map(|_| terms.shorten(&[&total], (PEER, &wanted), TERMS_SENT_MAX));
-        assert_eq!(answers, [Some(vec![sum(9..10)]), None]);
+        assert_eq!(answers, [Some(vec![aggregate(9..10)]), None]);
     }
 
     #[test]
@@ -412,16 +423,16 @@ mod tests {
         const SECONDS: u64 = 300;
         let (mut gossip, mut rumours) = (Gossip::new(PEER), Rumours::default());
         let mut view = View::new(trial::genesis(&[1; 4]).roster().into(), 0);
-        let (total, height) = (sum(0..250), Height::default());
-        let _ =
-            gossip.restore(Events { sums: vec![total.clone()], ..Events::at(height) }, &mut view);
+        let (total, height) = (aggregate(0..250), Height::default());
+        let _ = gossip
+            .restore(Events { aggregates: vec![total.clone()], ..Events::at(height) }, &mut view);
         rumours.stir(height);
         let held =
             Held { gossip: &gossip, headers: &Default::default(), suspects: &total.signers() };
         let (budget, out) = (&mut Budget::default(), &mut Vec::new());
         for tick in 0..SECONDS * 10 {
             for peer in (0..NEIGHBOURS).map(MemberId) {
-                rumours.receive_want((height, peer), &sum(0..1).signers(), &[]);
+                rumours.receive_want((height, peer), &aggregate(0..1).signers(), &[]);
             }
             let now = Now { uptime: Duration::from_millis(tick * 100), ..Now::default() };
             rumours.answer(
@@ -441,11 +452,11 @@ mod tests {
     #[test]
     fn a_neighbour_has_only_so_many_terms_checked_for_each_want() {
         let (mut rumours, height) = (Rumours::default(), Height::default());
-        let (authors, headers) = (sum(0..1).signers(), Vec::new());
+        let (authors, headers) = (aggregate(0..1).signers(), Vec::new());
         rumours.receive_offer(PEER, 0, Inventory { height, authors, bodies: [0; 2], headers });
         let taken = [false, true, false].map(|is_asked| {
             rumours.offers.values_mut().for_each(|it| it.is_answer_due |= is_asked);
-            rumours.awaited(PEER, vec![sum(0..1); 99], TERMS_SENT_MAX).len()
+            rumours.awaited(PEER, vec![aggregate(0..1); 99], TERMS_SENT_MAX).len()
         });
         assert_eq!(taken, [0, TERMS_SENT_MAX, 0]);
     }

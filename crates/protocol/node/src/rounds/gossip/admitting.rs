@@ -1,18 +1,20 @@
-//! Moving what has come into the view, lowest round first, and checking sums no sooner than they are needed.
+//! Moving what has come into the view, lowest round first, and checking aggregates no sooner than
+//! they are needed.
 //!
-//! A calm round has one check, when its quorum has come. The rest of the round below *rides* in that check,
-//! since the list that names those beats is not cited until then. So do attestations. A large and busy fleet
-//! checks that rest in the *lull* after each beat instead, since every beat waits for the quorum's check.
+//! A calm round has one check, when its quorum has come. The rest of the round below *rides* in
+//! that check, since the list that names those round blocks is not cited until then. So do
+//! attestations. A large and busy fleet checks that rest in the *lull* after each round block
+//! instead, since every round block waits for the quorum's check.
 
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Height, MemberId, Round};
+use tidewatch_fleet::{CheckedAggregate, Height, MemberId, Round};
 use tidewatch_mesh::Grid;
 use tidewatch_order::{Leave, Unfit, View};
 
+use super::aggregates::{Aggregates, has_honest_member};
 use super::checking;
 use super::solos::Waiting;
-use super::sums::{Sums, has_honest_member};
 use super::{Admitted, Gossip, Inbox, Timing};
 use crate::agreement::Agreement;
 use crate::pool::Pool;
@@ -53,7 +55,7 @@ impl Gossip {
         let mut busy = Vec::from_iter(busy.map(|(&height, _)| height));
         self.read_again(&busy, &agreement.view, grid);
         self.relay(now, agreement, &mut news);
-        busy.extend(news.sums.iter().map(|sum| sum.height));
+        busy.extend(news.aggregates.iter().map(|aggregate| aggregate.height));
         busy.sort_unstable();
         busy.dedup();
         let mut unchecked = busy.clone();
@@ -79,7 +81,7 @@ impl Gossip {
             let over = agreement.at(agreement.frontier().round.saturating_sub(TERM_ROUNDS));
             self.rounds
                 .range_mut(floor.min(over)..over)
-                .for_each(|(_, it)| it.sums.terms = Vec::new());
+                .for_each(|(_, it)| it.aggregates.terms = Vec::new());
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)
@@ -113,8 +115,10 @@ impl Gossip {
     fn read_again(&mut self, heights: &[Height], view: &View<Payload>, grid: &Grid) {
         for &height in heights {
             if self.is_stirred(height) {
-                for it in std::mem::take(&mut self.rounds.entry(height).or_default().sums.unread) {
-                    self.read((it.at, it.source), it.beats, view, grid);
+                for it in
+                    std::mem::take(&mut self.rounds.entry(height).or_default().aggregates.unread)
+                {
+                    self.read((it.at, it.source), it.round_blocks, view, grid);
                 }
             }
         }
@@ -143,18 +147,21 @@ impl Gossip {
     ) -> Option<Vec<Height>> {
         // It leaves when this turn ends, and a whole line is waiting for it.
         let is_relayed =
-            |(_, it): &(_, Message)| matches!(it, Message::Beats(_) | Message::Parcel(_));
+            |(_, it): &(_, Message)| matches!(it, Message::RoundBlocks(_) | Message::Parcel(_));
         let is_due = |&height: &Height| {
             self.check_at((now, height), agreement).is_some_and(|at| now >= at)
-                && !(self.rounds[&height].sums.is_dear() && self.outbox.iter().any(is_relayed))
+                && !(self.rounds[&height].aggregates.is_dear()
+                    && self.outbox.iter().any(is_relayed))
         };
-        let mut bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
+        let mut bodies: usize = news.aggregates.iter().map(|aggregate| aggregate.parts.len()).sum();
         let is_any_due = bodies <= BODIES_PER_TICK_MAX && heights.iter().any(is_due)
             || self.attestations.is_due((now, self.timing), &agreement.view);
         let frontier = agreement.frontier();
         let is_for_quorum = is_any_due && heights.contains(&frontier) && is_due(&frontier);
         let rides = |height: Height, inbox: &Inbox| {
-            let Some(since) = inbox.sums.unchecked_since().filter(|_| !inbox.sums.is_dear()) else {
+            let Some(since) =
+                inbox.aggregates.unchecked_since().filter(|_| !inbox.aggregates.is_dear())
+            else {
                 return false;
             };
             // Its latecomers have come by then. Any later ones can only show a fork, and are left to gather.
@@ -165,7 +172,7 @@ impl Gossip {
             let inbox = &self.rounds[height];
             let is_taken =
                 bodies <= BODIES_PER_TICK_MAX && (rides(*height, inbox) || is_due(height));
-            bodies += if is_taken { inbox.sums.bodies_to_check() } else { 0 };
+            bodies += if is_taken { inbox.aggregates.bodies_to_check() } else { 0 };
             is_taken
         };
         is_any_due.then(|| heights.extract_if(.., is_taken).collect())
@@ -181,22 +188,22 @@ impl Gossip {
     ) {
         let Agreement { crypto, view, .. } = agreement;
         loop {
-            let beats = Vec::from_iter(heights.iter().filter_map(|&height| {
-                let Inbox { sums, solos } = self.rounds.get_mut(&height)?;
-                sums.checked_at = now;
-                Some((height, sums.choose(view.forkers(), &solos.named())?))
+            let round_blocks = Vec::from_iter(heights.iter().filter_map(|&height| {
+                let Inbox { aggregates, solos } = self.rounds.get_mut(&height)?;
+                aggregates.checked_at = now;
+                Some((height, aggregates.choose(view.forkers(), &solos.named())?))
             }));
             let attested = self.attestations.choose((now, self.timing), agreement);
-            if beats.is_empty() && attested.is_empty() {
+            if round_blocks.is_empty() && attested.is_empty() {
                 return;
             }
-            let batches = beats.iter().map(|(_, chosen)| chosen.batch(view.roster()));
+            let batches = round_blocks.iter().map(|(_, chosen)| chosen.batch(view.roster()));
             let batches =
                 Vec::from_iter(batches.chain(attested.iter().map(|it| it.batch(agreement))));
             let mut verdicts = checking::check(crypto, &batches).into_iter();
-            for ((height, chosen), verdicts) in beats.into_iter().zip(&mut verdicts) {
+            for ((height, chosen), verdicts) in round_blocks.into_iter().zip(&mut verdicts) {
                 let culprits =
-                    self.rounds.entry(height).or_default().sums.judge(chosen, verdicts, news);
+                    self.rounds.entry(height).or_default().aggregates.judge(chosen, verdicts, news);
                 culprits.into_iter().for_each(|source| self.catch_forger(now, source));
             }
             for (chosen, verdicts) in attested.into_iter().zip(verdicts) {
@@ -234,11 +241,11 @@ impl Gossip {
         (now, height): (Duration, Height),
         Agreement { view, order, .. }: &Agreement,
     ) -> Option<Duration> {
-        let (inbox @ Inbox { sums, .. }, timing) = (self.rounds.get(&height)?, self.timing);
-        let dearness = sums.dearness();
-        // Its own beat has just left, and no others will come for a hop.
+        let (inbox @ Inbox { aggregates, .. }, timing) = (self.rounds.get(&height)?, self.timing);
+        let dearness = aggregates.dearness();
+        // Its own round block has just left, and no others will come for a hop.
         let is_free = now < self.signed_at + timing.quiet() * 2;
-        let patience = if !sums.is_dear() {
+        let patience = if !aggregates.is_dear() {
             1
         } else if is_free {
             2
@@ -246,8 +253,8 @@ impl Gossip {
             4
         };
         // It can then only show a fork, and more of its kind tend to follow.
-        let idly_at = sums.unchecked_since()? + timing.answer() * 4 * patience;
-        let (round, again_at) = (height.round, sums.checked_at + timing.hold());
+        let idly_at = aggregates.unchecked_since()? + timing.answer() * 4 * patience;
+        let (round, again_at) = (height.round, aggregates.checked_at + timing.hold());
         let later_at = again_at + timing.hold() * 2 * (dearness - 1);
         if height < view.at(view.floor()) {
             return Some(idly_at);
@@ -255,18 +262,18 @@ impl Gossip {
         let is_listed = inbox.listed().next().is_some();
         if !view.has_quorum(round) {
             let (fitting, unchecked) = (
-                sums.fitting(view).union(view.authors(round)),
-                sums.claimed.difference(sums.signatures.authors()),
+                aggregates.fitting(view).union(view.authors(round)),
+                aggregates.claimed.difference(aggregates.signatures.authors()),
             );
-            return Some(match sums.quiet_at(timing) {
+            return Some(match aggregates.quiet_at(timing) {
                 _ if is_listed => again_at,
                 _ if !view.is_quorum(&fitting) && view.is_quorum(&fitting.union(&unchecked)) => {
                     Duration::ZERO
                 }
-                Some(at) if has_honest_member(&sums.claimed, view) => {
-                    at.max(sums.checked_at + timing.stretch())
+                Some(at) if has_honest_member(&aggregates.claimed, view) => {
+                    at.max(aggregates.checked_at + timing.stretch())
                 }
-                _ => sums.unchecked_since()? + timing.round_trip(),
+                _ => aggregates.unchecked_since()? + timing.round_trip(),
             });
         }
         let open = order.open_round();
@@ -280,9 +287,9 @@ impl Gossip {
             || inbox.listed().any(|it| !it.sponsors.is_empty());
         // A list that came by one path only is passed on once it is taken, and others may be waiting for that.
         let needed_at = |list: &Waiting| match () {
-            () if sums.is_dear() || self.is_stuck => list.since,
+            () if aggregates.is_dear() || self.is_stuck => list.since,
             // It names a fork, and in a stall there is no check for it to ride in.
-            () if !matches!(list.unfit, Some(Unfit::NeedsBeats(_)))
+            () if !matches!(list.unfit, Some(Unfit::NeedsRoundBlocks(_)))
                 && now > self.reached.1 + STALL =>
             {
                 list.since
@@ -293,7 +300,7 @@ impl Gossip {
         Some(match inbox.listed().map(needed_at).min() {
             Some(_) if is_awaited => again_at,
             _ if is_undecided || is_weighed => later_at,
-            _ if round + 1 == view.frontier() && self.has_lull_for(sums, view) => {
+            _ if round + 1 == view.frontier() && self.has_lull_for(aggregates, view) => {
                 self.signed_at + timing.hold()
             }
             Some(needed_at) => needed_at.max(later_at),
@@ -301,13 +308,14 @@ impl Gossip {
         })
     }
 
-    /// Whether the rest of the last round is to be checked once this node's beat has left, while nothing else
-    /// waits for the processor. That is one check more, so not in an idle fleet, nor where rounds are already slow.
-    fn has_lull_for(&self, sums: &Sums, view: &View<Payload>) -> bool {
+    /// Whether the rest of the last round is to be checked once this node's round block has left,
+    /// while nothing else waits for the processor. That is one check more, so not in an idle fleet,
+    /// nor where rounds are already slow.
+    fn has_lull_for(&self, aggregates: &Aggregates, view: &View<Payload>) -> bool {
         view.roster().members.len() >= LULL_MEMBERS_MIN
             && self.took < self.timing.unqueued().round_trip() * 2
-            && !sums.is_dear()
-            && (sums.checked_at..=self.signed_at).contains(&self.reached.1)
+            && !aggregates.is_dear()
+            && (aggregates.checked_at..=self.signed_at).contains(&self.reached.1)
     }
 
     pub(super) fn is_to_list(&self, member: MemberId, round: Round, view: &View<Payload>) -> bool {
@@ -317,16 +325,20 @@ impl Gossip {
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.
     pub fn restore(&mut self, events: Events, view: &mut View<Payload>) -> Admitted {
-        let (Events { height, sums, beats, lists, cargo }, mut news) =
+        let (Events { height, aggregates, round_blocks, lists, payload_blocks }, mut news) =
             (events, Admitted::default());
         let inbox = self.rounds.entry(height).or_default();
-        sums.into_iter()
-            .for_each(|it| inbox.sums.add_checked(CheckedSum::from_own_disk(it), &mut news));
-        inbox
-            .sums
-            .add_bodies(self.me, &Vec::from_iter(beats.into_iter().map(|it| (it.hash(), it))));
+        aggregates.into_iter().for_each(|it| {
+            inbox.aggregates.add_checked(CheckedAggregate::from_own_disk(it), &mut news)
+        });
+        inbox.aggregates.add_bodies(
+            self.me,
+            &Vec::from_iter(round_blocks.into_iter().map(|it| (it.hash(), it))),
+        );
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
-        for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
+        for (event, spelt) in
+            lists.chain(payload_blocks.into_iter().map(|it| (Solo::PayloadBlock(it), None)))
+        {
             let parcel = Parcel::whole(event);
             let header = parcel.header();
             inbox.solos.hold(Duration::ZERO, self.me, header.claim.content, parcel).spelt = spelt;
@@ -348,20 +360,20 @@ impl Inbox {
     /// The lists that a check is likely to make fit.
     fn listed(&self) -> impl Iterator<Item = &Waiting> {
         self.solos.waiting.values().filter(|it| match &it.unfit {
-            Some(Unfit::NeedsBeats(members)) => members.is_subset(&self.sums.claimed),
+            Some(Unfit::NeedsRoundBlocks(members)) => members.is_subset(&self.aggregates.claimed),
             other => matches!(other, Some(Unfit::NeedsBranches(_) | Unfit::NeedsSpelling)),
         })
     }
 
     fn is_crowded(&self) -> bool {
-        let beats = self.sums.untaken.values().map(|it| &it.unfit);
-        beats
+        let round_blocks = self.aggregates.untaken.values().map(|it| &it.unfit);
+        round_blocks
             .chain(self.solos.waiting.values().map(|it| &it.unfit))
             .any(|it| *it == Some(Unfit::Crowded))
     }
 
     fn offer(&mut self, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) {
-        self.sums.offer(view, leave, news);
+        self.aggregates.offer(view, leave, news);
         for (&(place, _), waiting) in &mut self.solos.waiting {
             if waiting.offer(view, leave, news) {
                 continue;
@@ -370,13 +382,13 @@ impl Inbox {
             if waiting.unfit != Some(Unfit::Crowded) {
                 sponsors.insert(place.author());
             }
-            // Once for a list, and once for its beats.
+            // Once for a list, and once for its round blocks.
             for _ in 0..2 {
                 let leave = view.best_leave(waiting.parcel.event.height().round, &sponsors);
                 match &waiting.unfit {
                     Some(Unfit::NeedsBranches(parents)) => {
                         for (hash, named) in &parents.0 {
-                            self.sums.offer_body((hash, named), view, leave, news);
+                            self.aggregates.offer_body((hash, named), view, leave, news);
                         }
                     }
                     Some(Unfit::Crowded) => {}

@@ -117,7 +117,7 @@ impl Asking {
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
             // Its author may be dark.
-            let may_not_exist = matches!(need.why, Why::Candidacy(_));
+            let may_not_exist = matches!(need.why, Why::CandidateBlock(_));
             has_asked |= !is_optional && !may_not_exist;
             let is_failing = match asked.count {
                 _ if may_not_exist => false,
@@ -127,7 +127,7 @@ impl Asking {
             let whole = is_failing.then(|| asked.choose_for_round(&need, around, rng)).flatten();
             for peer in peers.iter().copied().chain(whole) {
                 let (count, until) = self.awaited.entry((need.height, peer)).or_default();
-                // A want for beats may be answered again, when its round has a quorum there.
+                // A want for round blocks may be answered again, when its round has a quorum there.
                 (*count, *until) = (*count + 2, now + ANSWER_WAIT);
             }
             questions.push(Question { need, peers, is_first: asked.count == 1, whole });

@@ -15,7 +15,7 @@ use rand::Rng;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Fetcher, Peers, Receipt, Sources, Verdict};
-use tidewatch_order::{CARGO_REACH, View};
+use tidewatch_order::{PAYLOAD_BLOCK_REACH, View};
 
 use super::{Inbox, Surroundings};
 use crate::Payload;
@@ -23,7 +23,7 @@ use crate::wire::{Parcel, Place, Solo};
 
 /// For one round. The first answer may be a liar's, or come from a node that jumped over it.
 const ASKS_MAX: u32 = 3;
-/// Until answers have shown better: a total, a list and a few cargo events.
+/// Until answers have shown better: a total, a list and a few payload blocks.
 const ROUND_BYTES_GUESS: usize = 1200;
 /// Above the frontier: all that lies between a certificate's floor and the fleet.
 const WINDOW_ROUNDS: Round = 72;
@@ -158,7 +158,7 @@ impl CatchUp {
                 false => (answers < Some(&ASKS_MAX)).then_some((round, round + 2)),
                 true => (around.is_behind
                     && answers.is_none()
-                    && round + CARGO_REACH >= self.open_round
+                    && round + PAYLOAD_BLOCK_REACH >= self.open_round
                     && !is_whole(round, view, inboxes))
                 .then_some((round, round + 4)),
             }
@@ -172,19 +172,20 @@ impl CatchUp {
 
 impl Inbox {
     fn has_quorum(&self, view: &View<Payload>) -> bool {
-        view.is_quorum(self.sums.signatures.authors())
+        view.is_quorum(self.aggregates.signatures.authors())
     }
 }
 
 /// Whether a round's bodies are here, with all of it that is listed or cited. Stray pushes and rumours
 /// of forks leave parts of many rounds, and to ask for the rest would take a round trip for each step.
 fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox>) -> bool {
-    let Some(Inbox { sums, solos }) = inboxes.get(&view.at(round)) else { return false };
+    let Some(Inbox { aggregates, solos }) = inboxes.get(&view.at(round)) else { return false };
     let bodies = |round| {
-        let sums = inboxes.get(&view.at(round)).map(|it| &it.sums).into_iter();
-        sums.flat_map(|sums| {
-            let parts = sums.signatures.sums().iter().flat_map(|sum| &sum.parts);
-            parts.map(|(hash, _)| sums.body(hash))
+        let aggregates = inboxes.get(&view.at(round)).map(|it| &it.aggregates).into_iter();
+        aggregates.flat_map(|aggregates| {
+            let parts =
+                aggregates.signatures.aggregates().iter().flat_map(|aggregate| &aggregate.parts);
+            parts.map(|(hash, _)| aggregates.body(hash))
         })
     };
     let is_here = |(place, hash): (Place, _)| {
@@ -195,13 +196,17 @@ fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox
         let cited = cited.filter(|(place, _)| place.below(view.at(above)) == Some(view.at(round)));
         BTreeSet::from_iter(cited.filter(|&it| !is_here(it))).len()
     };
-    // No round waits for cargo, so one piece that the pushes missed is asked for by itself, if it wins.
-    let has_cargo = solos.firsts.keys().any(|place| place.slot().is_some());
+    // No round waits for payload blocks, so a block that the pushes missed is asked for by
+    // itself, if it wins.
+    let has_payload_blocks = solos.firsts.keys().any(|place| place.slot().is_some());
     let is_readable = |parcel: &Parcel| match &parcel.event {
         _ if parcel.abridged.is_some() => false,
-        // Pushes often miss a latecomer, whose beat is asked for by itself as soon as a list names it.
-        Solo::List(list) => list.event.members.difference(sums.signatures.authors()).len() <= 1,
-        Solo::Cargo(_) => true,
+        // Pushes often miss a latecomer, whose round block is asked for by itself as soon as a list
+        // names it.
+        Solo::List(list) => {
+            list.event.members.difference(aggregates.signatures.authors()).len() <= 1
+        }
+        Solo::PayloadBlock(_) => true,
     };
     solos
         .firsts
@@ -209,7 +214,7 @@ fn is_whole(round: Round, view: &View<Payload>, inboxes: &BTreeMap<Height, Inbox
         .any(|(&place, &hash)| matches!(place, Place::List(_)) && is_here((place, hash)))
         && solos.waiting.values().all(|it| is_readable(&it.parcel))
         && bodies(round).all(|it| it.is_some())
-        && count_lacking(round + 1) <= usize::from(has_cargo)
+        && count_lacking(round + 1) <= usize::from(has_payload_blocks)
         && count_lacking(round + 2) == 0
 }
 

@@ -1,30 +1,33 @@
-//! Checking many sums for the price of one, and choosing the few that say everything.
+//! Checking many aggregates for the price of one, and choosing the few that say everything.
 
-use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Roster, Sum};
+use tidewatch_fleet::{Aggregate, CheckedAggregate, Crypto, MemberSet, Roster};
 
-/// Sums of one purpose and height that are to be checked.
+/// Aggregates of one purpose and height that are to be checked.
 pub(super) struct Batch<'a> {
     pub roster: &'a Roster,
-    pub sums: Vec<&'a Sum>,
-    /// The places of those that nobody answers for. If a total of only such sums fails, it is put down
-    /// to one of them, and the rest have no verdict.
+    pub aggregates: Vec<&'a Aggregate>,
+    /// The places of those that nobody answers for. If a total of only such aggregates fails, it is
+    /// put down to one of them, and the rest have no verdict.
     pub suspects: Vec<usize>,
 }
 
-/// The totals that hold, and the places of the sums that are in none of them.
+/// The totals that hold, and the places of the aggregates that are in none of them.
 #[derive(Default)]
 pub(super) struct Verdicts {
-    pub totals: Vec<CheckedSum>,
+    pub totals: Vec<CheckedAggregate>,
     pub false_at: Vec<usize>,
 }
 
 impl<'a> Batch<'a> {
-    pub fn of(roster: &'a Roster, sums: impl IntoIterator<Item = &'a Sum>) -> Batch<'a> {
-        Batch { roster, sums: sums.into_iter().collect(), suspects: Vec::new() }
+    pub fn of(
+        roster: &'a Roster,
+        aggregates: impl IntoIterator<Item = &'a Aggregate>,
+    ) -> Batch<'a> {
+        Batch { roster, aggregates: aggregates.into_iter().collect(), suspects: Vec::new() }
     }
 
-    fn at(&self, places: &[usize]) -> Vec<&'a Sum> {
-        places.iter().map(|&at| self.sums[at]).collect()
+    fn at(&self, places: &[usize]) -> Vec<&'a Aggregate> {
+        places.iter().map(|&at| self.aggregates[at]).collect()
     }
 
     /// Checks each of `groups` as one total, and then by halves where that fails.
@@ -32,7 +35,7 @@ impl<'a> Batch<'a> {
         let (mut verdicts, is_suspect) =
             (Verdicts::default(), |at: &usize| self.suspects.contains(at));
         while let Some(mut group) = groups.pop() {
-            match crypto.check_sums(self.roster, &self.at(&group)) {
+            match crypto.check_aggregates(self.roster, &self.at(&group)) {
                 Some(total) => verdicts.totals.push(total),
                 None if group.iter().all(is_suspect) => verdicts.false_at.push(group[0]),
                 // The others may be false too, or only count a member too often between them.
@@ -48,15 +51,16 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// The verdicts on each batch, in as few totals as forks allow. It takes one check if all the sums hold.
-/// A false one costs that check, and then each batch is sifted by itself.
+/// The verdicts on each batch, in as few totals as forks allow. It takes one check if all the
+/// aggregates hold. A false one costs that check, and then each batch is sifted by itself.
 pub(super) fn check(crypto: &Crypto, batches: &[Batch]) -> Vec<Verdicts> {
-    let grouped = Vec::from_iter(batches.iter().map(|it| (it, Sum::agreeing(&it.sums))));
+    let grouped =
+        Vec::from_iter(batches.iter().map(|it| (it, Aggregate::agreeing(&it.aggregates))));
     let all = grouped
         .iter()
         .flat_map(|(it, groups)| groups.iter().rev().map(|group| (it.roster, it.at(group))));
     let all = Vec::from_iter(all);
-    let all = Vec::from_iter(all.iter().map(|(roster, sums)| (*roster, &sums[..])));
+    let all = Vec::from_iter(all.iter().map(|(roster, aggregates)| (*roster, &aggregates[..])));
     let mut totals =
         (all.len() > 1).then(|| crypto.check_totals(&all)).flatten().map(Vec::into_iter);
     let verdicts = grouped.into_iter().map(|(batch, groups)| match &mut totals {
@@ -88,24 +92,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn two_rounds_take_one_check_and_a_false_sum_in_either_is_singled_out() {
+    fn two_rounds_take_one_check_and_a_false_aggregate_in_either_is_singled_out() {
         let (roster, crypto) =
             (trial::genesis(&[1; 7]).roster(), Crypto::new(Hash::ZERO).metered());
         let sign = |id: u16, round| {
             let (key, height) = (trial::member_key(id.into()), Height { epoch: 0, round });
-            crypto.sign_sum(&key, MemberId(id), Purpose::Event, height, Hash::ZERO).into_inner()
+            crypto
+                .sign_aggregate(&key, MemberId(id), Purpose::Event, height, Hash::ZERO)
+                .into_inner()
         };
-        let (mut sums, sound): (Vec<_>, Vec<_>) =
+        let (mut aggregates, sound): (Vec<_>, Vec<_>) =
             (0..7).map(|id| (sign(id, 0), sign(id, 1))).unzip();
-        let judged = |sums: &[Sum]| {
-            let verdicts = check(&crypto, &[&sound, sums].map(|it| Batch::of(&roster, it)));
+        let judged = |aggregates: &[Aggregate]| {
+            let verdicts = check(&crypto, &[&sound, aggregates].map(|it| Batch::of(&roster, it)));
             let proven = |it: &Verdicts| it.totals.iter().map(|total| total.signers().len()).sum();
             Vec::<(usize, _)>::from_iter(verdicts.into_iter().map(|it| (proven(&it), it.false_at)))
         };
-        assert_eq!(judged(&sums), [(7, vec![]), (7, vec![])]);
+        assert_eq!(judged(&aggregates), [(7, vec![]), (7, vec![])]);
         assert_eq!(crypto.take_work().bls_checks, 1);
-        sums[4].parts[0].0 = Hash([1; 32]);
-        assert_eq!(judged(&sums), [(7, vec![]), (6, vec![4])]);
+        aggregates[4].parts[0].0 = Hash([1; 32]);
+        assert_eq!(judged(&aggregates), [(7, vec![]), (6, vec![4])]);
     }
 
     #[test]

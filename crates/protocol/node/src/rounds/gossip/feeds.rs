@@ -1,4 +1,4 @@
-//! Which relay this node takes each line's sum from.
+//! Which relay this node takes each line's aggregate from.
 //!
 //! At first that is the one at which the line crosses its own, since they are linked anyway. If
 //! that one is dark, unwilling, or brings much less than the others do, another is dialed. Every
@@ -58,14 +58,14 @@ impl Feeds {
         self.shunned_until.insert(relay, now + SHUNNED_FOR);
     }
 
-    /// Notes whose beats a relay has pushed in time.
+    /// Notes whose round blocks a relay has pushed in time.
     pub fn credit(
         &mut self,
         relay: MemberId,
         (height, signers): (Height, &MemberSet),
         grid: &Grid,
     ) {
-        // Its sum may also list the guests of the line's members.
+        // Its aggregate may also list the light peers of the line's members.
         let is_of = |line: &Line| 2 * signers.overlap(grid.members(*line)) >= signers.len();
         for line in grid.lines_of(relay).filter(is_of) {
             if let Some(feed) = self.by_line.get_mut(&line).filter(|feed| feed.relay == relay) {

@@ -1,5 +1,5 @@
-//! Neighbours that have pushed a sum which does not hold. Only checked sums are pushed, so the
-//! fault is always theirs, and finding one among the true costs several checks.
+//! Neighbours that have pushed an aggregate which does not hold. Only checked aggregates are
+//! pushed, so the fault is always theirs, and finding one among the true costs several checks.
 //!
 //! A false relay's own events are still taken. Its other relays may not have caught it, so to refuse
 //! them would have it cited by some members and not by others, and make every round rough.
@@ -29,7 +29,7 @@ struct Forger {
 }
 
 impl Forgers {
-    /// `was_own` if the false sum listed only its sender.
+    /// `was_own` if the false aggregate listed only its sender.
     pub fn catch(&mut self, now: Duration, peer: MemberId, was_own: bool) {
         let others = self.0.keys().filter(|&&it| it != peer).count() as u32;
         let forger = self.0.entry(peer).or_default();

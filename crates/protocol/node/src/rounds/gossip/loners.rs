@@ -1,11 +1,13 @@
-//! Members who keep signing bodies that hardly anyone else does, or that leave out a candidacy which most cite.
+//! Members who keep signing bodies that hardly anyone else does, or that leave out a candidate
+//! block which most cite.
 //!
-//! Each body adds to every check of a sum that has it, and a sum can't be split. So a third of a large
-//! fleet could make each check ten times as dear, with no lie that convicts them. And a list that names those
-//! who shun a candidacy may elect nothing, in whatever packs they sign. When such *loners* are many,
-//! relays add their beats up apart, and a node sets those sums aside. It takes what a quorum or another's
-//! list needs of them, and checks the rest once, when the round is over. It cites none of their cargo, and
-//! the next in rank list and stand in their place.
+//! Each body adds to every check of an aggregate that has it, and an aggregate can't be split. So a
+//! third of a large fleet could make each check ten times as dear, with no lie that convicts them.
+//! And a list that names those who shun a candidate block may elect nothing, in whatever packs they
+//! sign. When such *loners* are many, relays add their round blocks up apart, and a node sets those
+//! aggregates aside. It takes what a quorum or another's list needs of them, and checks the rest
+//! once, when the round is over. It cites none of their payload blocks, and the next in rank list
+//! and stand in their place.
 //!
 //! This delays only what a network might have delayed. A member that is stuck sets nothing aside.
 
@@ -15,7 +17,7 @@ use tidewatch_fleet::{Height, MemberSet};
 use tidewatch_order::{Signatures, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::sums::{BODIES_PER_CHECK, bodies_max, has_honest_member};
+use super::aggregates::{BODIES_PER_CHECK, bodies_max, has_honest_member};
 use super::{Gossip, Inbox};
 use crate::Payload;
 
@@ -28,7 +30,8 @@ const PACK_ONE_IN: usize = 6;
 /// Longer than it takes to check what was set aside.
 const REMEMBERED_ROUNDS: usize = 32;
 
-/// Those of whose last four beats at least one was odd, at least two, and so on. `rounds` are newest first.
+/// Those of whose last four round blocks at least one was odd, at least two, and so on. `rounds`
+/// are newest first.
 fn alone_in<'a>(
     rounds: impl Iterator<Item = (Height, &'a Signatures)>,
     view: &View<Payload>,
@@ -53,7 +56,7 @@ fn count(counted: &mut [MemberSet], mut members: MemberSet) {
 }
 
 impl Gossip {
-    /// Its bids would not be passed on.
+    /// Its proposal blocks would not be passed on.
     pub fn is_loner(&self) -> bool {
         self.loners.contains(self.me)
     }
@@ -72,7 +75,7 @@ impl Gossip {
         let frontier = view.frontier();
         let recent = self.rounds.range(..view.at(frontier)).rev().take(REMEMBERED_ROUNDS);
         let [_, twice, thrice, always] =
-            alone_in(recent.map(|(&height, inbox)| (height, &inbox.sums.signatures)), view);
+            alone_in(recent.map(|(&height, inbox)| (height, &inbox.aggregates.signatures)), view);
         // Honest members are sometimes alone too, and the rest should be a quorum.
         let loners =
             [twice, thrice].into_iter().find(|it| !has_honest_member(it, view)).unwrap_or(always);
@@ -80,26 +83,31 @@ impl Gossip {
         let voters = view.voters().len();
         let mut last = self.rounds.range(..view.at(frontier)).rev().take(JUDGED_ROUNDS);
         let do_harm = loners.len() * PACK_ONE_IN >= voters
-            || last.any(|(_, it)| it.sums.signatures.parts().count() >= bodies_max(voters));
+            || last.any(|(_, it)| it.aggregates.signatures.parts().count() >= bodies_max(voters));
         let are_many = do_harm && (BODIES_PER_CHECK..voters / 2).contains(&loners.len());
         self.loners = if are_many { loners } else { MemberSet::new() };
         for round in (frontier..=frontier + 1).filter(|_| are_many) {
-            self.rounds.entry(view.at(round)).or_default().sums.set_aside(self.loners.clone());
+            self.rounds
+                .entry(view.at(round))
+                .or_default()
+                .aggregates
+                .set_aside(self.loners.clone());
         }
     }
 
-    /// Those for whose lists and cargo nothing is checked or fetched, unless others' events rest on them.
+    /// Those for whose lists and payload blocks nothing is checked or fetched, unless others'
+    /// events rest on them.
     pub(super) fn unheeded(&self, now: Duration, view: &View<Payload>) -> MemberSet {
         let lacks_list = now > self.reached.1 + self.timing.stretch()
             && view.lists(view.frontier().saturating_sub(2)).next().is_none();
         if self.is_stuck || lacks_list { MemberSet::new() } else { self.loners.clone() }
     }
 
-    /// Takes back those of a round's loners whose beats are needed.
+    /// Takes back those of a round's loners whose round blocks are needed.
     pub(super) fn recall(&mut self, (now, height): (Duration, Height), view: &View<Payload>) {
         let unheeded = self.unheeded(now, view);
-        let Some(Inbox { sums, solos }) = self.rounds.get_mut(&height) else { return };
-        let Some(since) = sums.aside_since() else { return };
+        let Some(Inbox { aggregates, solos }) = self.rounds.get_mut(&height) else { return };
+        let Some(since) = aggregates.aside_since() else { return };
         let mut needs_all = self.is_stuck
             || height < view.at(view.frontier().saturating_sub(ELECTION_ROUNDS))
             || now > since + self.timing.answer() * 8;
@@ -107,27 +115,27 @@ impl Gossip {
         for ((place, _), waiting) in &solos.waiting {
             match &waiting.unfit {
                 _ if unheeded.contains(place.author()) && waiting.sponsors.is_empty() => {}
-                Some(Unfit::NeedsBeats(members)) => needed = needed.union(members),
+                Some(Unfit::NeedsRoundBlocks(members)) => needed = needed.union(members),
                 Some(Unfit::NeedsBranches(_) | Unfit::NeedsSpelling) => needs_all = true,
                 _ => {}
             }
         }
-        let quiet_at = sums.quiet_at(self.timing).filter(|&at| now >= at);
+        let quiet_at = aggregates.quiet_at(self.timing).filter(|&at| now >= at);
         if let Some(quiet_at) = quiet_at.filter(|_| !view.has_quorum(height.round)) {
             // What seemed likely to make a quorum has not.
             needs_all |= now > quiet_at + self.timing.stretch();
-            let unchecked = sums.claimed.difference(sums.signatures.authors());
-            let mut likely = sums.fitting(view).union(&unchecked);
-            for loner in sums.fit_aside(view).iter() {
+            let unchecked = aggregates.claimed.difference(aggregates.signatures.authors());
+            let mut likely = aggregates.fitting(view).union(&unchecked);
+            for loner in aggregates.fit_aside(view).iter() {
                 if !view.is_quorum(&likely) && likely.insert(loner) {
                     needed.insert(loner);
                 }
             }
         }
         if needs_all {
-            sums.set_aside(MemberSet::new());
-        } else if needed.overlap(sums.loners()) > 0 {
-            sums.set_aside(sums.loners().difference(&needed));
+            aggregates.set_aside(MemberSet::new());
+        } else if needed.overlap(aggregates.loners()) > 0 {
+            aggregates.set_aside(aggregates.loners().difference(&needed));
         }
     }
 }

@@ -1,27 +1,28 @@
 //! Getting every event to every node in two hops, for about the square root of the fleet.
 //!
-//! Members sit in a grid. Each sends its beat to the relays of its row and its column. A `relay`
-//! adds up the signatures of a whole line, and each node takes every line's sum from one of its
-//! `feeds`. Lists and cargo take the same two paths, as `parcels`.
+//! Members sit in a grid. Each sends its round block to the relays of its row and its column. A
+//! `relay` adds up the signatures of a whole line, and each node takes every line's aggregate from
+//! one of its `feeds`. Lists and payload blocks take the same two paths, as `parcels`.
 //!
-//! What comes (`receiving`) waits in its round's `sums` and `solos` until the view will take it
-//! (`admitting`). What both paths miss is worked out (`needs`) and asked for (`asking`, `serve`,
+//! What comes (`receiving`) waits in its round's `aggregates` and `solos` until the view will take
+//! it (`admitting`). What both paths miss is worked out (`needs`) and asked for (`asking`, `serve`,
 //! `answers`). A node that lags fetches whole rounds (`catch_up`), and one on a thin link is sent
-//! them (`hosting`). One that the grid does not feed has `lifelines`.
+//! them (`hosting`). One that the grid does not feed has `fallback_links`.
 //!
 //! Paths decide how soon an event reaches the view, and nothing else: it is the same signed event
 //! whichever way it came.
 
 mod admitting;
+mod aggregates;
 mod answers;
 mod asking;
 mod attestations;
 mod catch_up;
 pub(super) mod checking;
+mod fallback_links;
 mod feeds;
 mod forgers;
 mod hosting;
-mod lifelines;
 mod loners;
 mod needs;
 mod notes;
@@ -31,7 +32,6 @@ mod relay;
 mod sending;
 mod serve;
 mod solos;
-mod sums;
 mod surroundings;
 #[cfg(test)]
 mod tests;
@@ -44,28 +44,28 @@ use std::time::Duration;
 
 pub(super) use surroundings::{Standing, Surroundings};
 use tidewatch_fleet::{
-    CheckedSum, Epoch, Evidence, Height, MemberId, MemberSet, Round, SignedClaim, Sum,
+    Aggregate, CheckedAggregate, Epoch, Evidence, Height, MemberId, MemberSet, Round, SignedClaim,
 };
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
-use tidewatch_order::{Beat, Cargo, Checked, List, Signatures, View};
+use tidewatch_order::{Checked, List, PayloadBlock, RoundBlock, Signatures, View};
 pub(super) use timing::Timing;
 
+use self::aggregates::Aggregates;
 use self::answers::Held;
 use self::asking::Asking;
 use self::attestations::Attestations;
 use self::catch_up::CatchUp;
+use self::fallback_links::FallbackLinks;
 use self::feeds::Feeds;
 use self::forgers::Forgers;
 use self::hosting::Hosting;
-use self::lifelines::Lifelines;
 use self::parcels::Passing;
 use self::receiving::Delivery;
 use self::relay::Relay;
 pub(crate) use self::sending::DIRECT_MEMBERS_MAX;
 use self::serve::Server;
 use self::solos::Solos;
-use self::sums::Sums;
 use self::wariness::Wariness;
 use super::message::{Place, Want};
 use crate::agreement::Agreement;
@@ -78,8 +78,8 @@ pub(super) const ROUNDS_KEPT: usize = 256;
 const DRAGGING_ROUNDS: Round = 6;
 
 pub(super) struct Gossip {
-    /// Bids below this are not passed on.
-    pub bidding_opens: Height,
+    /// Proposal blocks below this are not passed on.
+    pub proposal_window_opens: Height,
     /// Elections are close, so a list is of use only if it names the latecomers too.
     pub is_contested: bool,
     /// This member is waiting for every voter, and for the first-ranked list.
@@ -115,8 +115,8 @@ pub(super) struct Gossip {
     asking: Asking,
     catch_up: CatchUp,
     hosting: Hosting,
-    lifelines: Lifelines,
-    /// The last round in which a guest has shown its beat to all its neighbours.
+    fallback_links: FallbackLinks,
+    /// The last round in which a light peer has shown its round block to all its neighbours.
     shown: Height,
     server: Server,
     forgers: Forgers,
@@ -131,10 +131,10 @@ pub(super) struct Gossip {
     reached: (Height, Duration),
     /// How long the round before it took, unless that was a stall.
     took: Duration,
-    /// When this node's last beat left.
+    /// When this node's last round block left.
     signed_at: Duration,
     widened_at: Duration,
-    /// Until then it asks for candidacies, which pushes have been failing to bring.
+    /// Until then it asks for candidate blocks, which pushes have been failing to bring.
     seeks_until: Duration,
     is_behind: bool,
     /// Where most neighbours say they are.
@@ -147,7 +147,7 @@ pub(super) struct Gossip {
 /// One round on its way into the view.
 #[derive(Default)]
 struct Inbox {
-    sums: Sums,
+    aggregates: Aggregates,
     solos: Solos,
 }
 
@@ -155,29 +155,29 @@ struct Inbox {
 #[derive(Default)]
 pub(crate) struct Admitted {
     /// They hold, whether or not the view has taken what they list.
-    pub sums: Vec<Arc<CheckedSum>>,
-    /// What those sums were added up from. A term need not hold by itself.
-    pub terms: Vec<Sum>,
-    /// As `sums`, for lists and cargo.
+    pub aggregates: Vec<Arc<CheckedAggregate>>,
+    /// What those aggregates were added up from. A term need not hold by itself.
+    pub terms: Vec<Aggregate>,
+    /// As `aggregates`, for lists and payload blocks.
     pub headers: Vec<SignedClaim>,
     /// What the view has taken. A body is here when its first signer is.
-    pub beats: Vec<Beat>,
+    pub round_blocks: Vec<RoundBlock>,
     pub lists: Vec<Checked<List<Payload>>>,
-    pub cargo: Vec<Checked<Cargo<Payload>>>,
+    pub payload_blocks: Vec<Checked<PayloadBlock<Payload>>>,
     /// The single signatures that this node has added up for its lines.
-    pub relayed: Vec<(MemberId, Sum)>,
-    /// The rounds in which a member has been found to have two beats.
+    pub relayed: Vec<(MemberId, Aggregate)>,
+    /// The rounds in which a member has been found to have two round blocks.
     pub forked: BTreeSet<Height>,
     /// It holds.
     pub evidence: Vec<Evidence>,
     /// Each with a neighbour that it came from.
-    pub attestations: Vec<(MemberId, CheckedSum)>,
+    pub attestations: Vec<(MemberId, CheckedAggregate)>,
 }
 
 impl Gossip {
     pub fn new(me: MemberId) -> Gossip {
         Gossip {
-            bidding_opens: Height::default(),
+            proposal_window_opens: Height::default(),
             is_stuck: false,
             me,
             timing: Timing::of(ROUND_TRIP_GUESS),
@@ -199,7 +199,7 @@ impl Gossip {
             asking: Asking::default(),
             catch_up: CatchUp::default(),
             hosting: Hosting::default(),
-            lifelines: Lifelines::default(),
+            fallback_links: FallbackLinks::default(),
             shown: Height::default(),
             server: Server::default(),
             forgers: Forgers::default(),
@@ -223,7 +223,7 @@ impl Gossip {
         self.subscribe(peer, &Summary::default(), false);
         self.catch_up.unlink(peer, peers);
         self.hosting.unlink(peer);
-        self.lifelines.unlink(peer);
+        self.fallback_links.unlink(peer);
         self.server.unlink(peer);
     }
 
@@ -231,15 +231,15 @@ impl Gossip {
         self.wariness.is_wary(now)
     }
 
-    /// A guest that asks for any line is asking for a host.
+    /// A light peer that asks for any line is asking for a host.
     pub fn subscribe(&mut self, peer: MemberId, theirs: &Summary, is_local: bool) {
         self.wariness.hear(peer, theirs.is_wary);
-        match theirs.is_guest && theirs.lines != [false; 2] && !self.shunned.contains(peer) {
-            true => self.hosting.guests.welcome(peer, theirs, is_local),
-            false => self.hosting.guests.dismiss(peer),
+        match theirs.is_light_peer && theirs.lines != [false; 2] && !self.shunned.contains(peer) {
+            true => self.hosting.light_peers.welcome(peer, theirs, is_local),
+            false => self.hosting.light_peers.dismiss(peer),
         }
         for (relay, is_subscribed) in self.relays.iter_mut().zip(theirs.lines) {
-            match is_subscribed && !theirs.is_guest {
+            match is_subscribed && !theirs.is_light_peer {
                 true => relay.subscribers.insert(peer),
                 false => relay.subscribers.remove(peer),
             };
@@ -253,33 +253,36 @@ impl Gossip {
     }
 
     pub fn signatures(&self, height: Height) -> Option<&Signatures> {
-        self.rounds.get(&height).map(|inbox| &inbox.sums.signatures)
+        self.rounds.get(&height).map(|inbox| &inbox.aggregates.signatures)
     }
 
     /// To the end of that epoch.
     pub fn signatures_from(&self, first: Height) -> impl Iterator<Item = (Round, &Signatures)> {
         let rounds = self.rounds.range(first..Height { round: Round::MAX, ..first });
-        rounds.map(|(height, inbox)| (height.round, &inbox.sums.signatures))
+        rounds.map(|(height, inbox)| (height.round, &inbox.aggregates.signatures))
     }
 
-    /// Those whose beats seem to be here. Nothing but timing may depend on it.
+    /// Those whose round blocks seem to be here. Nothing but timing may depend on it.
     pub fn claimed(&self, height: Height) -> MemberSet {
-        self.rounds.get(&height).map(|inbox| inbox.sums.claimed.clone()).unwrap_or_default()
+        self.rounds.get(&height).map(|inbox| inbox.aggregates.claimed.clone()).unwrap_or_default()
     }
 
-    /// Whether a candidacy has come that is not yet fit, and ranks above all that are.
-    pub fn is_cargo_coming(&self, round: Round, view: &View<Payload>) -> bool {
+    /// Whether a candidate block has come that is not yet fit, and ranks above all that are.
+    pub fn is_payload_block_coming(&self, round: Round, view: &View<Payload>) -> bool {
         let Some(inbox) =
             self.rounds.get(&view.at(round)).filter(|it| !it.solos.waiting.is_empty())
         else {
             return false;
         };
-        let is_held =
-            |author| view.all_cargo(round).any(|it| Place::of(it.slot) == Place::Candidacy(author));
+        let is_held = |author| {
+            view.payload_blocks(round).any(|it| Place::of(it.slot) == Place::CandidateBlock(author))
+        };
         let passed_over = self.passed_over(view);
         let trusted = view.candidates(round).into_iter().filter(|&it| !passed_over.contains(it));
         let mut better = trusted.take_while(|&it| !is_held(it));
-        better.any(|it| inbox.solos.waiting.keys().any(|(place, _)| *place == Place::Candidacy(it)))
+        better.any(|it| {
+            inbox.solos.waiting.keys().any(|(place, _)| *place == Place::CandidateBlock(it))
+        })
     }
 
     /// The bytes of rounds that each peer is expected to send.
@@ -293,13 +296,19 @@ impl Gossip {
         fn at(rounds: &mut BTreeMap<Height, Events>, height: Height) -> &mut Events {
             rounds.entry(height).or_insert_with(|| Events::at(height))
         }
-        news.sums.iter().for_each(|sum| at(&mut rounds, sum.height).sums.push(Sum::clone(sum)));
-        news.beats.iter().for_each(|beat| at(&mut rounds, beat.height).beats.push(beat.clone()));
+        news.aggregates.iter().for_each(|aggregate| {
+            at(&mut rounds, aggregate.height).aggregates.push(Aggregate::clone(aggregate))
+        });
+        news.round_blocks.iter().for_each(|round_block| {
+            at(&mut rounds, round_block.height).round_blocks.push(round_block.clone())
+        });
         for list in &news.lists {
             let spelt = held(list.height, &self.rounds, agreement).map(|held| held.spell(list));
             at(&mut rounds, list.height).lists.extend(spelt);
         }
-        news.cargo.iter().for_each(|it| at(&mut rounds, it.height).cargo.push(it.signed().clone()));
+        news.payload_blocks
+            .iter()
+            .for_each(|it| at(&mut rounds, it.height).payload_blocks.push(it.signed().clone()));
         rounds.into_values().flat_map(Events::split).collect()
     }
 
@@ -307,21 +316,22 @@ impl Gossip {
     pub fn all_of(&self, view: &View<Payload>) -> Admitted {
         let mut all = Admitted::default();
         for (round, signatures) in self.signatures_from(view.at(view.floor())) {
-            all.sums.extend(signatures.sums().iter().cloned());
-            all.beats.extend(view.beats(round).map(|(_, beat, _)| beat.clone()));
+            all.aggregates.extend(signatures.aggregates().iter().cloned());
+            all.round_blocks
+                .extend(view.round_blocks(round).map(|(_, round_block, _)| round_block.clone()));
             all.lists.extend(view.lists(round).cloned());
-            all.cargo.extend(view.all_cargo(round).cloned());
+            all.payload_blocks.extend(view.payload_blocks(round).cloned());
         }
         all
     }
 
-    /// The sums that have been checked since the last call, round by round.
-    pub fn take_unarchived(&mut self) -> Vec<Sum> {
-        let new = self.rounds.values_mut().flat_map(|Inbox { sums, .. }| {
-            let checked = sums.signatures.sums();
-            &checked[std::mem::replace(&mut sums.archived, checked.len())..]
+    /// The aggregates that have been checked since the last call, round by round.
+    pub fn take_unarchived(&mut self) -> Vec<Aggregate> {
+        let new = self.rounds.values_mut().flat_map(|Inbox { aggregates, .. }| {
+            let checked = aggregates.signatures.aggregates();
+            &checked[std::mem::replace(&mut aggregates.archived, checked.len())..]
         });
-        new.map(|sum| Sum::clone(sum)).collect()
+        new.map(|aggregate| Aggregate::clone(aggregate)).collect()
     }
 
     /// After a jump to a checkpoint. What has come of the rounds above it is kept, or a slow link
@@ -330,13 +340,13 @@ impl Gossip {
         if view.authors(view.floor()).is_empty() {
             self.rounds
                 .range_mut(view.at(view.floor())..)
-                .for_each(|(_, it)| it.sums.offer_again());
+                .for_each(|(_, it)| it.aggregates.offer_again());
         }
     }
 
     /// Drops what no peer can still need. `oldest` is the first round that can be served.
     pub fn prune(&mut self, oldest: Height) {
-        self.rounds.range_mut(..oldest).for_each(|(_, inbox)| inbox.sums.forget_bodies());
+        self.rounds.range_mut(..oldest).for_each(|(_, inbox)| inbox.aggregates.forget_bodies());
         while self.rounds.len() > ROUNDS_KEPT
             && self.rounds.first_key_value().is_some_and(|(&height, _)| height < oldest)
         {
@@ -362,16 +372,16 @@ impl Gossip {
 
 impl Inbox {
     fn is_settled(&self) -> bool {
-        let Inbox { sums, solos } = self;
-        sums.unread.is_empty()
-            && sums.untaken.is_empty()
-            && sums.unchecked_since().or(sums.aside_since()).is_none()
+        let Inbox { aggregates, solos } = self;
+        aggregates.unread.is_empty()
+            && aggregates.untaken.is_empty()
+            && aggregates.unchecked_since().or(aggregates.aside_since()).is_none()
             && solos.waiting.is_empty()
     }
 
     /// For a round that no view will take more of.
     fn close(&mut self) {
-        self.sums.close();
+        self.aggregates.close();
         self.solos.waiting.clear();
     }
 }
@@ -381,6 +391,6 @@ fn held<'a>(
     rounds: &'a BTreeMap<Height, Inbox>,
     agreement: &'a Agreement,
 ) -> Option<Held<'a>> {
-    let (view, sums) = (agreement.view_of(height.epoch)?, &rounds.get(&height)?.sums);
-    Some(Held { round: height.round, view, sums, crypto: &agreement.crypto })
+    let (view, aggregates) = (agreement.view_of(height.epoch)?, &rounds.get(&height)?.aggregates);
+    Some(Held { round: height.round, view, aggregates, crypto: &agreement.crypto })
 }

@@ -11,8 +11,8 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
 use tidewatch_order::{Citation, Parents, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
+use super::aggregates::{has_honest_member, in_turn};
 use super::receiving::BEHIND_WINDOW_ROUNDS;
-use super::sums::{has_honest_member, in_turn};
 use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
 use crate::agreement::Agreement;
@@ -23,14 +23,15 @@ const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
 
-/// Of a list that names more beats than this, only those that have not come are asked for.
+/// Of a list that names more round blocks than this, only those that have not come are asked for.
 const LONG_LIST: usize = 512;
-/// A sum that lacks more is from before pushes began, and its round is fetched whole in any case.
+/// An aggregate that lacks more is from before pushes began, and its round is fetched whole in any
+/// case.
 const HOLES_MAX: usize = 2;
 
 /// So many rounds in a row with no head are no accident.
 const HEADLESS_ROUNDS: Round = 4;
-/// A node then asks for candidacies, until none has had to be fetched for this long.
+/// A node then asks for candidate blocks, until none has had to be fetched for this long.
 pub(super) const SEEKS_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Need {
@@ -48,28 +49,28 @@ pub(super) struct Need {
 pub(super) enum Why {
     /// The round is short of a quorum.
     Short,
-    /// More of its beats might give the verdict that the order is waiting for.
+    /// More of its round blocks might give the verdict that the order is waiting for.
     Undecided,
     NoList,
     /// Heads have been failing, and this member should have stood.
-    Candidacy(MemberId),
-    /// This list names these beats.
+    CandidateBlock(MemberId),
+    /// This list names these round blocks.
     Listed(Hash),
-    /// Their beats are here and not yet fit. A forker may have another that is.
+    /// Their round blocks are here and not yet fit. A forker may have another that is.
     Unfit,
     /// This list names a fork.
     Spelling(Hash),
     Branches(Hash),
     Event(Place, Option<Hash>),
-    /// This cargo mentions a few proposals that are not here.
+    /// This payload block mentions a few proposals that are not here.
     Mentions(Hash),
-    /// A sum was made on another variant of an event than the one that is here.
+    /// An aggregate was made on another variant of an event than the one that is here.
     Differs,
-    /// A sum that nothing is waiting for cites this. It could show a fork.
+    /// An aggregate that nothing is waiting for cites this. It could show a fork.
     Idle(Place, Option<Hash>),
 }
 
-/// Which lists are worth fetching, only so that a round may have the beats that cite them.
+/// Which lists are worth fetching, only so that a round may have the round blocks that cite them.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Appetite {
     None,
@@ -83,7 +84,7 @@ struct Survey<'a> {
     timing: Timing,
     unheeded: MemberSet,
     needs: Vec<Need>,
-    /// The lists and cargo that needed events rest on.
+    /// The lists and payload blocks that needed events rest on.
     pressing: BTreeMap<(Round, Place, Hash), Pressing>,
     /// The lowest round in which an event has gained a sponsor.
     sponsored: Option<Height>,
@@ -112,8 +113,9 @@ impl Gossip {
             sponsored: None,
         };
         if let Some((round, slot, hash)) = agreement.lacking() {
-            let citing =
-                view.beats(round + 1).filter(|(_, beat, _)| beat.cargo.contains(&(slot, hash)));
+            let citing = view
+                .round_blocks(round + 1)
+                .filter(|(_, round_block, _)| round_block.payload_blocks.contains(&(slot, hash)));
             let citers = citing.fold(MemberSet::new(), |all, (.., signers)| all.union(signers));
             survey.press((round, Place::of(slot), hash), &citers, &citers);
         }
@@ -131,19 +133,23 @@ impl Gossip {
         let (mut nothing, mut is_passed) = (Inbox::default(), false);
         for round in (view.floor()..=top).rev() {
             let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
-            let quiet_at = inbox.sums.quiet_at(timing);
+            let quiet_at = inbox.aggregates.quiet_at(timing);
             let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
             let is_undecided =
                 round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
             // Its lists will then bring all that a verdict could need.
-            let is_dear = inbox.sums.is_dear();
+            let is_dear = inbox.aggregates.is_dear();
             let is_overdue = now >= overdue_at + timing.answer() || round + 2 < frontier;
-            // Whoever took a beat that relays have refused might list it, for the whole fleet to fetch.
+            // Whoever took a round block that relays have refused might list it, for the whole
+            // fleet to fetch.
             let others = || {
-                let unlikely =
-                    inbox.sums.signatures.authors().difference(&inbox.sums.fitting(view));
+                let unlikely = inbox
+                    .aggregates
+                    .signatures
+                    .authors()
+                    .difference(&inbox.aggregates.fitting(view));
                 let others = view.voters().difference(view.authors(round));
-                Wanted::Beats(if is_overdue { others } else { others.difference(&unlikely) })
+                Wanted::RoundBlocks(if is_overdue { others } else { others.difference(&unlikely) })
             };
             if is_short && (round <= frontier || quiet_at.is_some()) {
                 let due_at = if is_passed {
@@ -151,7 +157,7 @@ impl Gossip {
                 } else {
                     quiet_at.unwrap_or(overdue_at)
                 };
-                let (why, due_at) = match view.is_quorum(&inbox.sums.fitting(view)) {
+                let (why, due_at) = match view.is_quorum(&inbox.aggregates.fitting(view)) {
                     true => (Why::Unfit, due_at.max(reached_at) + timing.answer()),
                     false => (Why::Short, due_at),
                 };
@@ -163,10 +169,10 @@ impl Gossip {
             if round + 1 == frontier && is_to_list {
                 let late = view
                     .authors(round.saturating_sub(1))
-                    .difference(&inbox.sums.claimed.union(&self.loners));
+                    .difference(&inbox.aggregates.claimed.union(&self.loners));
                 survey.need(
                     round,
-                    (Why::Undecided, Wanted::Beats(late)),
+                    (Why::Undecided, Wanted::RoundBlocks(late)),
                     MemberSet::new(),
                     quiet_at.unwrap_or_default(),
                 );
@@ -183,7 +189,7 @@ impl Gossip {
                 survey.first_list(round, reached_at + timing.quiet());
             }
             if now < self.seeks_until && (last..=frontier).contains(&round) {
-                survey.first_candidacies(round, reached_at + timing.quiet());
+                survey.first_candidate_blocks(round, reached_at + timing.quiet());
             }
             let is_wanting = is_undecided || is_short && (round <= frontier || quiet_at.is_some());
             let appetite = match is_wanting {
@@ -192,19 +198,20 @@ impl Gossip {
                 false => Appetite::None,
             };
             survey.round(round, inbox, (appetite, is_stuck));
-            is_passed |= has_honest_member(inbox.sums.signatures.authors(), view);
+            is_passed |= has_honest_member(inbox.aggregates.signatures.authors(), view);
         }
         survey.sponsored.inspect(|&height| self.stir(height));
         survey.needs
     }
 
-    /// For a node that is behind: the lists and cargo that the fleet's last rounds cite, and that pushes
-    /// have missed. For want of one it could read no sum of that round, and would later fetch it whole.
+    /// For a node that is behind: the lists and payload blocks that the fleet's last rounds cite,
+    /// and that pushes have missed. For want of one it could read no aggregate of that round, and
+    /// would later fetch it whole.
     pub(super) fn holes_in_pushes(&self) -> Vec<Need> {
         let lowest = Height { round: self.fleet.round.saturating_sub(2), ..self.fleet };
         let mut holes = BTreeMap::<(Height, Place), MemberSet>::new();
         for (&height, inbox) in self.rounds.range(lowest..=self.fleet) {
-            for unread in inbox.sums.unread.iter().filter(|it| it.lacks.len() <= HOLES_MAX) {
+            for unread in inbox.aggregates.unread.iter().filter(|it| it.lacks.len() <= HOLES_MAX) {
                 let lacks = unread.lacks.iter().filter(|&&it| self.hash_of(it, height).is_none());
                 for hole in lacks.filter_map(|&place| Some((place.below(height)?, place))) {
                     holes.entry(hole).or_default().insert(unread.source.peer);
@@ -227,7 +234,7 @@ impl Survey<'_> {
         holders: MemberSet,
         due_at: Duration,
     ) {
-        if wanted != Wanted::Beats(MemberSet::new()) {
+        if wanted != Wanted::RoundBlocks(MemberSet::new()) {
             self.needs.push(Need { height: self.view.at(round), why, wanted, holders, due_at });
         }
     }
@@ -255,7 +262,7 @@ impl Survey<'_> {
 
     /// Stuck members wait for the first-ranked, and the first who is heard is sure to stand. A node
     /// with no vote asks too, since it may lie between those who have one.
-    fn first_candidacies(&mut self, round: Round, due_at: Duration) {
+    fn first_candidate_blocks(&mut self, round: Round, due_at: Duration) {
         let (view, last) = (self.view, self.view.frontier().saturating_sub(1));
         let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
         let mut trusted = view.candidates(round).to_vec();
@@ -263,9 +270,9 @@ impl Survey<'_> {
         let firsts =
             trusted.first().into_iter().chain(trusted.iter().find(|it| heard.contains(**it)));
         for author in MemberSet::from_iter(firsts.copied()).iter() {
-            let place = Place::Candidacy(author);
-            if view.all_cargo(round).all(|it| Place::of(it.slot) != place) {
-                let need = (Why::Candidacy(author), Wanted::Event(place, None));
+            let place = Place::CandidateBlock(author);
+            if view.payload_blocks(round).all(|it| Place::of(it.slot) != place) {
+                let need = (Why::CandidateBlock(author), Wanted::Event(place, None));
                 self.need(round, need, MemberSet::from_iter([author]), due_at);
             }
         }
@@ -288,13 +295,18 @@ impl Survey<'_> {
             }
         }
         let listed = self.solos(round, inbox, is_stuck);
-        self.sums(round, inbox, (appetite, &listed));
+        self.aggregates(round, inbox, (appetite, &listed));
     }
 
-    /// Gives the members whose beats are needed by lists that are themselves needed.
-    fn solos(&mut self, round: Round, Inbox { sums, solos }: &Inbox, is_stuck: bool) -> MemberSet {
+    /// Gives the members whose round blocks are needed by lists that are themselves needed.
+    fn solos(
+        &mut self,
+        round: Round,
+        Inbox { aggregates, solos }: &Inbox,
+        is_stuck: bool,
+    ) -> MemberSet {
         let (mut listed, mut absent) = (MemberSet::new(), Vec::new());
-        let convicted = sums.convicted(self.view.forkers());
+        let convicted = aggregates.convicted(self.view.forkers());
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
         for (&(place, hash), waiting) in &solos.waiting {
@@ -322,16 +334,16 @@ impl Survey<'_> {
                 Some(Unfit::NeedsList(below, list)) => {
                     self.press((*below, Place::List(list.author), list.hash), &sponsors, &holders);
                 }
-                // A forker's second beat is checked only once a list is known to name it.
-                Some(Unfit::NeedsBeats(members)) if members.overlap(&convicted) == 0 => {
+                // A forker's second round block is checked only once a list is known to name it.
+                Some(Unfit::NeedsRoundBlocks(members)) if members.overlap(&convicted) == 0 => {
                     if is_pressing {
                         listed = listed.union(members);
                     }
-                    if is_pressing || !members.is_subset(&sums.claimed) {
+                    if is_pressing || !members.is_subset(&aggregates.claimed) {
                         absent.push((due_at, hash, members, holders));
                     }
                 }
-                Some(Unfit::NeedsBeats(_) | Unfit::NeedsSpelling) => {
+                Some(Unfit::NeedsRoundBlocks(_) | Unfit::NeedsSpelling) => {
                     let list = Citation { author: place.author(), hash };
                     self.need(
                         round,
@@ -358,17 +370,17 @@ impl Survey<'_> {
         }
         // What has come, or is asked for an earlier list, is asked for again only if that fails.
         absent.sort_by_key(|it| it.0);
-        let mut coming = sums.claimed.clone();
+        let mut coming = aggregates.claimed.clone();
         for (due_at, hash, members, holders) in absent {
             // They are here, and wait for the next check.
-            let are_riding =
-                members.is_subset(&sums.claimed) && !members.is_subset(sums.signatures.authors());
+            let are_riding = members.is_subset(&aggregates.claimed)
+                && !members.is_subset(aggregates.signatures.authors());
             let wait = if are_riding { 3 } else { u32::from(members.is_subset(&coming)) };
             let wait = self.timing.answer() * wait;
             coming = coming.union(members);
             // One total is the cheapest to check, but among so many members it is kilobytes long.
-            let missing = members.difference(&sums.claimed);
-            let is_whole = members.len() <= LONG_LIST || missing.is_empty() || sums.is_spoilt;
+            let missing = members.difference(&aggregates.claimed);
+            let is_whole = members.len() <= LONG_LIST || missing.is_empty() || aggregates.is_spoilt;
             let wanted = Wanted::AllOf(if is_whole { members.clone() } else { missing });
             let need = (Why::Listed(hash), wanted);
             self.need(round, need, holders, due_at + wait);
@@ -376,10 +388,10 @@ impl Survey<'_> {
         listed
     }
 
-    fn sums(
+    fn aggregates(
         &mut self,
         round: Round,
-        Inbox { sums, solos }: &Inbox,
+        Inbox { aggregates, solos }: &Inbox,
         (appetite, listed): (Appetite, &MemberSet),
     ) {
         let view = self.view;
@@ -388,10 +400,11 @@ impl Survey<'_> {
                 || appetite >= least && !signers.is_subset(view.authors(round))
         };
         let due = LazyCell::new(|| in_turn(view, round.saturating_sub(2)));
-        let are_few = sums.untaken.len() <= STRAYS_MAX;
-        for (hash, untaken) in &sums.untaken {
+        let are_few = aggregates.untaken.len() <= STRAYS_MAX;
+        for (hash, untaken) in &aggregates.untaken {
             let Some(Unfit::NeedsList(below, list)) = untaken.unfit else { continue };
-            let (signers, place) = (sums.signatures.signers_of(hash), Place::List(list.author));
+            let (signers, place) =
+                (aggregates.signatures.signers_of(hash), Place::List(list.author));
             let holders = untaken.holders.union(signers);
             let sponsors = solos.sponsors_of(hash);
             let is_rival = view.lists(below).any(|it| it.author == list.author);
@@ -408,8 +421,8 @@ impl Survey<'_> {
         }
         let mut lacking = BTreeMap::<Place, (MemberSet, bool)>::new();
         let (mut differing, mut differers) = (MemberSet::new(), MemberSet::new());
-        for unread in &sums.unread {
-            let signers = unread.beats.signers();
+        for unread in &aggregates.unread {
+            let signers = unread.round_blocks.signers();
             for &place in &unread.lacks {
                 let (holders, is_pressing) = lacking.entry(place).or_default();
                 holders.insert(unread.source.peer);
@@ -422,7 +435,7 @@ impl Survey<'_> {
         }
         self.need(
             round,
-            (Why::Differs, Wanted::Beats(differing.intersection(view.voters()))),
+            (Why::Differs, Wanted::RoundBlocks(differing.intersection(view.voters()))),
             differers,
             Duration::ZERO,
         );

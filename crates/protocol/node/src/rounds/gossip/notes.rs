@@ -1,4 +1,4 @@
-//! What else takes the two hops of the grid: notes, and signs of life.
+//! What else takes the two hops of the grid: notes, and heartbeats.
 
 use tidewatch_fleet::{MemberId, MemberSet, codec};
 use tidewatch_ledger::UnverifiedProposal;
@@ -9,15 +9,16 @@ use super::sending::DIRECT_MEMBERS_MAX;
 use crate::DATAGRAM_BYTES_MAX;
 use crate::wire::{Entrusted, Hop, Message, Note, presence};
 
-/// The neighbours that spread a remote member's sign of life. The thinnest link has no more.
+/// The neighbours that spread a remote member's heartbeat. The thinnest link has no more.
 const SPONSORS: usize = 4;
 
 impl Gossip {
     /// A note takes the same two hops as an event. Offers make up for what that misses.
     pub fn spread_note(&mut self, from: MemberId, note: Note, mesh: &Mesh) {
-        // Hundreds of words come at once, and a large note takes long enough by one path.
+        // Hundreds of roll-call messages come at once, and a large note takes long enough by one
+        // path.
         let is_large = codec::encoded_len(&note) > DATAGRAM_BYTES_MAX;
-        let paths = if is_large || matches!(note, Note::Word(_)) { 1 } else { 2 };
+        let paths = if is_large || matches!(note, Note::RollCallMessage(_)) { 1 } else { 2 };
         self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
     }
 
@@ -40,23 +41,28 @@ impl Gossip {
         self.spread((sponsor, sponsor), 2, Message::Entrusted(Entrusted { hop, ..came }), mesh);
     }
 
-    /// Whether a sign of life from this node would find too few of its relays.
+    /// Whether a heartbeat from this node would find too few of its relays.
     pub fn is_remote(&self, mesh: &Mesh) -> bool {
         let grid = mesh.grid();
         let relays: MemberSet = grid.lines_of(self.me).flat_map(|line| grid.relays(line)).collect();
         mesh.is_lean() || relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
     }
 
-    pub fn pass_to_guests(&mut self, sign: &presence::Sign) {
-        self.hosting.guests.pass_on(sign);
+    pub fn pass_to_light_peers(&mut self, heartbeat: &presence::Heartbeat) {
+        self.hosting.light_peers.pass_on(heartbeat);
     }
 
-    pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
-        let (author, is_remote) = (sign.body.author, sign.body.is_remote);
+    pub fn spread_heartbeat(
+        &mut self,
+        from: MemberId,
+        heartbeat: presence::Heartbeat,
+        mesh: &Mesh,
+    ) {
+        let (author, is_remote) = (heartbeat.body.author, heartbeat.body.is_remote);
         self.spread_far(
             (author, from),
             is_remote,
-            Message::Presence(presence::Message::Sign(sign)),
+            Message::Presence(presence::Message::Heartbeat(heartbeat)),
             mesh,
         );
     }
@@ -94,7 +100,7 @@ impl Gossip {
     }
 
     pub fn is_first_hop(&self, author: MemberId, from: MemberId) -> bool {
-        from == author || self.hosting.guests.contains(from)
+        from == author || self.hosting.light_peers.contains(from)
     }
 
     /// What has just been spread is to go only to some.

@@ -1,4 +1,5 @@
-//! How lists and cargo spread: by the grid's two hops on both paths, and then by *passing on*.
+//! How lists and payload blocks spread: by the grid's two hops on both paths, and then by *passing
+//! on*.
 //!
 //! A node that gets only one of its two copies shares a line with others who missed that copy too, and
 //! some of those have missed both. So it passes the event on to its *heirs*, the next few partners in that line.
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, codec};
 use tidewatch_mesh::{Grid, Line};
-use tidewatch_order::{BIDS_MAX, Citation, LIGHT_BYTES_MAX, LISTERS, View};
+use tidewatch_order::{Citation, LIGHT_BYTES_MAX, LISTERS, PROPOSAL_BLOCKS_MAX, View};
 
 use super::sending::DIRECT_MEMBERS_MAX;
 use super::{Gossip, Surroundings};
@@ -26,8 +27,9 @@ const WHOLE_BYTES_MAX: usize = 600;
 pub(super) const PUSHED_BYTES_MAX: usize = 8 * DATAGRAM_BYTES_MAX;
 /// A list is taken unasked from so many of those who are heard: twice as many as are due.
 const LISTERS_WELCOME: usize = 2 * LISTERS;
-/// Just after a third of the fleet has gone dark, a partner is live and has a copy about half the time.
-/// With fewer heirs, more members miss the cargo than a quorum can spare, and its election is close.
+/// Just after a third of the fleet has gone dark, a partner is live and has a copy about half the
+/// time. With fewer heirs, more members miss the payload block than a quorum can spare, and its
+/// election is close.
 const HEIRS: usize = 4;
 
 /// The events that this node may yet pass on.
@@ -56,7 +58,8 @@ impl Passing {
 }
 
 impl Gossip {
-    /// Whether it is worth taking unasked. Any voter may list or bid, and a third of them may be liars.
+    /// Whether it is worth taking unasked. Any voter may list or proposal block, and a third of
+    /// them may be liars.
     pub(super) fn is_welcome(
         &self,
         now: Duration,
@@ -80,15 +83,18 @@ impl Gossip {
                 };
                 self.is_among_listers((round, author), LISTERS_WELCOME << doublings, view)
             }
-            Place::Bid(author) if height < self.bidding_opens || self.loners.contains(author) => {
+            Place::ProposalBlock(author)
+                if height < self.proposal_window_opens || self.loners.contains(author) =>
+            {
                 false
             }
-            Place::Bid(_) => {
+            Place::ProposalBlock(_) => {
                 let places =
                     self.rounds.get(&height).into_iter().flat_map(|it| it.solos.firsts.keys());
-                places.filter(|it| matches!(it, Place::Bid(_))).count() <= 2 * BIDS_MAX
+                places.filter(|it| matches!(it, Place::ProposalBlock(_))).count()
+                    <= 2 * PROPOSAL_BLOCKS_MAX
             }
-            Place::Candidacy(author) => view.candidates(height.round).contains(&author),
+            Place::CandidateBlock(author) => view.candidates(height.round).contains(&author),
         }
     }
 
@@ -138,7 +144,8 @@ impl Gossip {
         (height, place): (Height, Place),
         view: &View<Payload>,
     ) -> bool {
-        let is_closed = matches!(place, Place::Bid(_)) && height < self.bidding_opens;
+        let is_closed =
+            matches!(place, Place::ProposalBlock(_)) && height < self.proposal_window_opens;
         let is_live =
             height >= view.at(view.frontier().saturating_sub(3)) && !Gossip::is_early(height, view);
         is_live && !is_closed && !self.shunned.contains(place.author())
@@ -159,9 +166,9 @@ impl Gossip {
                 continue;
             }
             let event = match place.slot() {
-                Some(slot) => {
-                    view.cargo(height.round, slot, hash).map(|it| Solo::Cargo(it.signed().clone()))
-                }
+                Some(slot) => view
+                    .payload_block(height.round, slot, hash)
+                    .map(|it| Solo::PayloadBlock(it.signed().clone())),
                 None => {
                     let list = view.list(height.round, Citation { author: place.author(), hash });
                     list.map(|(it, _)| Solo::List(it.signed().clone()))
@@ -201,15 +208,15 @@ fn heirs_of(
     grid.lines_of(me).flat_map(next_in).collect()
 }
 
-/// Whether it has no more than an honest author sends. Any voter may bid, so every relay would else
-/// pass on whatever a third of the fleet chose to attach.
+/// Whether it has no more than an honest author sends. Any voter may propose, so every relay would
+/// else pass on whatever a third of the fleet chose to attach.
 fn is_unpadded(parcel: &Parcel) -> bool {
     let has_hints = parcel.total.is_some() || parcel.spelling.is_some();
     let bytes = codec::encoded_len(parcel);
     match parcel.event.place() {
         Place::List(_) => bytes <= PUSHED_BYTES_MAX,
-        Place::Candidacy(_) => !has_hints && bytes <= PUSHED_BYTES_MAX,
-        Place::Bid(_) => !has_hints && bytes <= LIGHT_BYTES_MAX + DATAGRAM_BYTES_MAX,
+        Place::CandidateBlock(_) => !has_hints && bytes <= PUSHED_BYTES_MAX,
+        Place::ProposalBlock(_) => !has_hints && bytes <= LIGHT_BYTES_MAX + DATAGRAM_BYTES_MAX,
     }
 }
 
@@ -248,7 +255,7 @@ mod tests {
     }
 
     #[test]
-    fn cargo_reaches_a_quorum_in_three_hops_just_after_150_of_480_have_gone_dark() {
+    fn a_payload_block_reaches_a_quorum_in_three_hops_just_after_150_of_480_have_gone_dark() {
         let mut roster = trial::genesis(&[1; 480]).roster();
         roster.members[420..].iter_mut().for_each(|vessel| vessel.address = None);
         let (grid, rng) = (Grid::of(&roster), &mut ChaCha8Rng::seed_from_u64(0));

@@ -1,20 +1,20 @@
-//! What neighbours send, as far as the round that it is for. Nothing here checks a sum.
+//! What neighbours send, as far as the round that it is for. Nothing here checks an aggregate.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
+use tidewatch_fleet::{Aggregate, Hash, Height, MemberId, MemberSet, Purpose, Round, codec};
 use tidewatch_mesh::Grid;
-use tidewatch_order::{BRANCHES_MAX, Beat, Parents, Signed, View};
+use tidewatch_order::{BRANCHES_MAX, Parents, RoundBlock, Signed, View};
 
+use super::aggregates::{self, Source, Way};
 use super::needs::SEEKS_FOR;
 use super::sending::DIRECT_MEMBERS_MAX;
-use super::sums::{self, Source, Way};
 use super::{Admitted, Gossip, ROUNDS_KEPT, solos};
 use crate::agreement::Agreement;
 use crate::pool::{Hop, Pool};
-use crate::rounds::message::{Beats, Parcel, Place, Solo, Spelling, Unread};
+use crate::rounds::message::{Parcel, Place, RoundBlocks, Solo, Spelling, Unread};
 use crate::rounds::progress::STALL;
 use crate::{Events, Payload};
 
@@ -31,7 +31,7 @@ pub(super) const BYTES_PER_PEER_MAX: usize = 2 << 20;
 /// From one neighbour, between two ticks or until the next epoch begins: some rounds' worth.
 const PARCELS_PER_PEER_MAX: usize = 64;
 /// In one answer, since each may take a check of its own.
-pub(super) const SUMS_MAX: usize = 16;
+pub(super) const AGGREGATES_MAX: usize = 16;
 
 impl Gossip {
     pub fn is_in_reach(&self, height: Height, view: &View<Payload>) -> bool {
@@ -50,42 +50,43 @@ impl Gossip {
             && !start_of_next_epoch(view).contains(&height)
     }
 
-    /// Takes a member's own beat, a feed's sum or a partner's total.
-    pub fn receive_beats(
+    /// Takes a member's own round block, a feed's aggregate or a partner's total.
+    pub fn receive_round_blocks(
         &mut self,
         (now, peer): (Duration, MemberId),
-        beats: Beats,
+        round_blocks: RoundBlocks,
         view: &View<Payload>,
         grid: &Grid,
     ) {
-        let way = match beats.is_on_trust {
-            _ if beats.is_only_by(peer) => Way::Own,
+        let way = match round_blocks.is_on_trust {
+            _ if round_blocks.is_only_by(peer) => Way::Own,
             true if self.wariness.takes_on_trust(now) => Way::OnTrust,
             true => return,
             false => Way::Vouched,
         };
-        if way == Way::OnTrust && self.asking.awaits(peer, beats.height) {
+        if way == Way::OnTrust && self.asking.awaits(peer, round_blocks.height) {
             self.asking.wants_work();
         }
         if way != Way::OnTrust {
-            self.hosting.note_total(now, peer, beats.height);
+            self.hosting.note_total(now, peer, round_blocks.height);
         }
         if self.is_by_the_grid(now, Source { peer, way }) {
-            self.lifelines.note_push(&beats.signers());
+            self.fallback_links.note_push(&round_blocks.signers());
         }
-        if way != Way::Own && beats.height >= view.at(view.frontier().saturating_sub(1)) {
-            self.feeds.credit(peer, (beats.height, &beats.signers()), grid);
+        if way != Way::Own && round_blocks.height >= view.at(view.frontier().saturating_sub(1)) {
+            self.feeds.credit(peer, (round_blocks.height, &round_blocks.signers()), grid);
         }
         if !self.shunned.contains(peer) {
-            self.read((now, Source { peer, way }), beats, view, grid);
+            self.read((now, Source { peer, way }), round_blocks, view, grid);
         }
     }
 
-    /// Anyone who is short swaps totals, and anyone pushes to a guest in a stall. Neither is a way to be fed.
+    /// Anyone who is short swaps totals, and anyone pushes to a light peer in a stall. Neither is a
+    /// way to be fed.
     fn is_by_the_grid(&self, now: Duration, Source { peer, way }: Source) -> bool {
         match way {
-            _ if self.host() == Some(peer) => self.lifelines.is_fed(now, peer),
-            Way::Own => !self.is_guest() || now < self.reached.1 + STALL,
+            _ if self.host() == Some(peer) => self.fallback_links.is_fed(now, peer),
+            Way::Own => !self.is_light_peer() || now < self.reached.1 + STALL,
             _ => self.feeds.relays().any(|(_, relay)| relay == peer),
         }
     }
@@ -94,30 +95,31 @@ impl Gossip {
     pub(super) fn read(
         &mut self,
         (at, source): (Duration, Source),
-        beats: Beats,
+        round_blocks: RoundBlocks,
         view: &View<Payload>,
         grid: &Grid,
     ) {
-        let height = beats.height;
-        let lacks = match beats.read(|place| self.hash_of(place, height)) {
+        let height = round_blocks.height;
+        let lacks = match round_blocks.read(|place| self.hash_of(place, height)) {
             // Its signature may yet show a fork, and its body can be asked for if that is needed.
-            Ok((sum, bodies))
+            Ok((aggregate, bodies))
                 if source.way == Way::Own
                     && height <= view.at(view.frontier() + 1)
-                    && sums::is_fanciful(&bodies[0].1, |place, hash| {
+                    && aggregates::is_fanciful(&bodies[0].1, |place, hash| {
                         self.hash_of(place, height) == Some(hash)
                     }) =>
             {
-                return self.hold_sum((at, source), sum, Arc::default(), view);
+                return self.hold_aggregate((at, source), aggregate, Arc::default(), view);
             }
-            Ok((sum, bodies)) => {
+            Ok((aggregate, bodies)) => {
                 let is_gathered = source.way == Way::Own
                     && !Gossip::is_early(height, view)
-                    && self.may_take(at, source, &sum)
-                    && self.gather(at, source.peer, (&sum, &bodies[0].1), grid);
-                // A lister that named what its own line's sum lacks would have the whole fleet fetch it.
+                    && self.may_take(at, source, &aggregate)
+                    && self.gather(at, source.peer, (&aggregate, &bodies[0].1), grid);
+                // A lister that named what its own line's aggregate lacks would have the whole
+                // fleet fetch it.
                 if !is_gathered || view.roster().members.len() <= DIRECT_MEMBERS_MAX {
-                    self.hold_sum((at, source), sum, bodies.into(), view);
+                    self.hold_aggregate((at, source), aggregate, bodies.into(), view);
                 }
                 return;
             }
@@ -126,56 +128,82 @@ impl Gossip {
             Err(Unread::Malformed) => return,
         };
         if height >= view.at(view.floor()) {
-            self.make_room(source.peer, beats.memory_bytes());
-            let unread = sums::Unread { source, at, beats, lacks };
-            self.rounds.entry(height).or_default().sums.unread.push(unread);
+            self.make_room(source.peer, round_blocks.memory_bytes());
+            let unread = aggregates::Unread { source, at, round_blocks, lacks };
+            self.rounds.entry(height).or_default().aggregates.unread.push(unread);
         }
     }
 
-    /// What a beat at `citing` most likely means by a place.
+    /// What a round block at `citing` most likely means by a place.
     pub(super) fn hash_of(&self, place: Place, citing: Height) -> Option<Hash> {
         let below = self.rounds.get(&place.below(citing)?);
         let first = below.and_then(|inbox| inbox.solos.firsts.get(&place).copied());
-        first.or_else(|| self.rounds.get(&citing)?.sums.cited_in(place))
+        first.or_else(|| self.rounds.get(&citing)?.aggregates.cited_in(place))
     }
 
-    /// Takes a sum without its bodies, which can show a fork and nothing else.
-    pub fn receive_sum(&mut self, now: Duration, peer: MemberId, sum: Sum, view: &View<Payload>) {
-        if sum.purpose == Purpose::Event && self.is_in_reach(sum.height, view) {
-            self.hold_sum((now, Source { peer, way: Way::Vouched }), sum, Arc::default(), view);
+    /// Takes an aggregate without its bodies, which can show a fork and nothing else.
+    pub fn receive_aggregate(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        aggregate: Aggregate,
+        view: &View<Payload>,
+    ) {
+        if aggregate.purpose == Purpose::Event && self.is_in_reach(aggregate.height, view) {
+            self.hold_aggregate(
+                (now, Source { peer, way: Way::Vouched }),
+                aggregate,
+                Arc::default(),
+                view,
+            );
         }
     }
 
     /// The same for one that its sender does not answer for.
-    pub fn receive_term(&mut self, now: Duration, peer: MemberId, sum: Sum, view: &View<Payload>) {
-        if sum.purpose == Purpose::Event && self.is_in_reach(sum.height, view) {
-            self.hold_sum((now, Source { peer, way: Way::Attached }), sum, Arc::default(), view);
+    pub fn receive_term(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        aggregate: Aggregate,
+        view: &View<Payload>,
+    ) {
+        if aggregate.purpose == Purpose::Event && self.is_in_reach(aggregate.height, view) {
+            self.hold_aggregate(
+                (now, Source { peer, way: Way::Attached }),
+                aggregate,
+                Arc::default(),
+                view,
+            );
         }
     }
 
-    pub(super) fn hold_sum(
+    pub(super) fn hold_aggregate(
         &mut self,
         (now, source): (Duration, Source),
-        sum: Sum,
-        bodies: Arc<[(Hash, Beat)]>,
+        aggregate: Aggregate,
+        bodies: Arc<[(Hash, RoundBlock)]>,
         view: &View<Payload>,
     ) {
-        if self.may_take(now, source, &sum) {
-            self.make_room(source.peer, sums::memory_bytes(&sum, &bodies));
-            let (height, sums) = (sum.height, &mut self.rounds.entry(sum.height).or_default().sums);
-            let has_new_body = sums.add_bodies(source.peer, &bodies);
-            sums.receive((now, source), sum, bodies, view);
+        if self.may_take(now, source, &aggregate) {
+            self.make_room(source.peer, aggregates::memory_bytes(&aggregate, &bodies));
+            let (height, aggregates) = (
+                aggregate.height,
+                &mut self.rounds.entry(aggregate.height).or_default().aggregates,
+            );
+            let has_new_body = aggregates.add_bodies(source.peer, &bodies);
+            aggregates.receive((now, source), aggregate, bodies, view);
             if has_new_body {
                 self.stir(height);
             }
         }
     }
 
-    /// A later roster would pass a sum that lists a stranger, which those still in its epoch must refuse.
-    fn may_take(&self, now: Duration, source: Source, sum: &Sum) -> bool {
-        let members = self.members_in.get(&sum.height.epoch).copied().unwrap_or(usize::MAX);
+    /// A later roster would pass an aggregate that lists a stranger, which those still in its epoch
+    /// must refuse.
+    fn may_take(&self, now: Duration, source: Source, aggregate: &Aggregate) -> bool {
+        let members = self.members_in.get(&aggregate.height.epoch).copied().unwrap_or(usize::MAX);
         !self.forgers.refuses(now, source.peer, source.way == Way::Own)
-            && sum.parts.iter().all(|(_, signers)| signers.span() <= members)
+            && aggregate.parts.iter().all(|(_, signers)| signers.span() <= members)
     }
 
     pub fn receive_answer(
@@ -204,7 +232,7 @@ impl Gossip {
         }
     }
 
-    /// They are as welcome as pushes, and no more, since anyone may ask for a lifeline.
+    /// They are as welcome as pushes, and no more, since anyone may ask for a fallback link.
     pub fn receive_passed(
         &mut self,
         (now, peer): (Duration, MemberId),
@@ -213,7 +241,7 @@ impl Gossip {
     ) {
         if self.is_in_reach(events.height, view)
             && !self.shunned.contains(peer)
-            && self.lifelines.note_passed(peer, &events)
+            && self.fallback_links.note_passed(peer, &events)
         {
             self.hold_events((now, peer), (events, false), view);
         }
@@ -225,24 +253,28 @@ impl Gossip {
         (events, was_asked): (Events, bool),
         view: &View<Payload>,
     ) {
-        let Events { sums, beats, lists, cargo, .. } = events;
-        let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
+        let Events { aggregates, round_blocks, lists, payload_blocks, .. } = events;
+        let bodies = Arc::<[_]>::from_iter(
+            round_blocks.into_iter().map(|round_block| (round_block.hash(), round_block)),
+        );
         let is_stalled = was_asked && now > self.reached.1 + self.timing.answer() * 2;
-        for sum in sums.into_iter().take(SUMS_MAX) {
-            // A stall may be for want of a forger's beat, which is pushed only once. So its answer is then
-            // heard, and held against it, as that beat would be.
+        for aggregate in aggregates.into_iter().take(AGGREGATES_MAX) {
+            // A stall may be for want of a forger's round block, which is pushed only once. So its
+            // answer is then heard, and held against it, as that round block would be.
             let is_for_its_vote = is_stalled
                 && self.forgers.refuses(now, peer, false)
-                && sum.signers().contains(peer);
+                && aggregate.signers().contains(peer);
             let way = match () {
                 () if is_for_its_vote => Way::Own,
-                () if is_stalled && sum.height == view.at(view.frontier()) => Way::Sought,
+                () if is_stalled && aggregate.height == view.at(view.frontier()) => Way::Sought,
                 () => Way::Vouched,
             };
-            self.hold_sum((now, Source { peer, way }), sum, bodies.clone(), view);
+            self.hold_aggregate((now, Source { peer, way }), aggregate, bodies.clone(), view);
         }
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
-        for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
+        for (event, spelt) in
+            lists.chain(payload_blocks.into_iter().map(|it| (Solo::PayloadBlock(it), None)))
+        {
             self.queue(
                 peer,
                 Delivery { parcel: Parcel::whole(event), spelt, was_asked, carried: None },
@@ -257,14 +289,15 @@ impl Gossip {
     fn queue(&mut self, peer: MemberId, delivery: Delivery) {
         let (bytes, queue) = self.deliveries.entry(peer).or_default();
         let more = solos::memory_bytes(&delivery.parcel, delivery.spelt.as_ref())
-            + delivery.parcel.total.as_ref().map_or(0, Beats::memory_bytes);
+            + delivery.parcel.total.as_ref().map_or(0, RoundBlocks::memory_bytes);
         if queue.len() < PARCELS_PER_PEER_MAX && *bytes + more <= BYTES_PER_PEER_MAX {
             *bytes += more;
             queue.push(delivery);
         }
     }
 
-    /// Checks the header of each list and cargo that has come, unless its epoch is yet to begin.
+    /// Checks the header of each list and payload block that has come, unless its epoch is yet to
+    /// begin.
     pub(super) fn open_parcels(
         &mut self,
         now: Duration,
@@ -329,7 +362,7 @@ impl Gossip {
                 return self.catch_forger(now, Source { peer, way });
             };
             view.take_header(&checked);
-            if was_asked && matches!(place, Place::Candidacy(_)) && now < self.seeks_until {
+            if was_asked && matches!(place, Place::CandidateBlock(_)) && now < self.seeks_until {
                 self.seeks_until = now + SEEKS_FOR;
             }
             news.headers.extend((first != Some(hash)).then_some(header));
@@ -380,11 +413,11 @@ impl Gossip {
             *held = self
                 .rounds
                 .values()
-                .map(|it| it.sums.bytes_from(peer) + it.solos.bytes_from(peer))
+                .map(|it| it.aggregates.bytes_from(peer) + it.solos.bytes_from(peer))
                 .sum();
             if *held + bytes > BYTES_PER_PEER_MAX * 3 / 4 {
                 for inbox in self.rounds.values_mut() {
-                    inbox.sums.discard(|source| source.peer == peer);
+                    inbox.aggregates.discard(|source| source.peer == peer);
                     inbox.solos.discard(peer);
                 }
                 *held = 0;
@@ -400,7 +433,7 @@ impl Gossip {
         if matches!(way, Way::Own | Way::Vouched | Way::Sought) {
             self.forgers.catch(now, peer, way == Way::Own);
             let is_relayed = |it: Source| it.peer == peer && it.way != Way::Own;
-            self.rounds.values_mut().for_each(|inbox| inbox.sums.discard(is_relayed));
+            self.rounds.values_mut().for_each(|inbox| inbox.aggregates.discard(is_relayed));
         }
     }
 
@@ -410,12 +443,12 @@ impl Gossip {
     }
 }
 
-/// A list or cargo whose header is yet to be checked.
+/// A list or payload block whose header is yet to be checked.
 pub(super) struct Delivery {
     parcel: Parcel,
     spelt: Option<Parents>,
     was_asked: bool,
-    /// It is a guest's, on its way to this hop.
+    /// It is a light peer's, on its way to this hop.
     carried: Option<Hop>,
 }
 

@@ -1,25 +1,27 @@
-//! What gossip sends on a tick: this node's own events, its lines' sums, wants and answers.
+//! What gossip sends on a tick: this node's own events, its lines' aggregates, wants and answers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Round, Sum, Weight, codec};
+use tidewatch_fleet::{
+    Aggregate, CheckedAggregate, Height, MemberId, MemberSet, Round, Weight, codec,
+};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Grid, Mesh};
-use tidewatch_order::{Beat, View};
+use tidewatch_order::{RoundBlock, View};
 
 use super::admitting::ELECTION_ROUNDS;
+use super::aggregates::{Source, Way};
 use super::asking::Question;
 use super::needs::Why;
 use super::parcels::{PUSHED_BYTES_MAX, abridge};
-use super::relay::{Haste, Summed};
-use super::sums::{Source, Way};
+use super::relay::{Aggregated, Haste};
 use super::{Admitted, Gossip, Inbox, Surroundings, held};
 use crate::agreement::Agreement;
 use crate::neighbours::leads;
 use crate::pool::Pool;
-use crate::wire::{Beats, Carried, Hop, Message, Note, Parcel, Post, Solo, Want, Wanted};
+use crate::wire::{Carried, Hop, Message, Note, Parcel, Post, RoundBlocks, Solo, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
 
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
@@ -46,30 +48,32 @@ const REPEAT_AFTER: Duration = Duration::from_millis(200);
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 impl Gossip {
-    /// A stalled fleet may be waiting for just this node's beat, signed while there was no link.
+    /// A stalled fleet may be waiting for just this node's round block, signed while there was no
+    /// link.
     pub fn link(&mut self, peer: MemberId, agreement: &Agreement) {
         self.asking.hasten();
-        let own = self.own_beat(agreement);
-        self.outbox.extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Beats(own))));
+        let own = self.own_round_block(agreement);
+        self.outbox
+            .extend(own.map(|own| (MemberSet::from_iter([peer]), Message::RoundBlocks(own))));
     }
 
     /// Of the round that has no quorum yet.
-    fn own_beat(&self, agreement: &Agreement) -> Option<Beats> {
+    fn own_round_block(&self, agreement: &Agreement) -> Option<RoundBlocks> {
         let held = held(agreement.frontier(), &self.rounds, agreement)?;
-        let mut sums = held.sums.signatures.sums().iter();
-        held.pack(sums.find(|sum| sum.signers().contains(self.me))?)
+        let mut aggregates = held.aggregates.signatures.aggregates().iter();
+        held.pack(aggregates.find(|aggregate| aggregate.signers().contains(self.me))?)
     }
 
-    /// The round may be waiting for a beat that this node's host has kept to itself.
+    /// The round may be waiting for a round block that this node's host has kept to itself.
     fn go_round_host(&mut self, agreement: &Agreement, around: &Surroundings) {
         if self.host().is_some()
             && self.shown < self.reached.0
-            && let Some(own) = self.own_beat(agreement)
+            && let Some(own) = self.own_round_block(agreement)
         {
             self.shown = self.reached.0;
             self.outbox.push((
                 around.possible_hosts(),
-                Message::Carried(Hop::Sponsor, Carried::Beat(own)),
+                Message::Carried(Hop::Sponsor, Carried::RoundBlock(own)),
             ));
         }
     }
@@ -85,9 +89,9 @@ impl Gossip {
         let (view, grid) = (&agreement.view, around.mesh.grid());
         let Some(held) = held(events.height, &self.rounds, agreement) else { return };
         let lists = events.lists.iter().map(|(list, _)| Solo::List(list.clone()));
-        let solos = lists.chain(events.cargo.iter().cloned().map(Solo::Cargo));
+        let solos = lists.chain(events.payload_blocks.iter().cloned().map(Solo::PayloadBlock));
         // Its readers would all have to ask for it.
-        let is_dear = held.sums.is_dear() && grid.is_relay(self.me);
+        let is_dear = held.aggregates.is_dear() && grid.is_relay(self.me);
         let pack = |event: Solo| {
             let mut parcel = abridge(event.clone(), pool);
             if codec::encoded_len(&parcel) > PUSHED_BYTES_MAX {
@@ -99,7 +103,7 @@ impl Gossip {
             if let Solo::List(list) = &parcel.event
                 && parcel.spelling.is_none()
                 && (is_dear || self.is_among_listers((held.round, self.me), 1, view))
-                && let [total] = &held.totals(&held.beats_of(&list.event.members))[..]
+                && let [total] = &held.totals(&held.round_blocks_of(&list.event.members))[..]
                 && codec::encoded_len(&(&parcel, total))
                     < if is_dear { PUSHED_BYTES_MAX } else { DATAGRAM_BYTES_MAX }
             {
@@ -108,35 +112,38 @@ impl Gossip {
             parcel
         };
         let parcels = Vec::from_iter(solos.map(pack));
-        let own = |sum: &Sum| held.pack(&CheckedSum::from_own_disk(sum.clone()));
-        let beats = Vec::from_iter(events.sums.iter().filter_map(own));
+        let own =
+            |aggregate: &Aggregate| held.pack(&CheckedAggregate::from_own_disk(aggregate.clone()));
+        let round_blocks = Vec::from_iter(events.aggregates.iter().filter_map(own));
         if let Some(host) = self.host() {
             let parcels = parcels.into_iter().map(|it| Carried::Parcel(Box::new(it)));
-            let own = parcels.chain(beats.into_iter().map(Carried::Beat));
+            let own = parcels.chain(round_blocks.into_iter().map(Carried::RoundBlock));
             let hand_over = |it| (MemberSet::from_iter([host]), Message::Carried(Hop::Sponsor, it));
             return self.outbox.extend(own.map(hand_over));
         }
         for parcel in parcels {
             self.forward(&parcel, view, grid);
-            let is_cargo = matches!(parcel.event, Solo::Cargo(_));
+            let is_payload_block = matches!(parcel.event, Solo::PayloadBlock(_));
             let message = Message::Parcel(Box::new(parcel));
-            if is_cargo {
+            if is_payload_block {
                 self.repeat(now, &message, around.mesh);
             }
             self.send_to_relays(message, view, around);
         }
-        for own in events.sums.iter().zip(&events.beats) {
+        for own in events.aggregates.iter().zip(&events.round_blocks) {
             self.gather(now, self.me, own, grid);
             self.signed_at = now;
         }
-        beats.into_iter().for_each(|own| self.send_to_relays(Message::Beats(own), view, around));
+        round_blocks
+            .into_iter()
+            .for_each(|own| self.send_to_relays(Message::RoundBlocks(own), view, around));
     }
 
     /// It follows the path of this node's events, and shares their packets.
     pub fn attest(
         &mut self,
         now: Duration,
-        attestation: Sum,
+        attestation: Aggregate,
         view: &View<Payload>,
         around: &Surroundings,
     ) {
@@ -160,9 +167,10 @@ impl Gossip {
         }
     }
 
-    /// Sends the first hop of this node's own cargo or proposal again, to one line and later to the other.
-    /// A modem that TCP has filled drops a whole burst but for a few packets. Cargo that only some hold
-    /// has a close election, and everything behind it waits two rounds more.
+    /// Sends the first hop of this node's own payload block or proposal again, to one line and
+    /// later to the other. A modem that TCP has filled drops a whole burst but for a few packets. A
+    /// payload block that only some hold has a close election, and everything behind it waits two
+    /// rounds more.
     pub fn repeat(&mut self, now: Duration, message: &Message, mesh: &Mesh) {
         if mesh.roster().members.len() > DIRECT_MEMBERS_MAX
             && codec::encoded_len(message) <= DATAGRAM_BYTES_MAX
@@ -174,12 +182,13 @@ impl Gossip {
         }
     }
 
-    /// Says whether a member's own beat will be in the sum of one of this node's lines.
+    /// Says whether a member's own round block will be in the aggregate of one of this node's
+    /// lines.
     pub(super) fn gather(
         &mut self,
         now: Duration,
         author: MemberId,
-        beat: (&Sum, &Beat),
+        round_block: (&Aggregate, &RoundBlock),
         grid: &Grid,
     ) -> bool {
         let mut is_in = false;
@@ -189,10 +198,10 @@ impl Gossip {
                     true => self.loners_relays[at].gather(
                         now,
                         (author, author),
-                        beat,
+                        round_block,
                         &line.intersection(&self.loners),
                     ),
-                    false => self.relays[at].gather(now, (author, author), beat, line),
+                    false => self.relays[at].gather(now, (author, author), round_block, line),
                 };
             }
         }
@@ -213,9 +222,9 @@ impl Gossip {
                 view.weight_of(&signing.difference(view.forkers())).saturating_sub(view.quorum());
             spare * SHORT_ONE_IN < view.weight_of(view.voters())
         };
-        let has_fallen_short = |Inbox { sums, .. }: &Inbox| {
-            sums.quiet_at(self.timing.unqueued()).is_some_and(|at| now >= at)
-                && !view.is_quorum(&sums.claimed)
+        let has_fallen_short = |Inbox { aggregates, .. }: &Inbox| {
+            aggregates.quiet_at(self.timing.unqueued()).is_some_and(|at| now >= at)
+                && !view.is_quorum(&aggregates.claimed)
         };
         let is_last = height == view.at(view.frontier().saturating_sub(1));
         let feeds_a_lister = || {
@@ -262,33 +271,42 @@ impl Gossip {
                 && self.wariness.may_send_on_trust(now, &subscribers);
             if !may_trust {
                 relay.settle(|term| {
-                    let is_held = |it: &Inbox| it.sums.signatures.news_in(term).is_empty();
+                    let is_held = |it: &Inbox| it.aggregates.signatures.news_in(term).is_empty();
                     leads(agreement.frontier(), term.height, ELECTION_ROUNDS)
                         && self.rounds.get(&term.height).is_none_or(is_held)
                 });
             }
-            let Summed { beats, on_trust, terms, forgers } =
-                relay.sum((now, self.timing.unqueued()), haste, may_trust, crypto, roster);
+            let Aggregated { round_blocks, on_trust, terms, forgers } =
+                relay.aggregate((now, self.timing.unqueued()), haste, may_trust, crypto, roster);
             news.relayed.extend(terms);
-            for (sum, bodies) in on_trust {
+            for (aggregate, bodies) in on_trust {
                 let source = Source { peer: self.me, way: Way::OnTrust };
-                self.hold_sum((now, source), sum.clone(), bodies.as_slice().into(), view);
+                self.hold_aggregate(
+                    (now, source),
+                    aggregate.clone(),
+                    bodies.as_slice().into(),
+                    view,
+                );
                 let body = |hash: &_| bodies.iter().find(|it| it.0 == *hash).map(|it| &it.1);
-                let held = held(sum.height, &self.rounds, agreement);
-                if let Some(mut line) = held.and_then(|it| it.pack_with(&sum, body)) {
+                let held = held(aggregate.height, &self.rounds, agreement);
+                if let Some(mut line) = held.and_then(|it| it.pack_with(&aggregate, body)) {
                     line.is_on_trust = true;
-                    self.outbox.push((subscribers.clone(), Message::Beats(line)));
+                    self.outbox.push((subscribers.clone(), Message::RoundBlocks(line)));
                 }
             }
-            for (sum, bodies) in beats {
-                let sums = &mut self.rounds.entry(sum.height).or_default().sums;
-                sums.claim(now, &sum.signers(), view);
-                sums.add_checked(sum.clone(), news);
-                sums.add_bodies(self.me, &bodies);
-                self.stir(sum.height);
-                let beats =
-                    held(sum.height, &self.rounds, agreement).and_then(|held| held.pack(&sum));
-                self.outbox.extend(beats.map(|beats| (subscribers.clone(), Message::Beats(beats))));
+            for (aggregate, bodies) in round_blocks {
+                let aggregates = &mut self.rounds.entry(aggregate.height).or_default().aggregates;
+                aggregates.claim(now, &aggregate.signers(), view);
+                aggregates.add_checked(aggregate.clone(), news);
+                aggregates.add_bodies(self.me, &bodies);
+                self.stir(aggregate.height);
+                let round_blocks = held(aggregate.height, &self.rounds, agreement)
+                    .and_then(|held| held.pack(&aggregate));
+                self.outbox.extend(
+                    round_blocks.map(|round_blocks| {
+                        (subscribers.clone(), Message::RoundBlocks(round_blocks))
+                    }),
+                );
             }
             forgers.iter().for_each(|peer| self.catch_forger(now, Source { peer, way: Way::Own }));
         }
@@ -317,7 +335,7 @@ impl Gossip {
         };
         let fetching: MemberSet = self.narrow.iter().filter(is_fetching).collect();
         for (mut peers, message) in self.outbox.drain(..) {
-            if matches!(message, Message::Beats(_) | Message::Parcel(_)) {
+            if matches!(message, Message::RoundBlocks(_) | Message::Parcel(_)) {
                 peers = peers.difference(&fetching);
             }
             // Nobody else holds a proposal of its own, and a full uplink has no room to offer it either.
@@ -363,8 +381,11 @@ impl Gossip {
         (self.is_behind, self.fleet) = (around.is_behind, around.neighbours.typical().frontier);
         self.pass_on(now, (view, pool), around);
         let sent = self.flush(around, rng, post);
-        let sent =
-            sent.union(&self.hosting.guests.serve((agreement, &self.rounds), around.mesh, post));
+        let sent = sent.union(&self.hosting.light_peers.serve(
+            (agreement, &self.rounds),
+            around.mesh,
+            post,
+        ));
         let due_at = self.reached.1 + around.period.max(self.took) + around.timing.answer();
         let stalled_for = now.checked_sub(due_at);
         self.review_forkers(stalled_for, view);
@@ -419,15 +440,16 @@ impl Gossip {
         if let Some(first) = self.first_on_its_way(post.now.uptime, around) {
             needs.retain(|need| need.height < first);
         }
-        if around.is_behind && !self.is_guest() {
+        if around.is_behind && !self.is_light_peer() {
             needs.extend(self.holes_in_pushes());
         }
         if !post.has_room(Class::Decisions) {
             if around.is_lean {
                 return;
             }
-            // A node that stays in the grid beside a TCP flow can be over its estimate for minutes. More beats
-            // come by themselves, but its order would wait all that time for one list or one winner.
+            // A node that stays in the grid beside a TCP flow can be over its estimate for minutes.
+            // More round blocks come by themselves, but its order would wait all that time for one
+            // list or one winner.
             needs.retain(|it| !matches!(it.why, Why::Short | Why::Undecided | Why::Idle(..)));
         }
         let at = (post.now.uptime, agreement.oldest());
@@ -438,9 +460,10 @@ impl Gossip {
             let is_swap = is_first && need.why == Why::Short && need.height == agreement.frontier();
             let held =
                 held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_lean);
-            for total in held.iter().flat_map(|it| it.totals(&it.beats_of(it.view.voters()))) {
+            for total in held.iter().flat_map(|it| it.totals(&it.round_blocks_of(it.view.voters())))
+            {
                 if codec::encoded_len(&total) < DATAGRAM_BYTES_MAX {
-                    post.send_to_all(&peers, Lane::Express, &Message::Beats(total));
+                    post.send_to_all(&peers, Lane::Express, &Message::RoundBlocks(total));
                 }
             }
             let want = Want { height: need.height, wanted: need.wanted };
@@ -483,20 +506,22 @@ impl Gossip {
         self.forgers.forgive(now, &last_resorts.unwrap_or_default());
         self.narrow = around.narrow();
 
-        if self.is_guest() {
+        if self.is_light_peer() {
             return self.feeds.clear();
         }
-        let recent = self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.sums);
+        let recent =
+            self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.aggregates);
         let mut over = recent.filter(|it| {
             it.burst.ends_at(around.timing.quiet(), around.timing).is_some_and(|at| now >= at)
         });
-        let signing = over.next().map(|sums| sums.claimed.difference(view.forkers()));
+        let signing = over.next().map(|aggregates| aggregates.claimed.difference(view.forkers()));
         let signing = signing.unwrap_or_default().intersection(&around.mesh.reachable());
         let signing = signing.difference(&around.mesh.useless_as_relays());
         self.feeds.review((now, self.me), &signing, around, rng);
     }
 
-    /// The relays that this node takes sums from, and whether it takes each one's row and column.
+    /// The relays that this node takes aggregates from, and whether it takes each one's row and
+    /// column.
     pub fn subscriptions(&self, mesh: &Mesh) -> [MemberSet; 2] {
         let mut feeds = self.hosting.lines();
         for (line, relay) in self.feeds.relays() {

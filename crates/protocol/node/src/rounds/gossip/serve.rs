@@ -10,9 +10,9 @@ use tidewatch_fleet::{Height, MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::PROPOSAL_BYTES_MAX;
 use tidewatch_mesh::Class;
 
+use super::aggregates::parts_bytes;
 use super::answers::Held;
 use super::receiving::WINDOW_ROUNDS;
-use super::sums::parts_bytes;
 use super::wariness::Wariness;
 use super::{Inbox, Surroundings, held};
 use crate::Payload;
@@ -44,7 +44,7 @@ struct Standing {
     since: Duration,
     /// How many events its round had when it was last looked at.
     seen: Option<usize>,
-    /// It has had some beats, and gets the rest once they are a quorum.
+    /// It has had some round blocks, and gets the rest once they are a quorum.
     is_half_answered: bool,
     /// Its answer has been found too long to go at once, and is not made again until it can go.
     is_heavy: bool,
@@ -54,7 +54,7 @@ impl Server {
     pub fn accept(&mut self, now: Duration, peer: MemberId, want: Want) {
         let bytes = size_of::<Standing>()
             + match &want.wanted {
-                Wanted::Beats(authors) | Wanted::AllOf(authors) => authors.span() / 8,
+                Wanted::RoundBlocks(authors) | Wanted::AllOf(authors) => authors.span() / 8,
                 Wanted::Branches(parents) => parts_bytes(&parents.0),
                 Wanted::Proposals(.., places) => size_of_val(places.as_slice()),
                 _ => 0,
@@ -104,8 +104,9 @@ impl Server {
                 let is_answered = match standing.want.wanted {
                     Wanted::Round => send_round(peer, standing.want.height, held, post),
                     Wanted::Proposals(slot, hash, ref places) => {
-                        let cargo = held.and_then(|it| it.view.cargo(it.round, slot, hash));
-                        cargo.is_some_and(|it| send_proposals(peer, &it.load, places, post))
+                        let payload_block =
+                            held.and_then(|it| it.view.payload_block(it.round, slot, hash));
+                        payload_block.is_some_and(|it| send_proposals(peer, &it.load, places, post))
                     }
                     _ => held.is_some_and(|held| {
                         standing.answer((peer, urgent_bytes), takes_lines, held, post)
@@ -128,8 +129,9 @@ impl Standing {
         post: &mut Post,
     ) -> bool {
         let Held { view, round, .. } = held;
-        let count =
-            view.authors(round).len() + view.lists(round).count() + view.all_cargo(round).count();
+        let count = view.authors(round).len()
+            + view.lists(round).count()
+            + view.payload_blocks(round).count();
         let has_room = post.has_room_for(peer, Class::DecisionCatchUp);
         if self.seen == Some(count)
             || self.is_half_answered && !view.has_quorum(round)
@@ -140,11 +142,13 @@ impl Standing {
         }
         let lines = match &self.want.wanted {
             Wanted::AllOf(authors) if !authors.is_subset(view.authors(round)) => None,
-            Wanted::Beats(authors) | Wanted::AllOf(authors) if takes_lines => held.lines(authors),
+            Wanted::RoundBlocks(authors) | Wanted::AllOf(authors) if takes_lines => {
+                held.lines(authors)
+            }
             _ => None,
         };
         let answer = match lines {
-            Some(lines) => Vec::from_iter(lines.into_iter().map(Message::Beats)),
+            Some(lines) => Vec::from_iter(lines.into_iter().map(Message::RoundBlocks)),
             None => {
                 let events = Some(held.answer(&self.want.wanted)).filter(|it| !it.is_empty());
                 Vec::from_iter(events.map(Message::Events))
@@ -165,7 +169,7 @@ impl Standing {
             false => Lane::Control,
         };
         answer.iter().for_each(|it| post.answer(peer, lane, it));
-        let Wanted::Beats(authors) = &mut self.want.wanted else { return true };
+        let Wanted::RoundBlocks(authors) = &mut self.want.wanted else { return true };
         *authors = authors.difference(view.authors(round));
         (self.seen, self.is_half_answered) = (Some(count), true);
         view.has_quorum(round) || view.is_quorum(&view.voters().difference(authors))

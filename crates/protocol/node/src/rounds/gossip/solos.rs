@@ -1,5 +1,5 @@
-//! The lists and cargo of one round that have come, with a signature that holds, and are not yet in
-//! the view.
+//! The lists and payload blocks of one round that have come, with a signature that holds, and are
+//! not yet in the view.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, codec};
 use tidewatch_order::{Checked, Leave, Parents, Unfit, View};
 
 use super::Admitted;
-use super::sums::{named_under, parts_bytes};
+use super::aggregates::{named_under, parts_bytes};
 use crate::Payload;
 use crate::pool::{Entrusted, Mention, Pool};
-use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo};
+use crate::rounds::message::{Abridged, Parcel, Place, RoundBlocks, Solo};
 
 #[derive(Default)]
 pub(super) struct Solos {
@@ -83,7 +83,7 @@ impl Solos {
         has_filled
     }
 
-    /// The beats that lists are known to name, and that the view lacks.
+    /// The round blocks that lists are known to name, and that the view lacks.
     pub fn named(&self) -> Vec<&Parents> {
         let unfit = self.waiting.values().filter_map(|waiting| waiting.unfit.as_ref());
         Vec::from_iter(unfit.filter_map(|unfit| match unfit {
@@ -92,7 +92,7 @@ impl Solos {
         }))
     }
 
-    /// Those whose events are known to rest on a beat of this body, which the view lacks.
+    /// Those whose events are known to rest on a round block of this body, which the view lacks.
     pub fn sponsors_of(&self, body: &Hash) -> MemberSet {
         let mut sponsors = MemberSet::new();
         for ((place, _), waiting) in &self.waiting {
@@ -125,10 +125,10 @@ impl Waiting {
                 let taken = view.take_list(&list, self.spelt.as_ref(), leave);
                 taken.map(|is_new| news.lists.extend(is_new.then_some(list)))
             }
-            Solo::Cargo(cargo) => {
-                let cargo = Checked::from_own_disk(cargo.clone());
-                let taken = view.take_cargo(&cargo, leave);
-                taken.map(|is_new| news.cargo.extend(is_new.then_some(cargo)))
+            Solo::PayloadBlock(payload_block) => {
+                let payload_block = Checked::from_own_disk(payload_block.clone());
+                let taken = view.take_payload_block(&payload_block, leave);
+                taken.map(|is_new| news.payload_blocks.extend(is_new.then_some(payload_block)))
             }
         };
         self.unfit = taken.err();
@@ -157,13 +157,13 @@ fn lacking(abridged: &Abridged, pool: &Pool) -> impl Iterator<Item = u16> {
 pub(super) fn memory_bytes(parcel: &Parcel, spelt: Option<&Parents>) -> usize {
     let proposals = &parcel.event.load().proposals;
     let evidence =
-        proposals.iter().flat_map(|it| it.claimed_sums()).map(|it| parts_bytes(&it.parts));
+        proposals.iter().flat_map(|it| it.claimed_aggregates()).map(|it| parts_bytes(&it.parts));
     let mentions = parcel.abridged.as_ref().map_or(0, |it| size_of_val(it.mentions.as_slice()));
     let proposals =
         proposals.len() * size_of::<tidewatch_ledger::Proposal>() + evidence.sum::<usize>();
     let spelt = spelt.map_or(0, |it| parts_bytes(&it.0));
     let spelling = parcel.spelling.as_ref().map_or(0, |it| {
-        parts_bytes(&it.parents.0) + it.totals.iter().map(Beats::memory_bytes).sum::<usize>()
+        parts_bytes(&it.parents.0) + it.totals.iter().map(RoundBlocks::memory_bytes).sum::<usize>()
     });
     size_of::<Waiting>() + codec::encoded_len(parcel) + proposals + mentions + spelt + spelling
 }

@@ -42,7 +42,7 @@ pub(crate) struct Standing {
     pub is_behind: bool,
     /// A certified ledger is on its way.
     pub is_jumping: bool,
-    /// This node's link is too thin for a sum from every line, so it has a host.
+    /// This node's link is too thin for an aggregate from every line, so it has a host.
     pub is_lean: bool,
     pub down_bits_s: u64,
     /// What rounds that are fetched may take of the downlink.
@@ -86,7 +86,7 @@ impl Surroundings<'_> {
         self.neighbours.listeners(self.is_open_to_all())
     }
 
-    /// Guests are pushed to like any other in a stall, and where all are too lean to be hosts.
+    /// Light peers are pushed to like any other in a stall, and where all are too lean to be hosts.
     pub(super) fn is_open_to_all(&self) -> bool {
         self.is_stalled && !self.is_behind
             || self.is_lean && self.neighbours.listeners(false).is_empty()

@@ -1,12 +1,12 @@
 //! The limits on what a neighbour can make this node hold, or send.
 
 use tidewatch_fleet::{
-    Crypto, Genesis, Hash, MEMBERS_MAX, Purpose, StartId, Timestamp, codec, trial,
+    Crypto, Genesis, Hash, IncarnationId, MEMBERS_MAX, Purpose, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_order::Leave;
 
-use super::receiving::{BYTES_PER_PEER_MAX, SUMS_MAX, WINDOW_ROUNDS};
+use super::receiving::{AGGREGATES_MAX, BYTES_PER_PEER_MAX, WINDOW_ROUNDS};
 use super::*;
 use crate::MESSAGE_BYTES_MAX;
 use crate::pool::Pool;
@@ -22,9 +22,9 @@ fn agreement_of(members: usize) -> Agreement {
     Agreement::found(Crypto::simulated(Hash::ZERO), &trial::genesis(&vec![1; members]))
 }
 
-fn signed(author: u16, body: Hash) -> CheckedSum {
+fn signed(author: u16, body: Hash) -> CheckedAggregate {
     let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(author.into()));
-    crypto.sign_sum(&key, MemberId(author), Purpose::Event, Height::default(), body)
+    crypto.sign_aggregate(&key, MemberId(author), Purpose::Event, Height::default(), body)
 }
 
 #[test]
@@ -32,16 +32,21 @@ fn what_is_held_for_a_neighbour_is_limited_over_all_rounds_and_keeps_out_no_othe
     let (view, mut gossip) = (view_of(20), Gossip::new(MemberId(0)));
     let (honest, wide) = (MemberId(2), MemberSet::from_iter([MemberId(MEMBERS_MAX as u16 - 1)]));
     let sound = signed(2, Hash::ZERO).into_inner();
-    gossip.receive_sum(Duration::ZERO, honest, sound.clone(), &view);
+    gossip.receive_aggregate(Duration::ZERO, honest, sound.clone(), &view);
     let mut most = 0;
     for serial in 0..600 {
         let (height, parts) =
             (view.at(serial % WINDOW_ROUNDS), vec![(Hash::ZERO, wide.clone()); 120]);
-        gossip.receive_sum(Duration::ZERO, PEER, Sum { height, parts, ..sound.clone() }, &view);
-        most = most.max(gossip.rounds.values().map(|it| it.sums.bytes_from(PEER)).sum());
+        gossip.receive_aggregate(
+            Duration::ZERO,
+            PEER,
+            Aggregate { height, parts, ..sound.clone() },
+            &view,
+        );
+        most = most.max(gossip.rounds.values().map(|it| it.aggregates.bytes_from(PEER)).sum());
     }
     assert!((1 << 20..=BYTES_PER_PEER_MAX).contains(&most), "{most}");
-    assert!(gossip.rounds[&view.at(0)].sums.bytes_from(honest) > 0);
+    assert!(gossip.rounds[&view.at(0)].aggregates.bytes_from(honest) > 0);
 }
 
 #[test]
@@ -49,13 +54,13 @@ fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
     let (agreement, mut gossip) = (agreement_of(7), Gossip::new(MemberId(0)));
     let view = &agreement.view;
     for batch in 0..10 {
-        for branch in 0..SUMS_MAX {
-            let sum = signed(2, Hash::of("test", &(batch, branch))).into_inner();
-            gossip.receive_sum(Duration::ZERO, PEER, sum, view);
+        for branch in 0..AGGREGATES_MAX {
+            let aggregate = signed(2, Hash::of("test", &(batch, branch))).into_inner();
+            gossip.receive_aggregate(Duration::ZERO, PEER, aggregate, view);
         }
         gossip.check(Duration::ZERO, &[view.at(0)], &agreement, &mut Admitted::default());
     }
-    assert_eq!(gossip.rounds[&view.at(0)].sums.signatures.sums().len(), 2);
+    assert_eq!(gossip.rounds[&view.at(0)].aggregates.signatures.aggregates().len(), 2);
 }
 
 /// The others may have gone on from a quorum with that branch, and no list names it yet.
@@ -63,14 +68,16 @@ fn a_neighbour_can_not_pile_up_a_forkers_branches_that_nothing_names() {
 fn a_stalled_round_takes_another_branch_of_a_known_forker() {
     let (mut agreement, mut gossip) = (agreement_of(4), Gossip::new(MemberId(0)));
     let height = agreement.at(0);
-    let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
-    let mut answer = |second, sums: Vec<CheckedSum>| {
+    let round_block =
+        RoundBlock { height, time: Timestamp(0), list: None, payload_blocks: [].into() };
+    let mut answer = |second, aggregates: Vec<CheckedAggregate>| {
         let (now, news) = (Duration::from_secs(second), &mut Admitted::default());
-        let sums = sums.into_iter().map(CheckedSum::into_inner).collect();
-        let events = Events { sums, beats: vec![beat.clone()], ..Events::at(height) };
+        let aggregates = aggregates.into_iter().map(CheckedAggregate::into_inner).collect();
+        let events =
+            Events { aggregates, round_blocks: vec![round_block.clone()], ..Events::at(height) };
         gossip.hold_events((now, PEER), (events, true), &agreement.view);
         gossip.check(now, &[height], &agreement, news);
-        gossip.rounds.get_mut(&height).unwrap().sums.offer(
+        gossip.rounds.get_mut(&height).unwrap().aggregates.offer(
             &mut agreement.view,
             Leave::Unasked,
             news,
@@ -78,34 +85,39 @@ fn a_stalled_round_takes_another_branch_of_a_known_forker() {
         agreement.view.has_quorum(0)
     };
     let unusable = [1, 2].map(|branch| signed(3, Hash::of("test", &branch)));
-    assert!(!answer(0, [unusable, [0, 1].map(|it| signed(it, beat.hash()))].concat()));
-    assert!(answer(10, vec![signed(3, beat.hash())]));
+    assert!(!answer(0, [unusable, [0, 1].map(|it| signed(it, round_block.hash()))].concat()));
+    assert!(answer(10, vec![signed(3, round_block.hash())]));
 }
 
-/// Anyone can add a signature to a sum many times over.
+/// Anyone can add a signature to an aggregate many times over.
 #[test]
-fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {
-    let (crypto, mut view, mut sums) =
-        (Crypto::simulated(Hash::ZERO), view_of(480), Sums::default());
-    let beat = Beat { height: view.at(0), time: Timestamp(0), list: None, cargo: [].into() };
+fn padded_aggregates_for_one_body_do_not_make_an_answer_too_long_to_send() {
+    let (crypto, mut view, mut aggregates) =
+        (Crypto::simulated(Hash::ZERO), view_of(480), Aggregates::default());
+    let round_block = RoundBlock {
+        height: view.at(0),
+        time: Timestamp(0),
+        list: None,
+        payload_blocks: [].into(),
+    };
     let others = Vec::from_iter((353..480).map(|it| signed(it, Hash::of("test", &it))));
-    for author in 0..SUMS_MAX as u16 {
-        let own = signed(author, beat.hash());
+    for author in 0..AGGREGATES_MAX as u16 {
+        let own = signed(author, round_block.hash());
         // Once more would make it too long to hold.
         let times = if author == 0 { 0 } else { 8 };
         let padding = others.iter().cycle().take(others.len() * times);
-        let sum = crypto.add_sums(&Vec::from_iter(padding.chain([&own])));
-        sums.add_checked(
-            crypto.check_sums(view.roster(), &[&sum]).unwrap(),
+        let aggregate = crypto.add_aggregates(&Vec::from_iter(padding.chain([&own])));
+        aggregates.add_checked(
+            crypto.check_aggregates(view.roster(), &[&aggregate]).unwrap(),
             &mut Admitted::default(),
         );
     }
-    sums.add_bodies(PEER, &[(beat.hash(), beat.clone())]);
-    sums.offer(&mut view, Leave::Unasked, &mut Admitted::default());
-    let held = Held { round: 0, view: &view, sums: &sums, crypto: &crypto };
-    let answer = held.answer(&crate::wire::Wanted::Beats(view.voters().clone()));
+    aggregates.add_bodies(PEER, &[(round_block.hash(), round_block.clone())]);
+    aggregates.offer(&mut view, Leave::Unasked, &mut Admitted::default());
+    let held = Held { round: 0, view: &view, aggregates: &aggregates, crypto: &crypto };
+    let answer = held.answer(&crate::wire::Wanted::RoundBlocks(view.voters().clone()));
     let bytes = codec::encoded_len(&answer);
-    assert!(answer.beats == [beat] && bytes < MESSAGE_BYTES_MAX / 4, "{bytes} bytes");
+    assert!(answer.round_blocks == [round_block] && bytes < MESSAGE_BYTES_MAX / 4, "{bytes} bytes");
 }
 
 /// Release 0.3.0 could not decode it, and would stall behind a head that cited it.
@@ -114,7 +126,7 @@ fn an_event_that_carries_a_stop_of_work_is_dropped_under_rules_7() {
     for (rules, is_taken) in [(7, false), (8, true)] {
         let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(1));
         let genesis = Genesis { rules, ..trial::genesis(&[1; 4]) };
-        let origin = Origin { author: PEER, start: StartId(0), sequence: 0 };
+        let origin = Origin { author: PEER, start: IncarnationId(0), sequence: 0 };
         let request = Request::by("liar", Decision::StopWork { group: None });
         let stop = Proposal::sign(&crypto, &key, origin, Timestamp(0), request);
         let load = Payload { proposals: vec![(&stop).into()], ..Payload::default() };
@@ -139,22 +151,29 @@ fn an_event_that_carries_a_stop_of_work_is_dropped_under_rules_7() {
 fn round_of_lines() -> (Agreement, Gossip) {
     let (mut agreement, mut gossip) = (agreement_of(900), Gossip::new(MemberId(0)));
     let (height, news) = (agreement.at(0), &mut Admitted::default());
-    let body = |time| Beat { height, time: Timestamp(time), list: None, cargo: [].into() };
-    let beats = Vec::from_iter((0..8).map(body));
+    let body =
+        |time| RoundBlock { height, time: Timestamp(time), list: None, payload_blocks: [].into() };
+    let round_blocks = Vec::from_iter((0..8).map(body));
     for line in 0..30 {
         let members = (0..30).map(|step| step * 30 + line);
-        let own = Vec::from_iter(members.map(|it| signed(it, beats[usize::from(it) % 8].hash())));
-        let sums = vec![agreement.crypto.add_sums(&Vec::from_iter(&own)).into_inner()];
-        let events = Events { sums, beats: beats.clone(), ..Events::at(height) };
+        let own =
+            Vec::from_iter(members.map(|it| signed(it, round_blocks[usize::from(it) % 8].hash())));
+        let aggregates = vec![agreement.crypto.add_aggregates(&Vec::from_iter(&own)).into_inner()];
+        let events =
+            Events { aggregates, round_blocks: round_blocks.clone(), ..Events::at(height) };
         gossip.hold_events((Duration::ZERO, PEER), (events, true), &agreement.view);
     }
     gossip.check(Duration::ZERO, &[height], &agreement, news);
-    gossip.rounds.get_mut(&height).unwrap().sums.offer(&mut agreement.view, Leave::Unasked, news);
+    gossip.rounds.get_mut(&height).unwrap().aggregates.offer(
+        &mut agreement.view,
+        Leave::Unasked,
+        news,
+    );
     (agreement, gossip)
 }
 
 #[test]
-fn a_few_beats_of_a_large_round_are_answered_with_their_lines_on_trust_and_not_a_total() {
+fn a_few_round_blocks_of_a_large_round_are_answered_with_their_lines_on_trust_and_not_a_total() {
     let (agreement, gossip) = round_of_lines();
     let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
     let wanted = MemberSet::from_iter([7, 37, 410].map(MemberId));
@@ -165,7 +184,7 @@ fn a_few_beats_of_a_large_round_are_answered_with_their_lines_on_trust_and_not_a
     let (mut asker, theirs) = (Gossip::new(MemberId(2)), agreement_of(900));
     for line in lines {
         assert!(line.is_on_trust);
-        asker.receive_beats((Duration::ZERO, PEER), line, &theirs.view, &Grid::default());
+        asker.receive_round_blocks((Duration::ZERO, PEER), line, &theirs.view, &Grid::default());
     }
     asker.check(Duration::ZERO, &[theirs.at(0)], &theirs, &mut Admitted::default());
     assert!(wanted.is_subset(asker.signatures(theirs.at(0)).unwrap().authors()));
@@ -173,25 +192,29 @@ fn a_few_beats_of_a_large_round_are_answered_with_their_lines_on_trust_and_not_a
 }
 
 #[test]
-fn all_the_beats_of_a_large_round_are_answered_with_a_total() {
+fn all_the_round_blocks_of_a_large_round_are_answered_with_a_total() {
     let (agreement, gossip) = round_of_lines();
     let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
     assert_eq!(held.lines(agreement.view.voters()), None);
 }
 
 #[test]
-fn the_rest_of_a_round_is_checked_after_the_beat_only_in_a_large_fleet_with_quick_rounds() {
+fn the_rest_of_a_round_is_checked_after_the_round_block_only_in_a_large_fleet_with_quick_rounds() {
     let is_rest_checked = |members: u16, round_ms| {
         let (mut agreement, pool) = (agreement_of(members.into()), Pool::default());
         let (height, grid) = (agreement.at(0), Grid::of(agreement.roster()));
         let me = agreement.view.listers(0).last().unwrap();
         let (mut gossip, timing) = (Gossip::new(me), Timing::of(Duration::from_millis(600)));
-        let beat = Beat { height, time: Timestamp(0), list: None, cargo: [].into() };
+        let round_block =
+            RoundBlock { height, time: Timestamp(0), list: None, payload_blocks: [].into() };
         let mut turn = |after_ms: u64, signers: std::ops::Range<u16>| {
             let now = Duration::from_millis(round_ms + after_ms);
-            for sum in signers.map(|it| signed(it, beat.hash()).into_inner()) {
-                let events =
-                    Events { sums: vec![sum], beats: vec![beat.clone()], ..Events::at(height) };
+            for aggregate in signers.map(|it| signed(it, round_block.hash()).into_inner()) {
+                let events = Events {
+                    aggregates: vec![aggregate],
+                    round_blocks: vec![round_block.clone()],
+                    ..Events::at(height)
+                };
                 gossip.hold_events((now, PEER), (events, false), &agreement.view);
             }
             gossip.admit((now, timing), &mut agreement, (&pool, &grid));

@@ -48,7 +48,7 @@ impl Timing {
     }
 }
 
-/// Beats of a round come close together, and are over when a silence follows many of them.
+/// Round blocks of a round come close together, and are over when a silence follows many of them.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Burst {
     /// When enough had come for a silence to mean something.

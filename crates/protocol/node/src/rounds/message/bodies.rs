@@ -1,11 +1,11 @@
-//! The bodies of beats, packed. Those of a round cite the same few events, so each is named once,
-//! and by its author alone if the reader should hold it.
+//! The bodies of round blocks, packed. Those of a round cite the same few events, so each is named
+//! once, and by its author alone if the reader should hold it.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Height, Sum, Timestamp};
-use tidewatch_order::{BIDS_MAX, Beat, CANDIDATES, Citation};
+use tidewatch_fleet::{Aggregate, Hash, Height, Timestamp};
+use tidewatch_order::{CANDIDATES, Citation, PROPOSAL_BLOCKS_MAX, RoundBlock};
 
 use super::Place;
 
@@ -13,8 +13,8 @@ use super::Place;
 pub(crate) type Index = u32;
 
 /// A few bytes make a body, so this bounds what a message unpacks to.
-const BODIES_MAX: usize = Sum::PARTS_MAX;
-const CITATIONS_MAX: usize = 1 + BIDS_MAX + CANDIDATES;
+const BODIES_MAX: usize = Aggregate::PARTS_MAX;
+const CITATIONS_MAX: usize = 1 + PROPOSAL_BLOCKS_MAX + CANDIDATES;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bodies {
@@ -37,17 +37,20 @@ pub enum Unread {
 impl Bodies {
     pub const MAX: usize = BODIES_MAX;
 
-    pub fn pack(beats: &[&Beat], is_known: impl Fn(Place, Hash) -> bool) -> Bodies {
-        let cited =
-            Vec::from_iter(BTreeSet::from_iter(beats.iter().flat_map(|it| Place::cited_by(it))));
-        let earliest = beats.iter().map(|beat| beat.time).min().unwrap_or_default();
-        let pack = |beat: &&Beat| {
+    pub fn pack(round_blocks: &[&RoundBlock], is_known: impl Fn(Place, Hash) -> bool) -> Bodies {
+        let cited = Vec::from_iter(BTreeSet::from_iter(
+            round_blocks.iter().flat_map(|it| Place::cited_by(it)),
+        ));
+        let earliest =
+            round_blocks.iter().map(|round_block| round_block.time).min().unwrap_or_default();
+        let pack = |round_block: &&RoundBlock| {
             let index = |name| cited.partition_point(|it| *it < name) as Index;
-            (beat.time.0 - earliest.0, Place::cited_by(beat).map(index).collect())
+            (round_block.time.0 - earliest.0, Place::cited_by(round_block).map(index).collect())
         };
         let name =
             |&(place, hash): &(Place, Hash)| (place, (!is_known(place, hash)).then_some(hash));
-        let (names, bodies) = (cited.iter().map(name).collect(), beats.iter().map(pack).collect());
+        let (names, bodies) =
+            (cited.iter().map(name).collect(), round_blocks.iter().map(pack).collect());
         Bodies { earliest, names, bodies }
     }
 
@@ -55,7 +58,7 @@ impl Bodies {
         &self,
         height: Height,
         hash_of: impl Fn(Place) -> Option<Hash>,
-    ) -> Result<Vec<Beat>, Unread> {
+    ) -> Result<Vec<RoundBlock>, Unread> {
         if self.bodies.len() > BODIES_MAX || self.names.len() > self.bodies.len() * CITATIONS_MAX {
             return Err(Unread::Malformed);
         }
@@ -71,16 +74,16 @@ impl Bodies {
             return Err(Unread::Lacks(lacking));
         }
         let unpack = |(later, citations): &(u64, Vec<Index>)| {
-            let (mut list, mut cargo) = (None, Vec::new());
+            let (mut list, mut payload_blocks) = (None, Vec::new());
             for &index in Some(citations).filter(|it| it.len() <= CITATIONS_MAX)? {
                 let &(place, hash) = cited.get(index as usize)?;
                 match place.slot() {
-                    Some(slot) => cargo.push((slot, hash)),
+                    Some(slot) => payload_blocks.push((slot, hash)),
                     None => list = Some(Citation { author: place.author(), hash }),
                 }
             }
             let time = Timestamp(self.earliest.0.checked_add(*later)?);
-            Some(Beat { height, time, list, cargo: cargo.into() })
+            Some(RoundBlock { height, time, list, payload_blocks: payload_blocks.into() })
         };
         self.bodies.iter().map(unpack).collect::<Option<_>>().ok_or(Unread::Malformed)
     }

@@ -1,11 +1,13 @@
-//! One list or cargo event, as it is pushed.
+//! One list or payload block, as it is pushed.
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Claim, Hash, Height, Purpose, Signature, SignedClaim, codec};
 use tidewatch_ledger::UnverifiedProposal;
-use tidewatch_order::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Parents, Signed};
+use tidewatch_order::{
+    BULK_BYTES_MAX, Claimed, HEAVY_BYTES_MAX, List, Parents, PayloadBlock, Signed,
+};
 
-use super::{Beats, Place};
+use super::{Place, RoundBlocks};
 use crate::Payload;
 use crate::pool::Mention;
 
@@ -13,24 +15,24 @@ use crate::pool::Mention;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Solo {
     List(Signed<List<Payload>>),
-    Cargo(Signed<Cargo<Payload>>),
+    PayloadBlock(Signed<PayloadBlock<Payload>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel {
     pub event: Solo,
     pub abridged: Option<Abridged>,
-    /// Of the beats that a list names. It is passed on unchecked, so nobody answers for it.
-    pub total: Option<Beats>,
+    /// Of the round blocks that a list names. It is passed on unchecked, so nobody answers for it.
+    pub total: Option<RoundBlocks>,
     /// In its place, for a round with forks. Each reader would otherwise have to ask.
     pub spelling: Option<Spelling>,
 }
 
-/// Which beat of each member a list names, and sums that list those.
+/// Which round block of each member a list names, and aggregates that list those.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spelling {
     pub parents: Parents,
-    pub totals: Vec<Beats>,
+    pub totals: Vec<RoundBlocks>,
 }
 
 impl Spelling {
@@ -51,40 +53,41 @@ impl Solo {
     pub fn height(&self) -> Height {
         match self {
             Solo::List(list) => list.event.height,
-            Solo::Cargo(cargo) => cargo.event.height,
+            Solo::PayloadBlock(payload_block) => payload_block.event.height,
         }
     }
 
     pub fn place(&self) -> Place {
         match self {
             Solo::List(list) => Place::List(list.event.author),
-            Solo::Cargo(cargo) => Place::of(cargo.event.slot),
+            Solo::PayloadBlock(payload_block) => Place::of(payload_block.event.slot),
         }
     }
 
     pub fn hash(&self) -> Hash {
         match self {
             Solo::List(list) => list.event.claim().content,
-            Solo::Cargo(cargo) => cargo.event.claim().content,
+            Solo::PayloadBlock(payload_block) => payload_block.event.claim().content,
         }
     }
 
     pub fn signature(&self) -> Signature {
-        let (Solo::List(Signed { signature, .. }) | Solo::Cargo(Signed { signature, .. })) = self;
+        let (Solo::List(Signed { signature, .. }) | Solo::PayloadBlock(Signed { signature, .. })) =
+            self;
         *signature
     }
 
     pub fn load(&self) -> &Payload {
         match self {
             Solo::List(list) => &list.event.load,
-            Solo::Cargo(cargo) => &cargo.event.load,
+            Solo::PayloadBlock(payload_block) => &payload_block.event.load,
         }
     }
 
     pub fn load_mut(&mut self) -> &mut Payload {
         match self {
             Solo::List(list) => &mut list.event.load,
-            Solo::Cargo(cargo) => &mut cargo.event.load,
+            Solo::PayloadBlock(payload_block) => &mut payload_block.event.load,
         }
     }
 }

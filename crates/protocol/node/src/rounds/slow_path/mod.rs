@@ -1,26 +1,26 @@
 //! The slow path, which takes what the order needs over any connected graph of honest members.
 //!
-//! **Routes, roles and claims choose who is tried first, and never who is tried at all.** Events keep
-//! that rule by being asked for, of every neighbour in turn, and by lifelines (`gossip`).
-//! But nobody can ask for what it
-//! has never heard of: a proposal, a marker or an attestation. Pushes take those two hops along the
-//! grid, and offers skip guests. So whoever holds one that is *overdue* tells every neighbour in turn.
-//! It goes by the thing's age alone, since a node in the middle may feel healthy.
+//! **Routes, roles and claims choose who is tried first, and never who is tried at all.** Events
+//! keep that rule by being asked for, of every neighbour in turn, and by fallback links (`gossip`).
+//! But nobody can ask for what it has never heard of: a proposal, a nonce or an attestation. Pushes
+//! take those two hops along the grid, and offers skip light peers. So whoever holds one that is
+//! *overdue* tells every neighbour in turn. It goes by the thing's age alone, since a node in the
+//! middle may feel healthy.
 //!
 //! Nothing is sent while nothing is overdue, and never more than a small fixed share of a link. So
 //! trouble can't make more of itself here.
 
-mod pleas;
+mod flooded_nonces;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet, Sum, codec};
+use tidewatch_fleet::{Aggregate, Height, MemberId, MemberSet, codec};
 use tidewatch_ledger::Origin;
 use tidewatch_mesh::OWN_PACKET_OVERHEAD_BYTES;
 
-pub use self::pleas::Plea;
-use self::pleas::Pleas;
+pub use self::flooded_nonces::FloodedNonce;
+use self::flooded_nonces::FloodedNonces;
 use super::gossip::Surroundings;
 use super::voter::next_in_turn;
 use crate::Lane;
@@ -38,14 +38,15 @@ const DOWNLINK_ONE_IN: u64 = 128;
 /// Few proposals take this long to be final once it is their turn, and few checkpoints to be certified.
 const OVERDUE: Duration = Duration::from_secs(12);
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
-/// So many are named at a time, and the next as those are ordered. That bounds what a guest fetches.
+/// So many are named at a time, and the next as those are ordered. That bounds what a light peer
+/// fetches.
 const PROPOSALS_MAX: usize = 12;
 /// A neighbour may have lacked the room, the roster or the checkpoint.
 const START_OVER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct SlowPath {
-    pub pleas: Pleas,
+    pub flooded_nonces: FloodedNonces,
     links: BTreeMap<MemberId, Link>,
     /// Those that a head would take first, and since when. A backlog that is moving is not overdue.
     proposals: BTreeMap<Origin, Duration>,
@@ -69,10 +70,11 @@ impl SlowPath {
         self.links.remove(&peer);
     }
 
-    /// Where there are `lifelines` the grid is known to fail, and a proposal need not wait to show it.
+    /// Where there are `fallback_links` the grid is known to fail, and a proposal need not wait to
+    /// show it.
     pub fn send(
         &mut self,
-        (me, lifelines): (MemberId, &MemberSet),
+        (me, fallback_links): (MemberId, &MemberSet),
         (agreement, pool): (&Agreement, &Pool),
         around: &Surroundings,
         post: &mut Post,
@@ -84,7 +86,7 @@ impl SlowPath {
         self.free_at = now + LOOK_EVERY;
         self.survey(now, me, agreement, pool);
         let lacks_certificate = self.awaited.is_some_and(|(_, since)| now >= since + OVERDUE);
-        if self.pleas.is_empty() && self.proposals.is_empty() && !lacks_certificate {
+        if self.flooded_nonces.is_empty() && self.proposals.is_empty() && !lacks_certificate {
             return;
         }
         let mut turns = Vec::from_iter(around.neighbours.responsive(around.mesh));
@@ -100,13 +102,13 @@ impl SlowPath {
             if now >= link.start_over_at {
                 *link = Link { start_over_at: now + START_OVER, ..Link::default() };
             }
-            let wait = if lifelines.contains(peer) { SURVEY_EVERY } else { OVERDUE };
+            let wait = if fallback_links.contains(peer) { SURVEY_EVERY } else { OVERDUE };
             let overdue = self.proposals.iter().filter(|(_, since)| now >= **since + wait);
             let news = [
-                self.pleas.news_for(peer),
+                self.flooded_nonces.news_for(peer),
                 lacks_certificate.then(|| link.attestations(theirs.certified, agreement)).flatten(),
                 // The others have had offers.
-                theirs.is_guest.then(|| link.offer(overdue.map(|it| *it.0))).flatten(),
+                theirs.is_light_peer.then(|| link.offer(overdue.map(|it| *it.0))).flatten(),
             ];
             let bytes: usize = news.iter().flatten().map(codec::encoded_len).sum();
             if bytes > 0 {
@@ -127,7 +129,7 @@ impl SlowPath {
             return;
         }
         self.survey_at = now + SURVEY_EVERY;
-        self.pleas.age(now);
+        self.flooded_nonces.age(now);
         let certified = agreement.certified_height();
         let awaited = self.awaited.filter(|it| it.0 == certified).unwrap_or((certified, now));
         self.awaited = agreement.checkpoints.awaited().and(Some(awaited));
@@ -146,13 +148,13 @@ impl Link {
 
     /// They go as they came. Totals of totals would soon count a member too often.
     fn attestations(&mut self, certified: Height, agreement: &Agreement) -> Option<Message> {
-        let gain = |sum: &Sum| match self.attesters.get(&sum.height) {
-            Some(told) => sum.signers().difference(told).len(),
-            None => sum.signers().len(),
+        let gain = |aggregate: &Aggregate| match self.attesters.get(&aggregate.height) {
+            Some(told) => aggregate.signers().difference(told).len(),
+            None => aggregate.signers().len(),
         };
-        let sums = agreement.checkpoints.counted().filter(|it| it.height > certified);
-        let best = sums.filter(|it| gain(it) > 0).max_by_key(|it| (it.height, gain(it)))?;
+        let aggregates = agreement.checkpoints.counted().filter(|it| it.height > certified);
+        let best = aggregates.filter(|it| gain(it) > 0).max_by_key(|it| (it.height, gain(it)))?;
         self.attesters.entry(best.height).or_default().extend(best.signers().iter());
-        Some(Message::Attestations(Sum::clone(best)))
+        Some(Message::Attestations(Aggregate::clone(best)))
     }
 }

@@ -1,8 +1,9 @@
 //! When the fleet signs each round: the rest between rounds, and a forecast of the next few.
 //!
-//! A round *begins* when members sign their beats. That is as soon as they hold a quorum of the last,
-//! unless the period calls for a rest. Rests run from the quorum, which all see at about one time, so
-//! that nobody stays out of step. Cargo must be everywhere before the round after its own begins.
+//! A round *begins* when members sign their round blocks. That is as soon as they hold a quorum of
+//! the last, unless the period calls for a rest. Rests run from the quorum, which all see at about
+//! one time, so that nobody stays out of step. A payload block must be everywhere before the round
+//! after its own begins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,11 +12,11 @@ use tidewatch_fleet::{Height, Round};
 
 use crate::TICK;
 
-/// So few that the cargo still has a list in reach.
+/// So few that the payload block still has a list in reach.
 const AHEAD_MAX: Round = 2;
 /// Slow rounds often come in pairs.
 const REMEMBERED_ROUNDS: usize = 3;
-/// A round that takes longer than this is being held up by loss or queues, and so would cargo be.
+/// A round that takes longer than this is being held up by loss or queues, and so would a payload block be.
 const CALM_CROSSINGS: f32 = 1.3;
 const ROUGH_MARGIN_MAX: f32 = 0.45;
 const WHOLE_TIME: Duration = Duration::from_millis(500);
@@ -71,8 +72,8 @@ impl Cadence {
         }
     }
 
-    /// The quickest of the last few. To be early costs only the sender, but cargo that comes just as
-    /// members sign has a close election, which holds up everyone.
+    /// The quickest of the last few. To be early costs only the sender, but a payload block that
+    /// comes just as members sign has a close election, which holds up everyone.
     fn takes(&self) -> Duration {
         self.took.iter().copied().min().unwrap_or(self.transit()).max(TICK)
     }
@@ -82,7 +83,8 @@ impl Cadence {
         (self.pace.round_trip / 2 + TICK) * self.pace.hops
     }
 
-    /// The time to allow for cargo to be everywhere, with a `margin` that is a share of it.
+    /// The time to allow for a payload block to be everywhere, with a `margin` that is a share of
+    /// it.
     pub fn crossing(&self, margin: f32) -> Duration {
         // Even a small fleet has members that are two hops apart, and its rounds show if that matters.
         let crossing =
@@ -135,8 +137,8 @@ impl Cadence {
         WHOLE_TIME.clamp(round / self.pace.hops.max(1), round)
     }
 
-    /// The first round whose cargo can still be cited, if it is everywhere by `arrives_at`. In a fleet
-    /// that rests until then, it is the round before the frontier: such cargo ends the rest itself.
+    /// The first round whose payload blocks can still be cited, if they are everywhere by
+    /// `arrives_at`. In a fleet that rests until then, it is the round before the frontier: such a block ends the rest itself.
     pub fn round_in_reach(&self, arrives_at: Duration) -> Round {
         let begins_at = self.began_at.unwrap_or(self.rests_until(self.pace.period));
         let late_by = arrives_at.saturating_sub(begins_at);
@@ -189,14 +191,14 @@ mod tests {
     }
 
     #[test]
-    fn cargo_is_for_the_first_round_whose_citers_have_yet_to_sign_when_it_arrives() {
+    fn a_payload_block_is_for_the_first_round_whose_citers_have_yet_to_sign_when_it_arrives() {
         let cadence = in_round_50(250);
         let rounds = [40_750, 40_850, 41_650, 90_000].map(|at| cadence.round_in_reach(ms(at)));
         assert_eq!(rounds, [50, 51, 52, 52]);
     }
 
     #[test]
-    fn cargo_for_a_resting_fleet_is_cited_by_the_beats_that_end_the_rest() {
+    fn a_payload_block_for_a_resting_fleet_is_cited_by_the_round_blocks_that_end_the_rest() {
         let cadence = in_round_50(3000);
         assert!(!cadence.has_begun());
         assert_eq!([42_100, 42_300].map(|at| cadence.round_in_reach(ms(at))), [49, 50]);

@@ -83,7 +83,7 @@ fn are_expulsions_ripe(now: Duration, pool: &Pool, forkers: &MemberSet) -> bool 
 #[cfg(test)]
 mod tests {
     use tidewatch_fleet::{
-        Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, Timestamp, trial,
+        Crypto, Evidence, Hash, Height, IncarnationId, MemberId, Purpose, Timestamp, trial,
     };
     use tidewatch_ledger::{Origin, Request};
 
@@ -93,11 +93,12 @@ mod tests {
     fn forkers_whom_nobody_accuses_put_off_an_expulsion_only_until_its_deadline() {
         let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
         let sign = |content| {
-            crypto.sign_sum(&key, MemberId(0), Purpose::Event, Height::default(), content)
+            crypto.sign_aggregate(&key, MemberId(0), Purpose::Event, Height::default(), content)
         };
         let fork = [1, 2].map(|branch| sign(Hash([branch; 32])).into_inner());
-        let request = Request::by("tidewatch", Decision::Expel(vec![Evidence::Sums(fork.into())]));
-        let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
+        let request =
+            Request::by("tidewatch", Decision::Expel(vec![Evidence::Aggregates(fork.into())]));
+        let origin = Origin { author: MemberId(0), start: IncarnationId(0), sequence: 0 };
         let proposal = Proposal::sign(&crypto, &key, origin, Timestamp(0), request);
         let mut pool = Pool::default();
         pool.insert_backlog(Duration::ZERO, proposal.into());

@@ -1,4 +1,4 @@
-//! What goes into this node's bids, candidacies and lists.
+//! What goes into this node's proposal blocks, candidate blocks and lists.
 //!
 //! A proposal that has spread travels as a mention, and costs next to nothing. Any other travels
 //! whole, and a load takes only as much of those as can be sent in good time.
@@ -11,8 +11,8 @@ use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
-use super::bidding::{RUSH, RUSH_WITHIN};
-use super::underway::{Forecast, Underway, markers_underway};
+use super::proposal_window::{RUSH, RUSH_WITHIN};
+use super::underway::{Forecast, Underway, nonces_underway};
 use super::{Voter, expulsions};
 use crate::Payload;
 use crate::pool::Pool;
@@ -20,19 +20,20 @@ use crate::witness::lapses_with;
 
 /// For the lengths of a load's parts to grow in.
 const SLACK_BYTES: usize = 8;
-/// A third of the fleet may be back from a cut, and has its markers carried in two rounds.
-const CANDIDACY_MARKERS_MAX: usize = 64;
-const LIST_MARKERS_MAX: usize = 20;
-/// With this much, a list or a bid still fits a datagram. A late list holds up its round.
+/// A third of the fleet may be back from a cut, and has its nonces carried in two rounds.
+const CANDIDATE_BLOCK_NONCES_MAX: usize = 64;
+const LIST_NONCES_MAX: usize = 20;
+/// With this much, a list or a proposal block still fits a datagram. A late list holds up its
+/// round.
 const QUICK_BYTES_MAX: usize = 800;
 /// Of one node's own at a time. Each would cost the fleet an election.
-const BIDDEN_MAX: usize = 4;
+const PROPOSED_MAX: usize = 4;
 /// A load this small has no mentions.
 const UNABRIDGED_BYTES_MAX: usize = 560;
 /// When one proposal has been the oldest for so long, candidates have had their chance.
 const NEGLECTED_ROUNDS: Round = 10;
-/// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
-/// The ledger refuses a person's signature once 256 of their later ones have overtaken it.
+/// How far one author's proposals may go ahead of its oldest, should the block with that one lose. The ledger refuses a person's signature once 256 of their later ones have overtaken
+/// it.
 const AHEAD_MAX: usize = 192;
 
 type Pending<'a> = (&'a Arc<Proposal>, Duration);
@@ -66,11 +67,12 @@ impl Loading<'_> {
         due.filter(|&(.., origin)| !underway.was_left(origin)).min().map(|(.., origin)| origin)
     }
 
-    /// This node's own fresh work, if some has had no bid yet. What an earlier bid has is repeated
-    /// until that is sure to win, or it could be overtaken.
-    pub fn bid(&self, round: Round) -> Option<Payload> {
+    /// This node's own fresh work, if some has had no proposal block yet. What an earlier proposal
+    /// block has is repeated until that is sure to win, or it could be overtaken.
+    pub fn proposal_block(&self, round: Round) -> Option<Payload> {
         let is_new = |it: &Arc<Proposal>| {
-            self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
+            self.pool.is_surplus(it.origin())
+                && !self.voter.proposal_window.has_proposed_for(it.origin())
         };
         let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
         own.retain(|(it, _)| it.decision().is_crew_work());
@@ -85,13 +87,16 @@ impl Loading<'_> {
         chosen.iter().any(is_new).then(|| Payload { proposals, ..Payload::default() })
     }
 
-    pub fn candidacy(&self, round: Round) -> Payload {
+    pub fn candidate_block(&self, round: Round) -> Payload {
         let mut load = Payload {
-            markers: self
+            nonces: self
                 .voter
-                .markers
-                .to_carry(CANDIDACY_MARKERS_MAX, &markers_underway(self.view, round)),
-            closes_bidding: self.voter.bidding.has_trouble_to_report(self.view.at(round))
+                .nonces
+                .to_carry(CANDIDATE_BLOCK_NONCES_MAX, &nonces_underway(self.view, round)),
+            closes_proposal_window: self
+                .voter
+                .proposal_window
+                .has_trouble_to_report(self.view.at(round))
                 || self.pool.authors_within(RUSH_WITHIN).len() > RUSH,
             ..Payload::default()
         };
@@ -101,12 +106,12 @@ impl Loading<'_> {
         let mut room = bytes_max - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
-        let Forecast { sure, likely, bidden } = self.forecast(round);
+        let Forecast { sure, likely, proposed } = self.forecast(round);
         let mut queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
         queue.retain(|it| !sure.contains(&it.origin()));
-        // Whoever has missed a bid would hold up its beat to fetch what a mention of it means. But an
-        // author's other proposals must not overtake it.
-        let unbidden = queue.iter().filter(|it| !bidden.contains(&it.origin()));
+        // Whoever has missed a proposal block would hold up its round block to fetch what a mention
+        // of it means. But an author's other proposals must not overtake it.
+        let unbidden = queue.iter().filter(|it| !proposed.contains(&it.origin()));
         let authors: MemberSet = unbidden.map(|it| it.author()).collect();
         queue.retain(|it| authors.contains(it.author()));
         let is_whole = |it: &Proposal| self.is_stuck || !self.pool.has_spread(it.origin());
@@ -129,9 +134,9 @@ impl Loading<'_> {
     }
 
     pub fn list(&self, round: Round) -> Payload {
-        let markers =
-            self.voter.markers.to_carry(LIST_MARKERS_MAX, &markers_underway(self.view, round));
-        let mut load = Payload { markers, ..Payload::default() };
+        let nonces =
+            self.voter.nonces.to_carry(LIST_NONCES_MAX, &nonces_underway(self.view, round));
+        let mut load = Payload { nonces, ..Payload::default() };
         if !self.is_stuck && self.voter.oldest_pending_rounds() < NEGLECTED_ROUNDS {
             if self.voter.quorums.is_contested() {
                 let room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
@@ -178,16 +183,18 @@ impl Loading<'_> {
     fn forecast(&self, round: Round) -> Forecast {
         match self.is_stuck {
             true => Forecast::default(),
-            false => Forecast::of(self.view, self.order, (self.pool, &self.voter.bidding), round),
+            false => {
+                Forecast::of(self.view, self.order, (self.pool, &self.voter.proposal_window), round)
+            }
         }
     }
 }
 
-/// Whether a node has more of its own fresh than one bid can carry.
+/// Whether a node has more of its own fresh than one proposal block can carry.
 pub(crate) fn has_burst(me: MemberId, pool: &Pool) -> bool {
     let lengths = pool.fresh_by(me).map(|(it, _)| codec::encoded_len(it));
-    let lengths = Vec::from_iter(lengths.take(BIDDEN_MAX + 1));
-    lengths.len() > BIDDEN_MAX
+    let lengths = Vec::from_iter(lengths.take(PROPOSED_MAX + 1));
+    lengths.len() > PROPOSED_MAX
         || lengths.len() > 1 && lengths.iter().sum::<usize>() > QUICK_BYTES_MAX
 }
 
@@ -204,8 +211,9 @@ pub(crate) fn is_headless(order: &Order) -> bool {
 }
 
 /// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
-/// Where several fork, each pool holds other proposals of theirs, and whoever can't read a mention can't
-/// cite the candidacy. A lone forker is soon expelled, and the order should show what it asked for.
+/// Where several fork, each pool holds other proposals of theirs, and whoever can't read a mention
+/// can't cite the candidate block. A lone forker is soon expelled, and the order should show what
+/// it asked for.
 fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Vec<Pending<'a>> {
     let withheld = pool.withheld();
     let may_go = |(it, _): &Pending| {
@@ -280,7 +288,7 @@ fn places<'a>(
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Hash, StartId, Timestamp, trial};
+    use tidewatch_fleet::{Crypto, Hash, IncarnationId, Timestamp, trial};
     use tidewatch_ledger::Request;
 
     use super::*;
@@ -288,7 +296,7 @@ mod tests {
     fn lockout(author: u16, sequence: u64) -> Arc<Proposal> {
         let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
         let request = Request::by("ada", Decision::Lockout { turbine: "T1".into() });
-        let origin = Origin { author: MemberId(author), start: StartId(0), sequence };
+        let origin = Origin { author: MemberId(author), start: IncarnationId(0), sequence };
         Proposal::sign(&crypto, &key, origin, Timestamp(sequence), request).into()
     }
 

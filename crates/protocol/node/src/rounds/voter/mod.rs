@@ -1,16 +1,16 @@
 //! What this node knows, beyond the view, that bears on what it signs and when.
 //!
-//! The quickest way for a lockout is its author's *bid* (`bidding`). Not every author can bid, and
-//! not for everything. So proposals also reach every node as notes, and a round's two candidates
-//! carry all that they have heard (`loading`). Nothing depends on those either: lists carry the
-//! oldest when that is long overdue, and any head orders the lists below it. `markers` go the last two ways.
-//! The `cadence` says which round is still in reach.
+//! The quickest way for a lockout is its author's *proposal block* (`proposal_window`). Not every
+//! author can propose, and not for everything. So proposals also reach every node as notes, and a
+//! round's two candidates carry all that they have heard (`loading`). Nothing depends on those
+//! either: lists carry the oldest when that is long overdue, and any head orders the lists below
+//! it. `nonces` go the last two ways. The `cadence` says which round is still in reach.
 
-mod bidding;
 mod cadence;
 mod expulsions;
 mod loading;
-mod markers;
+mod nonces;
+mod proposal_window;
 mod underway;
 
 use std::collections::VecDeque;
@@ -20,13 +20,13 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::Quorums;
 
-pub(super) use self::bidding::{Bidding, has_room_for_a_bid};
 pub(super) use self::cadence::{Cadence, Pace};
 pub(crate) use self::loading::has_burst;
 pub(super) use self::loading::{Loading, is_headless, next_in_turn};
-pub(super) use self::markers::Audience;
-pub use self::markers::Mark;
-use self::markers::Markers;
+pub(super) use self::nonces::Audience;
+use self::nonces::FreshnessNonces;
+pub use self::nonces::Mark;
+pub(super) use self::proposal_window::{ProposalWindow, has_room_for_a_proposal_block};
 use self::underway::Underway;
 use super::Events;
 use crate::Ticket;
@@ -37,21 +37,21 @@ use crate::pool::Pool;
 pub(super) struct Voter {
     pub quorums: Quorums,
     pub cadence: Cadence,
-    pub bidding: Bidding,
-    pub markers: Markers,
+    pub proposal_window: ProposalWindow,
+    pub nonces: FreshnessNonces,
     pub underway: Underway,
     /// Signed, and neither sent nor counted until their flush. Oldest first.
     pub unflushed: VecDeque<Held>,
     /// When the last event to be flushed was signed, and how long that took.
     pub signed_at: Duration,
     /// Since this start.
-    pub first_beat: Option<Height>,
+    pub first_round_block: Option<Height>,
     pub flush_took: Duration,
     /// When the uplink will have sent the proposals of its own that it has pushed.
     pub pushing_until: Duration,
     /// Until then it signs though its link is lean, since the fleet has been short of votes.
     pub needed_until: Duration,
-    /// The last checkpoint that it attested to, and the beat with which it did.
+    /// The last checkpoint that it attested to, and the round block with which it did.
     pub attested: (Height, Height),
     /// Below this, it has asked whether it is to stand.
     pub considered: Height,
@@ -76,16 +76,16 @@ impl Voter {
         self.quorums.note(view, now);
         self.cadence.follow(now, frontier, pace);
         if self.quorums.is_contested() {
-            self.bidding.report(view);
+            self.proposal_window.report(view);
         }
-        self.bidding.follow(view, order);
+        self.proposal_window.follow(view, order);
         if before == frontier {
             return;
         }
-        self.bidding.forget(|origin| pool.proposal(origin).is_none());
+        self.proposal_window.forget(|origin| pool.proposal(origin).is_none());
         self.underway.follow(view, order, pool);
-        self.markers.is_fleet_busy = pool.proposals().any(|(it, _)| !pool.is_surplus(it.origin()));
-        self.markers.next_round(&underway::markers(view));
+        self.nonces.is_fleet_busy = pool.proposals().any(|(it, _)| !pool.is_surplus(it.origin()));
+        self.nonces.next_round(&underway::nonces(view));
         let oldest = Loading::oldest(
             (now, self.oldest.map(|(origin, _)| origin)),
             pool,

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, StartId, Timestamp};
+use tidewatch_fleet::{Hash, IncarnationId, Timestamp};
 
 use super::Writer;
 use crate::history::lost_disks::{self, ENDS};
@@ -218,7 +218,7 @@ impl Writer {
 
     fn may_absorb(&self, branch: &Snapshot) -> bool {
         let is_left_out =
-            |it: StartId| self.is_key_known && !self.keys.contains(&KeyId::of_stream(it));
+            |it: IncarnationId| self.is_key_known && !self.keys.contains(&KeyId::of_stream(it));
         self.keys.contains(&branch.key())
             && !branch.vector().starts().any(is_left_out)
             && !self.is_twin(branch)
@@ -232,7 +232,7 @@ impl Writer {
     }
 
     /// The fewest of the starts that this one has heard of from which the tip's facts lead to the rest.
-    pub(super) fn unnamed(&self) -> Vec<StartId> {
+    pub(super) fn unnamed(&self) -> Vec<IncarnationId> {
         let named = facts::named(&[&self.tip]);
         let seniority = |it| self.keys.iter().position(|&key| key == KeyId::of_stream(it));
         let (mut reached, mut unnamed) = (BTreeSet::new(), Vec::new());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_fleet::StartId;
+use tidewatch_fleet::IncarnationId;
 
 use super::Writer;
 use crate::state::batch::Op;
@@ -19,17 +19,17 @@ const MEETINGS_FEW: usize = 8;
 #[derive(Debug)]
 pub struct Folders {
     /// The starts that this very folder has listed, and the running one.
-    own: BTreeSet<StartId>,
+    own: BTreeSet<IncarnationId>,
     /// Of other starts, how much has come since the last batch.
-    unsigned: BTreeMap<StartId, u64>,
+    unsigned: BTreeMap<IncarnationId, u64>,
     /// The signing key was brought in here, and no disk has been lost since. So the log has all that it signed.
     pub has_whole_key: bool,
 }
 
 impl Folders {
     /// The first so many of those `listed` were `copied` from another folder.
-    pub fn new(start: StartId, listed: &[StartId], copied: usize) -> Folders {
-        let goes_on = |&start: &StartId| !Place { start, sequence: 1 }.opens_disk();
+    pub fn new(start: IncarnationId, listed: &[IncarnationId], copied: usize) -> Folders {
+        let goes_on = |&start: &IncarnationId| !Place { start, sequence: 1 }.opens_disk();
         let former = listed.iter().rposition(|&it| KeyId::of_stream(it) != KeyId::of_stream(start));
         let is_unbroken = |at: usize| listed[at + 1..].iter().chain([&start]).all(goes_on);
         Folders {
@@ -39,7 +39,7 @@ impl Folders {
         }
     }
 
-    pub fn is_own(&self, start: StartId) -> bool {
+    pub fn is_own(&self, start: IncarnationId) -> bool {
         self.own.contains(&start)
     }
 

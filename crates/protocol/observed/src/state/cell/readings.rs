@@ -69,7 +69,7 @@ pub(in crate::state) fn pack(
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::StartId;
+    use tidewatch_fleet::IncarnationId;
 
     use super::super::{Cell, Draft, Occasion};
     use super::*;
@@ -102,7 +102,7 @@ mod tests {
             for sequence in 1..6 {
                 start += u64::from(rng.random_ratio(1, 3));
                 let at @ (place, time) =
-                    (Place { start: StartId(start), sequence }, Timestamp(rng.random()));
+                    (Place { start: IncarnationId(start), sequence }, Timestamp(rng.random()));
                 vector.advance(place);
                 let writes = Vec::from_iter((0..rng.random_range(1..3)).map(|_| {
                     let session = rng.random::<bool>().then_some(7);

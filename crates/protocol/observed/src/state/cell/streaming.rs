@@ -68,7 +68,7 @@ pub fn rewrite<'a>(
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{MemberId, StartId};
+    use tidewatch_fleet::{IncarnationId, MemberId};
 
     use super::*;
     use crate::state::batch::Trace;
@@ -77,7 +77,7 @@ mod tests {
     use crate::state::tag::{Dot, Tag};
 
     fn place(rng: &mut impl Rng) -> Place {
-        Place { start: StartId(rng.random_range(1..3)), sequence: rng.random_range(1..9) }
+        Place { start: IncarnationId(rng.random_range(1..3)), sequence: rng.random_range(1..9) }
     }
 
     fn op(rng: &mut impl Rng) -> Op {
@@ -98,7 +98,7 @@ mod tests {
     #[test]
     fn it_gives_the_bytes_that_unpacking_the_whole_would() {
         let (rng, mut streamed) = (&mut ChaCha8Rng::seed_from_u64(0), 0);
-        let places = [1, 2].map(|it| Place { start: StartId(it), sequence: 9 });
+        let places = [1, 2].map(|it| Place { start: IncarnationId(it), sequence: 9 });
         let vector = &VersionVector::of(places.into()).unwrap();
         let mut cell = Vec::new();
         for _ in 0..50_000 {

@@ -1,5 +1,6 @@
-//! All that must work before a crew steps across: a lockout, the platform's word, a dispatch and a
-//! permit. Another node is asked for the permit too, since it gives none unless it hears the platform.
+//! All that must work before a crew steps across: a lockout, the platform's isolation report, a
+//! dispatch and a permit. Another node is asked for the permit too, since it gives none unless it
+//! hears the platform.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::fleet::{BOARDINGS_MAX, boarding_name};
 use crate::record::{Boarding, Decision, Stage};
 
 const BOARDINGS_PER_MINUTE: f64 = 20.0;
-/// A word expires by then.
+/// An isolation report expires by then.
 const STAGE_MAX: Duration = Duration::from_secs(120);
 
 pub async fn work(mut arrivals: Arrivals, platform: usize) {
@@ -43,7 +44,7 @@ impl Clients {
         let lockout = Decision::Lockout { turbine: name.clone() };
         let supervisor = &trial::person(0);
         let lockout = decide(self, node, supervisor, lockout, scheduled).await?.id;
-        self.time(node, Stage::Word, || self.give_word(node, &name, &lockout)).await?;
+        self.time(node, Stage::Word, || self.give_report(node, &name, &lockout)).await?;
         let path = format!("lockouts/{lockout}/permit");
         let dispatch = Decision::Dispatch { lockout, crew: name };
         decide(self, node, supervisor, dispatch, self.clock.now()).await?;
@@ -62,7 +63,7 @@ impl Clients {
         here.and(elsewhere)
     }
 
-    async fn give_word(&self, node: usize, turbine: &str, lockout: &str) -> Option<()> {
+    async fn give_report(&self, node: usize, turbine: &str, lockout: &str) -> Option<()> {
         let request =
             self.api.request(Method::POST, node, &format!("turbines/{turbine}/isolation"));
         let request = request.timeout(PATIENCE).header("Idempotency-Key", turbine);

@@ -1,13 +1,13 @@
-//! The rounds at a node that can't or won't trade sums with forty partners: one that is *lean*, or is
-//! coming back from far behind on a poor link.
+//! The rounds at a node that can't or won't trade aggregates with forty partners: one that is
+//! *lean*, or is coming back from far behind on a poor link.
 //!
-//! It is the *guest* of one neighbour, its *host*. That sends it each round whole, in a few kilobytes
-//! (`guests`), and takes its own events into the grid (`carrying`). A guest checks every signature and
-//! derives every vote, as any member does. So a host can only be slow, and the guest then turns to
-//! another of its neighbours.
+//! It is the *light peer* of one neighbour, its *host*. That sends it each round whole, in a few
+//! kilobytes (`light_peers`), and takes its own events into the grid (`carrying`). A light peer
+//! checks every signature and derives every vote, as any member does. So a host can only be slow,
+//! and the light peer then turns to another of its neighbours.
 
 mod carrying;
-mod guests;
+mod light_peers;
 mod stranded;
 
 use std::collections::BTreeMap;
@@ -18,20 +18,22 @@ use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
 use tidewatch_mesh::{Allowance, RELAY_BITS_S};
 
-pub(super) use self::guests::Guests;
+pub(super) use self::light_peers::LightPeers;
 use self::stranded::{Outlook, Stranded};
-use super::lifelines::DOWNLINK_ONE_IN;
+use super::fallback_links::DOWNLINK_ONE_IN;
 use super::sending::is_far_behind;
 use super::{Gossip, Surroundings};
 use crate::neighbours::leads;
 use crate::rounds::ADRIFT;
 use crate::wire::Message;
 
-/// In a stall of the whole fleet there is no hurry to change hosts. But it may be for want of this node's beat.
+/// In a stall of the whole fleet there is no hurry to change hosts. But it may be for want of this
+/// node's round block.
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// A node that has left its carriers for a host by the sky then tries them again.
 const CARRIER_AGAIN_AFTER: Duration = Duration::from_secs(300);
-/// A node that has come back on a poor link stays a guest until it has been level for this long.
+/// A node that has come back on a poor link stays a light peer until it has been level for this
+/// long.
 const CONVALESCENCE: Duration = Duration::from_secs(30);
 /// It goes lean for that time too, if it has not gained on the fleet in this long.
 const GAINS_WITHIN: Duration = Duration::from_secs(10);
@@ -41,7 +43,8 @@ const QUEUED_ROUND_TRIP: Duration = Duration::from_secs(2);
 const ROOMY_BITS_S: u64 = 112_000;
 /// Fetching brings a node this near to the fleet, and only pushes can keep it nearer.
 const NEAR_ROUNDS: Round = 7;
-/// A host may send half of what the link brings, or all while its guest is behind, up to so much in a quarter of a second.
+/// A host may send half of what the link brings, or all while its light peer is behind, up to so
+/// much in a quarter of a second.
 const CREDIT_BYTES_MAX: usize = 4000;
 /// For neighbours to hear that this node is lean, or has another host.
 const NOTICE: Duration = Duration::from_secs(5);
@@ -51,10 +54,10 @@ const PUSHED_AHEAD_MAX: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(super) struct Hosting {
-    pub guests: Guests,
-    /// Whose beats this node has spread.
+    pub light_peers: LightPeers,
+    /// Whose round blocks this node has spread.
     sponsored: BTreeMap<Height, MemberSet>,
-    is_guest: bool,
+    is_light_peer: bool,
     /// Its link has room for rounds that do not wait for its credit.
     is_roomy: bool,
     down_bits_s: u64,
@@ -87,9 +90,9 @@ struct Host {
     first: Height,
     /// The round above the last that it has sent,
     brought: Height,
-    /// and when it was last seen to keep its guest level with the fleet.
+    /// and when it was last seen to keep its light peer level with the fleet.
     level_at: Duration,
-    /// The least that the guest has trailed by since. To narrow that counts as much.
+    /// The least that the light peer has trailed by since. To narrow that counts as much.
     gap: Round,
     /// When the last total came from it.
     heard_at: Duration,
@@ -100,12 +103,13 @@ struct Host {
 
 impl Hosting {
     pub fn unlink(&mut self, peer: MemberId) {
-        self.guests.dismiss(peer);
+        self.light_peers.dismiss(peer);
         self.host.take_if(|host| host.peer == peer);
     }
 
-    /// A guest asks its host for a row, and for a column too if the rounds may be sent at once. That goes
-    /// in every summary, so it gets out of a link that is too full for news of its capacity to.
+    /// A light peer asks its host for a row, and for a column too if the rounds may be sent at
+    /// once. That goes in every summary, so it gets out of a link that is too full for news of its
+    /// capacity to.
     pub fn lines(&self) -> [MemberSet; 2] {
         let host = self.host.as_ref().map(|it| it.peer);
         [host, host.filter(|_| self.is_roomy)].map(MemberSet::from_iter)
@@ -126,8 +130,8 @@ impl Hosting {
 }
 
 impl Gossip {
-    pub fn is_guest(&self) -> bool {
-        self.hosting.is_guest
+    pub fn is_light_peer(&self) -> bool {
+        self.hosting.is_light_peer
     }
 
     pub fn is_outpaced(&self) -> bool {
@@ -167,16 +171,17 @@ impl Gossip {
         peer: MemberId,
         (push, bytes): (&Message, usize),
     ) -> bool {
-        // One that is unfed may have nobody else to push to, and has the share of a lifeline.
+        // One that is unfed may have nobody else to push to, and has the share of a fallback link.
         let share_bytes_s = (self.hosting.down_bits_s / DOWNLINK_ONE_IN / 8).max(1);
-        let per_byte = match self.lifelines.is_fed(now, peer) {
+        let per_byte = match self.fallback_links.is_fed(now, peer) {
             true => PUSH_PER_BYTE,
             false => PUSH_PER_BYTE.min(Duration::from_secs_f64(1.0 / share_bytes_s as f64)),
         };
-        let Hosting { guests, excused_until, all_excused_until, pushes, .. } = &mut self.hosting;
+        let Hosting { light_peers, excused_until, all_excused_until, pushes, .. } =
+            &mut self.hosting;
         let is_hosted = Some(&now) <= excused_until.get(&peer) && !matches!(push, Message::Note(_));
         let is_unasked = now > *all_excused_until && !is_hosted;
-        is_unasked && !guests.contains(peer) && {
+        is_unasked && !light_peers.contains(peer) && {
             let pushed = pushes.entry(peer).or_default();
             pushed.spend(now, per_byte * bytes as u32);
             pushed.debt(now) > PUSHED_AHEAD_MAX
@@ -184,12 +189,12 @@ impl Gossip {
     }
 
     fn review_return(&mut self, now: Duration, is_direct: bool, around: &Surroundings) {
-        let Hosting { is_guest, comeback, .. } = &mut self.hosting;
+        let Hosting { is_light_peer, comeback, .. } = &mut self.hosting;
         // A small fleet pushes everything to everyone, and has no feeds to do without.
         let is_far = !is_direct && is_far_behind(self.reached.0, self.fleet);
         let is_poor = around.mesh.is_faded() || around.timing.round_trip() > QUEUED_ROUND_TRIP;
-        // A sound link fetches the gap in a few seconds. A guest gives up its feeds, and would have to
-        // find them again just as it began to sign.
+        // A sound link fetches the gap in a few seconds. A light peer gives up its feeds, and would
+        // have to find them again just as it began to sign.
         let needs_host = is_poor || around.down_bits_s < RELAY_BITS_S;
         if is_far && needs_host || around.is_behind && comeback.is_some() {
             let gap = self.fleet.round.saturating_sub(self.reached.0.round);
@@ -203,11 +208,12 @@ impl Gossip {
         }
         let stay = if is_poor { CONVALESCENCE } else { Duration::ZERO };
         comeback.take_if(|it| now > it.behind_at + stay);
-        *is_guest = around.is_lean || comeback.is_some() && !around.possible_hosts().is_empty();
+        *is_light_peer =
+            around.is_lean || comeback.is_some() && !around.possible_hosts().is_empty();
     }
 
     fn review_stranding(&mut self, now: Duration, around: &Surroundings) -> Option<MemberSet> {
-        let Hosting { stranded, guests: own, .. } = &mut self.hosting;
+        let Hosting { stranded, light_peers: own, .. } = &mut self.hosting;
         let is_unheard = around.mesh.is_starved()
             && !around.is_lean
             && now < self.reached.1 + ADRIFT
@@ -215,12 +221,12 @@ impl Gossip {
         if !is_unheard && stranded.is_at_ease() {
             return None;
         }
-        let guests = around.neighbours.responsive(around.mesh).filter(|&(peer, theirs)| {
-            theirs.is_guest && !own.contains(peer) && !around.shunned.contains(peer)
+        let light_peers = around.neighbours.responsive(around.mesh).filter(|&(peer, theirs)| {
+            theirs.is_light_peer && !own.contains(peer) && !around.shunned.contains(peer)
         });
-        let guests = guests.map(|(peer, _)| peer).collect();
+        let light_peers = light_peers.map(|(peer, _)| peer).collect();
         let relays = around.neighbours.listeners(false).intersection(around.mesh.responsive());
-        stranded.review(now, &Outlook { is_unheard, relays, guests })
+        stranded.review(now, &Outlook { is_unheard, relays, light_peers })
     }
 
     /// `is_overdue` if this node's next round is.
@@ -234,7 +240,7 @@ impl Gossip {
         self.review_return(now, is_direct, around);
         let way_out = self.review_stranding(now, around);
         if let Some(way_out) = &way_out {
-            self.hosting.is_guest = true;
+            self.hosting.is_light_peer = true;
             self.hosting.host.take_if(|it| !way_out.contains(it.peer));
         }
         self.hosting.down_bits_s = around.down_bits_s;
@@ -244,7 +250,7 @@ impl Gossip {
         if !around.is_lean || around.is_open_to_all() {
             self.hosting.all_excused_until = excused_until;
         }
-        let (Hosting { host, failed, is_guest, .. }, ours, fleet) =
+        let (Hosting { host, failed, is_light_peer, .. }, ours, fleet) =
             (&mut self.hosting, self.reached.0, self.fleet);
         let is_far = if host.is_some() {
             is_far_behind(ours, fleet)
@@ -253,7 +259,7 @@ impl Gossip {
         };
         // The thinnest links have no room for new rounds beside what they must fetch.
         let is_full = around.down_bits_s < ROOMY_BITS_S && (around.is_jumping || is_far);
-        if !*is_guest || is_full {
+        if !*is_light_peer || is_full {
             return *host = None;
         }
         let halves = 1 + usize::from(around.is_behind);
@@ -263,7 +269,7 @@ impl Gossip {
         let patience = around.timing.answer()
             * (if around.down_bits_s < ROOMY_BITS_S { 6 } else { 3 } + failed.len().min(5) as u32);
         let has_failed = |host: &mut Host| {
-            // Rounds that the guest has had to ask others for are no credit to its host.
+            // Rounds that the light peer has had to ask others for are no credit to its host.
             let reached = if ours < host.first {
                 host.brought
             } else {

@@ -1,9 +1,9 @@
-//! A node whose only way to the fleet is a guest.
+//! A node whose only way to the fleet is a light peer.
 //!
-//! Nothing is pushed to a guest, so such a node fetches the rounds and is never heard. Its other
+//! Nothing is pushed to a light peer, so such a node fetches the rounds and is never heard. Its other
 //! neighbours, if it has any, may claim the sky and be dead ends. It can't tell that from routes, so it
 //! goes by the outcome: rounds keep coming, and none proves it current. It is then *stranded*, and
-//! asks each guest among its neighbours in turn to be its host.
+//! asks each light peer among its neighbours in turn to be its host.
 
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ pub(super) struct Outlook {
     /// The neighbours that take pushes.
     pub relays: MemberSet,
     /// Of its neighbours, other than its own.
-    pub guests: MemberSet,
+    pub light_peers: MemberSet,
 }
 
 impl Stranded {
@@ -50,13 +50,13 @@ impl Stranded {
             match &mut self.way {
                 Some(way) => way.hosts = way.hosts.iter().skip(1).collect(),
                 None => {
-                    let (dead_ends, hosts) = (outlook.relays.clone(), outlook.guests.clone());
+                    let (dead_ends, hosts) = (outlook.relays.clone(), outlook.light_peers.clone());
                     self.way = Some(Way { since: now, dead_ends, hosts });
                 }
             }
         }
         self.way.take_if(|way| {
-            way.hosts = way.hosts.intersection(&outlook.guests);
+            way.hosts = way.hosts.intersection(&outlook.light_peers);
             way.hosts.is_empty()
                 || !outlook.relays.is_subset(&way.dead_ends)
                 || now > way.since + TRY_WITHOUT_AFTER
@@ -76,13 +76,13 @@ mod tests {
         let (mut stranded, set) =
             (Stranded::default(), |ids: &[u16]| ids.iter().copied().map(MemberId).collect());
         story.map(|(second, is_unheard, relays)| {
-            let outlook = Outlook { is_unheard, relays: set(relays), guests: set(&[1, 2]) };
+            let outlook = Outlook { is_unheard, relays: set(relays), light_peers: set(&[1, 2]) };
             stranded.review(Duration::from_secs(second), &outlook)?.iter().next().map(|it| it.0)
         })
     }
 
     #[test]
-    fn an_unheard_node_tries_each_guest_and_then_does_without() {
+    fn an_unheard_node_tries_each_light_peer_and_then_does_without() {
         let story = [0, 21, 22, 43, 44, 65].map(|second| (second, true, &[9][..]));
         assert_eq!(hosts(story), [None, Some(1), Some(1), Some(2), Some(2), None]);
     }

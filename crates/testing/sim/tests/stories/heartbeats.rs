@@ -1,5 +1,5 @@
-//! A platform's signs in a fleet that is too large to be linked all to all: what they cost, and what
-//! relays and clocks can do to them.
+//! A platform's heartbeats in a fleet that is too large to be linked all to all: what they cost,
+//! and what relays and clocks can do to them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -29,9 +29,9 @@ fn at_work(members: usize) -> Result<Fleet, Violation> {
     fleet.run(seconds(1))?;
     fleet.settle(PROMISED)?;
     for (platform, lockout) in lockouts.into_iter().enumerate() {
-        let word = Decision::Isolation { lockout, after: None, source: None };
+        let isolation_report = Decision::Isolation { lockout, after: None, source: None };
         let dispatch = Decision::Dispatch { lockout, crew: Worksite::name(platform) };
-        fleet.propose(platform, Request::by("ada", word)).unwrap().unwrap();
+        fleet.propose(platform, Request::by("ada", isolation_report)).unwrap().unwrap();
         supervise(&mut fleet, members - 1 - platform, dispatch);
     }
     fleet.run(seconds(1))?;
@@ -81,17 +81,19 @@ fn a_platform_is_believed_whatever_its_clock_says_until_it_is_cut_off_and_again_
 }
 
 #[test]
-fn signs_that_liars_dole_out_keep_no_dark_platform_believed() -> Outcome {
+fn heartbeats_that_liars_dole_out_keep_no_dark_platform_believed() -> Outcome {
     let mut fleet = at_work(MEMBERS)?;
     for host in &mut fleet.hosts[1..] {
         let (mut hoard, mut due_at, mut last) = (VecDeque::new(), Duration::ZERO, 0);
         host.meddler = Some(Box::new(move |node, now, input, out| {
             match said(&input) {
-                Some((_, Said::Sign(sign))) if sign.body.author.index() == PLATFORM => {
-                    hoard.extend((sign.body.serial > last).then_some(input));
-                    last = last.max(sign.body.serial);
+                Some((_, Said::Heartbeat(heartbeat)))
+                    if heartbeat.body.author.index() == PLATFORM =>
+                {
+                    hoard.extend((heartbeat.body.serial > last).then_some(input));
+                    last = last.max(heartbeat.body.serial);
                 }
-                Some((_, Said::Signs(_))) => {}
+                Some((_, Said::Heartbeats(_))) => {}
                 _ => node.step(now, input, out),
             }
             if now.uptime >= due_at
@@ -112,11 +114,11 @@ fn signs_that_liars_dole_out_keep_no_dark_platform_believed() -> Outcome {
 }
 
 #[test]
-fn a_reader_whose_relays_withhold_signs_has_them_from_other_neighbours() -> Outcome {
+fn a_reader_whose_relays_withhold_heartbeats_has_them_from_other_neighbours() -> Outcome {
     let mut fleet = at_work(MEMBERS)?;
     for host in fleet.hosts[1..].iter_mut().step_by(5) {
         host.meddler = Some(Box::new(|node, now, input, out| match said(&input) {
-            Some((peer, Said::Sign(sign))) if peer != sign.body.author => {}
+            Some((peer, Said::Heartbeat(heartbeat))) if peer != heartbeat.body.author => {}
             _ => node.step(now, input, out),
         }));
     }
@@ -140,9 +142,9 @@ fn in_a_stall_isolation_is_unknown_within_a_minute() -> Outcome {
     Ok(())
 }
 
-/// `SIGNS_MEMBERS=480` with `--nocapture` gives the figures of docs/performance.md.
+/// `HEARTBEATS_MEMBERS=480` with `--nocapture` gives the figures of docs/performance.md.
 #[test]
-fn signs_take_a_small_part_of_a_link() -> Outcome {
+fn heartbeats_take_a_small_part_of_a_link() -> Outcome {
     const SPAN_S: usize = 60;
     let members = std::env::var("SIGNS_MEMBERS").map_or(MEMBERS, |it| it.parse().unwrap());
     let (mut fleet, taken) = (at_work(members)?, Arc::new(Mutex::new((0, 0))));
@@ -152,8 +154,9 @@ fn signs_take_a_small_part_of_a_link() -> Outcome {
             if let Some((_, said)) = said(&input) {
                 let (bytes, checks) = &mut *taken.lock().unwrap();
                 *bytes += 1 + codec::encoded_len(&said) + PACKET_OVERHEAD_BYTES;
-                if let Said::Sign(sign) = said {
-                    *checks += usize::from(checked.insert((sign.body.author, sign.body.serial)));
+                if let Said::Heartbeat(heartbeat) = said {
+                    *checks +=
+                        usize::from(checked.insert((heartbeat.body.author, heartbeat.body.serial)));
                 }
             }
             node.step(now, input, out);

@@ -1,4 +1,4 @@
-//! Reading a plant's word on isolation from a payload.
+//! Reading a plant's report on isolation from a payload.
 //!
 //! A `true` must be exact: strict JSON, with no field that is not understood, since any might say that the
 //! value is forced or old. Silence must be exact too, because it ends no proving. Every other payload is a
@@ -17,7 +17,8 @@ use super::payload;
 #[serde(deny_unknown_fields)]
 struct Exact {
     isolated: bool,
-    /// The lockout that the plant acted on, so that an old word can't be taken for the next one's.
+    /// The lockout that the plant acted on, so that an old isolation report can't be taken for the
+    /// next one's.
     lockout: Hash,
     after: Option<u64>,
     #[serde(rename = "reason")]

@@ -1,10 +1,10 @@
 //! An author's *urgent* keys by themselves, for nodes that take its other keys only on a period.
 //!
-//! A snapshot's signature covers every cell, so nobody can check a part of it. So the author also signs an
-//! *excerpt*: its urgent cells as they stand at one place. A *bulletin* is a patch from one excerpt to a
-//! later one. The signature holds only if the receiver arrives at every urgent cell, so a relay can neither
-//! forge an alarm nor leave one out. An excerpt is a function of its snapshot, so a node that holds a
-//! snapshot can go on from there.
+//! A snapshot's signature covers every cell, so nobody can check a part of it. So the author also
+//! signs an *urgent snapshot*: its urgent cells as they stand at one place. An *urgent delta* is a
+//! patch from one urgent snapshot to a later one. The signature holds only if the receiver arrives
+//! at every urgent cell, so a relay can neither forge an alarm nor leave one out. An urgent
+//! snapshot is a function of its snapshot, so a node that holds a snapshot can go on from there.
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, PublicKey, Purpose, Signature, Statement, Timestamp};
@@ -34,7 +34,7 @@ pub fn is_urgent(key: &str) -> bool {
 
 /// Its sequences are in the stream of the one branch that the receiver holds of its author.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bulletin {
+pub struct UrgentDelta {
     pub author: MemberId,
     /// With nought, it has every urgent cell.
     pub after: u64,
@@ -45,8 +45,8 @@ pub struct Bulletin {
 }
 
 impl Snapshot {
-    /// Its signature is yet to be made. `None` if it is too large for bulletins.
-    pub fn excerpt(&self) -> Option<Snapshot> {
+    /// Its signature is yet to be made. `None` if it is too large for urgent deltas.
+    pub fn urgent_snapshot(&self) -> Option<Snapshot> {
         let whole = &self.contribution;
         let bytes: usize = whole.urgent_cells().map(|(key, cell)| key.len() + cell.len()).sum();
         (bytes <= PATCHABLE_BYTES_MAX).then_some(())?;
@@ -55,8 +55,9 @@ impl Snapshot {
         Some(Snapshot::unchecked(self.author, self.seal.place.start, urgent, UNSIGNED))
     }
 
-    /// What must hold for `key` to have signed this excerpt. It can never pass for a snapshot's.
-    pub fn excerpt_statement(&self, key: PublicKey) -> Statement {
+    /// What must hold for `key` to have signed this urgent snapshot. It can never pass for a
+    /// snapshot's.
+    pub fn urgent_snapshot_statement(&self, key: PublicKey) -> Statement {
         let digest = Hash::of("observed excerpt", &(self.author, self.seal.content));
         Statement { key, purpose: Purpose::Stream, digest, signature: self.seal.signature }
     }
@@ -80,32 +81,39 @@ impl Snapshot {
         }
     }
 
-    /// Where the excerpt of an earlier snapshot of this branch stands.
-    pub fn excerpt_footing(&self, Footing { place, keys }: Footing) -> Footing {
+    /// Where the urgent snapshot of an earlier snapshot of this branch stands.
+    pub fn urgent_snapshot_footing(&self, Footing { place, keys }: Footing) -> Footing {
         let urgent = self.contribution.keys.urgent();
         Footing { place, keys: urgent.partition_point(|&slot| slot < keys as Slot) as u32 }
     }
 }
 
-impl Bulletin {
-    pub fn to(excerpt: &Snapshot, footing: Option<Footing>) -> Option<Bulletin> {
-        let Patch { author, changes, signature, .. } = Patch::to(excerpt, footing)?;
+impl UrgentDelta {
+    pub fn to(urgent_snapshot: &Snapshot, footing: Option<Footing>) -> Option<UrgentDelta> {
+        let Patch { author, changes, signature, .. } = Patch::to(urgent_snapshot, footing)?;
         let after = footing.map_or(0, |it| it.place.sequence);
-        Some(Bulletin { author, after, sequence: excerpt.seal.place.sequence, changes, signature })
+        Some(UrgentDelta {
+            author,
+            after,
+            sequence: urgent_snapshot.seal.place.sequence,
+            changes,
+            signature,
+        })
     }
 
     pub fn bytes(&self) -> usize {
         size_of::<Signature>() + 12 + self.changes.len()
     }
 
-    /// The excerpt that it claims to lead to from `base`, in line with `branch`. Its signature is yet to be checked.
+    /// The urgent snapshot that it claims to lead to from `base`, in line with `branch`. Its
+    /// signature is yet to be checked.
     pub fn apply(
         self,
         owner: Owner,
         (branch, base): (&Snapshot, &Contribution),
         effort: &mut Effort,
     ) -> Result<Snapshot, Flaw> {
-        let Bulletin { author, sequence, changes, signature, .. } = self;
+        let UrgentDelta { author, sequence, changes, signature, .. } = self;
         let mut places = branch.vector().places().to_vec();
         places.last_mut().ok_or(Flaw::Malformed)?.sequence = sequence;
         let (chain, time) = (Hash::ZERO, Timestamp(0));

@@ -1,6 +1,6 @@
 //! Lean members, which have all their rounds from one neighbour. All figures are simulated.
 //!
-//! `GUESTS_MEMBERS=480` tells the stories that print figures at full size.
+//! `LIGHT_PEERS_MEMBERS=480` tells the stories that print figures at full size.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,11 +27,11 @@ fn members() -> usize {
 }
 
 /// Every vessel has this link, or else is frugal. Gives the vessels too.
-fn with_guests(members: usize, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
-    with_guests_in(Layout::new(members, Profile::GEO), link)
+fn with_light_peers(members: usize, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
+    with_light_peers_in(Layout::new(members, Profile::GEO), link)
 }
 
-fn with_guests_in(layout: Layout, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
+fn with_light_peers_in(layout: Layout, link: Option<Capacity>) -> Outcome<(Fleet, Vec<usize>)> {
     let members = layout.weights.len();
     let vessels = Vec::from_iter(members - layout.vessels..members);
     let is_large = members > 100;
@@ -106,7 +106,7 @@ fn every_vessel_on_64_kbit_has_all_that_a_permit_takes_within_fifteen_seconds() 
     let site = |platform| Worksite { platform, vessel: Some(first + platform) };
     let (register, worksites) = (Some(900), (0..layout.vessels).map(site).collect());
     let (mut fleet, vessels) =
-        with_guests_in(Layout { register, worksites, ..layout }, Some(THIN))?;
+        with_light_peers_in(Layout { register, worksites, ..layout }, Some(THIN))?;
     let name = |vessel| Worksite::name(vessel - first);
     let lockouts = Vec::from_iter(vessels.iter().map(|&it| lock_out(&mut fleet, it, &name(it))));
     work(&mut fleet, seconds(20))?;
@@ -154,7 +154,7 @@ fn every_vessel_on_64_kbit_has_all_that_a_permit_takes_within_fifteen_seconds() 
 
 #[test]
 fn a_frugal_vessel_moves_under_30_kbit_in_an_idle_fleet_and_under_75_in_a_busy_one() -> Outcome {
-    let (mut fleet, vessels) = with_guests(members(), None)?;
+    let (mut fleet, vessels) = with_light_peers(members(), None)?;
     let round = status(&fleet, 0).round;
     let idle = busiest(&mut fleet, &vessels, |fleet| {
         (0..60).try_for_each(|_| {
@@ -170,10 +170,10 @@ fn a_frugal_vessel_moves_under_30_kbit_in_an_idle_fleet_and_under_75_in_a_busy_o
     Ok(())
 }
 
-/// They sign only in an idle fleet, and otherwise send markers, which must not keep it from idling.
+/// They sign only in an idle fleet, and otherwise send nonces, which must not keep it from idling.
 #[test]
 fn a_fleet_with_frugal_vessels_comes_to_rest_after_its_work() -> Outcome {
-    let (mut fleet, vessels) = with_guests(members(), None)?;
+    let (mut fleet, vessels) = with_light_peers(members(), None)?;
     work(&mut fleet, seconds(20))?;
     let mut rounds = Vec::new();
     for _ in 0..75 {
@@ -187,7 +187,7 @@ fn a_fleet_with_frugal_vessels_comes_to_rest_after_its_work() -> Outcome {
 
 #[test]
 fn a_lone_proposal_in_an_idle_fleet_is_no_slower_than_one_in_a_busy_fleet() -> Outcome {
-    let (mut fleet, vessels) = with_guests(members(), None)?;
+    let (mut fleet, vessels) = with_light_peers(members(), None)?;
     for host in [1, vessels[0]] {
         let (mut lone, mut busy) = (Vec::new(), Vec::new());
         for turn in 0..4 {
@@ -203,22 +203,25 @@ fn a_lone_proposal_in_an_idle_fleet_is_no_slower_than_one_in_a_busy_fleet() -> O
     Ok(())
 }
 
-/// It sends its guests so many of their rounds' messages in each second, and spreads nothing of theirs.
+/// It sends its light peers so many of their rounds' messages in each second, and spreads nothing
+/// of theirs.
 fn grudging(per_second: u32) -> Step {
     let (mut held, mut next_at) = (std::collections::VecDeque::new(), Duration::ZERO);
     Box::new(move |node, now, input, out| {
         node.step(now, input, out);
-        let is_for_a_guest = |it: &mut Effect| match it {
+        let is_for_a_light_peer = |it: &mut Effect| match it {
             Effect::Send { peer, bytes, .. } => match codec::decode(bytes) {
                 Ok(Message::Summary(_) | Message::Mesh(_)) => false,
-                Ok(Message::Carried(..) | Message::Entrusted(_) | Message::Marker(_)) => true,
+                Ok(Message::Carried(..) | Message::Entrusted(_) | Message::FreshnessNonce(_)) => {
+                    true
+                }
                 _ => {
                     node.mesh().capacity(*peer).is_some_and(|it| it.down_bits_s <= THIN.down_bits_s)
                 }
             },
             _ => false,
         };
-        held.extend(out.extract_if(.., is_for_a_guest));
+        held.extend(out.extract_if(.., is_for_a_light_peer));
         if per_second > 0 && now.uptime >= next_at {
             next_at = now.uptime + seconds(1) / per_second;
             out.extend(held.pop_front());
@@ -227,9 +230,9 @@ fn grudging(per_second: u32) -> Step {
 }
 
 #[test]
-fn a_host_that_dies_withholds_or_dribbles_costs_its_guest_seconds() -> Outcome {
+fn a_host_that_dies_withholds_or_dribbles_costs_its_light_peer_seconds() -> Outcome {
     for per_second in [None, Some(0), Some(4)] {
-        let (mut fleet, vessels) = with_guests(32, Some(THIN))?;
+        let (mut fleet, vessels) = with_light_peers(32, Some(THIN))?;
         let (mut crews, vessel) = (Crews::new(200, 40, 1), vessels[0]);
         crews.work(&mut fleet, seconds(10))?;
         let host = status(&fleet, vessel).host.unwrap().index();
@@ -249,8 +252,8 @@ fn a_host_that_dies_withholds_or_dribbles_costs_its_guest_seconds() -> Outcome {
 }
 
 #[test]
-fn a_fleet_that_needs_its_guests_votes_goes_on_at_half_its_pace_or_better() -> Outcome {
-    let (mut fleet, vessels) = with_guests(members(), Some(THIN))?;
+fn a_fleet_that_needs_its_light_peers_votes_goes_on_at_half_its_pace_or_better() -> Outcome {
+    let (mut fleet, vessels) = with_light_peers(members(), Some(THIN))?;
     let (mut crews, members) = (Crews::new(200, 960, 1), fleet.hosts.len());
     let mut rounds = |fleet: &mut Fleet| {
         crews.work(fleet, seconds(20))?;

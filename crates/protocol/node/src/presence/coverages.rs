@@ -1,12 +1,14 @@
 //! Which lockouts a platform stands by. This is the one place that decides it.
 //!
-//! **Safe needs positive evidence.** That is the word in the turbine's [watch](super::watch). So whatever is
-//! forgotten, damaged or never saved can only make a turbine unknown.
+//! **Safe needs positive evidence.** That is the isolation report in the turbine's [coverage
+//! record](super::coverage). So whatever is forgotten, damaged or never saved can only make a
+//! turbine unknown.
 //!
-//! - A word opens a watch, which is saved beside its proposal and counts once that is *granted*.
-//! - The word ends at a NOT isolated, at a gap, and on any disk but the one that saved it.
+//! - An isolation report opens a coverage record, which is saved beside its proposal and counts
+//!   once that is *granted*.
+//! - The report ends at a NOT isolated, at a gap, and on any disk but the one that saved it.
 //!
-//! The watch of [`ANY_TURBINE`] stands for the turbines that have none of their own yet.
+//! The coverage record of [`ANY_TURBINE`] stands for the turbines that have none of their own yet.
 
 #[cfg(test)]
 mod tests;
@@ -22,35 +24,37 @@ use super::bridges::{
     ANY_TURBINE, Bridges, FALSE_COUNTS_FOR, LISTENERS_MAX, Listener, Report, ReportTooLarge,
     TURBINE_BYTES_MAX,
 };
+use super::coverage::{Coverage, Ended};
 use super::duties::rows_of;
 use super::message::Doubt;
-use super::watch::{Ended, Watch};
 
 /// A report gives ages in whole seconds.
 const ROUNDING: Duration = Duration::from_secs(1);
-/// Watches and their links. Past so many, those of names that nothing rests on are given up.
+/// Coverage records and their links. Past so many, those of names that nothing rests on are given
+/// up.
 const KEPT_MAX: usize = 4 * LISTENERS_MAX;
 
-/// The watches that have changed, as the decision log holds them. None takes one away.
+/// The coverage records that have changed, as the decision log holds them. None takes one away.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Changes(Vec<(String, Option<Hash>, Option<Watch>)>);
+pub struct Changes(Vec<(String, Option<Hash>, Option<Coverage>)>);
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
     /// What all spellings of the name share.
     skeleton: Vec<u8>,
     turbine: String,
-    /// The word that must be granted before this watch counts.
+    /// The isolation report that must be granted before this coverage record counts.
     pending: Option<Hash>,
 }
 
 #[derive(Default)]
-pub(crate) struct Watches {
+pub(crate) struct Coverages {
     bridges: Bridges,
     kept: Kept,
-    /// The connection through which each listener brought its last word.
+    /// The connection through which each listener brought its last isolation report.
     expected: BTreeMap<Listener, u32>,
-    /// The latest that each plant can have last said "not isolated", and whether a word has answered it.
+    /// The latest that each plant can have last said "not isolated", and whether a report has
+    /// answered it.
     falses: BTreeMap<Key, (Duration, bool)>,
     /// The ledger's position at the last review, and whether it was current, unless they have changed since.
     reviewed_at: Option<(u64, bool)>,
@@ -58,19 +62,19 @@ pub(crate) struct Watches {
     has_new_doubt: bool,
 }
 
-/// A word that the platform stands by.
+/// An isolation report that the platform stands by.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Vouched {
     /// How long ago the last of its bridges knew that it was still listening.
     pub quiet: Duration,
-    /// A plant is saying "isolated" for this lockout. Otherwise the word is a person's alone.
+    /// A plant is saying "isolated" for this lockout. Otherwise the report is a person's alone.
     pub is_plant_heard: bool,
 }
 
 /// Every change goes through here, so none goes unsaved.
 #[derive(Default)]
 struct Kept {
-    all: BTreeMap<Key, Watch>,
+    all: BTreeMap<Key, Coverage>,
     changed: BTreeSet<Key>,
 }
 
@@ -85,22 +89,22 @@ impl Key {
 }
 
 impl Kept {
-    fn put(&mut self, key: &Key, watch: Watch) {
-        if self.all.get(key) != Some(&watch) {
-            self.all.insert(key.clone(), watch);
+    fn put(&mut self, key: &Key, coverage: Coverage) {
+        if self.all.get(key) != Some(&coverage) {
+            self.all.insert(key.clone(), coverage);
             self.changed.insert(key.clone());
         }
     }
 
-    fn remove(&mut self, key: &Key) -> Watch {
+    fn remove(&mut self, key: &Key) -> Coverage {
         self.changed.insert(key.clone());
         self.all.remove(key).unwrap_or_default()
     }
 
-    fn change<T>(&mut self, key: &Key, change: impl FnOnce(&mut Watch) -> T) -> T {
-        let mut watch = self.all.get(key).cloned().unwrap_or_default();
-        let outcome = change(&mut watch);
-        self.put(key, watch);
+    fn change<T>(&mut self, key: &Key, change: impl FnOnce(&mut Coverage) -> T) -> T {
+        let mut coverage = self.all.get(key).cloned().unwrap_or_default();
+        let outcome = change(&mut coverage);
+        self.put(key, coverage);
         outcome
     }
 
@@ -109,7 +113,7 @@ impl Kept {
     }
 
     /// Those of every turbine that a name could mean, pending ones too.
-    fn alike<'a>(&'a self, turbine: &'a str) -> impl Iterator<Item = (&'a Key, &'a Watch)> {
+    fn alike<'a>(&'a self, turbine: &'a str) -> impl Iterator<Item = (&'a Key, &'a Coverage)> {
         let first = Key { skeleton: skeleton(turbine).collect(), ..Key::default() };
         let near = self.all.range(first.clone()..);
         let near = near.take_while(move |(key, _)| key.skeleton == first.skeleton);
@@ -119,7 +123,7 @@ impl Kept {
         })
     }
 
-    /// The turbine's own watch. If it has none, it gets a copy of what stood for it.
+    /// The turbine's own coverage record. If it has none, it gets a copy of what stood for it.
     fn own(&mut self, turbine: &str) -> Key {
         let alike = || self.alike(turbine).filter(|(key, _)| key.pending.is_none());
         let is_own =
@@ -128,8 +132,8 @@ impl Kept {
             return key.clone();
         }
         let any = || self.all.get(&Key::of(ANY_TURBINE)).cloned();
-        let watch = Watch::worst_of(alike().map(|it| it.1)).or_else(any);
-        self.put(&Key::of(turbine), watch.unwrap_or_default());
+        let coverage = Coverage::worst_of(alike().map(|it| it.1)).or_else(any);
+        self.put(&Key::of(turbine), coverage.unwrap_or_default());
         Key::of(turbine)
     }
 
@@ -147,25 +151,26 @@ impl Kept {
     }
 }
 
-impl Watches {
+impl Coverages {
     /// From a log that is whole, and the very one that this node last wrote.
-    pub fn from_saved(saved: impl IntoIterator<Item = Changes>) -> Watches {
-        let mut watches = Watches::default();
-        for (turbine, pending, watch) in saved.into_iter().flat_map(|it| it.0) {
+    pub fn from_saved(saved: impl IntoIterator<Item = Changes>) -> Coverages {
+        let mut coverages = Coverages::default();
+        for (turbine, pending, coverage) in saved.into_iter().flat_map(|it| it.0) {
             let key = Key { pending, ..Key::of(&turbine) };
-            match watch {
-                Some(watch) => watches.kept.all.insert(key, watch.restarted()),
-                None => watches.kept.all.remove(&key),
+            match coverage {
+                Some(coverage) => coverages.kept.all.insert(key, coverage.restarted()),
+                None => coverages.kept.all.remove(&key),
             };
         }
         // The first review dates them by this start.
-        let lately = watches
+        let lately = coverages
             .kept
             .all
             .iter()
             .filter(|(key, it)| it.was_contradicted && key.pending.is_none());
-        watches.falses = lately.map(|(key, _)| (key.clone(), (Duration::MAX / 2, false))).collect();
-        watches
+        coverages.falses =
+            lately.map(|(key, _)| (key.clone(), (Duration::MAX / 2, false))).collect();
+        coverages
     }
 
     /// For a disk that may lack a NOT isolated which this node has heard.
@@ -236,7 +241,7 @@ impl Watches {
         }
     }
 
-    /// Whether its plant has lately said "not isolated", and no word has been granted since.
+    /// Whether its plant has lately said "not isolated", and no report has been granted since.
     pub fn is_contradicted(&self, now: Duration, turbine: &str) -> bool {
         let all = || self.kept.alike(turbine).filter_map(|(key, _)| self.falses.get_key_value(key));
         let counts = |(_, &(at, is_answered)): (_, &(Duration, bool))| {
@@ -248,15 +253,20 @@ impl Watches {
 
     /// The listeners that hear a turbine's plant now, and through which connections.
     fn carriers(&self, now: Duration, turbine: &str) -> Vec<(Listener, u32)> {
-        let all = self.kept.alike(turbine).flat_map(|(_, watch)| watch.naming());
+        let all = self.kept.alike(turbine).flat_map(|(_, coverage)| coverage.naming());
         let carrier =
             |it: &Listener| Some((it.clone(), self.bridges.hearing(now, it)?.heard_through()?));
         all.filter_map(carrier).collect()
     }
 
     /// Takes a plant's "isolated" that is about to be proposed, and gives the bridge that heard it.
-    /// None if that connection is over. It opens no watch.
-    pub fn expect_word(&mut self, now: Duration, turbine: &str, connection: u32) -> Option<String> {
+    /// None if that connection is over. It opens no coverage record.
+    pub fn expect_report(
+        &mut self,
+        now: Duration,
+        turbine: &str,
+        connection: u32,
+    ) -> Option<String> {
         let (listener, _) =
             self.carriers(now, turbine).into_iter().find(|it| it.1 == connection)?;
         self.expected.retain(|it, _| self.bridges.hearing(now, it).is_some());
@@ -264,9 +274,9 @@ impl Watches {
         Some(listener.bridge)
     }
 
-    /// Opens the watch of a word that is being signed. It has none if its bridge has had a gap
-    /// since it brought the word.
-    pub fn give_word(
+    /// Opens the coverage record of an isolation report that is being signed. It has none if its
+    /// bridge has had a gap since it brought the report.
+    pub fn give_report(
         &mut self,
         now: Duration,
         proposal: Hash,
@@ -276,7 +286,7 @@ impl Watches {
         let own = self.kept.own(turbine);
         let (present, reports) =
             (&self.kept.all[&own], |it: &Listener| self.bridges.hearing(now, it));
-        let watch = match bridge {
+        let coverage = match bridge {
             None => present.said_by_hand(lockout, &reports),
             Some(bridge) => {
                 let brought_it = |it: &&Listener| it.bridge == bridge;
@@ -289,7 +299,7 @@ impl Watches {
                 present.said_by_plant(lockout, (listener, connection), &reports)
             }
         };
-        self.kept.put(&Key { pending: Some(proposal), ..own }, watch);
+        self.kept.put(&Key { pending: Some(proposal), ..own }, coverage);
     }
 
     /// Takes the order's verdict on one of this node's proposals.
@@ -298,27 +308,27 @@ impl Watches {
         else {
             return;
         };
-        let (watch, own) = (self.kept.remove(&key), Key { pending: None, ..key });
-        if is_granted && watch.has_a_word() {
+        let (coverage, own) = (self.kept.remove(&key), Key { pending: None, ..key });
+        if is_granted && coverage.has_a_report() {
             let is_later = |it: &Key| it.turbine == own.turbine && it.pending.is_some();
             for later in self.kept.keys().into_iter().filter(is_later) {
-                self.kept.change(&later, |it| it.follow_on_from(&watch));
+                self.kept.change(&later, |it| it.follow_on_from(&coverage));
             }
-            self.kept.put(&own, watch);
+            self.kept.put(&own, coverage);
             let falses = self.kept.alike(&own.turbine).filter_map(|(key, _)| self.falses.get(key));
             let last = falses.map(|it| it.0).max();
             self.falses.extend(last.map(|at| (own, (at, true))));
         }
     }
 
-    /// Whether the platform stands by its word for this lockout.
+    /// Whether the platform stands by its isolation report for this lockout.
     pub fn vouch(&mut self, now: Duration, lockout: Hash, turbine: &str) -> Result<Vouched, Doubt> {
         let (key, reports) =
             (self.kept.own(turbine), |it: &Listener| self.bridges.hearing(now, it));
-        self.kept.change(&key, |watch| {
-            watch.renew(lockout, &reports);
-            let is_plant_heard = !watch.confirming(lockout, &reports).is_empty();
-            Ok(Vouched { quiet: watch.vouch(lockout, &reports)?, is_plant_heard })
+        self.kept.change(&key, |coverage| {
+            coverage.renew(lockout, &reports);
+            let is_plant_heard = !coverage.confirming(lockout, &reports).is_empty();
+            Ok(Vouched { quiet: coverage.vouch(lockout, &reports)?, is_plant_heard })
         })
     }
 
@@ -326,7 +336,8 @@ impl Watches {
         self.kept.alike(turbine).next().is_some()
     }
 
-    /// Holds them against the ledger. `is_open` tells whether a word still awaits its verdict.
+    /// Holds them against the ledger. `is_open` tells whether an isolation report still awaits its
+    /// verdict.
     pub fn review(
         &mut self,
         now: Duration,
@@ -348,7 +359,7 @@ impl Watches {
             self.kept.all.iter().filter(|(key, it)| key.pending.is_some() || it.is_lost());
         for key in Vec::from_iter(unsettled.map(|it| it.0.clone())) {
             let live = ledger.lockout_on(&key.turbine).filter(|_| !key.is_any()).map(|it| it.id);
-            self.kept.change(&key, |watch| watch.review(live));
+            self.kept.change(&key, |coverage| coverage.review(live));
             if key.pending.is_some_and(|it| !is_open(&it)) {
                 self.kept.remove(&key);
             }
@@ -365,7 +376,8 @@ impl Watches {
         }
     }
 
-    /// A token can make up names. What is given up is held against all that have no watch of their own.
+    /// A token can make up names. What is given up is held against all that have no coverage record
+    /// of their own.
     fn make_room(&mut self, now: Duration, ledger: &Ledger, me: MemberId) {
         if self.kept.all.values().map(|it| 1 + it.listeners().count()).sum::<usize>() <= KEPT_MAX {
             return;

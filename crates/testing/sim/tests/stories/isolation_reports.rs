@@ -1,4 +1,4 @@
-//! A platform's words on isolation, whatever happens to its clock, its link and its disk.
+//! A platform's reports on isolation, whatever happens to its clock, its link and its disk.
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,7 +10,7 @@ use tidewatch_sim::PROMISED;
 use super::*;
 
 const PLATFORM: usize = 0;
-/// The register asks for its word.
+/// The register asks for its isolation report.
 const TURBINE: &str = "T0";
 
 /// A lockout with a crew.
@@ -44,8 +44,8 @@ impl Site {
         self.fleet.settle(PROMISED).map(drop)
     }
 
-    /// A platform stands by a word only once that is final.
-    fn await_sign(&mut self) -> Outcome {
+    /// A platform stands by an isolation report only once that is final.
+    fn await_heartbeat(&mut self) -> Outcome {
         self.settle()?;
         self.fleet.run(seconds(2))
     }
@@ -110,7 +110,7 @@ fn a_persons_pending_retraction_makes_a_turbine_unsafe_away_from_its_platform() 
 
 /// Its verdict then comes from the archive, since the platform jumps to a checkpoint.
 #[test]
-fn a_word_that_is_granted_while_its_platform_is_down_stands_once_that_is_back() -> Outcome {
+fn a_report_that_is_granted_while_its_platform_is_down_stands_once_that_is_back() -> Outcome {
     let mut site = Site::at_work(1)?;
     let word = site.isolate(None).unwrap();
     while site.fleet.hosts[1].node().unwrap().undecided(&word).is_none() {
@@ -122,7 +122,7 @@ fn a_word_that_is_granted_while_its_platform_is_down_stands_once_that_is_back() 
     assert!(!site.is_safe_at(1));
     for _ in 0..2 {
         site.restart(None);
-        site.await_sign()?;
+        site.await_heartbeat()?;
         site.fleet.run(seconds(15))?;
         assert!(site.is_safe_at(1));
     }
@@ -167,7 +167,7 @@ struct Diary {
     retractions: Vec<(Hash, usize, bool)>,
     /// What the plant has seen before it made sure, and at which step. Any may come again.
     sightings: Vec<(Option<u64>, usize)>,
-    /// The step of the latest sighting that a word of "isolated" went by.
+    /// The step of the latest sighting that a report of "isolated" went by.
     made_sure: Option<usize>,
 }
 
@@ -239,22 +239,23 @@ fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     let is_answered = diary.is_answered(|id, _| site.fleet.audit().entry_of(&id).is_some());
     assert!(is_answered || !site.is_safe_at(1), "seed {seed}");
 
-    // One more, so that each day ends with every old word said again, and then a new one.
+    // One more, so that each day ends with every old isolation report said again, and then a new
+    // one.
     site.retract()?;
     site.settle()?;
     diary.sightings.iter().for_each(|&(after, _)| _ = site.isolate(after));
     site.settle()?;
     assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction for a moment");
-    site.await_sign()?;
+    site.await_heartbeat()?;
     assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction");
     site.isolate(site.retraction_at(PLATFORM)).unwrap();
-    site.await_sign()?;
+    site.await_heartbeat()?;
     assert!(site.is_safe_at(1), "seed {seed}: a word that names the last retraction did not count");
     Ok(())
 }
 
 #[test]
-fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_word_has_named() {
+fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_report_has_named() {
     (0..12).into_par_iter().for_each(|seed| {
         drawn_day(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
@@ -268,8 +269,8 @@ fn nor_is_one_while_its_platforms_key_is_replaced_too() {
 }
 
 #[test]
-fn a_node_that_holds_a_retraction_calls_that_turbine_unsafe_and_takes_no_word_against_it() -> Outcome
-{
+fn a_node_that_holds_a_retraction_calls_that_turbine_unsafe_and_takes_no_report_against_it()
+-> Outcome {
     let mut site = Site::at_work(1)?;
     site.isolate(None).unwrap();
     site.settle()?;
@@ -283,7 +284,7 @@ fn a_node_that_holds_a_retraction_calls_that_turbine_unsafe_and_takes_no_word_ag
 }
 
 #[test]
-fn a_word_that_is_taken_back_in_a_cut_is_never_granted_however_much_waits_between_them() -> Outcome
+fn a_report_that_is_taken_back_in_a_cut_is_never_granted_however_much_waits_between_them() -> Outcome
 {
     for restarts in [false, true] {
         let mut site = Site::at_work(1)?;
@@ -324,10 +325,10 @@ fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk()
 }
 
 #[test]
-fn an_id_that_its_node_does_not_know_is_refused_and_ends_that_platforms_words() -> Outcome {
+fn an_id_that_its_node_does_not_know_is_refused_and_ends_that_platforms_reports() -> Outcome {
     let mut site = Site::at_work(1)?;
     site.isolate(None).unwrap();
-    site.await_sign()?;
+    site.await_heartbeat()?;
     site.fleet.run(seconds(10))?;
     assert!(site.is_safe_at(1));
     let slip = site.say(Decision::Retraction(Retracted::Lockout(Hash([7; 32]))));
@@ -386,7 +387,7 @@ fn a_retraction_on_a_new_disk_ends_safety_though_its_node_can_save_nothing_or_go
         site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
         site.ask(Decision::Dispatch { lockout: site.lockout, crew: "C0".into() })?;
         site.isolate(None).unwrap();
-        site.await_sign()?;
+        site.await_heartbeat()?;
         assert!(site.is_safe_at(1));
         site.fleet.hosts[PLATFORM].crash();
         site.fleet.cut(&BTreeSet::from([PLATFORM, 2]));
@@ -471,7 +472,7 @@ fn a_node_whose_list_is_full_still_takes_a_retraction_and_has_it_ordered_early()
 }
 
 #[test]
-fn words_of_isolation_leave_room_for_a_lockout_in_a_cut() -> Outcome {
+fn isolation_reports_leave_room_for_a_lockout_in_a_cut() -> Outcome {
     let mut site = Site::at_work(1)?;
     // So that there are enough positions to name.
     for number in 0..140 {
@@ -490,7 +491,7 @@ fn words_of_isolation_leave_room_for_a_lockout_in_a_cut() -> Outcome {
 }
 
 #[test]
-fn a_word_cannot_name_the_position_that_a_later_retraction_will_get() -> Outcome {
+fn a_report_cannot_name_the_position_that_a_later_retraction_will_get() -> Outcome {
     let mut site = Site::at_work(1)?;
     site.cut();
     let next = site.fleet.hosts[PLATFORM].node().unwrap().ledger().position() + 1;
@@ -526,7 +527,7 @@ fn a_retraction_is_everywhere_by_the_time_that_its_restarted_platform_is_live() 
     for seed in 0..12 {
         let mut site = Site::on(Profile::LAN, seed)?;
         site.isolate(None).unwrap();
-        site.await_sign()?;
+        site.await_heartbeat()?;
         site.fleet.run(seconds(5))?;
         site.cut();
         site.retract()?;

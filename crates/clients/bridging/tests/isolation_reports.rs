@@ -37,7 +37,7 @@ impl Rig {
         let live = Locked {
             id: LOCKOUT,
             retraction: None,
-            word: None,
+            report: None,
             is_being_isolated: false,
             is_proved: false,
             has_lapsed: false,
@@ -101,7 +101,7 @@ impl Rig {
     }
 
     fn prove_dead(&mut self) -> &mut Rig {
-        self.live.word.take_if(|it| !*it);
+        self.live.report.take_if(|it| !*it);
         self.live.is_proved = true;
         self
     }
@@ -114,7 +114,7 @@ impl Rig {
                 position: self.position,
                 is_current: self.cut_at.is_none(),
                 proven: self.cut_at.or(Some(self.now - SECOND * 2)),
-                bar: Bar::of(self.live.word == Some(false), [self.live]),
+                bar: Bar::of(self.live.report == Some(false), [self.live]),
                 lockout: Some(self.live),
             };
             for ask in self.speaker.step(self.now, Some(&sight), self.speaker.hearing().connection)
@@ -132,14 +132,14 @@ impl Rig {
                 self.asked.push(false);
                 if matches!(self.receipt, Receipt::Saved(_)) {
                     self.position += 1;
-                    (self.live.word, self.live.is_proved) = (Some(false), false);
+                    (self.live.report, self.live.is_proved) = (Some(false), false);
                     self.live.retraction = Some(self.position);
                 }
                 Answer::Retracted(self.receipt)
             }
             Ask::Isolate { .. } => {
                 self.asked.push(true);
-                (self.live.word, self.live.has_lapsed) = (Some(true), false);
+                (self.live.report, self.live.has_lapsed) = (Some(true), false);
                 Answer::Isolated(Some(PROPOSAL))
             }
             Ask::Follow(_) => {
@@ -151,7 +151,7 @@ impl Rig {
 
     fn is_vouched_for(&self) -> bool {
         let hearing = self.speaker.hearing();
-        hearing.isolated.is_some() && self.now < hearing.said_after + WORD_LIFE
+        hearing.isolated.is_some() && self.now < hearing.said_after + REPORT_LIFE
     }
 }
 
@@ -159,8 +159,8 @@ impl Rig {
 fn a_running_plant_orders_one_retraction_and_its_true_is_given_within_seconds() {
     let mut rig = Rig::new();
     assert_eq!(rig.repeat(FALSE, 100).asked, [false]);
-    let word = Said::True { lockout: LOCKOUT, after: rig.live.retraction, timestamp: None };
-    assert_eq!(rig.say(FALSE).say(word).wait(3).asked, [false, true]);
+    let report = Said::True { lockout: LOCKOUT, after: rig.live.retraction, timestamp: None };
+    assert_eq!(rig.say(FALSE).say(report).wait(3).asked, [false, true]);
     assert!(rig.is_vouched_for() && !rig.speaker.needs_note(rig.now));
 }
 
@@ -204,12 +204,12 @@ fn a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops() {
     rig.say(Said::Will).speaker.stop(now);
     assert_eq!(rig.wait(1).asked.len(), 4);
     assert!(!rig.speaker.needs_note(rig.now));
-    let word = Said::True {
+    let report = Said::True {
         lockout: LOCKOUT,
         after: rig.repeat(FALSE, 9).live.retraction,
         timestamp: None,
     };
-    assert_eq!(rig.repeat(word, 2).wait(99).asked[4..], [false, true]);
+    assert_eq!(rig.repeat(report, 2).wait(99).asked[4..], [false, true]);
 }
 
 #[test]
@@ -232,7 +232,7 @@ fn a_variables_true_answers_no_retraction_of_a_doubtful_false() {
 }
 
 #[test]
-fn a_word_is_given_again_once_a_proving_has_lapsed() {
+fn a_report_is_given_again_once_a_proving_has_lapsed() {
     let mut rig = Rig::new();
     rig.repeat(TRUE, 2).prove_dead().repeat(TRUE, 2).live.has_lapsed = true;
     assert_eq!(rig.repeat(TRUE, 3).asked, [true; 2]);
@@ -253,7 +253,7 @@ fn a_false_that_the_node_did_not_look_at_is_not_with_it() {
         assert_eq!(rig.speaker.is_with_the_node(), is_with_it);
         assert!(rig.speaker.needs_note(rig.now) && !rig.asked.contains(&true));
         rig.receipt = Receipt::Saved(PROPOSAL);
-        assert_eq!(rig.wait(1).live.word, Some(false));
+        assert_eq!(rig.wait(1).live.report, Some(false));
     }
 }
 
@@ -282,11 +282,11 @@ fn a_strangers_false_is_set_aside_and_taken_up_if_it_turns_out_to_be_ours() {
 }
 
 #[test]
-fn a_strangers_false_that_the_order_granted_overrules_the_next_word_until_the_node_refuses_it() {
+fn a_strangers_false_that_the_order_granted_overrules_the_next_report_until_the_node_refuses_it() {
     let mut rig = Rig { speaker: Speaker::for_a_stranger(7), ..Rig::new() };
-    rig.say(FALSE).wait(2).live.word = Some(true);
-    assert_eq!(rig.wait(2).live.word, Some(false));
-    (rig.receipt, rig.live.word) = (Receipt::Refused, Some(true));
+    rig.say(FALSE).wait(2).live.report = Some(true);
+    assert_eq!(rig.wait(2).live.report, Some(false));
+    (rig.receipt, rig.live.report) = (Receipt::Refused, Some(true));
     assert_eq!(rig.wait(300).asked.len(), 22);
 }
 
@@ -325,12 +325,12 @@ fn cut_off() -> Rig {
 }
 
 #[test]
-fn a_dead_plants_backlog_is_no_word_at_any_pace_and_a_living_plants_first_true_counts() {
+fn a_dead_plants_backlog_is_no_report_at_any_pace_and_a_living_plants_first_true_counts() {
     for every_s in [0, 1, 2, 4, 6, 10] {
         let mut rig = cut_off();
         let began = rig.now - SECOND * 300;
-        for word in 0..25 {
-            let queued = dated(TRUE, began + SECOND * 10 * word);
+        for report in 0..25 {
+            let queued = dated(TRUE, began + SECOND * 10 * report);
             assert!(!rig.say(queued).wait(every_s).is_vouched_for(), "a dead plant is believed");
         }
         assert!(rig.say(TRUE).is_vouched_for(), "a living plant is not believed");
@@ -379,7 +379,7 @@ fn each_will_starts_a_new_connection_whose_plant_is_quiet() {
     for _ in 0..2 {
         let hearing = rig.say(Said::Will).speaker.hearing();
         assert!(hearing.connection.is_some() && hearing.connection != last.connection);
-        assert!(hearing.isolated.is_none() && rig.now > hearing.said_after + WORD_LIFE);
+        assert!(hearing.isolated.is_none() && rig.now > hearing.said_after + REPORT_LIFE);
         last = rig.wait(99).speaker.hearing();
         assert_eq!(last, hearing);
     }
@@ -415,12 +415,12 @@ fn no_true_counts_while_a_false_is_repeated_at_another_topic() {
 }
 
 #[test]
-fn a_single_false_at_another_topic_overrules_a_word_by_hand_until_that_topic_is_cleared() {
+fn a_single_false_at_another_topic_overrules_a_manual_report_until_that_topic_is_cleared() {
     let mut rig = Rig::new();
     assert_eq!(rig.say_elsewhere("TO42", true).wait(99).asked, [false]);
-    rig.live.word = Some(true);
+    rig.live.report = Some(true);
     assert_eq!(rig.wait(1).say_elsewhere("TO42", false).asked, [false; 2]);
-    rig.live.word = Some(true);
+    rig.live.report = Some(true);
     assert_eq!(rig.wait(60).asked, [false; 2]);
     assert_eq!(rig.speaker.hearing().said_after, rig.now, "it is taken to have a plant");
 }
@@ -437,8 +437,8 @@ fn a_true_overrules_a_false_at_another_topic_that_is_not_repeated_and_a_null_doe
 fn the_end_of_a_false_at_another_topic_leaves_the_plants_own_false_standing() {
     let mut rig = Rig::new();
     rig.say_elsewhere("T042/1", true).say(FALSE).say_elsewhere("T042/1", false).wait(60);
-    rig.live.word = Some(true);
-    assert_eq!(rig.wait(1).live.word, Some(false));
+    rig.live.report = Some(true);
+    assert_eq!(rig.wait(1).live.report, Some(false));
 }
 
 #[test]
@@ -464,9 +464,9 @@ fn no_true_counts_after_a_lost_broker_until_another_topics_false_has_had_time_to
 }
 
 #[test]
-fn a_false_that_comes_with_the_subscription_stays_the_plants_last_word() {
+fn a_false_that_comes_with_the_subscription_stays_the_plants_last_report() {
     let mut rig = Rig::new();
-    rig.lose_broker().deliver(FALSE, true, None).wait(60).live.word = Some(true);
+    rig.lose_broker().deliver(FALSE, true, None).wait(60).live.report = Some(true);
     assert_eq!(rig.wait(1).asked, [false; 2]);
 }
 
@@ -515,8 +515,8 @@ fn a_turbine_that_has_left_is_reported_only_while_a_false_that_the_order_heeded_
     assert!(!is_reported(rig.say(TRUE).wait(2)));
     assert!(is_reported(rig.repeat(FALSE, 9)));
     assert!(!is_reported(rig.wait(25)));
-    rig.live.word = Some(true);
-    assert_eq!(rig.wait(60).live.word, Some(true));
+    rig.live.report = Some(true);
+    assert_eq!(rig.wait(60).live.report, Some(true));
     rig.receipt = Receipt::Refused;
     (0..9).for_each(|_| assert!(!is_reported(rig.say(FALSE)) && !is_reported(rig.wait(10))));
 }

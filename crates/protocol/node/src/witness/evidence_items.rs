@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, SignedClaim,
+    CheckedAggregate, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, SignedClaim,
 };
 use tidewatch_ledger::Checkpoint;
 use tidewatch_order::{Lane, Signatures, Signed, floor_below};
@@ -14,27 +14,27 @@ use super::{Inquiry, Witness};
 use crate::Effect;
 use crate::agreement::Agreement;
 use crate::archive::{Task, rival_pairs};
-use crate::wire::Exhibit;
+use crate::wire::EvidenceItem;
 
-/// An exhibit whose signature holds.
+/// An evidence item whose signature holds.
 enum Sound {
-    Sum(CheckedSum),
+    Aggregate(CheckedAggregate),
     Header(SignedClaim),
 }
 
-impl From<Sound> for Exhibit {
-    fn from(sound: Sound) -> Exhibit {
+impl From<Sound> for EvidenceItem {
+    fn from(sound: Sound) -> EvidenceItem {
         match sound {
-            Sound::Sum(sum) => sum.into_inner().into(),
+            Sound::Aggregate(aggregate) => aggregate.into_inner().into(),
             Sound::Header(header) => header.into(),
         }
     }
 }
 
-fn is_of_an_event(exhibit: &Exhibit) -> bool {
-    match exhibit {
-        Exhibit::Sum(sum) => sum.purpose == Purpose::Event,
-        Exhibit::Header(header) => Lane::of_claim(header.claim.purpose, 0).is_some(),
+fn is_of_an_event(evidence_item: &EvidenceItem) -> bool {
+    match evidence_item {
+        EvidenceItem::Aggregate(aggregate) => aggregate.purpose == Purpose::Event,
+        EvidenceItem::Header(header) => Lane::of_claim(header.claim.purpose, 0).is_some(),
     }
 }
 
@@ -65,17 +65,19 @@ impl Inquiry<'_> {
     }
 
     fn accuse_forkers(&mut self, signatures: &Signatures) {
-        let sums: Vec<_> = signatures.sums().iter().map(Arc::as_ref).collect();
+        let aggregates: Vec<_> = signatures.aggregates().iter().map(Arc::as_ref).collect();
         if !signatures.forkers().is_subset(self.witness.accusations.accused())
-            && let Some(evidence) = Evidence::of_sums(&self.agreement.crypto, &sums)
+            && let Some(evidence) = Evidence::of_aggregates(&self.agreement.crypto, &aggregates)
         {
-            // Padded sums may leave room for only some of the forkers, and those long expelled.
+            // Padded aggregates may leave room for only some of the forkers, and those long
+            // expelled.
             let mut left = signatures.forkers().difference(&evidence.accused());
             self.accuse(evidence);
             while !left.is_empty()
-                && let Some(evidence) = Evidence::against(&self.agreement.crypto, &sums, |id| {
-                    left.contains(id) && self.is_suspect(id)
-                })
+                && let Some(evidence) =
+                    Evidence::against(&self.agreement.crypto, &aggregates, |id| {
+                        left.contains(id) && self.is_suspect(id)
+                    })
             {
                 left = left.difference(&evidence.accused());
                 self.accuse(evidence);
@@ -83,7 +85,7 @@ impl Inquiry<'_> {
         }
     }
 
-    pub fn receive_last_rounds(&mut self, peer: MemberId, mut theirs: Vec<Exhibit>) {
+    pub fn receive_last_rounds(&mut self, peer: MemberId, mut theirs: Vec<EvidenceItem>) {
         theirs.retain(is_of_an_event);
         let Inquiry { now, witness, agreement, rounds, .. } = self;
         for (theirs, ours) in witness.absentees.look_up(*now, peer, &theirs, rounds, agreement) {
@@ -94,32 +96,35 @@ impl Inquiry<'_> {
         self.receive_strays(peer, theirs);
     }
 
-    pub fn receive_strays(&mut self, peer: MemberId, mut strays: Vec<Exhibit>) {
-        let attests =
-            |it: &_| matches!(it, Exhibit::Sum(sum) if sum.purpose == Purpose::Attestation);
+    pub fn receive_strays(&mut self, peer: MemberId, mut strays: Vec<EvidenceItem>) {
+        let attests = |it: &_| matches!(it, EvidenceItem::Aggregate(aggregate) if aggregate.purpose == Purpose::Attestation);
         strays.retain(|it| is_of_an_event(it) || attests(it));
         self.witness.strays.receive(self.now, peer, strays);
     }
 
     /// Keeps and passes on those of a neighbour's strays that are news to the archive, if they hold.
     /// One that does not may be a line that an honest relay passed on trust, so it costs only its check.
-    pub fn take_up(&mut self, peer: MemberId, news: Vec<Exhibit>) {
+    pub fn take_up(&mut self, peer: MemberId, news: Vec<EvidenceItem>) {
         self.witness.strays.sieve.charge(self.now, peer, &news);
         for stray in &news {
-            if let Some(sound) = self.check(stray).map(Exhibit::from) {
+            if let Some(sound) = self.check(stray).map(EvidenceItem::from) {
                 self.witness.crier.add(&sound);
                 self.witness.unarchived.push(sound);
             }
         }
     }
 
-    fn check(&self, exhibit: &Exhibit) -> Option<Sound> {
+    fn check(&self, evidence_item: &EvidenceItem) -> Option<Sound> {
         let (crypto, roster) = (&self.agreement.crypto, self.agreement.ledger.roster());
-        match *exhibit {
-            Exhibit::Sum(ref sum) => crypto.check_sums(roster, &[sum]).map(Sound::Sum),
-            Exhibit::Header(SignedClaim { claim, signature }) => {
+        match *evidence_item {
+            EvidenceItem::Aggregate(ref aggregate) => {
+                crypto.check_aggregates(roster, &[aggregate]).map(Sound::Aggregate)
+            }
+            EvidenceItem::Header(SignedClaim { claim, signature }) => {
                 let checked = Signed { event: claim, signature }.check(crypto, roster);
-                checked.filter(|_| is_of_an_event(exhibit)).map(|it| Sound::Header(it.header()))
+                checked
+                    .filter(|_| is_of_an_event(evidence_item))
+                    .map(|it| Sound::Header(it.header()))
             }
         }
     }
@@ -170,7 +175,9 @@ impl Inquiry<'_> {
             }
         }
         let evidence = match &checked[..] {
-            [Sound::Sum(first), Sound::Sum(second)] => Evidence::of_sums(crypto, &[first, second]),
+            [Sound::Aggregate(first), Sound::Aggregate(second)] => {
+                Evidence::of_aggregates(crypto, &[first, second])
+            }
             &[Sound::Header(first), Sound::Header(second)] => {
                 key_of(first.claim.author).map(|key| Equivocation { key, first, second }.into())
             }
@@ -182,9 +189,9 @@ impl Inquiry<'_> {
     }
 
     /// To be called before a certified checkpoint lets any be forgotten.
-    pub fn archive_sums(&mut self, out: &mut Vec<Effect>) {
+    pub fn archive_aggregates(&mut self, out: &mut Vec<Effect>) {
         let mut signed = self.rounds.take_unarchived();
-        signed.extend(Exhibit::all(self.agreement.checkpoints.take_unarchived()));
+        signed.extend(EvidenceItem::all(self.agreement.checkpoints.take_unarchived()));
         out.push(Effect::Archive(Task::KeepSigned(signed)));
     }
 
@@ -194,8 +201,14 @@ impl Inquiry<'_> {
         if checkpoint.height <= self.agreement.head()
             && let Some(view) = self.agreement.view_of(checkpoint.height.epoch)
         {
-            let exhibits = |height| self.rounds.exhibits(height, &self.agreement.crypto);
-            self.witness.absentees.keep(view, floor_below(checkpoint.height.round), exhibits, out);
+            let evidence_items =
+                |height| self.rounds.evidence_items(height, &self.agreement.crypto);
+            self.witness.absentees.keep(
+                view,
+                floor_below(checkpoint.height.round),
+                evidence_items,
+                out,
+            );
         }
     }
 

@@ -11,9 +11,9 @@ const TENTH: Duration = Duration::from_millis(100);
 /// Enough that events take two hops.
 const MEMBERS: usize = 36;
 
-fn started(members: usize, bids: bool) -> Result<Fleet, Violation> {
+fn started(members: usize, proposal_blocks: bool) -> Result<Fleet, Violation> {
     let mut layout = Layout { watches_signatures: false, ..Layout::new(members, Profile::GEO) };
-    layout.tuning.bids = bids;
+    layout.tuning.proposal_blocks = proposal_blocks;
     let mut fleet = Fleet::started(layout, 1);
     fleet.settle(PROMISED)?;
     Ok(fleet)
@@ -29,15 +29,15 @@ fn waits(fleet: &mut Fleet, since: Duration) -> Result<Vec<Duration>, Violation>
     Ok(waits)
 }
 
-fn usual_wait(bids: bool) -> Result<Duration, Violation> {
-    let mut fleet = started(MEMBERS, bids)?;
+fn usual_wait(proposal_blocks: bool) -> Result<Duration, Violation> {
+    let mut fleet = started(MEMBERS, proposal_blocks)?;
     let since = fleet.now() + seconds(5);
     Crews::new(120, 200, 1).work(&mut fleet, seconds(25))?;
     waits(&mut fleet, since).map(|waits| waits[waits.len() / 2])
 }
 
 #[test]
-fn a_bid_saves_most_of_a_round() -> Outcome {
+fn a_proposal_block_saves_most_of_a_round() -> Outcome {
     let (with, without) = (usual_wait(true)?, usual_wait(false)?);
     assert!(with < seconds(4) && with + TENTH * 6 < without, "{with:?} and {without:?}");
     Ok(())
@@ -103,7 +103,7 @@ fn a_flooder_is_told_to_slow_down_and_what_was_taken_is_ordered_oldest_first() -
     // Every node has then had each on its disk.
     let longest = waits(&mut fleet, since)?.pop();
     assert!(longest <= Some(seconds(10)), "one took {longest:?}");
-    // When a candidacy loses, the next may overtake it. The ledger allows for 256.
+    // When a candidate block loses, the next may overtake it. The ledger allows for 256.
     let positions = (1..)
         .zip(&taken)
         .map(|(place, id)| fleet.audit().entry_of(id).unwrap().position.abs_diff(place));

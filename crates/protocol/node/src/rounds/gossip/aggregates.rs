@@ -1,7 +1,9 @@
-//! The beats of one round on their way into the view: sums are read, then checked, then taken.
+//! The round blocks of one round on their way into the view: aggregates are read, then checked,
+//! then taken.
 //!
-//! A check costs about the same for one sum as for forty, so sums wait until something needs them.
-//! Until then their authors are only *claimed*, which steers waiting and asking and nothing else.
+//! A check costs about the same for one aggregate as for forty, so aggregates wait until something
+//! needs them. Until then their authors are only *claimed*, which steers waiting and asking and
+//! nothing else.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,18 +11,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Hash, MemberId, MemberSet, NOBODY, Roster, Round, Sum, codec,
+    Aggregate, CheckedAggregate, Crypto, Hash, MemberId, MemberSet, NOBODY, Roster, Round, codec,
 };
-use tidewatch_order::{Beat, LISTERS_KEPT, Leave, Parents, Signatures, Unfit, View, totals};
+use tidewatch_order::{LISTERS_KEPT, Leave, Parents, RoundBlock, Signatures, Unfit, View, totals};
 
 use super::Admitted;
 use super::checking::{self, Batch, Verdicts};
 use super::timing::{Burst, Timing};
 use crate::Payload;
-use crate::rounds::message::{Beats, Place};
+use crate::rounds::message::{Place, RoundBlocks};
 
-/// A sum's signature and framing take about as many bytes as this many of its parts.
-const SUM_COST: usize = 2;
+/// An aggregate's signature and framing take about as many bytes as this many of its parts.
+const AGGREGATE_COST: usize = 2;
 /// So many bodies add as much to a check as its pairings cost.
 pub(super) const BODIES_PER_CHECK: usize = 24;
 /// A check also adds every signer's key, and so many of those cost as much as a body.
@@ -33,9 +35,9 @@ const TERM_MULTIPLICITY_MAX: usize = 5;
 const LISTERS_IN_TURN: usize = 6;
 
 #[derive(Default)]
-pub(super) struct Sums {
+pub(super) struct Aggregates {
     pub signatures: Signatures,
-    /// How many of those sums the archive has been given.
+    /// How many of those aggregates the archive has been given.
     pub archived: usize,
     pub claimed: MemberSet,
     /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
@@ -46,15 +48,15 @@ pub(super) struct Sums {
     /// A total with lines on trust has failed, so no more of those are taken.
     pub is_spoilt: bool,
     /// What the checked totals were added up from, each with its signers and its length. A term need not hold by itself.
-    pub terms: Vec<(Sum, MemberSet, usize)>,
-    /// How many voters the round has, once a sum has come.
+    pub terms: Vec<(Aggregate, MemberSet, usize)>,
+    /// How many voters the round has, once an aggregate has come.
     voters: usize,
     unchecked: Vec<Arrival>,
     /// Those whose only news is of `loners`. They are not claimed.
     aside: Vec<Arrival>,
     loners: MemberSet,
-    /// Those that checked sums list.
-    bodies: BTreeMap<Hash, Beat>,
+    /// Those that checked aggregates list.
+    bodies: BTreeMap<Hash, RoundBlock>,
     /// What the first of them to cite each place meant by it.
     cited: BTreeMap<Place, Hash>,
 }
@@ -67,7 +69,7 @@ pub(super) struct Source {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
-    /// It is the peer's own beat.
+    /// It is the peer's own round block.
     Own,
     /// The peer has checked it, if it is honest.
     Vouched,
@@ -79,11 +81,11 @@ pub(super) enum Way {
     Attached,
 }
 
-/// A sum that leaves out hashes which are not known here.
+/// An aggregate that leaves out hashes which are not known here.
 pub(super) struct Unread {
     pub source: Source,
     pub at: Duration,
-    pub beats: Beats,
+    pub round_blocks: RoundBlocks,
     /// None if all are known, and one is of another variant than the sender's.
     pub lacks: Vec<Place>,
 }
@@ -94,10 +96,10 @@ pub(super) struct Untaken {
     pub unfit: Option<Unfit>,
     /// The neighbours that it came from.
     pub holders: MemberSet,
-    sums: Vec<Arc<CheckedSum>>,
+    aggregates: Vec<Arc<CheckedAggregate>>,
 }
 
-/// The sums of a round that are being checked.
+/// The aggregates of a round that are being checked.
 pub(super) struct Chosen(Vec<Arrival>);
 
 impl Chosen {
@@ -105,7 +107,7 @@ impl Chosen {
         // Each line may have a forger in it, and to find out which would take dozens of checks.
         let suspects =
             (0..self.0.len()).filter(|&at| self.0[at].source.way == Way::OnTrust).collect();
-        Batch { suspects, ..Batch::of(roster, self.0.iter().map(|arrival| &arrival.sum)) }
+        Batch { suspects, ..Batch::of(roster, self.0.iter().map(|arrival| &arrival.aggregate)) }
     }
 }
 
@@ -113,41 +115,41 @@ struct Arrival {
     source: Source,
     at: Duration,
     signers: MemberSet,
-    sum: Sum,
-    /// How many bodies the sum lists, whether or not they came with it.
+    aggregate: Aggregate,
+    /// How many bodies the aggregate lists, whether or not they came with it.
     body_count: usize,
-    bodies: Arc<[(Hash, Beat)]>,
+    bodies: Arc<[(Hash, RoundBlock)]>,
 }
 
-impl Sums {
+impl Aggregates {
     pub fn receive(
         &mut self,
         (now, source): (Duration, Source),
-        sum: Sum,
-        bodies: Arc<[(Hash, Beat)]>,
+        aggregate: Aggregate,
+        bodies: Arc<[(Hash, RoundBlock)]>,
         view: &View<Payload>,
     ) {
         if self.is_spoilt && source.way == Way::OnTrust {
             return;
         }
-        let signers = sum.signers();
+        let signers = aggregate.signers();
         self.voters = view.voters().span();
         self.claim(now, &signers.difference(&self.loners), view);
-        let body_count = sum.parts.chunk_by(|a, b| a.0 == b.0).count();
-        self.queue(Arrival { source, at: now, signers, sum, body_count, bodies });
+        let body_count = aggregate.parts.chunk_by(|a, b| a.0 == b.0).count();
+        self.queue(Arrival { source, at: now, signers, aggregate, body_count, bodies });
     }
 
     fn queue(&mut self, arrival: Arrival) {
-        match self.signatures.news_in(&arrival.sum) {
+        match self.signatures.news_in(&arrival.aggregate) {
             news if news.is_empty() => {}
             news if news.is_subset(&self.loners) => self.aside.push(arrival),
             _ => self.unchecked.push(arrival),
         }
     }
 
-    /// From now on no sum is checked for the sake of these [loners](super::loners) alone.
+    /// From now on no aggregate is checked for the sake of these [loners](super::loners) alone.
     pub fn set_aside(&mut self, loners: MemberSet) {
-        // A second beat is a fork, and does not wait.
+        // A second round block is a fork, and does not wait.
         self.loners = loners.difference(self.signatures.authors());
         let mut all = std::mem::take(&mut self.unchecked);
         all.append(&mut self.aside);
@@ -155,8 +157,8 @@ impl Sums {
         self.count_claims();
     }
 
-    /// When no more beats are likely to come by themselves. A quorum with no loners in it is worth a longer
-    /// wait, since a list that names none is of use to everyone at once.
+    /// When no more round blocks are likely to come by themselves. A quorum with no loners in it is
+    /// worth a longer wait, since a list that names none is of use to everyone at once.
     pub fn quiet_at(&self, timing: Timing) -> Option<Duration> {
         let silence = if self.loners.is_empty() { timing.quiet() } else { timing.stretch() };
         self.burst.ends_at(silence, timing)
@@ -170,15 +172,21 @@ impl Sums {
         self.aside.iter().map(|arrival| arrival.at).min()
     }
 
-    /// The loners whose beats the view would take, if they were checked.
+    /// The loners whose round blocks the view would take, if they were checked.
     pub fn fit_aside(&self, view: &View<Payload>) -> MemberSet {
         let mut fit = MemberSet::new();
-        for Arrival { sum, bodies, .. } in &self.aside {
-            let is_held = |list| view.list(sum.height.round.saturating_sub(2), list).is_some();
-            let fitting = bodies.iter().filter(|(_, beat)| beat.list.is_none_or(is_held));
+        for Arrival { aggregate, bodies, .. } in &self.aside {
+            let is_held =
+                |list| view.list(aggregate.height.round.saturating_sub(2), list).is_some();
+            let fitting =
+                bodies.iter().filter(|(_, round_block)| round_block.list.is_none_or(is_held));
             let fitting = BTreeSet::from_iter(fitting.map(|(hash, _)| hash));
             fit.extend(
-                sum.parts.iter().filter(|it| fitting.contains(&it.0)).flat_map(|it| it.1.iter()),
+                aggregate
+                    .parts
+                    .iter()
+                    .filter(|it| fitting.contains(&it.0))
+                    .flat_map(|it| it.1.iter()),
             );
         }
         fit.intersection(&self.loners)
@@ -196,38 +204,38 @@ impl Sums {
         }
     }
 
-    pub fn add_checked(&mut self, sum: CheckedSum, news: &mut Admitted) {
-        if self.signatures.news_in(&sum).is_empty() {
+    pub fn add_checked(&mut self, aggregate: CheckedAggregate, news: &mut Admitted) {
+        if self.signatures.news_in(&aggregate).is_empty() {
             return;
         }
-        let sum = Arc::new(sum);
-        for (hash, signers) in &sum.parts {
+        let aggregate = Arc::new(aggregate);
+        for (hash, signers) in &aggregate.parts {
             if !signers.is_subset(self.signatures.signers_of(hash)) {
-                self.untaken.entry(*hash).or_default().sums.push(sum.clone());
+                self.untaken.entry(*hash).or_default().aggregates.push(aggregate.clone());
             }
         }
-        if !self.signatures.add(sum.clone()).is_empty() {
-            news.forked.insert(sum.height);
+        if !self.signatures.add(aggregate.clone()).is_empty() {
+            news.forked.insert(aggregate.height);
         }
-        news.sums.push(sum);
+        news.aggregates.push(aggregate);
         self.claimed = self.claimed.union(self.signatures.authors());
     }
 
-    /// Keeps those that a checked sum is waiting for, and says whether any is new.
-    pub fn add_bodies(&mut self, from: MemberId, bodies: &[(Hash, Beat)]) -> bool {
+    /// Keeps those that a checked aggregate is waiting for, and says whether any is new.
+    pub fn add_bodies(&mut self, from: MemberId, bodies: &[(Hash, RoundBlock)]) -> bool {
         let before = self.bodies.len();
-        for (hash, beat) in bodies {
+        for (hash, round_block) in bodies {
             let Some(untaken) = self.untaken.get_mut(hash) else { continue };
             untaken.holders.insert(from);
-            if self.bodies.insert(*hash, beat.clone()).is_none() {
-                Place::cited_by(beat)
+            if self.bodies.insert(*hash, round_block.clone()).is_none() {
+                Place::cited_by(round_block)
                     .for_each(|(place, it)| _ = self.cited.entry(place).or_insert(it));
             }
         }
         self.bodies.len() > before
     }
 
-    pub fn body(&self, hash: &Hash) -> Option<&Beat> {
+    pub fn body(&self, hash: &Hash) -> Option<&RoundBlock> {
         self.bodies.get(hash)
     }
 
@@ -235,7 +243,8 @@ impl Sums {
         self.cited.get(&place).copied()
     }
 
-    /// Those whose checked beats are in the view, or wait only for a list that is likely to come.
+    /// Those whose checked round blocks are in the view, or wait only for a list that is likely to
+    /// come.
     pub fn fitting(&self, view: &View<Payload>) -> MemberSet {
         let due = OnceCell::new();
         let is_likely = |it: &Untaken| match it.unfit {
@@ -271,7 +280,8 @@ impl Sums {
         self.unchecked.iter().map(|arrival| arrival.at).min()
     }
 
-    /// Takes the verdicts on what was [chosen](Sums::choose), and gives the sources of the false sums.
+    /// Takes the verdicts on what was [chosen](Aggregates::choose), and gives the sources of the
+    /// false aggregates.
     pub fn judge(
         &mut self,
         Chosen(chosen): Chosen,
@@ -282,16 +292,18 @@ impl Sums {
         self.is_spoilt |= culprits.iter().any(|it| it.way == Way::OnTrust);
         totals.into_iter().for_each(|total| self.add_checked(total, news));
         if culprits.is_empty() && chosen.len() > 1 {
-            news.terms.extend(chosen.iter().map(|arrival| arrival.sum.clone()));
-            // A relay answers for a sum that lists nobody else, even on trust. And totals that count
-            // members many times may add up to more than a sum may, which would pass for a forgery.
+            news.terms.extend(chosen.iter().map(|arrival| arrival.aggregate.clone()));
+            // A relay answers for an aggregate that lists nobody else, even on trust. And totals
+            // that count members many times may add up to more than an aggregate may, which would
+            // pass for a forgery.
             let is_fit = |it: &&Arrival| {
-                let mut layers = it.sum.parts.chunk_by(|one, other| one.0 == other.0);
+                let mut layers = it.aggregate.parts.chunk_by(|one, other| one.0 == other.0);
                 it.signers.len() > 1 && layers.all(|it| it.len() <= TERM_MULTIPLICITY_MAX)
             };
             let lines = chosen.iter().filter(is_fit);
-            let lines =
-                lines.map(|it| (it.sum.clone(), it.signers.clone(), codec::encoded_len(&it.sum)));
+            let lines = lines.map(|it| {
+                (it.aggregate.clone(), it.signers.clone(), codec::encoded_len(&it.aggregate))
+            });
             self.terms.extend(lines.take(TERMS_MAX.saturating_sub(self.terms.len())));
         }
         chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
@@ -311,8 +323,8 @@ impl Sums {
         forkers.union(self.signatures.forkers()).intersection(self.signatures.authors())
     }
 
-    /// Takes out what is worth checking next: a cover of the new authors, or else sums that show forks.
-    /// A forker's third branch is news only if a list has `named` it.
+    /// Takes out what is worth checking next: a cover of the new authors, or else aggregates that
+    /// show forks. A forker's third branch is news only if a list has `named` it.
     pub fn choose(&mut self, forkers: &MemberSet, named: &[&Parents]) -> Option<Chosen> {
         let known = self.signatures.authors();
         let convicted = self.convicted(forkers);
@@ -320,16 +332,16 @@ impl Sums {
             let new = signers.difference(self.signatures.signers_of(hash));
             named.iter().any(|parents| new.overlap(named_under(parents, hash)) > 0)
         };
-        self.unchecked.retain(|Arrival { sum, source, .. }| {
-            let news = self.signatures.news_in(sum);
+        self.unchecked.retain(|Arrival { aggregate, source, .. }| {
+            let news = self.signatures.news_in(aggregate);
             // The quorum that others have gone on from may need another branch than the one that is here.
             let may_be_needed = source.way == Way::Sought && !news.is_empty();
-            may_be_needed || !news.is_subset(&convicted) || sum.parts.iter().any(is_named)
+            may_be_needed || !news.is_subset(&convicted) || aggregate.parts.iter().any(is_named)
         });
         let offers = Vec::from_iter(
             self.unchecked
                 .iter()
-                .map(|it| (it.signers.clone(), BODIES_PER_CHECK / 4 + it.sum.parts.len())),
+                .map(|it| (it.signers.clone(), BODIES_PER_CHECK / 4 + it.aggregate.parts.len())),
         );
         let mut chosen = checking::cover(self.claimed.difference(known), &offers);
         if chosen.is_empty() {
@@ -347,7 +359,7 @@ impl Sums {
         Some(Chosen(chosen.into_iter().rev().map(|at| self.unchecked.remove(at)).collect()))
     }
 
-    /// Offers the view every beat that it has not taken, and says whether it took any.
+    /// Offers the view every round block that it has not taken, and says whether it took any.
     pub fn offer(&mut self, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) -> bool {
         let (everyone, mut has_taken) = (view.voters().clone(), false);
         for hash in Vec::from_iter(self.untaken.keys().copied()) {
@@ -363,14 +375,18 @@ impl Sums {
         leave: Leave,
         news: &mut Admitted,
     ) -> bool {
-        let Some((untaken, beat)) = self.untaken.get_mut(hash).zip(self.bodies.get(hash)) else {
+        let Some((untaken, round_block)) = self.untaken.get_mut(hash).zip(self.bodies.get(hash))
+        else {
             return false;
         };
-        let held = view.beats(beat.height.round).find(|it| it.0 == *hash).map(|it| it.2.clone());
+        let held = view
+            .round_blocks(round_block.height.round)
+            .find(|it| it.0 == *hash)
+            .map(|it| it.2.clone());
         let mut taken = MemberSet::new();
         untaken.unfit = Some(Unfit::Crowded);
-        for sum in &untaken.sums {
-            match view.take_beats_of(members, beat, sum, leave) {
+        for aggregate in &untaken.aggregates {
+            match view.take_round_blocks_of(members, round_block, aggregate, leave) {
                 Ok(new) => taken = taken.union(&new),
                 Err(Unfit::Crowded) => {}
                 Err(unfit) => {
@@ -380,7 +396,7 @@ impl Sums {
             }
         }
         if held.is_none() && !taken.is_empty() {
-            news.beats.push(beat.clone());
+            news.round_blocks.push(round_block.clone());
         }
         let signers = self.signatures.signers_of(hash).intersection(view.voters());
         let is_hopeless = matches!(untaken.unfit, Some(Unfit::Malformed | Unfit::OutOfReach));
@@ -392,39 +408,39 @@ impl Sums {
 
     /// For a new view, which has none of them.
     pub fn offer_again(&mut self) {
-        for sum in self.signatures.sums() {
-            for (hash, _) in &sum.parts {
-                self.untaken.entry(*hash).or_default().sums.push(sum.clone());
+        for aggregate in self.signatures.aggregates() {
+            for (hash, _) in &aggregate.parts {
+                self.untaken.entry(*hash).or_default().aggregates.push(aggregate.clone());
             }
         }
     }
 
-    /// As few sums as forks allow, which list those of `beats` that are here.
-    pub fn proofs(&self, beats: &Parents, crypto: &Crypto) -> Vec<CheckedSum> {
-        let mut left = BTreeMap::from_iter(beats.0.iter().cloned());
-        let (sums, mut proofs) = (self.signatures.sums(), Vec::new());
-        // A pass proves one beat of each author, so only forks take a second.
+    /// As few aggregates as forks allow, which list those of `round_blocks` that are here.
+    pub fn proofs(&self, round_blocks: &Parents, crypto: &Crypto) -> Vec<CheckedAggregate> {
+        let mut left = BTreeMap::from_iter(round_blocks.0.iter().cloned());
+        let (aggregates, mut proofs) = (self.signatures.aggregates(), Vec::new());
+        // A pass proves one round block of each author, so only forks take a second.
         loop {
-            let offer = |sum: &Arc<CheckedSum>| {
-                let proven = sum
+            let offer = |aggregate: &Arc<CheckedAggregate>| {
+                let proven = aggregate
                     .parts
                     .iter()
                     .filter_map(|(hash, it)| Some(left.get(hash)?.intersection(it)));
                 (
                     proven.fold(MemberSet::new(), |all, it| all.union(&it)),
-                    SUM_COST + sum.parts.len(),
+                    AGGREGATE_COST + aggregate.parts.len(),
                 )
             };
             let authors = left.values().fold(MemberSet::new(), |all, it| all.union(it));
-            let chosen = checking::cover(authors, &Vec::from_iter(sums.iter().map(offer)));
+            let chosen = checking::cover(authors, &Vec::from_iter(aggregates.iter().map(offer)));
             if chosen.is_empty() {
                 return totals(crypto, &proofs);
             }
-            for sum in chosen.into_iter().map(|at| &*sums[at]) {
-                for (hash, signers) in &sum.parts {
+            for aggregate in chosen.into_iter().map(|at| &*aggregates[at]) {
+                for (hash, signers) in &aggregate.parts {
                     left.entry(*hash).and_modify(|left| *left = left.difference(signers));
                 }
-                proofs.push(sum);
+                proofs.push(aggregate);
             }
         }
     }
@@ -434,8 +450,8 @@ impl Sums {
         let unread = self.unread.iter().filter(|it| it.source.peer == peer);
         let unchecked =
             self.unchecked.iter().chain(&self.aside).filter(|it| it.source.peer == peer);
-        let unread = unread.map(|it| size_of::<Unread>() + it.beats.memory_bytes());
-        unread.chain(unchecked.map(|it| memory_bytes(&it.sum, &it.bodies))).sum()
+        let unread = unread.map(|it| size_of::<Unread>() + it.round_blocks.memory_bytes());
+        unread.chain(unchecked.map(|it| memory_bytes(&it.aggregate, &it.bodies))).sum()
     }
 
     /// Drops what is unchecked from such sources, and the claims that rested on it.
@@ -461,9 +477,10 @@ pub(super) fn bodies_max(voters: usize) -> usize {
     BODIES_PER_CHECK.max(voters / KEYS_PER_BODY)
 }
 
-pub(super) fn memory_bytes(sum: &Sum, bodies: &[(Hash, Beat)]) -> usize {
-    let cargo: usize = bodies.iter().map(|(_, beat)| size_of_val(&*beat.cargo)).sum();
-    size_of::<Arrival>() + parts_bytes(&sum.parts) + size_of_val(bodies) + cargo
+pub(super) fn memory_bytes(aggregate: &Aggregate, bodies: &[(Hash, RoundBlock)]) -> usize {
+    let payload_blocks: usize =
+        bodies.iter().map(|(_, round_block)| size_of_val(&*round_block.payload_blocks)).sum();
+    size_of::<Arrival>() + parts_bytes(&aggregate.parts) + size_of_val(bodies) + payload_blocks
 }
 
 /// Roughly what it takes to hold who signed which body. One high id is four bytes on the wire, and 512 here.
@@ -482,8 +499,11 @@ pub(super) fn in_turn(view: &View<Payload>, round: Round) -> MemberSet {
 
 /// Whether it cites more unknown events than a forker or two could explain. Each costs a whole hash
 /// in every message that has the body, where a known one costs a byte.
-pub(super) fn is_fanciful(beat: &Beat, is_known: impl Fn(Place, Hash) -> bool) -> bool {
-    Place::cited_by(beat).filter(|&(place, hash)| !is_known(place, hash)).count() > 2
+pub(super) fn is_fanciful(
+    round_block: &RoundBlock,
+    is_known: impl Fn(Place, Hash) -> bool,
+) -> bool {
+    Place::cited_by(round_block).filter(|&(place, hash)| !is_known(place, hash)).count() > 2
 }
 
 /// Whether the others are short of a quorum.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
-use tidewatch_observed::{Content, Interests, Message, Sequels, Signatures};
+use tidewatch_observed::{CompactDeltas, Content, Interests, Message, Signatures};
 
 use crate::network::{Network, ring};
 use crate::{add, delete, insert, remove, seeds, set};
@@ -54,35 +54,38 @@ fn assert_level_after(network: &mut Network, seconds: f64) {
 fn an_urgent_update_costs_less_than_a_signature_however_large_its_cell() {
     let mut network = fleet(0);
     let (bytes, before) =
-        (network.nodes[VESSEL].bulletin_bytes, network.nodes[VESSEL].replica.progress());
+        (network.nodes[VESSEL].urgent_delta_bytes, network.nodes[VESSEL].replica.progress());
     let updates = chatter(&mut network, 60);
     assert_level_after(&mut network, 2.0);
     let (vessel, after) = (&network.nodes[VESSEL], network.nodes[VESSEL].replica.progress());
-    let each = (vessel.bulletin_bytes - bytes) / updates;
+    let each = (vessel.urgent_delta_bytes - bytes) / updates;
     assert!(each < 64, "{each} bytes");
     assert_eq!((after.runs, after.patches, after.refused_runs), (before.runs, before.patches, 0));
 }
 
 #[test]
-fn a_feed_that_alters_or_drops_sequels_costs_only_time() {
+fn a_feed_that_alters_or_drops_compact_deltas_costs_only_time() {
     let tricks: [fn(&mut Message); 4] = [
         |it| {
-            if let Message::Sequels(it @ Sequels { signatures: Signatures::Together(_), .. }) = it {
+            if let Message::CompactDeltas(
+                it @ CompactDeltas { signatures: Signatures::Together(_), .. },
+            ) = it
+            {
                 *it.packed.last_chunk_mut::<2>().map(|it| &mut it[0]).unwrap() ^= 2
             }
         },
         |it| {
-            if let Message::Sequels(it) = it {
+            if let Message::CompactDeltas(it) = it {
                 it.number += 1
             }
         },
         |it| {
-            if let Message::Sequels(it) = it {
+            if let Message::CompactDeltas(it) = it {
                 it.packed.truncate(it.packed.len() / 2)
             }
         },
         |it| {
-            if let Message::Sequels(it) = it {
+            if let Message::CompactDeltas(it) = it {
                 it.signatures = Signatures::Each(Vec::new())
             }
         },

@@ -1,4 +1,4 @@
-//! A platform's word on isolation, and the retraction that it must name.
+//! A platform's report on isolation, and the retraction that it must name.
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
@@ -18,7 +18,7 @@ fn retract(fleet: &mut Fleet) -> Option<u64> {
 }
 
 #[test]
-fn a_word_counts_only_if_it_names_the_last_retraction() {
+fn a_report_counts_only_if_it_names_the_last_retraction() {
     let (mut fleet, ..) = Fleet::at_work();
     let (first, last) = (retract(&mut fleet), retract(&mut fleet));
     for after in [None, first, last.map(|it| it + 1)] {
@@ -44,7 +44,7 @@ fn a_platform_retracts_its_own_reading_of_a_name_though_the_first_is_anothers() 
 }
 
 #[test]
-fn a_word_that_comes_with_its_retraction_is_no_permit() {
+fn a_report_that_comes_with_its_retraction_is_no_permit() {
     let (mut fleet, id, _) = Fleet::at_work();
     let yes = fleet.sign(PLATFORM, Isolation { lockout: id, after: None, source: None });
     let no = fleet.sign(PLATFORM, retraction("T002"));
@@ -62,7 +62,7 @@ fn a_retraction_neither_expires_nor_can_be_withdrawn() {
 }
 
 #[test]
-fn a_retraction_from_before_a_lockout_holds_until_a_word_under_it() {
+fn a_retraction_from_before_a_lockout_holds_until_a_report_under_it() {
     let mut fleet = Fleet::with(&founding());
     retract(&mut fleet);
     for is_barred in [true, false] {
@@ -94,7 +94,7 @@ fn a_retraction_holds_for_the_next_lockout_under_every_spelling() {
 }
 
 #[test]
-fn the_word_of_a_platform_that_can_no_longer_take_it_back_is_void() {
+fn the_report_of_a_platform_that_can_no_longer_take_it_back_is_void() {
     let (mut fleet, ..) = Fleet::at_work();
     isolate(&mut fleet, None).unwrap();
     let member = fleet
@@ -109,8 +109,8 @@ fn the_word_of_a_platform_that_can_no_longer_take_it_back_is_void() {
     assert_eq!(fleet.live().retraction, Some(fleet.ledger.position()));
 }
 
-/// With a crew on T003, which needs the word of member 1.
-fn awaiting_a_word() -> (Fleet, Hash) {
+/// With a crew on T003, which needs the isolation report of member 1.
+fn awaiting_a_report() -> (Fleet, Hash) {
     let mut rows = founding();
     rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", true) });
     let mut fleet = Fleet::with(&rows);
@@ -119,11 +119,11 @@ fn awaiting_a_word() -> (Fleet, Hash) {
     (fleet, id)
 }
 
-/// A plant retains its word, and its bridge gives that as soon as it can.
+/// A plant retains its isolation report, and its bridge gives that as soon as it can.
 #[test]
-fn a_word_from_before_a_removal_does_not_count_after_a_readmission() {
+fn a_report_from_before_a_removal_does_not_count_after_a_readmission() {
     for was_retracted in [false, true] {
-        let (mut fleet, id) = awaiting_a_word();
+        let (mut fleet, id) = awaiting_a_report();
         was_retracted.then(|| fleet.decide(1, retraction("T003")).unwrap());
         let word =
             |fleet: &Fleet| Isolation { lockout: id, after: fleet.live().retraction, source: None };
@@ -139,7 +139,7 @@ fn a_word_from_before_a_removal_does_not_count_after_a_readmission() {
 
 #[test]
 fn the_removal_of_another_member_is_no_retraction() {
-    let (mut fleet, _) = awaiting_a_word();
+    let (mut fleet, _) = awaiting_a_report();
     fleet.enact(Act::Remove { member: "p003".into() }).unwrap();
     assert_eq!(fleet.live().retraction, None);
 }

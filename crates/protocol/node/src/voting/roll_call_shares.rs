@@ -1,8 +1,8 @@
-//! How many bytes of each member's words are passed on.
+//! How many bytes of each member's messages are passed on.
 //!
-//! Every word goes to every node, and one that answers a whole fleet by name is kilobytes long. So
-//! there is one rate for all, of which each member has an even share, however many of them lie. An
-//! honest member keeps within its own, and says the same in fewer, fuller words.
+//! Every message goes to every node, and one that answers a whole fleet by name is kilobytes long.
+//! So there is one rate for all, of which each member has an even share, however many of them lie.
+//! An honest member keeps within its own, and says the same in fewer, fuller messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,22 +10,24 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, codec};
 use tidewatch_mesh::Allowance;
 
-use super::roll_call::Word;
+use super::roll_call::RollCallMessage;
 
 /// For the whole roster: an eighth of the usual link.
 const BYTES_S: f64 = 32.0 * 1024.0;
-/// For each member, however many there are: a short word as often as one is ever said.
+/// For each member, however many there are: a short message as often as one is ever said.
 const BYTES_S_MIN: f64 = 48.0;
-/// How far ahead of its share a member may be: some short words, and two that answer everyone by name.
+/// How far ahead of its share a member may be: some short messages, and two that answer everyone by
+/// name.
 const BURST_BYTES: usize = 4096;
 const BURST_BYTES_PER_MEMBER: usize = 16;
 /// An author stops at this much of that, so that no delay on the way puts it over.
 const SPOKEN_MAX: f64 = 0.75;
-/// An offer does not say how long its words are, so many may be fetched on the last of a share. They
-/// are paid for afterwards, up to this far ahead.
+/// An offer does not say how long its messages are, so many may be fetched on the last of a share.
+/// They are paid for afterwards, up to this far ahead.
 const DEBT_MAX: Duration = Duration::from_secs(600);
 
-/// How a word came. Each has a share of its own, or whoever replayed a member's words could silence it.
+/// How a message came. Each has a share of its own, or whoever replayed a member's messages could
+/// silence it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Way {
     /// From its author. Only these are pushed on, and the others are only offered.
@@ -36,9 +38,9 @@ pub(crate) enum Way {
 }
 
 #[derive(Default)]
-pub(crate) struct WordShares(BTreeMap<(MemberId, Way), Allowance>);
+pub(crate) struct RollCallShares(BTreeMap<(MemberId, Way), Allowance>);
 
-impl WordShares {
+impl RollCallShares {
     pub fn allow(&self, now: Duration, share: (MemberId, Way), members: usize) -> bool {
         self.used(now, share, members) < 1.0
     }
@@ -47,12 +49,17 @@ impl WordShares {
         self.used(now, (me, Way::Direct), members) < SPOKEN_MAX
     }
 
-    /// Charges a verified word in full, and says whether any of its share was left for it.
-    pub fn take(&mut self, now: Duration, (word, way): (&Word, Way), members: usize) -> bool {
-        let is_allowed = self.allow(now, (word.author, way), members);
-        let share = self.0.entry((word.author, way)).or_default();
+    /// Charges a verified message in full, and says whether any of its share was left for it.
+    pub fn take(
+        &mut self,
+        now: Duration,
+        (message, way): (&RollCallMessage, Way),
+        members: usize,
+    ) -> bool {
+        let is_allowed = self.allow(now, (message.author, way), members);
+        let share = self.0.entry((message.author, way)).or_default();
         if is_allowed || (way != Way::Direct && share.debt(now) < DEBT_MAX) {
-            let cost = codec::encoded_len(word) as f64 / bytes_s(members);
+            let cost = codec::encoded_len(message) as f64 / bytes_s(members);
             share.spend(now, Duration::from_secs_f64(cost));
         }
         is_allowed
@@ -79,9 +86,9 @@ mod tests {
 
     const MEMBERS: usize = 480;
 
-    fn answering_everyone(author: u16) -> Word {
+    fn answering_everyone(author: u16) -> RollCallMessage {
         let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: [20; 5] };
-        Word {
+        RollCallMessage {
             author: MemberId(author),
             serial: 0,
             call: None,
@@ -95,11 +102,12 @@ mod tests {
 
     #[test]
     fn a_third_of_the_fleet_gets_a_third_of_the_rate_and_takes_nothing_from_the_rest() {
-        let (mut shares, mut bytes) = (WordShares::default(), 0);
-        let words = Vec::from_iter((1..160).map(answering_everyone));
+        let (mut shares, mut bytes) = (RollCallShares::default(), 0);
+        let messages = Vec::from_iter((1..160).map(answering_everyone));
         for second in 0..1200 {
             let now = Duration::from_secs(second);
-            let taken = words.iter().filter(|word| shares.take(now, (word, Way::Direct), MEMBERS));
+            let taken =
+                messages.iter().filter(|message| shares.take(now, (message, Way::Direct), MEMBERS));
             let taken: usize = taken.map(codec::encoded_len).sum();
             bytes += if second < 200 { 0 } else { taken };
         }
@@ -108,9 +116,9 @@ mod tests {
     }
 
     #[test]
-    fn replaying_a_members_words_does_not_silence_it() {
-        let (mut shares, word) = (WordShares::default(), answering_everyone(0));
-        while shares.take(Duration::ZERO, (&word, Way::Passed), MEMBERS) {}
-        assert!(shares.take(Duration::ZERO, (&word, Way::Direct), MEMBERS));
+    fn replaying_a_members_roll_call_messages_does_not_silence_it() {
+        let (mut shares, message) = (RollCallShares::default(), answering_everyone(0));
+        while shares.take(Duration::ZERO, (&message, Way::Passed), MEMBERS) {}
+        assert!(shares.take(Duration::ZERO, (&message, Way::Direct), MEMBERS));
     }
 }

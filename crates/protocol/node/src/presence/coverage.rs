@@ -1,11 +1,13 @@
-//! One turbine's *watch*: the evidence that no NOT isolated of it can have been missed since its word.
+//! One turbine's *coverage record*: the evidence that no NOT isolated of it can have been missed
+//! since its report.
 //!
-//! The watch lists every bridge that has reported the turbine. Nothing tells which of them would bring a
-//! `false`, so a word rests on them all. The word has a *link* to each bridge, which names the connection
-//! through which that bridge was listening. The word stands only while each bridge still reports that connection.
+//! The coverage record lists every bridge that has reported the turbine. Nothing tells which of
+//! them would bring a `false`, so an isolation report rests on them all. The report has a *link* to
+//! each bridge, which names the connection through which that bridge was listening. The report
+//! stands only while each bridge still reports that connection.
 //!
-//! A plant's fresh `true` links the word to every bridge that is listening now. A word by hand does the same,
-//! and also retires the bridges that have stopped reporting.
+//! A plant's fresh `true` links the report to every bridge that is listening now. A manual report
+//! does the same, and also retires the bridges that have stopped reporting.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,9 +27,9 @@ impl<T: Fn(&Listener) -> Option<Hearing>> Reports for T {}
 
 type Links = BTreeMap<Listener, Link>;
 
-/// The default has no word, so a watch that is missing stands by nothing.
+/// The default has no isolation report, so a coverage record that is missing stands by nothing.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Watch {
+pub(super) struct Coverage {
     pub ended: Option<Ended>,
     /// Only the keys count. The decision log's layout has a link beside each.
     listeners: Links,
@@ -35,35 +37,37 @@ pub(super) struct Watch {
     pub misses_a_bridge: bool,
     /// Its plant's last `false` still counted against a proving. So it does for a while after a restart.
     pub was_contradicted: bool,
-    word: Option<Word>,
+    isolation_report: Option<CoveredReport>,
 }
 
 /// Each takes more to answer than the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Ended {
-    /// Only logs up to disk 10 hold these two, which [`Watch::restarted`] drops.
+    /// Only logs up to disk 10 hold these two, which [`Coverage::restarted`] drops.
     FormerlyUnheard,
     FormerlyUnrecorded,
-    /// A NOT isolated was heard, and the order may lack it. Only a word that is granted answers it.
+    /// A NOT isolated was heard, and the order may lack it. Only a report that is granted answers
+    /// it.
     Retracted,
     /// A person's NOT isolated may have been lost under this lockout, or under any while the node has
-    /// yet to be live. No plant overrules a person, so only a word by hand answers it.
+    /// yet to be live. No plant overrules a person, so only a manual report answers it.
     Lost(Option<Hash>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Word {
+struct CoveredReport {
     lockout: Hash,
     links: Links,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Link {
-    /// A bridge that is new since the word has until this uptime to connect.
+    /// A bridge that is new since the isolation report has until this uptime to connect.
     Awaited(Duration),
     /// Only logs up to disk 10 hold this, for a bridge that had no connection. It counts as broken.
     FormerlyDeaf,
-    /// The bridge was listening at a word by hand, and its plant was quiet. The bridge must keep that connection.
+    /// The bridge was listening at a manual report, and its plant was quiet. The bridge must keep
+    /// that connection.
     Quiet(u32),
     /// The bridge must keep this connection, and go on hearing its plant.
     Through(u32),
@@ -71,8 +75,8 @@ enum Link {
 }
 
 impl Link {
-    /// For a word that is given now. A bridge whose plant says "not isolated" will retract that word, but may be
-    /// slower than the order.
+    /// For a report that is given now. A bridge whose plant says "not isolated" will retract that
+    /// report, but may be slower than the order.
     fn to(hearing: Hearing) -> Link {
         if hearing.objects {
             return Link::Broken;
@@ -102,11 +106,11 @@ impl Link {
     }
 }
 
-impl Watch {
+impl Coverage {
     /// For a name that could mean the turbine of any of these. It is no better than the worst.
-    pub fn worst_of<'a>(all: impl Iterator<Item = &'a Watch>) -> Option<Watch> {
-        all.map(|it| Watch { word: None, was_contradicted: false, ..it.clone() }).reduce(
-            |mut worst, other| {
+    pub fn worst_of<'a>(all: impl Iterator<Item = &'a Coverage>) -> Option<Coverage> {
+        all.map(|it| Coverage { isolation_report: None, was_contradicted: false, ..it.clone() })
+            .reduce(|mut worst, other| {
                 worst.ended = match (worst.ended, other.ended) {
                     (Some(Ended::Lost(_)), Some(Ended::Lost(_))) => Some(Ended::Lost(None)),
                     (one, other) => one.max(other),
@@ -114,26 +118,30 @@ impl Watch {
                 worst.misses_a_bridge |= other.misses_a_bridge;
                 worst.listeners.extend(other.listeners);
                 worst
-            },
-        )
+            })
     }
 
-    /// How long ago its source was heard, if the platform can stand by its word for this lockout.
+    /// How long ago its source was heard, if the platform can stand by its isolation report for
+    /// this lockout.
     pub fn vouch(&self, lockout: Hash, reports: &impl Reports) -> Result<Duration, Doubt> {
-        let word = match (self.ended, self.word.as_ref().filter(|it| it.lockout == lockout)) {
-            (Some(Ended::Retracted), _) => return Err(Doubt::PlantSilent),
-            (Some(_), _) | (_, None) => return Err(Doubt::DiskLost),
-            _ if self.misses_a_bridge => return Err(Doubt::BridgeSilent),
-            (None, Some(word)) => word,
-        };
-        let heard = word.links.iter().map(|(listener, link)| Some(link.vouch(reports(listener)?)));
+        let isolation_report =
+            match (self.ended, self.isolation_report.as_ref().filter(|it| it.lockout == lockout)) {
+                (Some(Ended::Retracted), _) => return Err(Doubt::PlantSilent),
+                (Some(_), _) | (_, None) => return Err(Doubt::DiskLost),
+                _ if self.misses_a_bridge => return Err(Doubt::BridgeSilent),
+                (None, Some(isolation_report)) => isolation_report,
+            };
+        let heard = isolation_report
+            .links
+            .iter()
+            .map(|(listener, link)| Some(link.vouch(reports(listener)?)));
         let heard: Vec<_> = heard.collect::<Option<_>>().ok_or(Doubt::BridgeSilent)?;
         let longest = heard.into_iter().try_fold(Duration::ZERO, |most, it| Some(most.max(it?)));
         longest.ok_or(Doubt::PlantSilent)
     }
 
     pub fn end(&mut self, why: Ended) {
-        self.word = None;
+        self.isolation_report = None;
         self.ended = self.ended.filter(|_| !matches!(why, Ended::Lost(_))).max(Some(why));
     }
 
@@ -147,7 +155,7 @@ impl Watch {
             }
             self.add(now, listener, reports);
         }
-        let link = self.word.as_mut().and_then(|it| it.links.get_mut(listener));
+        let link = self.isolation_report.as_mut().and_then(|it| it.links.get_mut(listener));
         if let Some((link, hearing)) = link.zip(reports(listener)) {
             *link = link.follow(now, hearing);
         }
@@ -159,7 +167,7 @@ impl Watch {
         let any = Listener { bridge: listener.bridge.clone(), turbine: ANY_TURBINE.into() };
         self.listeners.remove(&any);
         self.listeners.insert(listener.clone(), Link::Broken);
-        if let Some(Word { links, .. }) = &mut self.word {
+        if let Some(CoveredReport { links, .. }) = &mut self.isolation_report {
             let holds = |link: Link| reports(&any).and_then(|it| link.vouch(it)).is_some();
             let link = match links.remove(&any).is_none_or(holds) {
                 true => Link::Awaited(now + REPORT_COUNTS_FOR),
@@ -170,16 +178,22 @@ impl Watch {
         if self.listeners.len() > NAMED_LISTENERS_MAX {
             self.misses_a_bridge |= self.listeners.keys().any(|it| reports(it).is_none());
             self.listeners.retain(|it, _| reports(it).is_some());
-            self.word.iter_mut().for_each(|it| it.links.retain(|it, _| reports(it).is_some()));
+            self.isolation_report
+                .iter_mut()
+                .for_each(|it| it.links.retain(|it, _| reports(it).is_some()));
         }
     }
 
     /// A person has made sure of the turbine, so no earlier gap matters. A bridge that reports and is not
     /// listening would miss the plant's next `false`, so its link is broken from the start.
-    pub fn said_by_hand(&self, lockout: Hash, reports: &impl Reports) -> Watch {
+    pub fn said_by_hand(&self, lockout: Hash, reports: &impl Reports) -> Coverage {
         let link = |it: &Listener| Some((it.clone(), Link::to(reports(it)?)));
         let links = Links::from_iter(self.listeners().filter_map(link));
-        Watch { listeners: links.clone(), word: Some(Word { lockout, links }), ..Watch::default() }
+        Coverage {
+            listeners: links.clone(),
+            isolation_report: Some(CoveredReport { lockout, links }),
+            ..Coverage::default()
+        }
     }
 
     /// The plant has said "isolated" through this connection.
@@ -188,7 +202,7 @@ impl Watch {
         lockout: Hash,
         (listener, connection): (&Listener, u32),
         reports: &impl Reports,
-    ) -> Watch {
+    ) -> Coverage {
         let mut next = self.clone();
         next.ended.take_if(|it| *it == Ended::Retracted);
         next.listeners.retain(|it, _| {
@@ -202,22 +216,28 @@ impl Watch {
         {
             Some(connection) => Link::Through(connection),
             None => {
-                let word = self.word.as_ref().filter(|word| word.lockout == lockout);
-                word.and_then(|word| word.links.get(it).copied()).unwrap_or(Link::Broken)
+                let isolation_report = self
+                    .isolation_report
+                    .as_ref()
+                    .filter(|isolation_report| isolation_report.lockout == lockout);
+                isolation_report
+                    .and_then(|isolation_report| isolation_report.links.get(it).copied())
+                    .unwrap_or(Link::Broken)
             }
         };
         let mut links = Links::from_iter(next.listeners().map(|it| (it.clone(), afresh(it))));
         links.insert(listener.clone(), Link::Through(connection));
-        Watch { word: Some(Word { lockout, links }), ..next }
+        Coverage { isolation_report: Some(CoveredReport { lockout, links }), ..next }
     }
 
-    /// For the watch of a word that is still pending when an earlier word is granted. What that word has answered
-    /// must not come back with this one. Both watches have taken the same news since they were opened.
-    pub fn follow_on_from(&mut self, granted: &Watch) {
+    /// For the coverage record of an isolation report that is still pending when an earlier report
+    /// is granted. What that report has answered must not come back with this one. Both coverage
+    /// records have taken the same news since they were opened.
+    pub fn follow_on_from(&mut self, granted: &Coverage) {
         if !granted.misses_a_bridge {
             let is_kept = |it: &Listener| granted.listeners.contains_key(it);
             self.listeners.retain(|it, _| is_kept(it));
-            self.word.iter_mut().for_each(|it| it.links.retain(|it, _| is_kept(it)));
+            self.isolation_report.iter_mut().for_each(|it| it.links.retain(|it, _| is_kept(it)));
             self.misses_a_bridge = false;
         }
         self.ended.take_if(|it| matches!(it, Ended::Lost(_)) && !granted.is_lost());
@@ -232,7 +252,8 @@ impl Watch {
         self.naming().filter_map(confirms).collect()
     }
 
-    /// Takes the word of each plant that is [confirming](Watch::confirming) this lockout.
+    /// Takes the isolation report of each plant that is [confirming](Coverage::confirming) this
+    /// lockout.
     pub fn renew(&mut self, lockout: Hash, reports: &impl Reports) {
         if self.ended.is_none() {
             for (listener, connection) in self.confirming(lockout, reports) {
@@ -242,7 +263,7 @@ impl Watch {
     }
 
     /// Takes the turbine's lockout in a ledger that is current. A lost disk counts against that lockout alone,
-    /// since each later lockout needs a word of its own.
+    /// since each later lockout needs an isolation report of its own.
     pub fn review(&mut self, live: Option<Hash>) {
         if let Some(Ended::Lost(under)) = self.ended {
             let under = live.filter(|_| under.is_none_or(|it| live == Some(it)));
@@ -250,12 +271,12 @@ impl Watch {
         }
     }
 
-    /// For a watch that is read from the log. Uptimes of an earlier start mean nothing.
-    pub fn restarted(mut self) -> Watch {
+    /// For a coverage record that is read from the log. Uptimes of an earlier start mean nothing.
+    pub fn restarted(mut self) -> Coverage {
         if self.ended.take_if(|it| *it < Ended::Retracted).is_some() {
-            self.word = None;
+            self.isolation_report = None;
         }
-        let links = self.word.iter_mut().flat_map(|it| it.links.values_mut());
+        let links = self.isolation_report.iter_mut().flat_map(|it| it.links.values_mut());
         links.filter(|it| matches!(it, Link::Awaited(_))).for_each(|it| *it = Link::Broken);
         self
     }
@@ -264,8 +285,8 @@ impl Watch {
         matches!(self.ended, Some(Ended::Lost(_)))
     }
 
-    pub fn has_a_word(&self) -> bool {
-        self.word.is_some()
+    pub fn has_a_report(&self) -> bool {
+        self.isolation_report.is_some()
     }
 
     pub fn listeners(&self) -> impl Iterator<Item = &Listener> {

@@ -1,16 +1,17 @@
-//! Bulletins that go on from the last ones on their link, in a quarter of the bytes.
+//! Urgent deltas that go on from the last ones on their link, in a quarter of the bytes.
 //!
-//! A *sequel* has only the [`Edits`] since the excerpt that its reader was last sent. Both ends of the link also keep
-//! a *context*: each member's write that was last named there, since many authors' tombstones name the same few.
-//! Messages are numbered, so a reader that has missed one knows, and subscribes again. That empties the context.
+//! A *compact delta* has only the [`Edits`] since the urgent snapshot that its reader was last
+//! sent. Both ends of the link also keep a *context*: each member's write that was last named
+//! there, since many authors' tombstones name the same few. Messages are numbered, so a reader that
+//! has missed one knows, and subscribes again. That empties the context.
 //!
 //! ```text
-//! sequel    = author, its base's batches since its last sequel, its own since that, edits, count, tombstone...
+//! compact delta    = author, its base's batches since its last compact delta, its own since that, edits, count, tombstone...
 //! tombstone = author * 8 + flags, [stream], [batches since, nonce], [what it takes]
 //! ```
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{HalfAggregate, MEMBERS_MAX, MemberId, Signature, StartId};
+use tidewatch_fleet::{HalfAggregate, IncarnationId, MEMBERS_MAX, MemberId, Signature};
 
 use crate::state::Flaw;
 use crate::state::edits::Edits;
@@ -24,7 +25,7 @@ const HAS_WRITE: u64 = 2;
 const HAS_TAKES: u64 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Sequel {
+pub struct CompactDelta {
     pub author: MemberId,
     pub after: u64,
     pub sequence: u64,
@@ -33,7 +34,7 @@ pub struct Sequel {
 
 /// At most one of each author.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sequels {
+pub struct CompactDeltas {
     /// How many came before it in its context.
     pub number: u64,
     #[serde(with = "serde_bytes")]
@@ -51,11 +52,11 @@ pub enum Signatures {
 #[derive(Debug, Default)]
 pub struct Context {
     messages: u64,
-    /// By member: where its last sequel led, and its write that was last named.
+    /// By member: where its last compact delta led, and its write that was last named.
     members: Vec<(u64, Dot)>,
 }
 
-impl Sequel {
+impl CompactDelta {
     /// About what it takes on the wire.
     pub fn bytes(&self) -> usize {
         size_of::<Signature>() + self.edits.packed.len() + 6 * self.edits.tombstones.len()
@@ -63,9 +64,13 @@ impl Sequel {
 }
 
 impl Context {
-    pub fn pack(&mut self, sequels: &[Sequel], signatures: Signatures) -> Sequels {
+    pub fn pack(
+        &mut self,
+        compact_deltas: &[CompactDelta],
+        signatures: Signatures,
+    ) -> CompactDeltas {
         let mut to = Vec::with_capacity(1024);
-        for Sequel { author, after, sequence, edits } in sequels {
+        for CompactDelta { author, after, sequence, edits } in compact_deltas {
             to.uint(author.0.into());
             to.uint(after.wrapping_sub(std::mem::replace(&mut self.of(*author).0, *sequence)));
             to.uint(sequence.wrapping_sub(*after));
@@ -73,27 +78,32 @@ impl Context {
             to.list(&edits.tombstones, |it, to| self.pack_tombstone(*it, to));
         }
         self.messages += 1;
-        Sequels { number: self.messages - 1, packed: to, signatures }
+        CompactDeltas { number: self.messages - 1, packed: to, signatures }
     }
 
     /// After an error, only a message that begins a context can be read.
-    pub fn unpack(&mut self, message: &Sequels) -> Result<Vec<Sequel>, Flaw> {
+    pub fn unpack(&mut self, message: &CompactDeltas) -> Result<Vec<CompactDelta>, Flaw> {
         if message.number == 0 {
             self.members.clear();
         } else if message.number != std::mem::take(&mut self.messages) {
             return Err(Flaw::Malformed);
         }
-        let (mut from, mut sequels) = (Unpack(&message.packed), Vec::new());
+        let (mut from, mut compact_deltas) = (Unpack(&message.packed), Vec::new());
         while !from.is_empty() {
             let author = MemberId(from.narrow()?);
             let after = self.of(author).0.wrapping_add(from.uint()?);
             let (sequence, packed) = (after.wrapping_add(from.uint()?), from.chunk()?.to_vec());
             self.of(author).0 = sequence;
             let tombstones = from.list(|from| self.unpack_tombstone(from))?;
-            sequels.push(Sequel { author, after, sequence, edits: Edits { packed, tombstones } });
+            compact_deltas.push(CompactDelta {
+                author,
+                after,
+                sequence,
+                edits: Edits { packed, tombstones },
+            });
         }
         self.messages = message.number + 1;
-        Ok(sequels)
+        Ok(compact_deltas)
     }
 
     fn pack_tombstone(&mut self, (Tag { author, dot }, takes): (Tag, Takes), to: &mut Vec<u8>) {
@@ -119,7 +129,7 @@ impl Context {
         let author = MemberId((head >> 3).try_into().map_err(|_| Flaw::Malformed)?);
         let dot = &mut self.of(author).1;
         if head & HAS_STREAM != 0 {
-            dot.place.start = StartId(from.word()?);
+            dot.place.start = IncarnationId(from.word()?);
         }
         if head & HAS_WRITE != 0 {
             dot.place.sequence = dot.place.sequence.wrapping_add_signed(from.int()?);
@@ -132,7 +142,7 @@ impl Context {
     /// A liar may name a member that can't exist. Those share a place, at both ends alike.
     fn of(&mut self, member: MemberId) -> &mut (u64, Dot) {
         let at = member.index().min(MEMBERS_MAX);
-        let unnamed = Dot { place: Place { start: StartId(0), sequence: 0 }, nonce: 0 };
+        let unnamed = Dot { place: Place { start: IncarnationId(0), sequence: 0 }, nonce: 0 };
         self.members.resize(self.members.len().max(at + 1), (0, unnamed));
         &mut self.members[at]
     }

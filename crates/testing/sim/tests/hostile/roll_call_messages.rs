@@ -1,4 +1,4 @@
-//! Liars against the words of a roll call. All times are simulated.
+//! Liars against the roll-call messages. All times are simulated.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,25 +9,29 @@ use tidewatch_fleet::{
     Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Signature, codec, trial,
 };
 use tidewatch_node::sync::Want;
-use tidewatch_node::wire::{Answer, Call, Crowd, Message, Note, NoteId, Word};
+use tidewatch_node::wire::{Answer, Call, Crowd, Message, Note, NoteId, RollCallMessage};
 use tidewatch_node::{Effect, Input};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 const LIAR: usize = 1;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// The words that reach a host. With `is_deaf` its node gets neither those nor any event.
-fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<Word>> {
+/// The roll-call messages that reach a host. With `is_deaf` its node gets neither those nor any
+/// event.
+fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<RollCallMessage>> {
     let (tell, heard) = mpsc::channel();
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
         if let Input::Received { bytes, .. } = &input {
             let message = codec::decode(bytes).unwrap();
-            if let Message::Note(Note::Word(word)) = &message {
-                let _ = tell.send(word.clone());
+            if let Message::Note(Note::RollCallMessage(roll_call_message)) = &message {
+                let _ = tell.send(roll_call_message.clone());
             }
-            use Message::{Beats, Events, Parcel, Round};
+            use Message::{Events, Parcel, Round, RoundBlocks};
             if is_deaf
-                && matches!(message, Message::Note(_) | Beats(_) | Parcel(_) | Events(_) | Round(_))
+                && matches!(
+                    message,
+                    Message::Note(_) | RoundBlocks(_) | Parcel(_) | Events(_) | Round(_)
+                )
             {
                 return;
             }
@@ -37,17 +41,17 @@ fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<Word>
     heard
 }
 
-fn hand_over(fleet: &mut Fleet, host: usize, word: &Arc<Word>) {
+fn hand_over(fleet: &mut Fleet, host: usize, roll_call_message: &Arc<RollCallMessage>) {
     let (now, peer) = (fleet.hosts[host].clock(fleet.now()), fleet.hosts[LIAR].member);
-    let bytes = codec::encode(&Message::Note(Note::Word(word.clone())));
+    let bytes = codec::encode(&Message::Note(Note::RollCallMessage(roll_call_message.clone())));
     let input = Input::Received { peer, bytes };
     fleet.hosts[host].node_mut().unwrap().step(now, input, &mut Vec::new());
 }
 
 /// It claims the lowest floor, and answers so many crowds that do not exist.
-fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<Word> {
+fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<RollCallMessage> {
     let callers = (64..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
-    let mut word = Word {
+    let mut roll_call_message = RollCallMessage {
         author: fleet.hosts[LIAR].member,
         serial,
         call: Some(Call { tag: [1; 4], is_repeat: true, heard: MemberSet::new() }),
@@ -57,21 +61,30 @@ fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<Word> {
         attestation: None,
         signature: Signature([0; 64]),
     };
-    word.signature = fleet.crypto.sign(&trial::member_key(LIAR), Purpose::Word, word.digest());
-    Arc::new(word)
+    roll_call_message.signature =
+        fleet.crypto.sign(&trial::member_key(LIAR), Purpose::Notice, roll_call_message.digest());
+    Arc::new(roll_call_message)
 }
 
-/// The words that a host has asked for and been sent. Those that are pushed to it are lost.
-fn fetched_by(fleet: &mut Fleet, host: usize) -> Receiver<Arc<Word>> {
+/// The roll-call messages that a host has asked for and been sent. Those that are pushed to it are
+/// lost.
+fn fetched_by(fleet: &mut Fleet, host: usize) -> Receiver<Arc<RollCallMessage>> {
     let ((tell, fetched), mut asked) = (mpsc::channel(), BTreeSet::new());
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
         if let Input::Received { peer, bytes } = &input
-            && let Ok(Message::Note(Note::Word(word))) = codec::decode(bytes)
+            && let Ok(Message::Note(Note::RollCallMessage(roll_call_message))) =
+                codec::decode(bytes)
         {
-            if !asked.contains(&(*peer, Want::Note(NoteId::Word(word.author, word.serial)))) {
+            if !asked.contains(&(
+                *peer,
+                Want::Note(NoteId::RollCallMessage(
+                    roll_call_message.author,
+                    roll_call_message.serial,
+                )),
+            )) {
                 return;
             }
-            let _ = tell.send(word);
+            let _ = tell.send(roll_call_message);
         }
         let before = out.len();
         node.step(now, input, out);
@@ -101,7 +114,9 @@ fn old_answers_replayed_to_a_member_that_has_started_again_do_not_keep_out_the_n
         hand_over(&mut fleet, 0, &call);
         fleet.run(4 * SECOND)?;
     }
-    let hoard = Vec::from_iter(heard.try_iter().filter(|word| word.author.index() == 0));
+    let hoard = Vec::from_iter(
+        heard.try_iter().filter(|roll_call_message| roll_call_message.author.index() == 0),
+    );
     assert!(hoard.len() > 100, "{}", hoard.len());
 
     fleet.start(back);
@@ -109,16 +124,19 @@ fn old_answers_replayed_to_a_member_that_has_started_again_do_not_keep_out_the_n
     while fleet.audit().entry_of(&id).is_none() {
         assert!(fleet.now() < until, "the fleet is still stalled");
         for host in [0, back] {
-            hoard.iter().for_each(|word| hand_over(&mut fleet, host, word));
+            hoard
+                .iter()
+                .for_each(|roll_call_message| hand_over(&mut fleet, host, roll_call_message));
         }
         fleet.run(SECOND / 50)?;
     }
     Ok(())
 }
 
-/// In a stall, a liar gives each of its other neighbours words of its own, which they offer on.
+/// In a stall, a liar gives each of its other neighbours roll-call messages of its own, which they
+/// offer on.
 #[test]
-fn a_liar_that_claims_an_old_floor_has_its_words_fetched_only_at_its_share_of_the_rate()
+fn a_liar_that_claims_an_old_floor_has_its_roll_call_messages_fetched_only_at_its_share_of_the_rate()
 -> Result<(), Violation> {
     let mut fleet = Fleet::started(Layout::new(64, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
@@ -135,9 +153,13 @@ fn a_liar_that_claims_an_old_floor_has_its_words_fetched_only_at_its_share_of_th
         }
         fleet.run(5 * SECOND)?;
     }
-    let words = heard.try_iter().filter(|word| word.author.index() == LIAR);
-    let words = BTreeSet::from_iter(words.map(|word| (word.serial, codec::encoded_len(&*word))));
-    let (bytes, share) = (words.iter().map(|it| it.1).sum::<usize>(), 300 * 32 * 1024 / 64);
+    let roll_call_messages =
+        heard.try_iter().filter(|roll_call_message| roll_call_message.author.index() == LIAR);
+    let roll_call_messages = BTreeSet::from_iter(roll_call_messages.map(|roll_call_message| {
+        (roll_call_message.serial, codec::encoded_len(&*roll_call_message))
+    }));
+    let (bytes, share) =
+        (roll_call_messages.iter().map(|it| it.1).sum::<usize>(), 300 * 32 * 1024 / 64);
     println!("{bytes} bytes for a share of {share}");
     assert!((share / 2..share * 2).contains(&bytes), "{bytes} bytes for a share of {share}");
     Ok(())
@@ -145,8 +167,8 @@ fn a_liar_that_claims_an_old_floor_has_its_words_fetched_only_at_its_share_of_th
 
 /// The hoard stands for what a member said an hour before, when the whole fleet was calling.
 #[test]
-fn old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched() -> Result<(), Violation>
-{
+fn old_roll_call_messages_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched()
+-> Result<(), Violation> {
     let (mut fleet, author) = (Fleet::started(Layout::new(64, Profile::GEO), 1), 2);
     fleet.settle(PROMISED)?;
     fleet.hosts[LIAR].is_captured = true;
@@ -163,11 +185,17 @@ fn old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched() -> 
     let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: [20; _] };
     for earlier in 0..64 {
         let serial = said.serial.wrapping_sub(72_000 + earlier * 80);
-        let mut word =
-            Word { serial, answers: (0..64).map(answer).collect(), ..Word::clone(&said) };
-        word.signature =
-            fleet.crypto.sign(&trial::member_key(author), Purpose::Word, word.digest());
-        hand_over(&mut fleet, 0, &Arc::new(word));
+        let mut roll_call_message = RollCallMessage {
+            serial,
+            answers: (0..64).map(answer).collect(),
+            ..RollCallMessage::clone(&said)
+        };
+        roll_call_message.signature = fleet.crypto.sign(
+            &trial::member_key(author),
+            Purpose::Notice,
+            roll_call_message.digest(),
+        );
+        hand_over(&mut fleet, 0, &Arc::new(roll_call_message));
     }
     assert!(fetched_answer(&mut fleet, 1)?.is_some(), "the new word was not fetched");
     Ok(())
