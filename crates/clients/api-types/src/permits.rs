@@ -18,7 +18,7 @@ pub struct Permit {
     /// it out at `checked`. The code does not prove this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plant_heard: Option<bool>,
-    /// Their isolation report, if it rests on people's. It is void after that has lapsed.
+    /// The proving dead, if the permit rests on one. The permit is void once that has lapsed.
     pub proved_dead: Option<lockouts::ProvedDead>,
     /// When the lockout last changed.
     pub time: Time,

@@ -158,7 +158,7 @@ pub enum Command {
     ProveDead {
         #[command(flatten)]
         on: OnLockouts,
-        /// For how long people may board on your isolation report: 720 at most.
+        /// For how long people may board on this proving: 720 at most.
         #[arg(long = "for", value_name = "MINUTES")]
         minutes: u32,
         /// If it has been said to be NOT isolated: the position of that, as `tidewatch lockouts

@@ -8,15 +8,13 @@
 //! make events and bring them to `agreement`, which reads winners off them and has the ledger
 //! judge their payloads, for the `archive`.
 //!
-//! Off that path, `sync` fetches what was missed, `witness` turns a fork into an expulsion, and
-//! `freshness` says when answers may be called current. `node` owns all the parts and runs them.
+//! Off that path, `sync` fetches what was missed, `equivocation` turns a fork into an expulsion, and
+//! `time` says when answers may be called current. `node` owns all the parts and runs them.
 
 mod agreement;
 pub mod archive;
-mod echoes;
-mod fleet_clock;
+mod equivocation;
 pub mod format8;
-mod freshness;
 mod io;
 mod log;
 mod neighbours;
@@ -26,15 +24,13 @@ pub mod presence;
 mod proposals;
 mod provenance;
 mod rounds;
-mod steady_clock;
 pub mod sync;
+mod time;
 mod tuning;
 mod voting;
 pub mod wire;
-mod witness;
 
 pub use agreement::payload::{Attestation, Payload};
-pub use freshness::PROOF_WAIT;
 pub use io::{
     DATAGRAM_BYTES_MAX, EXPENDABLE, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK,
     Ticket,
@@ -47,6 +43,7 @@ pub use node::{
 pub use proposals::ProposeError;
 pub use provenance::LastDisks;
 pub use rounds::Events;
-pub use steady_clock::Skew;
 pub use tidewatch_mesh::{Capacity, Lane};
+pub use time::freshness::PROOF_WAIT;
+pub use time::steady_clock::Skew;
 pub use tuning::Tuning;

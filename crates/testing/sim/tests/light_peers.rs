@@ -23,7 +23,7 @@ const fn seconds(count: u64) -> Duration {
 }
 
 fn members() -> usize {
-    std::env::var("GUESTS_MEMBERS").map_or(48, |it| it.parse().expect("a number of members"))
+    std::env::var("LIGHT_PEERS_MEMBERS").map_or(48, |it| it.parse().expect("a number of members"))
 }
 
 /// Every vessel has this link, or else is frugal. Gives the vessels too.

@@ -190,8 +190,7 @@ pub struct Attester {
     pub key: BlsKey,
 }
 
-/// The keys and weights that this epoch's certificates are checked against, on this node's
-/// isolation report.
+/// The keys and weights that this epoch's certificates are checked against, on this node's word.
 #[utoipa::path(
     get, path = "/v1/attesters", tag = "proofs", params(Staleness),
     responses((status = OK, body = Attesters)),

@@ -110,7 +110,7 @@ pub(crate) struct Case<'a> {
 }
 
 impl<'a> Case<'a> {
-    /// Who asked, on its node's isolation report.
+    /// Who asked, as its node attests.
     fn token(&self) -> Option<String> {
         Some(format!("{} at {}", self.request.operator, self.roster.get(self.author)?.name))
     }

@@ -20,8 +20,8 @@ use tidewatch_fleet::{Now, Timestamp};
 use super::Node;
 use crate::Effect;
 use crate::archive::{Archive, Key, Task};
-use crate::fleet_clock::counted_on;
-use crate::steady_clock::LAG_MAX;
+use crate::time::fleet_clock::counted_on;
+use crate::time::steady_clock::LAG_MAX;
 
 /// A reboot loses as much of the time that was counted.
 const KEEP_EVERY: Duration = Duration::from_secs(10);

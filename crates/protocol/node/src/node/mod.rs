@@ -3,10 +3,9 @@
 mod alarm_clock;
 mod deciding;
 mod dozing;
-mod early_locks;
+mod isolation;
 mod lag;
 mod observing;
-mod old_refusals;
 mod presence;
 mod proposing;
 mod provenance;
@@ -14,21 +13,19 @@ mod proving;
 mod receiving;
 mod recovery;
 mod refounding;
-mod retracting;
 mod signing;
 mod status;
 mod syncing;
 mod timekeeping;
 mod upgrading;
 mod vouching;
-mod watching;
 mod witnessing;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use alarm_clock::Boot;
-pub use early_locks::early_lock_mark;
+pub use isolation::early_locks::early_lock_mark;
 pub use presence::{Contact, Isolation};
 pub use proposing::Known;
 use rand_chacha::ChaCha8Rng;
@@ -45,15 +42,14 @@ use tidewatch_order::{Clearance, View};
 pub use timekeeping::ClockStep;
 
 use self::alarm_clock::AlarmClock;
-use self::early_locks::EarlyLocks;
+use self::isolation::early_locks::EarlyLocks;
+use self::isolation::old_refusals::OldRefusals;
 use self::lag::Lag;
-use self::old_refusals::OldRefusals;
 use self::proving::Looked;
 use self::vouching::Vouching;
 use crate::agreement::Agreement;
 use crate::archive::Task;
-use crate::fleet_clock::FleetClock;
-use crate::freshness::Freshness;
+use crate::equivocation::Witness;
 use crate::log::Log;
 use crate::neighbours::Neighbours;
 use crate::pool::Pool;
@@ -62,10 +58,11 @@ use crate::proposals::Proposals;
 use crate::provenance::Provenance;
 use crate::rounds::{ADRIFT, Rounds, Scene};
 use crate::sync::{Syncer, is_visitor};
+use crate::time::fleet_clock::FleetClock;
+use crate::time::freshness::Freshness;
 use crate::voting::roll_call::{MESSAGE_LIFE, RollCall};
 use crate::voting::twin::TwinWatch;
 use crate::wire::{Message, Post, Summary};
-use crate::witness::Witness;
 use crate::{Effect, Input, Lane, Payload, Tuning};
 
 #[derive(Debug, Clone)]

@@ -9,7 +9,8 @@ use tidewatch_ledger::{
     Signer,
 };
 
-use super::{Node, Stage, early_locks};
+use super::isolation::early_locks;
+use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::{Entrusted, Verified};
 use crate::rounds::has_burst;

@@ -7,8 +7,8 @@ use tidewatch_order::{Checked, Order, PayloadBlock};
 
 use super::{Node, Stage};
 use crate::agreement::Agreement;
-use crate::freshness::{Footing, Proofs};
-use crate::steady_clock::LAG_MAX;
+use crate::time::freshness::{Footing, Proofs};
+use crate::time::steady_clock::LAG_MAX;
 use crate::tuning::HEARTBEAT;
 use crate::wire::{Message, Post, Unrouted};
 use crate::{Effect, Lane, Payload};

@@ -10,22 +10,22 @@ use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
-use super::old_refusals::OldRefusals;
-use super::watching::coverages_at_start;
+use super::isolation::coverage::coverages_at_start;
+use super::isolation::old_refusals::OldRefusals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
 use crate::archive::{Archive, Report, Task};
-use crate::freshness::Freshness;
+use crate::equivocation::Witness;
 use crate::log::Log;
 use crate::presence::Presence;
 use crate::proposals::Proposals;
 use crate::provenance::Verdict;
 use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
+use crate::time::freshness::Freshness;
 use crate::voting::roll_call::{RollCall, first_serial};
 use crate::voting::twin::TwinWatch;
-use crate::witness::Witness;
 use crate::{Effect, Record, Recovered, StartError, Store};
 
 impl Node {

@@ -22,8 +22,8 @@ use tidewatch_ledger::{
 use super::Node;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
+use crate::equivocation::evidence_in;
 use crate::proposals::forward_of;
-use crate::witness::evidence_in;
 use crate::{Record, Store, first_record};
 
 /// No roster is so long.

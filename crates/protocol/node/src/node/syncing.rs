@@ -7,7 +7,7 @@ use tidewatch_ledger::Chain;
 use tidewatch_mesh::{Owed, Path};
 
 use super::Node;
-use super::old_refusals::OldRefusals;
+use super::isolation::old_refusals::OldRefusals;
 use crate::Effect;
 use crate::archive::{Report, Task};
 use crate::rounds::DIRECT_MEMBERS_MAX;

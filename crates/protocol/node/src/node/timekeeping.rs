@@ -8,7 +8,7 @@ use tidewatch_observed::FleetTime;
 
 use super::Node;
 use crate::Skew;
-use crate::steady_clock::LEAD_MAX;
+use crate::time::steady_clock::LEAD_MAX;
 
 /// A wall clock that is far from the time which the fleet keeps.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -17,7 +17,7 @@ use tidewatch_observed::{Notice, Report};
 
 use super::Node;
 use crate::Effect;
-use crate::witness::{PATIENCE, wait_for_turn};
+use crate::equivocation::{PATIENCE, wait_for_turn};
 
 const _: () = assert!(BRANCHES_MAX <= VOUCHED_SNAPSHOTS_MAX);
 

@@ -1,4 +1,4 @@
-//! What the node does about forks: it lends the [`Witness`](crate::witness) its parts, and proposes
+//! What the node does about forks: it lends the [`Witness`](crate::equivocation) its parts, and proposes
 //! to expel whoever that convicts.
 
 use tidewatch_fleet::{Evidence, MemberSet, Now};
@@ -8,8 +8,8 @@ use super::Node;
 use crate::Effect;
 use crate::agreement::Agreement;
 use crate::archive::Task;
+use crate::equivocation::{Expulsions, Inquiry, evidence_in, is_needless};
 use crate::wire::Post;
-use crate::witness::{Expulsions, Inquiry, evidence_in, is_needless};
 
 impl Node {
     pub(super) fn inquiry(&mut self, now: Now) -> Inquiry<'_> {

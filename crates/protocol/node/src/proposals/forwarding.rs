@@ -14,8 +14,8 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Standing};
 use tidewatch_ledger::{Decision, Forward, Ledger, Proposal};
 
 use crate::agreement::Agreement;
+use crate::equivocation::{PATIENCE, wait_for_turn};
 use crate::pool::Pool;
-use crate::witness::{PATIENCE, wait_for_turn};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A forward gets most kinds refused, so their author first has as long as any node may take to return.

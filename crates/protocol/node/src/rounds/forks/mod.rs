@@ -4,7 +4,7 @@
 //! `disputes` fetch the payload block that loses, and `rumours` pass on what nothing cites.
 //! Aggregates are compared where gossip keeps them, and `headers` here. `pairs` make the proof
 //! against many forkers a short one. Older rounds, and the way from a proof to an expulsion, are
-//! the `witness`'s.
+//! left to `equivocation`.
 
 mod disputes;
 mod evidence_item;

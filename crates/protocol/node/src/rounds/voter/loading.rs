@@ -15,8 +15,8 @@ use super::proposal_window::{RUSH, RUSH_WITHIN};
 use super::underway::{Forecast, Underway, nonces_underway};
 use super::{Voter, expulsions};
 use crate::Payload;
+use crate::equivocation::lapses_with;
 use crate::pool::Pool;
-use crate::witness::lapses_with;
 
 /// For the lengths of a load's parts to grow in.
 const SLACK_BYTES: usize = 8;

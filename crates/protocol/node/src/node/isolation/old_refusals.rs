@@ -12,15 +12,15 @@
 use tidewatch_fleet::{Now, Rules};
 use tidewatch_ledger::{Decision, Request, Retracted};
 
-use super::{Node, State};
 use crate::Effect;
 use crate::archive::{REFUSAL_STANDS_FOR, Refused, Search, Task};
+use crate::node::{Node, State};
 use crate::presence::platform_of;
 
 /// The first that grant every member's NOT isolated.
 const GRANTING_RULES: Rules = 8;
 
-pub(super) enum OldRefusals {
+pub(in crate::node) enum OldRefusals {
     Unsought,
     Searching(Box<Search>),
     WithTheArchive,
@@ -35,12 +35,12 @@ impl OldRefusals {
 
 impl Node {
     /// Whether older rules may have refused a NOT isolated that this node has yet to repeat.
-    pub(super) fn may_owe_old_refusals(&self) -> bool {
+    pub(in crate::node) fn may_owe_old_refusals(&self) -> bool {
         !matches!(self.old_refusals, OldRefusals::Settled)
             && self.ledger().roster().rules >= GRANTING_RULES
     }
 
-    pub(super) fn repeat_old_refusals(&mut self, now: Now, out: &mut Vec<Effect>) {
+    pub(in crate::node) fn repeat_old_refusals(&mut self, now: Now, out: &mut Vec<Effect>) {
         if !self.may_owe_old_refusals() {
             return;
         }

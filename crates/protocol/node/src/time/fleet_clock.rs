@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Now, Timestamp};
 use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
 
-use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
+use crate::time::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;

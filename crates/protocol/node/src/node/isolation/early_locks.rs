@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::{Decision, Entry, Lockout, Proposal, Request};
 
-use super::Node;
+use crate::node::Node;
 use crate::presence::platform_of;
 
 /// An isolation report whose proposal block has lost takes two decisions' time, and this is enough
@@ -26,14 +26,14 @@ const REPORT_FOLLOWS_WITHIN: Duration = Duration::from_secs(20);
 /// The early locks that were granted lately, each with the agreed time by which its isolation
 /// report is due.
 #[derive(Default)]
-pub(super) struct EarlyLocks(BTreeMap<Hash, Timestamp>);
+pub(in crate::node) struct EarlyLocks(BTreeMap<Hash, Timestamp>);
 
 /// What an early lock has in [`Request::after`].
 pub fn early_lock_mark() -> Hash {
     Hash::of("after a pending word", &())
 }
 
-pub(super) fn mark_of(request: &Request) -> Option<Hash> {
+pub(in crate::node) fn mark_of(request: &Request) -> Option<Hash> {
     let is_a_lock = matches!(request.decision, Decision::LockOn { .. });
     request.after.filter(|&it| is_a_lock && it == early_lock_mark())
 }

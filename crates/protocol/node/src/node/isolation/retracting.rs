@@ -32,8 +32,8 @@ use tidewatch_ledger::{
     Chain, Decision, Lockout, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
 };
 
-use super::{Node, State};
 use crate::archive::Idempotency;
+use crate::node::{Node, State};
 use crate::pool::NOTES_PER_AUTHOR_MAX;
 use crate::{Effect, ProposeError};
 
@@ -54,7 +54,7 @@ const RESERVED_FROM: u64 = SEQUENCE_WINDOW * 3 / 4;
 const FULL_FROM: u64 = SEQUENCE_WINDOW * 7 / 8;
 
 impl Node {
-    pub(super) fn retract(
+    pub(in crate::node) fn retract(
         &mut self,
         now: Now,
         request: Request,
@@ -79,7 +79,7 @@ impl Node {
 
     /// For an isolation report that has nobody to be refused to. If the order refuses it, that
     /// raises an alarm.
-    pub(super) fn retract_unscreened(
+    pub(in crate::node) fn retract_unscreened(
         &mut self,
         now: Now,
         request: Request,
@@ -92,7 +92,7 @@ impl Node {
     }
 
     /// Puts the turbine's name in place of the id of a grant that is live, or pending here.
-    pub(super) fn name_its_turbine(&self, request: &mut Request) {
+    pub(in crate::node) fn name_its_turbine(&self, request: &mut Request) {
         let Decision::Retraction(Retracted::Lockout(id)) = request.decision else { return };
         let (ledger, ids) = (self.ledger(), id.unpadded());
         let live = ledger.lockouts().filter(|it| it.grants().any(|grant| ids.contains(&grant)));
@@ -117,7 +117,7 @@ impl Node {
     }
 
     /// Once the node is live, it signs those whose turbines are its own after all, and refuses the rest.
-    pub(super) fn review_strangers(&mut self, now: Now, out: &mut Vec<Effect>) {
+    pub(in crate::node) fn review_strangers(&mut self, now: Now, out: &mut Vec<Effect>) {
         if !self.proposals.strangers.is_empty() && self.state(now) == State::Live {
             for request in std::mem::take(&mut self.proposals.strangers) {
                 let _ = self.propose(now, request, None, out);
@@ -210,7 +210,7 @@ impl Node {
         self.proposals.has_next_key = true;
     }
 
-    pub(super) fn release_retractions(&mut self, now: Now) {
+    pub(in crate::node) fn release_retractions(&mut self, now: Now) {
         self.proposals.pace.forget(now.uptime);
         if self.proposals.held.is_empty() {
             return;
@@ -292,7 +292,7 @@ impl Node {
         self.retracted_by(self.rivals())
     }
 
-    pub(super) fn retracted_by<'a>(
+    pub(in crate::node) fn retracted_by<'a>(
         &self,
         pending: impl Iterator<Item = &'a Proposal>,
     ) -> BTreeSet<Hash> {

@@ -22,9 +22,9 @@ use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_order::{Order, View};
 
 use crate::agreement::payload::{FreshnessNonce, Payload};
-use crate::echoes::Echoes;
 use crate::neighbours::leads;
 use crate::rounds::DIRECT_MEMBERS_MAX;
+use crate::time::echoes::Echoes;
 
 /// Under the promised 30 s, and over the four or so idle rounds that evidence takes to come back.
 const CURRENT_FOR: Duration = Duration::from_secs(25);

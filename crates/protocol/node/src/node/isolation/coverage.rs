@@ -3,12 +3,12 @@
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Proposal, Request, Retracted};
 
-use super::Node;
+use crate::node::Node;
 use crate::presence::{Coverages, Report, ReportTooLarge, platform_of, rows_of};
 use crate::provenance::Verdict;
 use crate::{Effect, Record};
 
-pub(super) fn coverages_at_start(records: &[Record], disk: Verdict) -> Coverages {
+pub(in crate::node) fn coverages_at_start(records: &[Record], disk: Verdict) -> Coverages {
     let mut coverages = Coverages::from_saved(records.iter().filter_map(|record| match record {
         Record::Coverages(changes) => Some(changes.clone()),
         _ => None,
@@ -101,7 +101,7 @@ impl Node {
     }
 
     /// For each proposal that this node signs.
-    pub(super) fn note_own_report(&mut self, now: Now, proposal: &Proposal) {
+    pub(in crate::node) fn note_own_report(&mut self, now: Now, proposal: &Proposal) {
         let Decision::Isolation { lockout, source, .. } = proposal.decision() else { return };
         if let Some(live) = self.agreement.ledger.lockouts().find(|it| it.id == *lockout) {
             let lockout = (live.id, live.turbine.as_str());
@@ -110,7 +110,7 @@ impl Node {
     }
 
     /// Takes the order's verdict on a proposal, which may be one of this node's.
-    pub(super) fn resolve(&mut self, id: Hash, is_granted: bool) {
+    pub(in crate::node) fn resolve(&mut self, id: Hash, is_granted: bool) {
         if let Some(Decision::Isolation { .. }) =
             self.proposals.open_as(&id).map(|it| it.decision())
         {
@@ -119,7 +119,7 @@ impl Node {
         self.proposals.resolve(&id);
     }
 
-    pub(super) fn save_coverages(&mut self, out: &mut Vec<Effect>) {
+    pub(in crate::node) fn save_coverages(&mut self, out: &mut Vec<Effect>) {
         if self.log.failure.is_none()
             && let Some((changes, has_doubt)) = self.presence.coverages.take_changes()
         {
