@@ -34,12 +34,13 @@ pub struct Muster {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, IntoParams, clap::Args)]
 #[into_params(parameter_in = Query)]
 pub struct MusterFilter {
-    /// Only those with this in their name, full name, crew or place.
+    /// List only the people with this text in their name, full name, crew or place.
     pub find: Option<String>,
-    /// Only those at this turbine or member, or with a lock on it. Also `ashore` or `unknown`.
+    /// List only the people who are at this turbine or member, or have a lock on it. The place can also
+    /// be `ashore` or `unknown`.
     #[arg(long)]
     pub place: Option<String>,
-    /// Only those whom the roll call has not accounted for.
+    /// List only the people whom the roll call has not accounted for.
     // Off, since a muster lists everyone. It picks what is shown, and has no gain to measure. See journal/design/muster.md.
     #[arg(long)]
     #[serde(default)]
@@ -194,6 +195,6 @@ pub struct StartOfRollCall {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct EndOfRollCall {
-    /// End it, though people are unaccounted for.
+    /// End the roll call, although some people are unaccounted for.
     pub anyway: bool,
 }

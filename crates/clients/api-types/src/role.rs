@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 pub enum Role {
     /// Reads everything, and writes nothing
     Viewer,
-    /// Reads, carries what people sign, and says NOT isolated
+    /// Reads, submits what people sign, and reports NOT isolated
     Person,
-    /// Reads, writes observed state, and gives a plant's isolation report
+    /// Reads, writes observed state, and passes on a plant's isolation reports
     Telemetry,
-    /// Reads, writes observed state, proposes decisions, and gives the platform's isolation report
+    /// Reads, writes observed state, proposes decisions, and reports turbines isolated
     Operator,
 }
 

@@ -12,7 +12,8 @@ use crate::read::warn_unless_current;
 
 #[derive(clap::Args)]
 pub struct Acknowledge {
-    /// From the page, or from `tidewatch alarms`. Each takes a signature of its own.
+    /// The alarms' ids, from the pager's message or from `tidewatch alarms`. Each alarm takes a
+    /// signature of its own.
     #[arg(required = true, value_name = "ID")]
     ids: Vec<String>,
     #[command(flatten)]

@@ -23,7 +23,7 @@ pub struct Board {
     /// Write the QR code to this SVG file, and not to the terminal.
     #[arg(long, value_name = "FILE")]
     svg: Option<PathBuf>,
-    /// How long to wait for the turbine's isolation report, the locks and the permit: 300 at most.
+    /// How long to wait for the isolation report, the locks and the permit: 300 at most.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]

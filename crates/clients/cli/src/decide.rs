@@ -48,8 +48,9 @@ pub enum Command {
     /// Add your signature to drafts that someone made at this node. With no id, list those that wait.
     #[command(after_help = EXIT_CODES)]
     Sign {
+        /// The drafts' ids.
         drafts: Vec<String>,
-        /// Don't ask whether to.
+        /// Sign without asking for confirmation.
         // Off, so that a person reads what they sign. It lets a script sign with no terminal, so
         // give it only for a draft that has been read. The gain was not measured. See
         // journal/design/who-checks-a-passkey.md.
@@ -63,6 +64,7 @@ pub enum Command {
     /// Wait for decisions that were proposed earlier.
     #[command(after_help = EXIT_CODES)]
     Wait {
+        /// The decisions' ids.
         #[arg(required = true)]
         ids: Vec<String>,
         #[command(flatten)]
@@ -91,10 +93,10 @@ pub struct Lookup<'a> {
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Terms {
-    /// Why. It is kept with the decision.
+    /// The reason for the request. It is kept with the decision.
     #[arg(long)]
     reason: Option<String>,
-    /// Have it refused unless it is ordered within this time.
+    /// Have the fleet refuse the decision unless it is ordered within this time.
     #[arg(long, value_name = "SECONDS")]
     expires_in: Option<u64>,
     /// Running the command again with the same key, at the same node, gives the same decision.
@@ -108,7 +110,7 @@ pub struct Terms {
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Waiter {
-    /// How long to wait for it to be final. Giving up does not withdraw it.
+    /// How long to wait for the decision to be final. Giving up does not withdraw the decision.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]

@@ -18,7 +18,7 @@ pub struct Args {
     /// How many members, vessels included.
     #[arg(long)]
     nodes: usize,
-    /// How many of them, counted from the last, are vessels, which only dial out.
+    /// How many of the members are vessels, which only dial out. The last members are the vessels.
     #[arg(long, default_value_t = 0)]
     vessels: usize,
     /// A JSON list with one {"peer": "ip:port", "api": "ip:port"} for each node.

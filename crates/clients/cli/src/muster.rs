@@ -21,7 +21,8 @@ const UNHEARD_SHOWN: usize = 12;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Show where each person is, how that is known, and the totals. It answers in a cut.
+    /// Show where each person is, how that is known, and the totals. A node answers this even while it
+    /// is cut off.
     Muster {
         #[command(flatten)]
         filter: MusterFilter,
@@ -42,10 +43,10 @@ pub enum Command {
         #[command(flatten)]
         declaring: Declaring,
     },
-    /// Account for everyone afresh.
+    /// Start or end a roll call, which accounts for every person afresh.
     #[command(subcommand)]
     RollCall(RollCallCommand),
-    /// Ask again for each key's lock-off that expired in a cut, whichever turbine it was on.
+    /// Repeat the lock-offs that expired during a cut, for the owner of each key, on whichever turbine.
     #[command(after_help = EXIT_CODES)]
     AskAgain(Terms),
 }
@@ -54,9 +55,10 @@ pub enum Command {
 pub enum RollCallCommand {
     /// Mark everyone as unaccounted for, until someone signs that they see them.
     Start {
+        /// Why the roll call is held.
         #[arg(long)]
         reason: Option<String>,
-        /// Count afresh from nobody, though a roll call is under way.
+        /// Start again with everyone unaccounted for, although a roll call is under way.
         // Off, so that a second person who raises the alarm does not wipe the count. See journal/design/muster.md.
         #[arg(long)]
         again: bool,
@@ -65,7 +67,7 @@ pub enum RollCallCommand {
     },
     /// End the roll call. It takes a supervisor.
     End {
-        /// End it, though people are unaccounted for.
+        /// End the roll call, although some people are unaccounted for.
         // Off, so that nobody ends a search by a slip. See journal/design/muster.md.
         #[arg(long)]
         anyway: bool,

@@ -37,6 +37,7 @@ pub enum Command {
     Add {
         #[command(flatten)]
         target: Target,
+        /// A whole number, which may be negative.
         #[arg(allow_negative_numbers = true)]
         amount: i64,
     },
@@ -44,12 +45,14 @@ pub enum Command {
     Insert {
         #[command(flatten)]
         target: Target,
+        /// The string to insert.
         element: String,
     },
     /// Take a string out of a set.
     Remove {
         #[command(flatten)]
         target: Target,
+        /// The string to remove.
         element: String,
     },
     /// Delete a key, and free its room.
@@ -59,12 +62,14 @@ pub enum Command {
     },
     /// Show one key's value.
     Get {
+        /// The key, such as p001/WROT/RotSpd.
         key: String,
         #[command(flatten)]
         view: View,
     },
     /// List the values whose keys start with a prefix.
     List {
+        /// Such as p001/. Without it, every key is listed.
         #[arg(default_value = "")]
         prefix: String,
         #[command(flatten)]
@@ -72,10 +77,12 @@ pub enum Command {
     },
     /// Print a key's past updates.
     History {
+        /// The key, such as p001/WROT/RotSpd.
         key: String,
-        /// In RFC 3339, such as 2027-01-04T16:00:00Z.
+        /// The start of the span, in RFC 3339, such as 2027-01-04T16:00:00Z.
         #[arg(long, value_name = "TIME")]
         from: Option<jiff::Timestamp>,
+        /// The end of the span, in RFC 3339.
         #[arg(long, value_name = "TIME")]
         to: Option<jiff::Timestamp>,
         #[command(flatten)]
@@ -83,14 +90,15 @@ pub enum Command {
     },
     /// Print a key's least, mean and greatest in equal spans of time, as CSV.
     Trend {
+        /// The key, such as p001/WROT/RotSpd.
         key: String,
-        /// In RFC 3339. Without it, an hour before --to.
+        /// The start of the span, in RFC 3339. By default, an hour before --to.
         #[arg(long, value_name = "TIME")]
         from: Option<jiff::Timestamp>,
-        /// Without it, now.
+        /// The end of the span. By default, now.
         #[arg(long, value_name = "TIME")]
         to: Option<jiff::Timestamp>,
-        /// Without it, there are about 200 buckets.
+        /// The width of each bucket. By default, there are about 200 buckets.
         #[arg(long, value_name = "SECONDS")]
         bucket: Option<u32>,
         #[command(flatten)]
@@ -102,6 +110,7 @@ pub enum Command {
     Export(export::Export),
     /// Print values as they change, until Ctrl-C.
     Watch {
+        /// Such as p001/. Without it, every key is watched.
         #[arg(default_value = "")]
         prefix: String,
         #[command(flatten)]
@@ -111,7 +120,7 @@ pub enum Command {
 
 #[derive(Debug, clap::Args)]
 pub struct Target {
-    /// It starts with the node's name and a slash, or with fleet/.
+    /// The key. It starts with the node's name and a slash, or with fleet/.
     key: String,
     #[command(flatten)]
     common: Common,
@@ -119,12 +128,13 @@ pub struct Target {
 
 #[derive(Debug, clap::Args)]
 pub struct Source {
-    /// When it was measured, in RFC 3339.
+    /// When the value was measured, in RFC 3339.
     #[arg(long, value_name = "TIME")]
     source_time: Option<jiff::Timestamp>,
+    /// How far the reading can be trusted.
     #[arg(long)]
     quality: Option<Quality>,
-    /// The key keeps it until it is given another.
+    /// The reading's unit. The key keeps its unit until it is given another.
     #[arg(long)]
     unit: Option<String>,
     /// How old a reading of this key may get before it is stale, and 0 for any age.

@@ -37,7 +37,8 @@ pub enum Command {
         /// The fleet's genesis file.
         #[arg(long)]
         genesis: PathBuf,
-        /// A node's successions.json. A code has room for only the last few changes of roster.
+        /// A node's successions.json, which records the changes of the fleet's members. A QR code has
+        /// room for only the last few changes.
         #[arg(long, value_name = "FILE")]
         rosters: Option<PathBuf>,
     },

@@ -40,11 +40,13 @@ pub enum Command {
         #[command(flatten)]
         view: View,
     },
-    /// List the alarms: a dark vessel, overdue work, people on a turbine that is not isolated.
+    /// List the alarms, such as an unreachable vessel, overdue work, or people on a turbine that is not
+    /// isolated.
     Alarms(View),
     /// List the fleet's members.
     Members {
-        /// Say whether decisions would go on with these dark, such as p001..p150,v003.
+        /// Say whether decisions would go on if these members were unreachable, such as
+        /// p001..p150,v003.
         #[arg(long, value_name = "NAMES", num_args = 1..)]
         what_if: Vec<String>,
         /// Show each member's release, disk, clock, link and bridges, as it last reported them.

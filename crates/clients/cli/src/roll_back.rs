@@ -20,8 +20,8 @@ pub struct Args {
     /// The folder of a node that is stopped.
     #[arg(long, value_name = "NODE_DIR")]
     pub dir: PathBuf,
-    /// Don't ask the node's data whether it has confirmed new rules. If it has, and they come in,
-    /// it is shut out, and the fleet may stop for want of it.
+    /// Roll back without checking whether the node has confirmed new rules. If it has, and the fleet
+    /// moves to those rules, the node is shut out, and the fleet may stop for lack of its vote.
     // Off for that reason. It lets a node whose data can't be read go back, so give it only when
     // the fleet is known to have no call for new rules open. The gain was not measured. See
     // journal/bugs/streams-2-new-rules-on-a-fleet-that-was-rolled-back.md.

@@ -29,8 +29,8 @@ pub const UNFAITHFUL: &str = "the node drafted something else than was asked for
 
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Keys {
-    /// Your personal key. With a register, nearly every decision needs one. Give it twice if two
-    /// people sign at this terminal.
+    /// Your personal key file. In a fleet with a register, nearly every decision needs one. Give this
+    /// option twice if two people sign at this terminal.
     #[arg(id = "key", long, env = "TIDEWATCH_KEY", value_name = "FILE")]
     // An empty name is a key that can't be opened, which holds up no NOT isolated.
     #[arg(value_parser = OsStringValueParser::new().map(PathBuf::from))]

@@ -35,12 +35,12 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Area {
-    /// In the whole fleet.
+    /// Stop work in the whole fleet.
     // Off, so that a forgotten --group does not stop the fleet. It picks what is meant, and has no gain to
     // measure. See journal/design/stops-and-groups-for-users.md.
     #[arg(long)]
     all: bool,
-    /// In these groups of the register. Each gets a stop of its own.
+    /// Stop work in these groups of the register. Each group gets a stop of its own.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     group: Vec<String>,
 }

@@ -13,8 +13,9 @@ use super::print;
 pub enum Command {
     /// Make a token and print it. It works at once, and can't be shown again.
     Issue {
-        /// Whose it is. Decisions made with it record this name.
+        /// The name of the token's user. Decisions that are made with the token record this name.
         name: String,
+        /// What the token may do.
         #[arg(long)]
         role: Role,
         #[command(flatten)]
@@ -22,6 +23,7 @@ pub enum Command {
     },
     /// End a token at once.
     Revoke {
+        /// The token's name.
         name: String,
         #[command(flatten)]
         node: Node,

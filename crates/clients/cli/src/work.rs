@@ -21,15 +21,16 @@ pub enum Command {
     /// Lock out turbines and, with --crew, send a crew to each.
     #[command(after_help = EXIT_CODES)]
     Lockout {
-        /// Their names, such as T042. Each is judged alone.
+        /// The turbines' names, such as T042. The fleet grants or refuses each lockout separately.
         #[arg(required_unless_present = "group")]
         turbines: Vec<String>,
-        /// Lock out every turbine of this group of the register, or none. No part is then safe unless all are
-        /// isolated, and none is released while anyone is on another.
+        /// Lock out every turbine of this group of the register, or none. No turbine of the group is
+        /// then safe unless all are isolated, and none is released while anyone is on another.
         #[arg(long, value_name = "NAME", conflicts_with_all = ["turbines", "crew"])]
         group: Option<String>,
-        /// One for each turbine, in the same order. The turbine is locked out and its crew is sent,
-        /// or neither. That expires as a dispatch does, and --due-in is then the crew's.
+        /// One crew for each turbine, in the same order. The fleet locks the turbine out and sends its
+        /// crew, or does neither. The request expires as a dispatch does, and --due-in then applies to
+        /// the crew.
         #[arg(long, value_delimiter = ',')]
         crew: Vec<String>,
         #[command(flatten)]
@@ -52,7 +53,7 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Wait for a turbine's isolation report, hang the lock of each key's owner, and print their
+    /// Wait until a turbine is reported isolated, hang the lock of each key's owner, and print their
     /// permit.
     #[command(after_help = board::EXIT_CODES)]
     Board(Board),
@@ -64,7 +65,7 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Put another crew in the place of one, with no gap.
+    /// Replace the crew on a turbine with another crew, in one decision.
     #[command(after_help = EXIT_CODES)]
     Relieve {
         /// The crew that is there, or its dispatch's id, and then the crew that takes its place. More pairs may follow.
@@ -74,9 +75,9 @@ pub enum Command {
         work: Work,
     },
     /// Give crews that run late more time. Their dispatcher or a controller signs.
-    #[command(after_help = EXIT_CODES, mut_arg("due_in", |it| it.required(true).help("How long from now")))]
+    #[command(after_help = EXIT_CODES, mut_arg("due_in", |it| it.required(true).help("The new due time, in minutes from now")))]
     Extend {
-        /// The crews or, with --lockout, the turbines; or the ids.
+        /// The crews' names or, with --lockout, the turbines' names. Ids will also do.
         #[arg(required = true)]
         grants: Vec<String>,
         // Off, since a name is taken for a crew's. Give it to extend a lockout that has a time of its own. It picks
@@ -101,10 +102,12 @@ pub enum Command {
     /// Hand your lockout, or your dispatch, to someone who signs for it.
     #[command(after_help = EXIT_CODES)]
     Handover {
-        /// The turbines or, with --dispatch, the crews; or the ids.
+        /// The turbines' names or, with --dispatch, the crews' names. Ids will also do.
         #[arg(required = true)]
         grants: Vec<String>,
+        /// The name of the person who takes over.
         to: String,
+        /// Hand over crews' dispatches, and not turbines' lockouts.
         // Off, since a name is taken for a turbine's. Give it to hand over a crew's dispatch
         // instead. It picks what is meant, and has no gain to measure. See
         // journal/design/locks-that-belong-to-people.md.
@@ -124,7 +127,7 @@ pub enum Command {
         /// Give this person the lockout and its dispatch.
         #[arg(long, value_name = "PERSON")]
         to: Option<String>,
-        /// End the lockout and its dispatch. Every lock must be in --remove.
+        /// End the lockout and its dispatch. --remove must name everyone who has a lock on.
         // Off, since it frees the turbine. It spares a release of its own, so give it when nobody
         // is left at work there. The gain was not measured. See
         // journal/design/locks-that-belong-to-people.md.
@@ -145,7 +148,8 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
-    /// Have a pending decision of yours refused. If it was ordered first, it stands.
+    /// Cancel a pending decision of yours. If the fleet has ordered the decision first, the decision
+    /// stands.
     #[command(after_help = EXIT_CODES)]
     Withdraw {
         #[command(flatten)]
@@ -158,32 +162,33 @@ pub enum Command {
     ProveDead {
         #[command(flatten)]
         on: OnLockouts,
-        /// For how long people may board on this proving: 720 at most.
+        /// For how many minutes the turbine counts as proved dead: 720 at most.
         #[arg(long = "for", value_name = "MINUTES")]
         minutes: u32,
-        /// If it has been said to be NOT isolated: the position of that, as `tidewatch lockouts
-        /// TURBINE` showed it before you made sure.
+        /// If the turbine has been reported NOT isolated: that report's position. Read the position
+        /// with `tidewatch lockouts TURBINE` first, and then make sure of the turbine.
         #[arg(long, value_name = "POSITION")]
         after: Option<u64>,
     },
-    /// Give this platform's report that a turbine is isolated under its lockout. A key must be a
-    /// supervisor's.
+    /// Report that a locked-out turbine of this platform is isolated or, with --no-longer, that any
+    /// turbine is NOT isolated. If you sign "isolated" with a key, it must be a supervisor's.
     #[command(after_help = EXIT_CODES)]
     Isolated {
         #[command(flatten)]
         on: OnLockouts,
-        /// Say that it is NOT isolated. With your key, any node will do. It need not be current,
-        /// nor the turbine locked out.
-        // Off, since the command's own report is "isolated". Give it the moment that this is in
+        /// Report that the turbine is NOT isolated. Any node takes this, with a key or without, even if
+        /// the node is not live or the turbine is not locked out.
+        // Off, since the command's own word is "isolated". Give it the moment that this is in
         // doubt. It picks what is meant, and has no gain to measure. See
         // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]
         no_longer: bool,
-        /// Your name in the register, for a node that is too far behind to know your key. Only rules 6 need it.
+        /// Your name in the register, for a node that is too far behind to know your key. Only a fleet
+        /// on rules 6 needs this.
         #[arg(long, requires = "no_longer")]
         person: Option<String>,
-        /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed
-        /// it before you made sure again.
+        /// If the turbine has been reported NOT isolated: that report's position. Read the position
+        /// with `tidewatch lockouts TURBINE` first, and then make sure of the turbine.
         #[arg(long, value_name = "POSITION", conflicts_with = "no_longer")]
         after: Option<u64>,
     },
@@ -191,10 +196,10 @@ pub enum Command {
 
 #[derive(Debug, clap::Args)]
 pub struct OnLockouts {
-    /// The turbines, or their lockouts' ids. Each is judged alone.
+    /// The turbines, or their lockouts' ids. The fleet grants or refuses each separately.
     #[arg(required_unless_present = "group", value_name = "TURBINES")]
     lockouts: Vec<String>,
-    /// Each part of this group's lockout, in place of TURBINES.
+    /// Every turbine of this group's lockout, in place of TURBINES.
     #[arg(long, value_name = "NAME", conflicts_with = "lockouts")]
     group: Option<String>,
     #[command(flatten)]
@@ -206,20 +211,21 @@ pub struct OnLockouts {
 pub struct Withdrawn {
     /// The ids of decisions that this node shows as pending, or of drafts.
     ids: Vec<String>,
-    /// Every try at taking your lock off this turbine, at whichever node it waits.
+    /// Cancel every try at taking your lock off this turbine, at whichever node it waits.
     #[arg(long, value_name = "TURBINE")]
     lock_off: Option<String>,
-    /// Every try of yours at clearing this crew.
+    /// Cancel every try of yours at clearing this crew.
     #[arg(long, value_name = "CREW")]
     clear: Option<String>,
-    /// Every try of yours at releasing this turbine.
+    /// Cancel every try of yours at releasing this turbine.
     #[arg(long, value_name = "TURBINE")]
     release: Option<String>,
 }
 
 #[derive(Debug, clap::Args)]
 pub struct Work {
-    /// Raise an alarm if it is still live after this long. A crew's default is 720.
+    /// Raise an alarm if the lockout or the dispatch still stands after this many minutes. For a crew,
+    /// the default is 720.
     #[arg(long, value_name = "MINUTES")]
     due_in: Option<u32>,
     /// The work order, such as WO-17. `tidewatch log --reference` finds it.

@@ -31,9 +31,9 @@ const ANSWER_BYTES_MAX: u64 = 1 << 30;
 
 /// Which node to talk to. With none of these, it is the first node of the running demo.
 #[derive(Debug, Clone, Default, clap::Args)]
-#[command(next_help_heading = "Which node (the demo's first, unless told)")]
+#[command(next_help_heading = "Which node (by default, the demo's first)")]
 pub struct Connection {
-    /// A node of the demo or of --fleet, by name.
+    /// The name of the node to talk to, in the demo or in --fleet.
     #[arg(long, env = "TIDEWATCH_NODE", value_name = "NAME")]
     pub node: Option<String>,
     /// A trial fleet's folder, as `tidewatch fleet init` writes it.
@@ -42,7 +42,8 @@ pub struct Connection {
     /// Any node's API, such as http://127.0.0.1:7401. It needs --token.
     #[arg(long, env = "TIDEWATCH_URL")]
     pub url: Option<String>,
-    /// From `tidewatch token issue`. Other users can read a command line, so prefer the variable.
+    /// A token of that node, from `tidewatch token issue`. Other users can read a command line, so
+    /// prefer the environment variable.
     #[arg(long, env = "TIDEWATCH_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
     /// A PEM file of authorities, or of the node's own certificate, to trust in place of this machine's list.

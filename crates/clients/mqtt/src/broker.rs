@@ -60,15 +60,18 @@ enum Version {
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Which broker")]
 pub struct Settings {
+    /// The broker's address.
     #[arg(long, env = "TIDEWATCH_MQTT_BROKER", value_name = "HOST:PORT")]
     #[arg(default_value = "127.0.0.1:1883")]
     broker: String,
-    /// In 3.1.1 a broker does not say when it refuses a message.
+    /// The version of MQTT. In 3.1.1, a broker does not say when it refuses a message.
     #[arg(long, env = "TIDEWATCH_MQTT_VERSION", default_value = "5")]
     mqtt_version: Version,
+    /// The user name with which to log in to the broker.
     #[arg(long, env = "TIDEWATCH_MQTT_USER", value_name = "NAME")]
     broker_user: Option<String>,
-    /// Other users can read a command line, so prefer the variable.
+    /// The password for the broker. Other users can read a command line, so prefer the environment
+    /// variable.
     #[arg(long, env = "TIDEWATCH_MQTT_PASSWORD", hide_env_values = true, value_name = "PASSWORD")]
     broker_password: Option<String>,
     /// Use TLS, and trust these PEM certificates: authorities, or the broker's own.

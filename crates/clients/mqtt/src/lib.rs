@@ -56,8 +56,8 @@ const REGISTER_EVERY: Duration = Duration::from_secs(5);
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("work").required(true).multiple(true))]
 pub struct Args {
-    /// Save each message under TOPIC/ to the matching key under KEY/. To pick from JSON, add the
-    /// likes of `;field=/rotor/rpm;time=/ts`. May be repeated.
+    /// Save each message under TOPIC/ to the matching key under KEY/. To pick a value and its time out
+    /// of JSON, add a suffix such as `;field=/rotor/rpm;time=/ts`. May be repeated.
     #[arg(long, group = "work", value_name = "TOPIC/=KEY/")]
     #[arg(env = "TIDEWATCH_MQTT_MAP", value_delimiter = ',')]
     map: Vec<Mapping>,
@@ -65,33 +65,34 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "GROUP", value_parser = level)]
     #[arg(env = "TIDEWATCH_MQTT_SPARKPLUG", value_delimiter = ',')]
     sparkplug: Vec<String>,
-    /// How old a reading may get before it is stale: 900 unless told, and 0 for any age.
+    /// How old a reading may get before it is stale: 900 by default, and 0 for any age.
     #[arg(long, env = "TIDEWATCH_MQTT_STALE_AFTER", value_name = "SECONDS")]
     stale_after: Option<u32>,
-    /// Publish final decisions to this topic, in order, and retain at TOPIC-isolation what stands of
-    /// each isolation report.
+    /// Publish final decisions to this topic, in order. Also retain at TOPIC-isolation the isolation
+    /// reports that still stand.
     // Off, since it needs a topic and a bookmark of the plant's choosing. Set it for systems that
     // follow decisions and can't call the API. The gain was not measured. See
     // journal/design/a-bridge-that-keeps-no-queue.md.
     #[arg(long, group = "work", value_name = "TOPIC", requires = "bookmark", value_parser = topic)]
     #[arg(env = "TIDEWATCH_MQTT_PUBLISH")]
     publish: Option<String>,
-    /// Where to note the last decision published. Without this file, it starts from the first.
+    /// The file in which the bridge notes the last decision that it published. Without this file, the
+    /// bridge starts from the first decision.
     #[arg(long, env = "TIDEWATCH_MQTT_BOOKMARK", value_name = "FILE")]
     bookmark: Option<PathBuf>,
-    /// The folder in which it notes the messages that were saved, and keeps those that must wait.
-    /// Without this, it is ~/.local/state/tidewatch/mqtt.
+    /// The folder in which the bridge notes which messages were saved, and keeps the messages that must
+    /// wait. By default, ~/.local/state/tidewatch/mqtt.
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     notes: Option<PathBuf>,
-    /// Retain at TOPIC/TURBINE whether it is locked, free or unknown.
+    /// Retain at TOPIC/TURBINE whether that turbine is locked, free or unknown.
     // Off, since it takes a connection for each turbine. Set it where SCADA must see lockouts: the
     // topic turned unknown 3 ms after a real bridge was killed, and 8.6 s after it was paused (one
     // run each). See journal/design/what-a-plant-is-told.md.
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_STATE")]
     state: Option<String>,
-    /// Take the plant's report at TOPIC/TURBINE on whether it is isolated. It must repeat that
-    /// every 10 s.
+    /// Take the plant's report at TOPIC/TURBINE on whether that turbine is isolated. The plant must
+    /// repeat its report every 10 s.
     // Off, since whoever can publish there then speaks for the platform. It spares a person giving
     // the isolation report, so set it where the broker lets only the plant do so. The gain was not
     // measured. See journal/design/what-a-plant-is-told.md.
@@ -105,7 +106,8 @@ pub struct Args {
     /// hears all of this platform's turbines. May be repeated.
     #[arg(long, env = "TIDEWATCH_MQTT_TURBINES", value_name = "NAME", value_delimiter = ',')]
     turbine: Vec<String>,
-    /// Tells this bridge from its node's others. The broker queues messages under it, so keep it.
+    /// A name that tells this bridge from its node's other bridges. The broker queues messages under
+    /// this name, so do not change it.
     #[arg(long, env = "TIDEWATCH_MQTT_NAME", value_parser = level)]
     name: Option<String>,
     #[command(flatten)]

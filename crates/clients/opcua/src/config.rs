@@ -12,12 +12,17 @@ use serde::de::DeserializeOwned;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The folder of the bridge's own key and certificate, and of those that it trusts.
+    /// The folder that holds the bridge's own key and certificate, and the certificates that it trusts.
     pub pki: PathBuf,
+    /// How many seconds a value may stay unchanged before it is stale. The default is 900, and 0 is
+    /// never.
     pub stale_after_s: Option<u32>,
+    /// Serves the turbines' lockout state to SCADA clients. Without this table, the bridge opens no
+    /// port.
     // Off, since it opens a port. Set it where SCADA must read lockouts over OPC UA. The gain was
     // not measured. See journal/design/what-a-plant-is-told.md.
     pub serve: Option<Serve>,
+    /// One table for each OPC UA server to read from. The file needs `serve` or at least one source.
     #[serde(default)]
     pub source: Vec<Source>,
     /// The file has a slip, and only what carries a `false` was taken from it.
@@ -28,9 +33,11 @@ pub struct Config {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Serve {
+    /// The host name or IP address at which the bridge serves. Its certificate is made for this host.
     pub host: String,
+    /// The TCP port at which the bridge serves.
     pub port: u16,
-    /// In place of this platform's own.
+    /// The turbines whose state is served. By default, this platform's own turbines.
     #[serde(default)]
     pub turbines: Vec<String>,
 }
@@ -39,21 +46,27 @@ pub struct Serve {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
-    /// The second part of its keys and, if it has `isolated`, its turbine.
+    /// The second part of this source's observed keys, after the node's name. If the source has
+    /// `isolated`, this is also its turbine's name in the register.
     pub name: String,
+    /// The server's URL, such as `opc.tcp://10.0.0.5:4840/`.
     pub url: String,
+    /// The user name and password, if the server needs them.
     pub login: Option<Login>,
-    /// Every variable at or under these is saved.
+    /// Node ids. The bridge saves every variable at or under them as observed state.
     #[serde(default)]
     pub nodes: Vec<Address>,
-    /// A boolean that is true while the turbine is isolated.
+    /// The node id of a boolean that is true while the turbine is isolated. The bridge then gives the
+    /// platform's isolation reports for that turbine.
     // Off, since the server then speaks for the platform. It spares a person giving the word, so
     // set it where the variable follows the real isolation. The gain was not measured. See
     // journal/design/what-a-plant-is-told.md.
     pub isolated: Option<Address>,
-    /// A string beside `isolated` that holds the turbine's name. Without it no `true` counts.
+    /// The node id of a string beside `isolated` that holds the turbine's name. Without it, no `true`
+    /// counts.
     pub turbine: Option<Address>,
-    /// The server leaves its `ServiceLevel` at 0, or hides it.
+    /// Set this only for a server that always leaves its `ServiceLevel` at 0, or hides it. Otherwise a
+    /// level of 0 means that the server is in maintenance, and its `true` does not count.
     // Off, since a level of 0 means "in maintenance". Set it only for a server that never shows another
     // level, which gives no word without it. See journal/design/what-an-opc-ua-bridge-cannot-check.md.
     #[serde(default)]
@@ -66,7 +79,9 @@ pub struct Source {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Login {
+    /// The user name at the server.
     pub user: String,
+    /// That user's password.
     pub password: String,
 }
 

@@ -54,7 +54,7 @@ compile_error!("one bad handshake would end this program, and the retractions th
 #[derive(Parser)]
 #[command(version)]
 struct Args {
-    /// What to subscribe to and what to serve.
+    /// The bridge's settings, in TOML: what to subscribe to and what to serve.
     #[arg(value_name = "FILE")]
     config: PathBuf,
     #[command(flatten)]
@@ -149,4 +149,28 @@ fn run(args: &Args) -> Result<()> {
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     logging::outlive_panics(move || runtime.block_on(job)).unwrap_or_else(|| bail!("it panicked"))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+    use tidewatch_reference::{assert_current, commands, settings};
+
+    #[test]
+    fn manual_lists_the_opc_ua_bridges_options_as_they_are() {
+        assert_current("commands.md", "tidewatch-opcua", &commands(super::Args::command()));
+    }
+
+    #[test]
+    fn manual_lists_the_opc_ua_bridges_settings_as_they_are() {
+        let tables = [
+            ("Top-level keys of the bridge's file", "Config"),
+            ("`[serve]`", "Serve"),
+            ("`[[source]]`", "Source"),
+            ("`[source.login]`", "Login"),
+        ];
+        let source = "crates/clients/opcua/src/config.rs";
+        let tables = tables.map(|(heading, name)| settings(heading, source, name));
+        assert_current("settings.md", "tidewatch-opcua", &tables.concat());
+    }
 }

@@ -54,10 +54,10 @@ const HELP: &str = "  play          the whole story, in a few minutes
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// How many members. One in six is a vessel.
+    /// How many members the fleet has. One in six is a vessel.
     #[arg(long, default_value_t = 13, value_parser = clap::value_parser!(u16).range(4..=100))]
     nodes: u16,
-    /// Between any two nodes. 600 is a geostationary satellite's.
+    /// The round trip between any two nodes, in milliseconds. A geostationary satellite link takes 600.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(..=5000))]
     round_trip_ms: u64,
     /// Give the fleet a register of turbines, crews and people. Decisions then need a person's key.

@@ -25,10 +25,11 @@ const PASSPHRASE_CHARACTERS_MIN: usize = 12;
 /// Where a new key is to be kept, as a command line gives it.
 #[derive(Debug, clap::Args)]
 pub struct KeyStorage {
-    /// Make the key inside a hardware token, through this library. The file then only names it.
+    /// Make the key inside a hardware token, through this PKCS#11 library. The key's file then holds no
+    /// secret.
     #[arg(long, value_name = "LIBRARY", requires = "token_label")]
     pkcs11: Option<PathBuf>,
-    /// Which token.
+    /// The label of the hardware token.
     #[arg(long, value_name = "LABEL", requires = "pkcs11")]
     token_label: Option<String>,
 }

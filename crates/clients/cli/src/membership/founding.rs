@@ -48,18 +48,19 @@ pub enum NewCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct NewNode {
-    /// Its name in the fleet, which is for life.
+    /// The node's name in the fleet. It can never be changed.
     name: String,
     /// A new or empty folder.
     #[arg(long, value_name = "NODE_DIR")]
     dir: PathBuf,
-    /// Where peers reach it. A vessel's only says where its traffic leaves from.
+    /// The address at which other nodes reach this node. For a vessel, only the address that its
+    /// traffic leaves from.
     #[arg(long, value_name = "IP:PORT")]
     peer: SocketAddr,
-    /// Where clients reach it.
+    /// The address at which clients reach this node's HTTP API.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     api: SocketAddr,
-    /// It only dials out.
+    /// The node is a vessel: it dials other nodes, and takes no calls.
     // Off for the same reason as `Config::vessel`, which it sets: give it for a node with no fixed
     // address. The gain was not measured. See journal/design/two-hops-by-design.md.
     #[arg(long)]
@@ -82,7 +83,8 @@ pub struct Found {
     stewards: Panel,
     #[command(flatten)]
     source: Source,
-    /// Go without a register. Any name is then taken, and a token stands for a person.
+    /// Found a trial fleet with no register. It accepts any name for a turbine or a crew, and a token
+    /// stands for a person.
     // Off, since nothing then ties a lock to a person. It spares enrolling people, so give it only
     // to try the system out. At 480 real processes, in one run each, the p99 to final was 3.95 s
     // with tokens and 4.14 s with passkeys. See journal/design/locks-that-belong-to-people.md.
@@ -96,7 +98,7 @@ pub struct Panel {
     /// The stewards' public keys, or their .pub files.
     #[arg(long, value_name = "KEY", num_args = 1.., required = true, value_parser = steward_key)]
     stewards: Vec<PublicKey>,
-    /// How many of them must approve a motion.
+    /// How many of the stewards must approve a motion.
     #[arg(long, value_name = "K")]
     needed: u8,
 }

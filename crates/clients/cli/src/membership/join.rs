@@ -30,7 +30,7 @@ pub struct Args {
     /// The peer address of any running platform. A founder needs none.
     #[arg(long, value_name = "IP:PORT")]
     via: Option<SocketAddr>,
-    /// How long to keep trying when that member tells us nothing new.
+    /// How long to keep trying while the platform at --via has nothing new to send.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
 }

@@ -33,10 +33,11 @@ pub enum Command {
     Draft {
         /// The file to write.
         file: PathBuf,
-        /// Why. The stewards sign it, and it is kept with the decision.
+        /// The reason for the motion. The stewards sign it, and it is kept with the decision.
         #[arg(long, global = true)]
         reason: Option<String>,
-        /// The one member that may propose it. Unless told, the node that other commands go to.
+        /// The only member that may propose the motion. By default, the node that this command talks
+        /// to.
         #[arg(long, global = true, value_name = "MEMBER")]
         via: Option<String>,
         #[command(flatten)]
@@ -48,9 +49,13 @@ pub enum Command {
         act: Drafted,
     },
     /// Say what a motion would do, and who has signed it.
-    Show { file: PathBuf },
+    Show {
+        /// The motion's file.
+        file: PathBuf,
+    },
     /// Add a steward's approval to a motion. It needs no network.
     Approve {
+        /// The motion's file, to which the approval is added.
         file: PathBuf,
         #[command(flatten)]
         steward: Steward,
@@ -71,23 +76,38 @@ pub enum Drafted {
     Admit {
         /// Its card, from `tidewatch new node`.
         card: PathBuf,
-        /// Zero admits it without a vote.
+        /// The member's voting weight. With zero, it is a member but has no vote.
         #[arg(long, default_value_t = 1)]
         weight: u32,
     },
     /// Shut a member out. Its lockouts stay in force.
-    Remove { member: String },
+    Remove {
+        /// The member's name.
+        member: String,
+    },
     /// Change a member's voting weight.
-    Weight { member: String, weight: u32 },
+    Weight {
+        /// The member's name.
+        member: String,
+        /// Its new voting weight.
+        weight: u32,
+    },
     /// Change where peers dial a member. With no address, it becomes a vessel.
-    Address { member: String, address: Option<SocketAddr> },
+    Address {
+        /// The member's name.
+        member: String,
+        /// Its new address, as IP:PORT.
+        address: Option<SocketAddr>,
+    },
     /// Replace a member's key.
     Rotate {
+        /// The member's name.
         member: String,
         /// The .pub file from `tidewatch new key`, or the card from `tidewatch new node`.
         #[arg(value_name = "KEY")]
         keys: String,
-        /// The old key may be in other hands. Otherwise a fork by it expels for ten minutes more.
+        /// The old key may be in other hands. Without this option, conflicting signatures by the old
+        /// key can still get the member expelled for ten more minutes.
         // Off, since it forgives a fork in the old key's last moments. It denies a thief those ten
         // minutes in which to have the member expelled, so give it whenever theft is suspected. The
         // gain was not measured. See journal/design/ten-minutes-for-an-old-key.md.
@@ -96,27 +116,33 @@ pub enum Drafted {
     },
     /// Take back a removed or expelled member, under a new key.
     Readmit {
+        /// The member's name.
         member: String,
         /// The .pub file from `tidewatch new key`, or the card from `tidewatch new node`.
         #[arg(value_name = "KEY")]
         keys: String,
+        /// The member's voting weight.
         #[arg(long, default_value_t = 1)]
         weight: u32,
     },
     /// Replace the stewards.
     Stewards(Panel),
-    /// Bring in newer rules, once enough members run a release that has them. It is for good.
-    Rules { version: Rules },
-    /// Give a lockout or a dispatch to another. It stays in force throughout.
+    /// Move the fleet to newer rules, once enough members run a release that has them. This can't be
+    /// undone.
+    Rules {
+        /// The version of the rules, such as 8.
+        version: Rules,
+    },
+    /// Give a lockout or a dispatch to another holder. It stays in force throughout.
     Handover {
-        /// Its id, which the node that commands go to looks up.
+        /// The id of the lockout or dispatch. The command looks it up at the node.
         grant: String,
-        /// A person or, in a trial fleet, a member.
+        /// The new holder: a person or, in a trial fleet, a member.
         to: String,
     },
     /// Release a lockout or clear a dispatch in its owner's place. No personal lock may be on.
     Override {
-        /// Its id, which the node that commands go to looks up.
+        /// The id of the lockout or dispatch. The command looks it up at the node.
         grant: String,
     },
     /// Add to the register or replace rows of it, or give people keys.
@@ -128,10 +154,11 @@ pub enum Drafted {
         #[arg(long, value_name = "PERSON=FILE", value_parser = rows::owners_key)]
         key_of: Vec<(String, PersonalKey)>,
     },
-    /// Set the fleet's time, once its members' clocks have been put right. What is pending and would
-    /// free a turbine is void, and a turbine that was proved dead must be proved so again.
+    /// Set the fleet's time, once its members' clocks have been put right. This voids every pending
+    /// decision that would free a turbine, and a turbine that was proved dead must be proved dead
+    /// again.
     SetTime {
-        /// In RFC 3339. Unless told, what this machine's clock says now.
+        /// The time to set, in RFC 3339. By default, what this machine's clock says now.
         to: Option<Time>,
     },
 }

@@ -21,6 +21,7 @@ pub enum Command {
     Save {
         /// The decision's id, or the member's name.
         subject: String,
+        /// The file to write.
         file: PathBuf,
         #[command(flatten)]
         patience: Patience,
@@ -29,6 +30,7 @@ pub enum Command {
     },
     /// Check a proof, with no node and no network. Exit 0 if it holds, 1 if not.
     Verify {
+        /// The proof's file.
         file: PathBuf,
         /// The fleet's genesis file.
         #[arg(long)]

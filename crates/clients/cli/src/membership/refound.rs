@@ -53,7 +53,8 @@ pub enum Command {
         /// The members that are lost for good.
         #[arg(long, value_name = "NAME", num_args = 1.., required = true)]
         lost: Vec<String>,
-        /// Keep this member, though it is proven to have equivocated. Any other such is left out.
+        /// Keep this member, although it is proven to have equivocated. Any other member that has
+        /// equivocated is left out.
         #[arg(long, value_name = "NAME", num_args = 1..)]
         keep: Vec<String>,
         /// The present fleet's genesis file.
@@ -65,6 +66,7 @@ pub enum Command {
     /// Add to a refounding all that is final at a stopped node. Do so at each survivor that can be
     /// reached, before the stewards approve.
     Extend {
+        /// The refounding's file.
         file: PathBuf,
         /// The node's folder.
         #[arg(long, value_name = "NODE_DIR")]
@@ -72,10 +74,12 @@ pub enum Command {
     },
     /// Add a steward's approval to a refounding. It needs no network.
     Approve {
+        /// The refounding's file, to which the approval is added.
         file: PathBuf,
         #[command(flatten)]
         steward: Steward,
-        /// Sign. Without it, this only shows what would be signed, and the risk.
+        /// Sign the approval. Without this option, the command only shows what would be signed, and the
+        /// risk.
         // Off, since lost members that still run could make a second order. It lets a fleet that
         // has lost a third of its weight decide again, so give it once they are known to be gone
         // for good. The gain was not measured. See
@@ -85,6 +89,7 @@ pub enum Command {
     },
     /// Move a stopped node into the refounded fleet.
     Adopt {
+        /// The refounding's file, with the stewards' approvals.
         file: PathBuf,
         /// The node's folder.
         #[arg(long, value_name = "NODE_DIR")]

@@ -30,7 +30,7 @@ pub struct Args {
     /// Where to post. A URL may hold a secret, so prefer the variable.
     #[arg(long, env = "TIDEWATCH_WEBHOOK", hide_env_values = true, value_name = "URL")]
     webhook: String,
-    /// What the receiver takes.
+    /// The format that the webhook's receiver takes.
     #[arg(long, env = "TIDEWATCH_WEBHOOK_FORMAT", value_enum, default_value_t = Format::Json)]
     format: Format,
     /// The value of an Authorization header, such as "Bearer tk_…".

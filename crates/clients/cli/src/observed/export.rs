@@ -26,7 +26,7 @@ const NOTE_EVERY: Duration = Duration::from_secs(1);
 pub struct Export {
     #[command(flatten)]
     selection: Selection,
-    /// It must not exist. With --json it gets one update or gap on each line.
+    /// The file to write, which must not exist. With --json it gets one update or gap on each line.
     file: PathBuf,
     #[command(flatten)]
     view: View,
@@ -39,9 +39,11 @@ struct Selection {
     /// Only this member's updates.
     #[arg(long, value_name = "MEMBER")]
     author: Option<String>,
-    /// When it was written, in RFC 3339. Both ends are included.
+    /// The start of the span, in RFC 3339. Updates are selected by when they were written, and both
+    /// ends are included.
     #[arg(long, value_name = "TIME")]
     from: Option<jiff::Timestamp>,
+    /// The end of the span, in RFC 3339.
     #[arg(long, value_name = "TIME")]
     to: Option<jiff::Timestamp>,
 }

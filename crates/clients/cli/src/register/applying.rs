@@ -20,7 +20,7 @@ const PASSKEYS_BYTES: usize = 620;
 
 #[derive(Debug, clap::Args)]
 pub struct Apply {
-    /// With any of turbines.csv, crews.csv and people.csv.
+    /// A folder with any of turbines.csv, crews.csv and people.csv.
     folder: PathBuf,
     /// Also remove each row that a sheet lacks.
     // Off, since a filtered sheet would remove most of the register. Give it for a sheet that is whole. It picks

@@ -24,17 +24,19 @@ pub enum Command {
     Show(View),
     /// Write the register as three CSV files, to edit and apply. They hold no keys.
     Export {
+        /// The folder to write the files to.
         folder: PathBuf,
         #[command(flatten)]
         view: View,
     },
     /// List the rows that a folder of sheets adds, changes or lacks. It changes nothing.
     Diff {
+        /// A folder with any of turbines.csv, crews.csv and people.csv.
         folder: PathBuf,
         #[command(flatten)]
         view: View,
     },
-    /// Make the register as a folder of sheets has it. Two controllers sign the rows that differ.
+    /// Change the register to match a folder of sheets. Two controllers sign the rows that differ.
     #[command(after_help = EXIT_CODES)]
     Apply(applying::Apply),
     /// Add, replace or remove a few rows. It takes two controllers.
@@ -42,10 +44,13 @@ pub enum Command {
     Change {
         #[command(flatten)]
         source: Source,
+        /// Remove this turbine from the register.
         #[arg(long, value_name = "NAME")]
         remove_turbine: Vec<String>,
+        /// Remove this crew from the register.
         #[arg(long, value_name = "NAME")]
         remove_crew: Vec<String>,
+        /// Remove this person from the register.
         #[arg(long, value_name = "NAME")]
         remove_person: Vec<String>,
         #[command(flatten)]
@@ -54,12 +59,14 @@ pub enum Command {
     /// The first step of an enrolment: tell the fleet of a person's new key.
     #[command(after_help = EXIT_CODES)]
     Offer(Enrolment),
-    /// The second, at another node. The new key signs it, and two controllers who watch that.
+    /// The second step of an enrolment, at another node. The person signs with the new key, and two
+    /// controllers who watch them sign too.
     #[command(after_help = EXIT_CODES)]
     Enrol(Enrolment),
-    /// Take away a lost key. Its owner or any controller may. Their locks stay on.
+    /// Revoke a lost key. Its owner or any controller may do this. The owner's locks stay on.
     #[command(after_help = EXIT_CODES)]
     Revoke {
+        /// The names of the people whose keys are revoked.
         #[arg(required = true)]
         people: Vec<String>,
         #[command(flatten)]
@@ -69,6 +76,7 @@ pub enum Command {
 
 #[derive(Debug, clap::Args)]
 pub struct Enrolment {
+    /// The person's name in the register.
     person: String,
     /// The .pub file from `tidewatch new person`, or the key as `register show --json` gives it.
     #[arg(value_parser = public_key)]

@@ -34,27 +34,27 @@ const WHOLE_BYTES_MAX: usize = 16 << 20;
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, IntoParams, clap::Args)]
 #[into_params(parameter_in = Query)]
 pub struct Filter {
-    /// Only what concerns this turbine.
+    /// Only the decisions about this turbine.
     #[arg(long)]
     pub turbine: Option<String>,
-    /// Only what sent this crew, or happened on a turbine while it was there, the end of each
-    /// lock that went on meanwhile, and the locks of those who were of it.
+    /// Only the decisions about this crew: its dispatches, what happened on a turbine while the crew
+    /// was there, the end of each lock that went on meanwhile, and its members' locks.
     #[arg(long)]
     pub crew: Option<String>,
-    /// Only what this person, or a token of this name, asked for or is named in. Their full name in
-    /// the register will do.
+    /// Only the decisions that this person, or a token of this name, asked for or is named in. The
+    /// person's full name in the register will also do.
     #[arg(long)]
     pub person: Option<String>,
     /// Only this group's lockouts, and its stops and resumptions of work.
     #[arg(long)]
     pub group: Option<String>,
-    /// Only what was given this work order, in any case.
+    /// Only the decisions that were given this work order. Upper and lower case are the same.
     #[arg(long)]
     pub reference: Option<String>,
-    /// Only what was agreed at or after this time (RFC 3339).
+    /// Only the decisions that were agreed at or after this time (RFC 3339).
     #[arg(long, value_name = "TIME")]
     pub from: Option<Time>,
-    /// Only what was agreed before this time.
+    /// Only the decisions that were agreed before this time.
     #[arg(long, value_name = "TIME")]
     pub to: Option<Time>,
 }

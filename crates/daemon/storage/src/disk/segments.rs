@@ -40,15 +40,20 @@ const DAY: Duration = Duration::from_secs(86_400);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// Of the whole fleet's updates, which at 5,000 a second take about 6 GB a day.
+    /// The room for the whole fleet's updates, in MB. The default is 4000. At 5,000 updates a second,
+    /// they take about 6 GB a day.
     pub fleet_mb: u32,
+    /// Deletes the fleet's updates after this many days. By default, they are kept while there is room.
     // This and `own_days` are off, so history is kept while there is room. Set them where a rule
     // says how long data may be kept. The disk that they save was not measured. See
     // journal/design/history-is-the-log-set-aside.md.
     pub fleet_days: Option<u32>,
-    /// Of this node's own, after that. Other nodes fill their gaps from these. The copies that it
-    /// keeps for its neighbours have the same limits.
+    /// The room for this node's own updates once they have left `fleet_mb`, in MB. The default is 2000.
+    /// Other nodes fill their gaps from these updates. The copies that the node keeps for its
+    /// neighbours have the same limits.
     pub own_mb: u32,
+    /// Deletes this node's own updates after this many days. By default, they are kept while there is
+    /// room.
     pub own_days: Option<u32>,
 }
 

@@ -13,9 +13,13 @@ const PERIODS_S: RangeInclusive<u64> = 5..=86_400;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Interests {
+    /// Prefixes of keys, such as `p117/`. The node takes live all the telemetry of every member that
+    /// can write such a key.
     pub prefixes: Vec<String>,
+    /// Names from the top-level table `farms`. The node takes those members' telemetry live.
     pub farms: Vec<String>,
-    /// For the rest. Without it, the period follows the size of the fleet.
+    /// How often the node fetches all other telemetry, in seconds, from 5 to 86400. By default, 1.25 s
+    /// for each member of the fleet, and at least a minute.
     pub period_s: Option<u64>,
 }
 

@@ -53,61 +53,75 @@ const PACKAGED: &str = "/var/lib/tidewatch";
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where peers reach this node. While the machine lacks this address, any will do.
+    /// The IP address and UDP port at which other nodes reach this node. `0.0.0.0` and `[::]` mean any
+    /// address, and so does an address that the machine lacks.
     pub peer: SocketAddr,
-    /// Where clients reach it.
+    /// The IP address and TCP port of the HTTP API and the console. Any address but loopback needs
+    /// `tls` or `allow_plain_http`.
     pub api: SocketAddr,
-    /// A vessel only dials out, and answers no one who dials it.
+    /// The node is a vessel: it dials other nodes, and answers no node that dials it.
     // Off, since most nodes are platforms, which others must dial. Turn it on where the address
     // moves or can't be reached: the node then needs no fixed one. The gain was not measured. See
     // journal/design/two-hops-by-design.md.
     #[serde(default)]
     pub vessel: bool,
-    /// Where it takes calls, beside the addresses that it finds out. They may be host names.
+    /// More addresses at which the node takes calls, beside those that it finds out by itself, such as
+    /// a forwarded port. Each is a host name or an IP address, with a port.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addresses: Vec<String>,
-    /// Its uplink is paid for by the byte.
+    /// The uplink is paid for by the byte, so the node keeps its traffic low.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub metered: bool,
-    /// The members on its LANs use the same uplink.
+    /// The members on this node's LANs use the same uplink, so one of them fetches for all.
     // Off, since a platform with a dish of its own should relay. Turn it on at each member behind
     // one router: eight then take little more than one. See journal/design/any-member-carries.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
-    /// It has no effect, since every lockout needs a word. Files that were written for 0.3.0 may have it.
+    /// This has no effect, since every lockout needs an isolation report. It is accepted because files
+    /// that were written for release 0.3.0 may have it.
     #[serde(default, skip_serializing)]
     pub plants: Vec<String>,
-    /// The interfaces on which to look for members. By default, all that don't lead to the fleet.
+    /// The network interfaces on which to look for other members. By default, every interface that does
+    /// not lead to the fleet. `[]` turns the search off.
     pub lans: Option<Vec<String>>,
-    /// The node measures its link. These only keep it from using more.
+    /// The most that the node sends, in kbit/s. The node measures its link by itself, so set this only
+    /// to keep the node from using more.
     // Off, since a cap wastes a link that improves. Set them on a link that is shared, or of about
     // 100 kbit/s: uncapped, a simulated node that started there overflowed it for 10 to 20 s, and a
     // ledger took twice the time that the link allows. See journal/design/measuring-the-link.md.
     pub up_kbit: Option<u64>,
+    /// The most that the node receives, in kbit/s.
     pub down_kbit: Option<u64>,
-    /// Both ways together. While the forecast is over it, the node takes less telemetry.
+    /// The monthly budget of traffic in GB, both ways together. While the forecast is over the budget,
+    /// the node takes less telemetry. It is not a hard cap.
     // Off, since most links are not metered. Set it to the plan of one that is. See
     // journal/design/take-only-what-you-need.md.
     pub monthly_gb: Option<f64>,
-    /// Lets the API listen beyond loopback with no TLS, for a network that is private already.
+    /// Lets the API listen beyond loopback with no TLS. Tokens then cross the network in the clear, so
+    /// use it only on a network that is private already.
     // Off, since tokens would cross the network in the clear. It spares a certificate, so turn it
     // on only inside a tunnel or the like. The gain was not measured. It has no journal entry.
     #[serde(default)]
     pub allow_plain_http: bool,
+    /// Serves the API over HTTPS, with the certificate and key in this table.
     // Off, since it needs a certificate, and loopback needs none. It hides tokens from the network,
     // so turn it on for any client on another machine. Its cost was not measured. It has no journal
     // entry.
     pub tls: Option<Tls>,
-    /// Of observed state.
+    /// How much history of observed state the node keeps.
     #[serde(default)]
     pub history: Retention,
-    /// Whose telemetry it takes live.
+    /// Whose telemetry the node takes live. Without this table, it takes every member's while its link
+    /// can afford that.
     // Off, since the rest is then minutes old. It saves 35 to 88% of telemetry's bytes at 480,
     // so set it where those cost. See journal/design/take-only-what-you-need.md.
     pub interests: Option<Interests>,
+    /// Names for sets of members, for use in `interests.farms`. Each key is a farm, and its value lists
+    /// members or ranges of members, as in `north = ["p001..p030", "v001"]`.
     #[serde(default, skip_serializing_if = "Farms::is_empty")]
     pub farms: Farms,
-    /// In order of preference, where there are several.
+    /// One table for each uplink, the best first, if the machine has several. Only the port of `peer`
+    /// then counts, and `addresses`, `metered` and `shared` go in these tables.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub uplink: Vec<UplinkConfig>,
 }
@@ -116,7 +130,9 @@ pub struct Config {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tls {
+    /// The PEM file of the API's certificate, relative to the node's folder.
     pub certificate: PathBuf,
+    /// The PEM file of the certificate's private key, relative to the node's folder.
     pub key: PathBuf,
 }
 

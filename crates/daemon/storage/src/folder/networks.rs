@@ -13,11 +13,19 @@ const INTERFACE_BYTES_MAX: usize = 15;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct UplinkConfig {
+    /// The uplink's network interface, such as `eth0`. Each `[[uplink]]` must name a different
+    /// interface.
     pub interface: Option<String>,
+    /// More addresses at which the node takes calls on this uplink.
     pub addresses: Vec<String>,
+    /// This uplink is paid for by the byte.
     pub metered: bool,
+    /// The members on this node's LANs use this same uplink.
     pub shared: bool,
+    /// The most that the node sends on this uplink, in kbit/s. By default, the top-level `up_kbit`.
     pub up_kbit: Option<u64>,
+    /// The most that the node receives on this uplink, in kbit/s. By default, the top-level
+    /// `down_kbit`.
     pub down_kbit: Option<u64>,
 }
 

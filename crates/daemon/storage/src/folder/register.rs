@@ -62,11 +62,11 @@ pub struct Source {
     /// A folder with turbines.csv, crews.csv and people.csv.
     #[arg(long, value_name = "FOLDER")]
     pub register: Option<PathBuf>,
-    /// What every node's console is served at or under.
+    /// The domain at or under which every node's console is served.
     #[arg(long, requires = "register")]
     pub domain: Option<String>,
-    /// Where the signing page is served, such as https://sign.example.net. No node may hold it.
-    /// Without one, no passkey can take a lock off, free a turbine or enrol a key.
+    /// Where the signing page is served, such as https://sign.example.net. No node may control that
+    /// host. Without a signing page, no passkey can take a lock off, free a turbine or enrol a key.
     #[arg(long, value_name = "URL")]
     pub signing_origin: Option<String>,
 }
