@@ -178,7 +178,7 @@ pub enum Command {
         on: OnLockouts,
         /// Report that the turbine is NOT isolated. Any node takes this, with a key or without, even if
         /// the node is not live or the turbine is not locked out.
-        // Off, since the command's own word is "isolated". Give it the moment that this is in
+        // Off, since the command's own report is "isolated". Give it the moment that this is in
         // doubt. It picks what is meant, and has no gain to measure. See
         // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]

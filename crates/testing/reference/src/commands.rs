@@ -1,13 +1,13 @@
 //! A program's tree of commands as Markdown. An option that many commands share is described once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::{Arg, ArgAction, Command};
 
 use crate::{sentences, table};
 
-/// An option is shared if at least this many commands take it, with the same help.
-const SHARED_BY_MIN: usize = 12;
+/// An option is shared if at least this many top-level commands take it, with the same help.
+const SHARED_BY_MIN: usize = 10;
 const COLUMNS: [&str; 2] = ["Argument", "Meaning"];
 
 /// Panics if a command or an argument has no help.
@@ -16,8 +16,11 @@ pub fn commands(mut program: Command) -> String {
     program.build();
     let all = with_descendants(&program);
     let mut takers = BTreeMap::<_, usize>::new();
-    for option in all.iter().flat_map(|it| arguments(it)).filter(|it| !it.is_positional()) {
-        *takers.entry(row(option)).or_default() += 1;
+    for family in program.get_subcommands() {
+        let options = with_descendants(family).into_iter().flat_map(arguments);
+        for option in BTreeSet::from_iter(options.filter(|it| !it.is_positional()).map(row)) {
+            *takers.entry(option).or_default() += 1;
+        }
     }
     takers.retain(|_, count| *count >= SHARED_BY_MIN);
     let shared = Vec::from_iter(takers.into_keys());
