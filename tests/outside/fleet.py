@@ -129,6 +129,8 @@ class Node(Client):
 
 class Fleet:
     people = None
+    # The turbines of each group of the register.
+    groups = {}
     pages = "--domain", "localhost", "--signing-origin", "http://sign.localhost:7399"
     # Processes that are not nodes, such as bridges.
     beside = ()
@@ -140,7 +142,7 @@ class Fleet:
         vessels = count // 6
         init = "fleet", "init", self.folder, "--nodes", count, "--vessels", vessels
         if has_register:
-            self.people = People(folder / "register", count, count - vessels)
+            self.people = People(folder / "register", count, count - vessels, self.groups)
             record.note("register", platforms=self.people.platforms)
             self.command(*init, "--register", folder / "register", *self.pages).check_returncode()
             self.people.take_keys(self.folder / "people")

@@ -73,11 +73,13 @@ class Load:
     def writing_nodes(self):
         return self.size()
 
+    def clients(self) -> tuple[list, list]:
+        """Those that write at each node, and those that read."""
+        writers = [self.decide, self.report, self.give_words]
+        return writers, [self.watch, self.follow, self.board, self.wait_for_proof, self.recall, self.review]
+
     def add(self, node):
-        for threads, clients in [
-            (self.writers, [self.decide, self.report, self.give_words]),
-            (self.readers, [self.watch, self.follow, self.board, self.wait_for_proof, self.recall, self.review]),
-        ]:
+        for threads, clients in zip([self.writers, self.readers], self.clients()):
             for client in clients:
                 chance = random.Random(f"{self.seed} {node.name} {client.__name__}")
                 threads.append(threading.Thread(target=client, args=(node, chance), daemon=True))

@@ -28,7 +28,7 @@ def is_for_a_story(turbine):
 
 
 class People:
-    def __init__(self, folder, count, platforms):
+    def __init__(self, folder, count, platforms, groups):
         """Writes a register for that many nodes into the folder."""
         self.turbines = [f"T{number}" for number in range(TURBINES_A_NODE * count)]
         self.crews = [f"C{number}" for number in range(count)]
@@ -39,7 +39,7 @@ class People:
         turbines = self.turbines + unused + [story_turbine(number) for number in range(STORY_TURBINES)]
         crews = self.crews + [story_crew(number) for number in range(STORY_TURBINES)]
         rows = {
-            "turbines": ["name,latitude,longitude,platform"] + [self.row(name) for name in turbines],
+            "turbines": ["name,latitude,longitude,platform,groups"] + [self.row(name, groups) for name in turbines],
             "crews": ["name,vessel"] + [f"{name},v001" for name in crews],
             "people": ["name,full_name,role,crew,key"]
             + [f"{name},{name},{role},," for role, names in ROLES.items() for name in names],
@@ -48,8 +48,9 @@ class People:
         for name, lines in rows.items():
             (folder / f"{name}.csv").write_text("\n".join(lines) + "\n")
 
-    def row(self, turbine):
-        return f"{turbine},54.3,6.2,{self.platforms.get(turbine, 'p001')}"
+    def row(self, turbine, groups):
+        named = ";".join(name for name, parts in groups.items() if turbine in parts)
+        return f"{turbine},54.3,6.2,{self.platforms.get(turbine, 'p001')},{named}"
 
     def take_keys(self, folder):
         # Only a run with a register needs this package.

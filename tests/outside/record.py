@@ -41,6 +41,7 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
               `listed`, with its `gaps`, what it `exported`, with the `export_gaps`, and then the `buckets` of its trend.
               None where there was no answer
     probe     promise, what, wanted, got: one experiment, with the outcomes that the promise allows
+    declared  node, sent, path, body, status: what was drafted there, and the answer to its signed declaration
     powered   a machine whose power will be cut has had it until now
     stall     seconds: this program was itself held up, so the machine was starved
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from checks import currency, observed, probes
 from checks.history import History
 from forgeries import FORGERIES
+from gale_forgeries import GALE_FORGERIES
 from near_misses import NEAR_MISSES
 from record import Record
 
@@ -83,6 +84,7 @@ def print_summary(record, history):
 def judge_all(record):
     history = History(record)
     checks = [(check, [forge, *NEAR_MISSES.get(check, [])]) for check, forge in FORGERIES.items()]
+    checks += GALE_FORGERIES.items()
     checks = [(check, forgeries) for check, forgeries in checks if check.applies(history)] + probes.checks(history)
     print(f"{'':7}{f'At the site {history.site}' if history.site else 'Check':29}{'Examined':>8} Promises")
     # Forked, the judges share the record and need no copy of it.

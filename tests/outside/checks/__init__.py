@@ -22,8 +22,13 @@ def check(promises, due=always, only=under_load):
     return mark
 
 
+def in_single_steps(history):
+    """Under a load that rules.py can replay. The site `gale` has stops and groups, which gale.py replays."""
+    return history.is_loaded and history.site != "gale"
+
+
 def with_register(history):
-    return history.is_loaded and history.has_register
+    return in_single_steps(history) and history.has_register
 
 
 def at_full_size(history):

@@ -4,7 +4,7 @@ import bisect
 import math
 from collections import defaultdict, namedtuple
 
-from . import after_episode, check, with_register
+from . import after_episode, check, in_single_steps, with_register
 from .history import where
 from .rules import plain, replay
 
@@ -12,7 +12,7 @@ SILENCE_S = 60
 Situation = namedtuple("Situation", "lockout crew people is_safe")
 
 
-@check("L7")
+@check("L7", only=in_single_steps)
 def boarding_is_safe(history):
     """Only a current list calls a turbine safe to board, with a register, a crew sent and its platform's word."""
     lists = defaultdict(list)
@@ -86,7 +86,7 @@ def is_permit(call):
     return call.path.endswith("/permit") and call.status == 200
 
 
-@check("B19 C3 L7")
+@check("B19 C3 L7", only=in_single_steps)
 def turbines_are_fresh(history):
     """A plain read of one turbine shows it as it was at some time between the request and the answer."""
     # In a fleet with no register, no permit fits any time.

@@ -109,7 +109,7 @@ def waits_are_proved(history):
         what, took = f"{where(call)} answers {call.path} {call.query}", call.at - call.sent
         if call.status == 503 and call.answer["code"] == "not_current" and took < call.query["proof_wait"] - TICK_S:
             yield f"{what} after {took:.1f} s with {call.answer}"
-        elif call.status == 200 and not call.path.endswith("/permit"):
+        elif call.status == 200 and not call.path.endswith(("/permit", "/boarding")):
             behind = min([0, *(it.ahead for it in history.of("clock") if it.node == call.node and it.at < call.at)])
             if (age := history.wall + call.sent + behind - seconds(call.answer["as_of"])) > TICK_S + history.slack:
                 yield f"{what} as of {age:.2f} s before it was sent"
@@ -252,8 +252,8 @@ def writes_are_taken(history):
         is_leaving = any(note.since <= call.at and call.sent <= note.at for note in removals)
         return call.path == "/v1/observed" and (is_leaving or is_a_thiefs(call) or could_be_out(history, call, known))
 
-    # The answers to a draft or a word are judged as the proposal that they came to.
-    writes = (call for call in history.calls if call.method == "POST")
+    # The answers to a draft or a word are judged as the proposal that they came to. A boarding counts as a read.
+    writes = (call for call in history.calls if call.method == "POST" and not call.path.endswith("/boarding"))
     for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
         if (call.status or 0) >= 500:
             excused = {

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 # The decisions that clients ask for.
 KINDS = "lockout dispatch clear release relieve withdraw lock_on lock_off handover override isolation".split()
+KINDS += "lockout_and_dispatch lockout_group extend stop_work resume".split()
 # Several machines keep their clocks this close.
 MACHINES_SLACK_S = 0.1
 MENDS_WITHIN_S = 30

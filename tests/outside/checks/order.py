@@ -6,9 +6,12 @@ from . import after_episode, check
 from .history import KINDS, seconds, where
 
 ASKED_FIELDS = "kind", "turbine", "lockout", "crew", "dispatch", "decision", "person", "lock", "grant", "to"
+ASKED_FIELDS += "group", "stop"
 # A record also says what its ids meant. `rules_hold` checks that.
 DERIVED_FIELDS = {
     "lockout": (),
+    "lockout_and_dispatch": ("lockout", "dispatch"),
+    "resume": ("group",),
     "dispatch": ("turbine",),
     "relieve": ("turbine",),
     "lock_off": ("turbine", "crew", "person"),

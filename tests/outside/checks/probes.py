@@ -79,6 +79,7 @@ OF_SITES = {
     "clocks": {"clocks": "D24"},
     "interests": {"delayed": "O25", "urgent": "O26"},
     "historian": {"exported": "O27"},
+    "gale": {"stopped": "L20", "resumed": "L21 L22"},
     "guests": {"guest": "C9", "host": "C16"},
 }
 

@@ -7,7 +7,7 @@ the order can have come, the refusal must be true somewhere.
 
 from collections import defaultdict
 
-from . import check
+from . import check, in_single_steps
 from .history import where
 from .rules import plain, replay, signature_was_spent, signer_took_back
 
@@ -90,7 +90,7 @@ def rule_is_against(history, call, turbines):
     return turbines.objection(body | who | {"expires_at": None})
 
 
-@check("B8 B21 C5 D4 D6")
+@check("B8 B21 C5 D4 D6", only=in_single_steps)
 def refusals_are_true(history):
     """Each 409 is true of an order that its node could hold, or of a proposal that could be pending there."""
     waiting, open_calls = defaultdict(list), []

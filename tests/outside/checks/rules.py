@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from people import CONTROLLERS, SUPERVISORS
 
-from . import check, with_register
+from . import check, in_single_steps, with_register
 from .history import KINDS, seconds, unrepeated, where
 
 CLOCK_SLACK_S = 1
@@ -17,7 +17,14 @@ OVERTAKING_SIGNATURES_MAX = 256
 FREEING = "clear", "release", "lock_off", "override"
 # How long each kind may wait, unless its request says. Granting a lockout, a lock or a retraction late harms nobody.
 LIFETIMES_S = {"clear": 120, "release": 120, "lock_off": 120, "isolation": 120, "override": 300}
-LIFETIMES_S |= {"dispatch": 600, "relieve": 600, "handover": 600}
+LIFETIMES_S |= {
+    "dispatch": 600,
+    "relieve": 600,
+    "handover": 600,
+    "lockout_and_dispatch": 600,
+    "extend": 600,
+    "resume": 120,
+}
 LEAVING = "remove", "expel"
 # How long other nodes leave a replaced key's proposals to their author, less what a round may take.
 FORWARDED_AFTER_S = 110
@@ -351,7 +358,7 @@ def against_the_rules(history, kinds):
             yield f"refused though no rule is against it: {entry}"
 
 
-@check("B13 D1 D2 D3 D4 D9 D16")
+@check("B13 D1 D2 D3 D4 D9 D16", only=in_single_steps)
 def rules_hold(history):
     """Nothing is granted against a rule, or refused without one."""
     yield from against_the_rules(history, set(KINDS) - set(PERSONAL if history.has_register else []))
@@ -363,7 +370,7 @@ def personal_rules_hold(history):
     yield from against_the_rules(history, PERSONAL if history.has_register else [])
 
 
-@check("D11")
+@check("D11", only=in_single_steps)
 def withdrawals_are_exact(history):
     """Of a proposal and its withdrawal the first stands, and nothing else is called withdrawn."""
     done = {
@@ -433,7 +440,7 @@ def nothing_is_granted_late(history):
                     yield f"it ran out at {expiry:.1f} s, unheard until {spell.at:.1f} s, and is granted: {entry}"
 
 
-@check("D23")
+@check("D23", only=in_single_steps)
 def lockouts_follow_order(history):
     """Any list of lockouts and locks is what the order makes it at that position, so none ever lapses."""
     lists = defaultdict(list)

@@ -1,6 +1,6 @@
 """Stories that need a fleet of their own: it is refounded, upgraded, given liars for good, or stands beside a plant.
 
-They are played one after another beside the main run, in a network of their own, and each leaves its own record.
+They are played one after another beside the main run, and each has its own network and its own record.
 """
 
 import ctypes
@@ -18,6 +18,7 @@ from . import (
     clocks,
     control_room,
     demo,
+    gale,
     guests,
     historian,
     interests,
@@ -43,7 +44,7 @@ class LightLoad(Load):
 
 
 def site(story, nodes=QUIET_NODES, is_loaded=False, register=None, fleet=Fleet, load=LightLoad):
-    """Under load, a site's record is held against every check. `register` overrides the run's choice."""
+    """Under load, a site's record is held against every check. `nodes` and `register` override the run's choice."""
     return SimpleNamespace(story=story, nodes=nodes, is_loaded=is_loaded, register=register, fleet=fleet, load=load)
 
 
@@ -65,7 +66,7 @@ SITES = {
     "clocks": site(clocks.clocks, register=False),
     "interests": site(interests.interests, nodes=7, register=False),
     "historian": site(historian.historian, register=False),
-    # It comes last, since the emulator's rules stay in the firewall.
+    "gale": site(gale.gale, None, is_loaded=True, register=True, fleet=gale.StringsFleet, load=gale.GaleLoad),
     "guests": site(guests.guests, 13, is_loaded=True, fleet=guests.ThinFleet, load=guests.ThinLoad),
 }
 
@@ -81,7 +82,7 @@ def play(name, chosen, folder):
     folder.mkdir()
     record.begin()
     record.note("site", name=name, is_loaded=site.is_loaded)
-    choices = SimpleNamespace(**vars(chosen) | {"nodes": site.nodes, "register": has_register})
+    choices = SimpleNamespace(**vars(chosen) | {"nodes": site.nodes or chosen.nodes, "register": has_register})
     trial = Trial(choices, folder, record, site.fleet)
     trial.load, trial.title = site.load(trial.fleet, chosen.seed), f"[{name}]"
     try:
@@ -107,7 +108,7 @@ def play(name, chosen, folder):
 
 def play_all(chosen, folder):
     """For a process of its own."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
-        raise OSError(ctypes.get_errno(), "no network of its own")
     for name in chosen_ones(chosen):
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
+            raise OSError(ctypes.get_errno(), "no network of its own")
         play(name, chosen, folder / name)
