@@ -9,7 +9,7 @@ from types import SimpleNamespace as Note
 
 from checks import batches, boarding, currency, observed, order, refusals, rules
 from checks.history import RENEWAL, History
-from forgeries import everyone_in_minority, own_state
+from forgeries import everyone_in_minority, last_call, own_state
 from people import SUPERVISORS
 
 LIVE = {"has_been_live": True, "voting": True, "epoch": 0, "disk_failure": None, "behind": {"history_entries": 0}}
@@ -109,7 +109,13 @@ def a_removal_by_the_new_machine_is_in_doubt(record):
     bring_back_an_alarm(record, is_in_doubt=True, cut_s=(-120, -60))
 
 
+def another_digest_in_the_end(record):
+    last = record.of("ended")[0].nodes[-1]
+    last_call(record, "/v1/status", lambda call: call.node == last).answer["observed_digest"] = "another"
+
+
 NEAR_MISSES = {
+    observed.same_state: [another_digest_in_the_end],
     rules.nothing_is_granted_late: [everyone_in_minority],
     observed.merges_are_right: [
         a_stranded_removal_is_undone_with_no_doubt_of_it,

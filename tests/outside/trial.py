@@ -17,6 +17,7 @@ from load import Load
 
 SETTLED_WITHIN_S = 300
 STALL_S = 1
+DIGEST_LAGS_S = 10
 
 
 class Trial:
@@ -89,11 +90,13 @@ class Trial:
         self.load.stop_reading()
         self.record.note("ended", nodes=faults.names(self.fleet.members), followers=[])
         for node in self.fleet.members:
-            node.get("/v1/status")
             node.get("/v1/lockouts")
             node.get("/v1/equivocations")
             until(lambda: node.get_all("/v1/order", "entries", after=0) is not None, 30)
             node.get_all("/v1/observed", "values", prefix="")
+        # A node may write a hidden record of its own at any time, and that changes every digest. So the digests are
+        # read together, and again while such a write spreads.
+        until(lambda: len({status.get("observed_digest") for status in self.statuses()}) == 1, DIGEST_LAGS_S)
 
 
 def note_stalls(record):

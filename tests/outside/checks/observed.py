@@ -68,7 +68,7 @@ def same_state(history):
     first = history.ended.nodes[0]
 
     def digests(node):
-        return [call.answer["observed_digest"] for call in history.last_reads("/v1/status", node)]
+        return [call.answer["observed_digest"] for call in history.last_reads("/v1/status", node)[-1:]]
 
     wanted = {value["key"]: value for value in last_state(history, first)}
     for values, nodes in last_states(history):
