@@ -21,10 +21,10 @@ const STEWARDS_NEEDED: u8 = 2;
 /// A node measures its link, and needs neither.
 #[derive(Debug, Clone, Copy, Default, clap::Args)]
 pub struct Rates {
-    /// Each node sends at most this many kbit/s, whatever its link could carry.
+    /// A node sends at most this many kbit/s, whatever its link could carry.
     #[arg(long)]
     pub up_kbit: Option<u64>,
-    /// Each node receives at most this many kbit/s, whatever its link could carry.
+    /// A node receives at most this many kbit/s, whatever its link could carry.
     #[arg(long)]
     pub down_kbit: Option<u64>,
 }
