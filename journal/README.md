@@ -154,6 +154,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Old snapshots stay as they are](design/old-snapshots-stay-as-they-are.md)
 - [A shared register lends its rate](design/a-busy-register-lends-its-rate.md)
 - [A crowd outranks by date](design/a-crowd-outranks-by-date.md)
+- [What release 0.3.0 would misread](design/what-0.3.0-would-misread.md)
 - [Take only what you need](design/take-only-what-you-need.md)
 - [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
 - [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)
@@ -257,5 +258,6 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The figures of the old rounds](design/figures-of-the-old-rounds.md)
 - [The rounds of lists on 480 real processes: every run](design/lists-at-480.md)
 - [Beyond one machine: a power cut, 2,000 nodes, and 480 with processor to spare](design/beyond-one-machine.md)
+- [Power cuts of 0.4.0](design/power-cuts-of-0.4.0.md)
 - [Two thousand: what grew with the roster, and why a fade still collapses it](design/two-thousand.md)
 - [In turn with earlier releases](design/in-turn-with-earlier-releases.md)

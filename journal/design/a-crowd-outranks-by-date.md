@@ -49,4 +49,4 @@ The lab's usual load has eight shared registers, each written six times a second
   A batch is dated no earlier than the fleet's time, which bounds most slow clocks.
 - A register that has had a crowd keeps one value for each writer until it is deleted.
 - Marks and a set's removals are still named one by one.
-- Release 0.3.0 does not know the crowd mark, so in a mixed fleet its nodes show a value that has come back with no doubt. The likely cure is to name every rival until the fleet has moved to rules 8. That was not tried.
+- Release 0.3.0 does not know the crowd mark, so a write names every rival [until the fleet is on rules 8](what-0.3.0-would-misread.md).

@@ -17,10 +17,10 @@ SESSION = 7
 LONGER_THAN_A_PROOF_S = 50
 
 
-def report(fleet, name, is_over):
+def report(fleet, name, is_over, bridge="plant", turbines=()):
     ticket = None
     while not is_over.wait(1):
-        body = {"bridge": "plant", "ticket": ticket, "sessions": [SESSION], "turbines": []}
+        body = {"bridge": bridge, "ticket": ticket, "sessions": [SESSION], "turbines": turbines if ticket else []}
         with contextlib.suppress(OSError):
             ticket = (fleet.call(name, "/v1/listening", body) or {}).get("ticket")
 

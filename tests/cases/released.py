@@ -12,11 +12,13 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
 from locks import until
 from pin_handed_over import REGISTER, pack, propose, work, write
+from quiet_bridges import SESSION, report
 from upgrades import PLATFORMS, VESSEL, Fleet, assert_holds_what_it_did, assert_one_order, handed_over, main
 
 ALL = [*PLATFORMS, VESSEL]
@@ -189,11 +191,42 @@ def a_fleet_of_0_3_0_is_upgraded_node_by_node(program):
         fleet.kill(*ALL)
 
 
+def with_no_register_a_node_of_0_3_0_still_misses_the_dead_bridge_of_an_upgraded_platform(program: Path) -> None:
+    """T1 has had no report and T2 a manual report at p002. A second bridge keeps p001's heartbeats coming."""
+    with tempfile.TemporaryDirectory() as scratch:
+        old, folder = Path(os.environ["EARLIER"], "0.3.0/tidewatch"), Path(scratch, "fleet")
+        subprocess.run([old, "fleet", "init", folder, "--nodes", "4"], check=True, capture_output=True)
+        fleet, plant_died, is_over = Fleet(old, folder), threading.Event(), threading.Event()
+        fleet.start(*PLATFORMS)
+        fleet.await_live(*PLATFORMS)
+        heard = [{"turbine": turbine, "connection": 1, "quiet_s": 0} for turbine in ("T1", "T2")]
+        threading.Thread(target=report, args=(fleet, "p001", plant_died, "isolation", heard), daemon=True).start()
+        threading.Thread(target=report, args=(fleet, "p001", is_over), daemon=True).start()
+        for turbine in "T1", "T2":
+            fleet.run("p002", f"lockout {turbine}", f"dispatch {turbine} crew-{turbine}")
+        fleet.run("p002", "isolated T2")
+        until("both turbines to be safe", lambda: safe(fleet) == ["T1", "T2"])
+        plant_died.set()
+        until("the bridge to be missed", lambda: not safe(fleet), 90)
+
+        fleet.kill("p001")
+        fleet.program = program
+        fleet.start("p001")
+        fleet.await_live("p001")
+        fleet.call("p001", "/v1/observed", {"session": SESSION, "updates": [{"key": "p001/level", "set": 1}]})
+        for _ in range(30):
+            assert not safe(fleet), f"{safe(fleet)} turned safe at a node of 0.3.0"
+            time.sleep(1)
+        is_over.set()
+        fleet.kill(*PLATFORMS)
+
+
 CASES = [
     what_0_2_0_stored_opens_whole_and_moves_to_rules_8,
     what_0_3_0_stored_opens_whole_and_moves_to_rules_8,
     a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word,
     a_fleet_of_0_3_0_is_upgraded_node_by_node,
+    with_no_register_a_node_of_0_3_0_still_misses_the_dead_bridge_of_an_upgraded_platform,
 ]
 
 if __name__ == "__main__":

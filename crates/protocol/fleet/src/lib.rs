@@ -33,7 +33,7 @@ pub use keys::{BlsKey, Possession, PublicKey, PublicKeys, SecretKey, Signature};
 pub use member_set::{MemberSet, NOBODY};
 pub use meter::Work;
 pub use roster::{
-    MEMBERS_MAX, Member, MemberId, RULES, RULES_NEWEST, RULES_OLDEST, Roster, Rules, Standing,
-    Stewards, Weight, read_address, without_zone,
+    MEMBERS_MAX, Member, MemberId, RULES, RULES_NEWEST, RULES_OLDEST, RULES_WITHOUT_0_3_0, Roster,
+    Rules, Standing, Stewards, Weight, read_address, without_zone,
 };
 pub use time::{Epoch, Height, IncarnationId, Now, Round, Timestamp};

@@ -176,6 +176,7 @@ pub fn compose<'a>(
         facts: &Facts::default(),
         may_forget: false,
         may_drop_tombstones: true,
+        may_outrank_crowds: true,
         folds: Folds::Surplus,
         aged: &VersionVector::default(),
         false_floors: &MemberSet::new(),
@@ -196,6 +197,8 @@ pub(crate) struct Author<'a> {
     pub facts: &'a Facts,
     pub may_forget: bool,
     pub may_drop_tombstones: bool,
+    /// Every reader knows the [crowd mark](crate::view::crowds), so a write may leave its rivals unnamed.
+    pub may_outrank_crowds: bool,
     pub folds: Folds,
     /// Its batches whose tallies an old floor can stand for.
     pub aged: &'a VersionVector,

@@ -77,6 +77,9 @@ impl Presence {
         objections.sort_by_key(|it| last_report_at(it).is_none());
         let objections = objections.into_iter().take(most.min(REPORTS_AHEAD_MAX));
         isolation_reports.extend(objections.map(|it| (it.id.into(), Err(Doubt::Retracting))));
+        let claims = super::old_claims::claims(world.ledger, |it| coverages.has(it));
+        isolation_reports
+            .extend(claims.into_iter().take(most / 2).map(|it| (it, Err(Doubt::BridgeSilent))));
         self.isolation_reports = isolation_reports.into_iter().collect();
     }
 

@@ -32,7 +32,7 @@ pub struct Gist(pub [u8; 4]);
 
 /// The start of a hash: of a head or a lockout. To find another with the same takes 2^64 tries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tag([u8; 8]);
+pub struct Tag(pub(super) [u8; 8]);
 
 impl From<Hash> for Tag {
     fn from(hash: Hash) -> Tag {

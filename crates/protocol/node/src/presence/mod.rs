@@ -25,6 +25,7 @@ mod heartbeats;
 mod isolation_reports;
 mod listing;
 pub mod message;
+mod old_claims;
 mod passing;
 mod reach;
 #[cfg(test)]

@@ -18,7 +18,8 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tidewatch_fleet::{
-    Crypto, Hash, IncarnationId, MemberId, Now, Purpose, Roster, SecretKey, Signature, Timestamp,
+    Crypto, Hash, IncarnationId, MemberId, Now, Purpose, RULES_WITHOUT_0_3_0, Roster, SecretKey,
+    Signature, Timestamp,
 };
 
 use self::absorbing::Overlap;
@@ -202,9 +203,14 @@ impl Writer {
                 .for_each(|key| composer.push(key, Remark::Unheard.op())),
         }
         let mut unpacked = mem::take(&mut self.unpacked);
-        let author = (&self.author(&others, now.wall, store), name);
-        let written =
-            composer.write(author, updates, |key| sharers(self.me, store, key), &mut unpacked);
+        let mut author = self.author(&others, now.wall, store);
+        author.may_outrank_crowds = roster.rules >= RULES_WITHOUT_0_3_0;
+        let written = composer.write(
+            (&author, name),
+            updates,
+            |key| sharers(self.me, store, key),
+            &mut unpacked,
+        );
         self.unpacked = unpacked;
         written?;
         self.doubt_unticketed((updates, client), &mut composer, store);

@@ -281,7 +281,10 @@ impl<'a> Context<'a> {
             if crowds::SUBJECTS.contains(&subject) {
                 let is_ahead = |it: &Entry| it.time >= self.now;
                 let earlier = rivals.iter().filter(|it| !is_ahead(it.1)).count();
-                if earlier > 0 && earlier + self.named_lately() > crowds::NAMED_MAX {
+                if self.author.may_outrank_crowds
+                    && earlier > 0
+                    && earlier + self.named_lately() > crowds::NAMED_MAX
+                {
                     rivals.retain(|it| is_ahead(it.1));
                     tombstones
                         .extend((!self.keeps_crowd_mark()).then(|| crowds::mark(self.author.me)));

@@ -9,8 +9,8 @@
 //! So the writer keeps its buried value while an earlier one stands, and readers doubt what that would have outranked. A
 //! later write with an earlier date names the buried value, and so is not doubted.
 //!
-//! The same goes for units and age limits. The mark is packed as a tombstone of its own member's that takes nothing, so a
-//! release that does not know it shows the same value, and never the doubt.
+//! The same goes for units and age limits. The mark is packed as a tombstone of its own member's that takes nothing.
+//! Release 0.3.0 would pass over the mark and show no doubt, so until the fleet is on rules 8 a write names every rival.
 
 use std::cell::LazyCell;
 use std::slice;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::trial;
+use tidewatch_fleet::{RULES_NEWEST, Roster, Rules, trial};
 use tidewatch_observed::Source;
 
 use super::network::{Network, id};
@@ -16,9 +16,13 @@ const LATE: usize = CROWD;
 const DARK: usize = CROWD + 1;
 
 /// What a node is pushed for each write, while so many members of 480 each make `writes_s` in every second.
-fn bytes_a_write(writers: usize, writes_s: usize, key: impl Fn(usize) -> String) -> usize {
+fn bytes_a_write(
+    rules: Rules,
+    (writers, writes_s): (usize, usize),
+    key: impl Fn(usize) -> String,
+) -> usize {
     let mut network = Network::ring(writers, &[1, 5]);
-    network.roster = trial::genesis(&[1; 480]).roster().into();
+    network.roster = Roster { rules, ..trial::genesis(&[1; 480]).roster() }.into();
     (0..writers).for_each(|node| network.restart(node));
     let write_for = |network: &mut Network, seconds: usize| {
         for step in 0..seconds * writes_s {
@@ -41,16 +45,36 @@ fn bytes_a_write(writers: usize, writes_s: usize, key: impl Fn(usize) -> String)
 #[test]
 fn a_register_that_a_crowd_keeps_writing_refuses_nobody_and_costs_what_their_own_keys_would() {
     for (writers, writes_s) in [(8, 5), (20, 5), (60, 1), (60, 5)] {
-        let own = bytes_a_write(writers, writes_s, |node| format!("p{:03}/r", node + 1));
-        let shared = bytes_a_write(writers, writes_s, |_| KEY.into());
+        let own =
+            bytes_a_write(RULES_NEWEST, (writers, writes_s), |node| format!("p{:03}/r", node + 1));
+        let shared = bytes_a_write(RULES_NEWEST, (writers, writes_s), |_| KEY.into());
         // A write to a shared key has a nonce, and a few writers still name some rivals.
         assert!(shared <= own + 12, "{writers} at {writes_s} a second: {shared} bytes for {own}");
     }
 }
 
+/// Each write then names every rival, and no rate limit holds the writers back.
+#[test]
+fn under_rules_7_a_register_that_a_crowd_keeps_writing_refuses_nobody() {
+    for (writers, writes_s) in [(20, 5), (60, 1)] {
+        let bytes = bytes_a_write(7, (writers, writes_s), |_| KEY.into());
+        // A tombstone takes about 17 bytes.
+        assert!(bytes <= 17 * writers, "{writers} at {writes_s} a second: {bytes} bytes");
+    }
+}
+
 /// The crowd has written apart, and all but [`DARK`] have its values.
 fn after_a_crowd(update: impl Fn(usize) -> Update) -> (Network, Vec<(usize, usize)>) {
+    after_a_crowd_under(RULES_NEWEST, update)
+}
+
+fn after_a_crowd_under(
+    rules: Rules,
+    update: impl Fn(usize) -> Update,
+) -> (Network, Vec<(usize, usize)>) {
     let mut network = Network::ring(CROWD + 2, &[1, 3]);
+    network.roster = Roster { rules, ..Roster::clone(&network.roster) }.into();
+    (0..CROWD + 2).for_each(|node| network.restart(node));
     network.run(30.0);
     let links = network.links();
     network.link(Vec::new());
@@ -105,6 +129,18 @@ fn a_crowds_values_come_back_only_in_doubt_if_their_replacement_is_deleted_witho
     assert_eq!(network.shown(0, KEY), sure(register(101)));
     network.write(DARK, &[delete(KEY)]);
     network.settle(all, 30);
+    assert_eq!(network.shown(0, KEY), sure(None));
+}
+
+/// Release 0.3.0 runs rules 7, and would show such a value with no doubt.
+#[test]
+fn under_rules_7_a_crowds_replaced_values_never_come_back() {
+    let (mut network, links) = after_a_crowd_under(7, |node| set(KEY, node as i64));
+    network.write(LATE, &[set(KEY, 100)]);
+    show_late_to_dark(&mut network);
+    network.write(DARK, &[delete(KEY)]);
+    network.link(links);
+    network.settle(all, 60);
     assert_eq!(network.shown(0, KEY), sure(None));
 }
 

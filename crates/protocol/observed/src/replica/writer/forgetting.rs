@@ -96,6 +96,7 @@ impl Writer {
             facts: &self.facts,
             may_forget: self.may_forget(time, store),
             may_drop_tombstones: self.may_drop_tombstones,
+            may_outrank_crowds: false,
             folds: Folds::Surplus,
             aged: &store.folding.aged,
             false_floors: &store.folding.liars,
