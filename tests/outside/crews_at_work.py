@@ -1,4 +1,4 @@
-"""Crews stay on the first platform's turbines through an upgrade, while their plant talks to its bridge."""
+"""Crews stay on the first platform's turbines through an upgrade, while their plants talk to both bridges."""
 
 import contextlib
 import json
@@ -17,12 +17,23 @@ from people import TECHNICIANS, story_crew
 from sites.common import Program, comes_to, is_safe, value
 from sites.common import verdict as outcome_of
 from sites.mqtt import WORDS, Plant
+from sites.opcua import EXAMPLES, PYTHON
+from trial import Trial
 
 PLANT_GAP_S = 3
 READ_FOR_S = 10
 SET = "plant/numbers"
 # The first stories' turbines are for those who drive the upgrade.
 STORIES_TAKEN = 10
+FIRST_SERVER_PORT = 4841
+SOURCE = """[[source]]
+name = "{name}"
+url = "opc.tcp://127.0.0.1:{port}/"
+nodes = ["nsu=urn:example:wind;s=WROT"]
+isolated = "nsu=urn:example:wind;s=Isolated"
+"""
+# The bridge of 0.3.0 refuses this line, and this release's needs it.
+NAMING = 'turbine = "nsu=urn:example:wind;s=Name"\n'
 
 
 def give_word(trial, turbine):
@@ -52,6 +63,35 @@ class PackagedPlant(Plant):
         self.start_bridge()
 
 
+class Controllers:
+    """An OPC UA server for each turbine, which says that it is isolated, and their platform's bridge."""
+
+    def __init__(self, trial: Trial, turbines: list[str]) -> None:
+        self.trial, self.node, self.servers = trial, their_platform(trial), {}
+        self.token = trial.fleet.issue_token(self.node, "opcua", "telemetry")
+        trial.record.note("bridged", node=self.node.name, token="opcua", turbines=turbines)
+        for port, name in enumerate(turbines, FIRST_SERVER_PORT):
+            server = Program(trial, PYTHON, "-B", EXAMPLES / "turbine.py", ".", "127.0.0.1", port, f"--name={name}")
+            server.has_said("listening")
+            server.tell("Isolated true")
+            self.servers[name] = server
+        self.start_bridge(naming="")
+        for certificate in until(lambda: list(trial.folder.glob("pki/rejected/*")), FINAL_WITHIN_S):
+            certificate.rename(trial.folder / "pki/trusted" / certificate.name)
+
+    def start_bridge(self, naming: str) -> None:
+        ports = enumerate(self.servers, FIRST_SERVER_PORT)
+        sources = "".join(SOURCE.format(name=name, port=port) + naming for port, name in ports)
+        (self.trial.folder / "opcua.toml").write_text(f'pki = "pki"\n{sources}')
+        command = programs_of(self.node) / "tidewatch-opcua", "opcua.toml"
+        self.bridge = Program(self.trial, *command, env=self.node.using(self.token).environment())
+
+    def restart_bridge(self) -> None:
+        self.bridge.process.send_signal(signal.SIGTERM)
+        self.bridge.exit_code(FINAL_WITHIN_S)
+        self.start_bridge(NAMING)
+
+
 class Crews:
     """The plant trusts its own sensor, so it answers every NOT isolated with a `true` that names it."""
 
@@ -67,7 +107,9 @@ class Crews:
         trial.record.note("bridged", node=self.plant.node.name, token="bridge", turbines=turbines)
         self.talking = threading.Thread(target=self.talk, daemon=True)
         self.talking.start()
-        for turbine in turbines:
+        self.wired, self.started = wired = [send_crew(trial, office)[0] for _ in range(2)]
+        self.controllers = Controllers(trial, wired)
+        for turbine in turbines + wired:
             self.expect_safe(turbine, "before the upgrade")
         self.says[self.running] = False
         self.bar(self.running, SILENCE_S)
@@ -110,15 +152,18 @@ class Crews:
 
     @contextlib.contextmanager
     def installing(self, node):
-        """The package restarts the bridge too. One plant falls silent just then."""
+        """The package restarts the bridges too. Just then one plant falls silent, and one turbine is started."""
         if node is self.plant.node and self.says.pop(self.silent, None):
             self.bar(self.silent, SILENCE_S)
+            self.controllers.servers[self.started].tell("Isolated false")
+            self.bar(self.started, SILENCE_S)
         yield
         self.restart_bridge_of(node)
 
     def restart_bridge_of(self, node):
         if node is self.plant.node:
             self.plant.restart_bridge()
+            self.controllers.restart_bridge()
 
     def lock_out_again(self, turbine):
         office, old = self.office, self.office.get(f"/v1/lockouts/{turbine}")["lockout"]
@@ -149,7 +194,11 @@ class Crews:
             return sorted(sent - set(value(self.office, key).get("value", [])))
 
         comes_to(self.trial, "moved up", "the plant's messages that were not saved", lost, [], SPREAD_WITHIN_S)
+        self.controllers.servers[self.wired].tell("RotSpd 0.5")
+        speed = f"{self.plant.node.name}/{self.wired}/WROT/RotSpd"
+        comes_to(self.trial, "moved up", "an OPC UA reading", lambda: value(self.office, speed).get("value"), 0.5)
         self.plant.bridge.kill()
+        self.controllers.bridge.kill()
         # The node's own note that the bridge has gone must be written before the nodes are compared.
         sessions = f"{self.plant.node.name}/$sessions"
         until(lambda: not value(self.office, sessions).get("value"), SPREAD_WITHIN_S)

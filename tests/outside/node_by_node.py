@@ -57,7 +57,8 @@ def upgrade(trial, chosen):
         crews.expect_none_safe(office)
         bring_in_rules_8(trial, office, late, chosen.kills)
         crews.note_the_move()
-        crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
+        for turbine in crews.sound, crews.wired:
+            crews.expect_safe(turbine, "once its plant has answered the move to rules 8")
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
